@@ -8,6 +8,6 @@
 
 **Fix.** After three conflicts, the browser checks the draft's other keys again and omits `swapCommit`.
 
-**Cost.** Nothing invalidates that last request. If it is delayed and the draft is edited, both versions are published. That stays open, with no further attempt: the earlier shared key reused the URIs of deleted posts.
+**Cost.** Nothing invalidates that last request. If it is delayed and the draft is edited, both versions are published. That is [fixed for Mumble hosts](web-contended-draft-is-published-twice.md).
 
 **Tests.** In `test/browser`: "a post is published although another write precedes each of its requests", and `TestKnownIssueContendedDraftThatIsDelayedAndEditedIsPublishedTwice`.

@@ -6,6 +6,7 @@ import { createAccount, createRecords, listRecords } from './network.js'
 test('a request without swapCommit is delayed until its draft has been edited and published', async (t) => {
   const account = await createAccount('contendededitor')
   const page = await openClient(t, { account })
+  await page.route(/checkAccountStatus/, (route) => route.fulfill({ json: { activated: true }, headers: { 'Access-Control-Allow-Origin': '*' } })) // As a standard host.
   let request
   await page.route(/repo\.createRecord/, async (route) => {
     request = route.request()

@@ -253,3 +253,32 @@ test('a mute is sent to a host of an earlier release while the directory is down
   await page.evaluate(async (did) => (await import(new URL('api/mutes.js', document.querySelector('script[type=module]').src))).setMuted(did, true), did)
   assert.match(JSON.stringify(await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })), new RegExp(did))
 })
+
+test('a contended draft that is edited while its request is delayed is published once', async (t) => {
+  const account = await createAccount('contendedcorrector')
+  const page = await openClient(t, { account })
+  const forwardRequests = await delayRequests(page, /repo\.createRecord/)
+  await page.route(/repo\.createRecord/, async (route) => {
+    if (!route.request().postDataJSON().swapCommit) return route.fallback()
+    await createRecords(account, 'test.mumble.item', [{}])
+    await route.continue()
+  })
+  await submitUnconfirmedDraft(page, 'helo')
+  await submitDraft(page, 'hello')
+  await forwardRequests()
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text }) => text), ['hello'])
+})
+
+test('concurrent mutes of two tabs all succeed, and the last change of an account is final', async (t) => {
+  const account = await createAccount('concurrentmuter')
+  const page = await openClient(t, { account })
+  const tab = await page.context().newPage()
+  await tab.goto(viewUrl)
+  const dids = [...'abcdefghijklmnop'].map((letter) => `did:plc:${letter.repeat(24)}`)
+  await Promise.all([page, tab].map((target, index) => target.evaluate(async (dids) => {
+    const { setMuted } = await import(new URL('api/mutes.js', document.querySelector('script[type=module]').src))
+    await Promise.all([...dids.map((did) => setMuted(did, true)), setMuted(dids.at(-1), false)])
+  }, dids.slice(8 * index, 8 * index + 8))))
+  const { preferences } = await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })
+  assert.deepEqual(preferences[0].dids.toSorted(), dids.filter((_, index) => index % 8 !== 7))
+})

@@ -23,6 +23,7 @@ type FenceInput struct {
 
 // ExpectedVersionHeader makes importRepo, putPreferences or signPlcOperation fail with InvalidSwap unless it equals the
 // migrationVersion of checkAccountStatus. Each such request and each activation advances that, so a delayed one has no effect.
+// A write of records is checked too, and does not advance it.
 const ExpectedVersionHeader = "Mumble-Expected-Version"
 
 // DeactivationInput extends the input of com.atproto.server.deactivateAccount.

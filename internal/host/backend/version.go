@@ -30,11 +30,22 @@ func (b *Backend) AdvanceMigrationVersion(change *commit.Change) error {
 
 // CheckMigrationVersion enforces the handover.ExpectedVersionHeader of r, if it has one, and then advances the version.
 func (b *Backend) CheckMigrationVersion(r *http.Request, change *commit.Change) error {
+	if r.Header.Get(handover.ExpectedVersionHeader) == "" {
+		return nil
+	}
+	if err := b.CheckExpectedVersion(r, change.DID); err != nil {
+		return err
+	}
+	return b.AdvanceMigrationVersion(change)
+}
+
+// CheckExpectedVersion enforces the handover.ExpectedVersionHeader of r, if it has one. The caller holds up the writes of did.
+func (b *Backend) CheckExpectedVersion(r *http.Request, did ids.DID) error {
 	expected := r.Header.Get(handover.ExpectedVersionHeader)
 	if expected == "" {
 		return nil
 	}
-	version, err := b.ReadMigrationVersion(change.DID)
+	version, err := b.ReadMigrationVersion(did)
 	if err != nil {
 		return err
 	}
@@ -42,5 +53,5 @@ func (b *Backend) CheckMigrationVersion(r *http.Request, change *commit.Change) 
 		return xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "%s is %.40q, but the migrationVersion of checkAccountStatus is now %s",
 			handover.ExpectedVersionHeader, expected, version)
 	}
-	return b.AdvanceMigrationVersion(change)
+	return nil
 }

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"bytes"
 	"context"
 	"errors"
@@ -36,7 +37,9 @@ func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error)
 	if err != nil {
 		return nil, err
 	}
-	origin.Authorize = func(base *state.Repo) error { return s.CheckStillAuthorized(r, account, base) }
+	origin.Authorize = func(base *state.Repo) error {
+		return cmp.Or(s.CheckStillAuthorized(r, account, base), s.CheckExpectedVersion(r, account.DID))
+	}
 	input, err := s.readWriteInput(r, account)
 	if err != nil {
 		return nil, err

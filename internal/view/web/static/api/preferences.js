@@ -11,8 +11,6 @@ const NAMES = ['mumbleMutesPref', 'labelersPref', 'savedFeedsPrefV2'];
 /** @type {Map<string, Promise<Preferences>>} By the user's DID. */
 const requests = new Map();
 let [fetchCount, storedFetchIndex] = [0, 0];
-/** @type {Promise<unknown>} */
-let lastUpdate = Promise.resolve();
 
 /** A standard host has no `version`. @returns {Promise<{preferences: {$type: string}[], version?: string}>} */
 function fetchEntries() {
@@ -59,13 +57,19 @@ export async function reloadPreferences() {
 
 /** Replaces fields of one preference, and keeps everything else. @template {keyof Preferences} Name @param {Name} name @param {(current: Preferences[Name]) => Preferences[Name]} computeFields */
 export function updatePreference(name, computeFields) {
-  const update = () => writeInOrder(async (headers) => {
+  return writeInOrder(async (headers) => {
     const [$type, { preferences: entries, version }] = [TYPE_PREFIX + name, await fetchEntries()];
     const current = entries.find((entry) => entry.$type === $type);
     const preferences = [...entries.filter((entry) => entry !== current), { ...current, ...computeFields(/** @type {any} */ (current)), $type }];
     await callHost('app.bsky.actor.putPreferences', { input: { preferences, swapVersion: version }, headers });
   }).then(reloadPreferences);
-  // The host replaces the whole list, so updates must not overlap. Only a secure page can also exclude other tabs.
-  const updateExclusively = () => (isSecureContext ? navigator.locks.request('mumble.preferences', () => update()) : update());
-  return (lastUpdate = lastUpdate.then(updateExclusively, updateExclusively));
+}
+
+/** Makes a Mumble host refuse the delayed requests that have a version header. It writes the preferences back unchanged. */
+export function advanceVersion() {
+  return writeInOrder(async (headers) => {
+    if (Object.keys(headers).length === 0) return;
+    const { preferences, version } = await fetchEntries();
+    if (version) await callHost('app.bsky.actor.putPreferences', { input: { preferences, swapVersion: version }, headers });
+  });
 }

@@ -1,14 +1,19 @@
 // Creates a post, and its poll in the same commit. It only creates, so it cannot replace a post that has the key.
-// A request has a swapCommit, so any later commit invalidates a delayed one.
+// A request has a swapCommit, so any later commit invalidates a delayed one. Under contention it has the
+// migrationVersion instead, which an edited draft advances first.
 
+import { advanceVersion } from './preferences.js';
 import { POLL_COLLECTION, buildPostFields, findRecord } from './records.js';
 import { callHost } from './session.js';
 import { POST_COLLECTION } from './syntax.js';
+import { writeInOrder } from './version.js';
 import { describeUnknownOutcome, retryWrite, writeRecord } from './writes.js';
 import { XrpcError, hasErrorCode } from './xrpc.js';
 
 /** After this many conflicts swapCommit is omitted, so that another app's writes cannot starve a post. */
 const MAX_SWAP_ATTEMPTS = 3;
+
+/** @typedef {{swapCommit?: string, headers?: Record<string, string>}} Precondition */
 
 /** Returns the JSON of record without its time, and with sorted keys. @param {object | undefined} record */
 function formatContent(record) {
@@ -24,34 +29,43 @@ async function compareWithHost(records, rkey) {
   return records.every((record, index) => formatContent(record) === formatContent(stored[index])) ? 'published' : 'different';
 }
 
-/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} [swapCommit] */
-function sendRecords(records, repo, rkey, swapCommit) {
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {Precondition} precondition */
+function sendRecords(records, repo, rkey, { swapCommit, headers }) {
   const writes = records.map((value) => ({ $type: 'com.atproto.repo.applyWrites#create', collection: value.$type, rkey, value }));
   return records.length > 1
-    ? writeRecord('applyWrites', { repo, writes, swapCommit }, rkey)
-    : writeRecord('createRecord', { repo, collection: POST_COLLECTION, rkey, record: records[0], swapCommit }, rkey);
+    ? writeRecord('applyWrites', { repo, writes, swapCommit }, rkey, headers)
+    : writeRecord('createRecord', { repo, collection: POST_COLLECTION, rkey, record: records[0], swapCommit }, rkey, headers);
 }
 
 /** @typedef {{repo: string, rkey: string, createdAt: string, formerKeys: string[]}} Attempt formerKeys are those of the draft's earlier versions. */
 
 /** @param {{$type: string}[]} records @param {Attempt} attempt @returns {Promise<PublicationOutcome>} */
 async function createRecordsInOrder(records, { repo, rkey, formerKeys }) {
-  for (let attemptCount = 0; ; attemptCount++) {
-    const { cid } = attemptCount < MAX_SWAP_ATTEMPTS ? await callHost('com.atproto.sync.getLatestCommit', { parameters: { did: repo } }) : { cid: undefined };
+  const createUnlessPublished = async (/** @type {Precondition} */ precondition) => {
     const formerPosts = await Promise.all(formerKeys.map((formerKey) => findRecord({ collection: POST_COLLECTION, rkey: formerKey })));
-    if (formerPosts.some(Boolean)) return 'different';
+    return formerPosts.some(Boolean) ? 'different' : createRecords(records, repo, rkey, precondition);
+  };
+  if (formerKeys.length > 0) {
+    await advanceVersion().catch((error) => {
+      // A session that cannot write the preferences must still be able to post.
+      if (![400, 403, 413].includes(error.status) || hasErrorCode(error, 'InvalidSwap')) throw error;
+    });
+  }
+  for (let attemptCount = 0; attemptCount < MAX_SWAP_ATTEMPTS; attemptCount++) {
+    const { cid } = await callHost('com.atproto.sync.getLatestCommit', { parameters: { did: repo } });
     try {
-      return await createRecords(records, repo, rkey, cid);
+      return await createUnlessPublished({ swapCommit: cid });
     } catch (error) {
-      if (!cid || !hasErrorCode(error, 'InvalidSwap')) throw error;
+      if (!hasErrorCode(error, 'InvalidSwap')) throw error;
     }
   }
+  return writeInOrder((headers) => createUnlessPublished({ headers }));
 }
 
-/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {string} [swapCommit] @returns {Promise<PublicationOutcome>} */
-async function createRecords(records, repo, rkey, swapCommit) {
+/** @param {{$type: string}[]} records @param {string} repo @param {string} rkey @param {Precondition} precondition @returns {Promise<PublicationOutcome>} */
+async function createRecords(records, repo, rkey, precondition) {
   try {
-    const { commit, unchanged } = await sendRecords(records, repo, rkey, swapCommit);
+    const { commit, unchanged } = await sendRecords(records, repo, rkey, precondition);
     if (commit && !unchanged) return 'published';
   } catch (error) {
     // Hosts have no common error for a key that is taken.

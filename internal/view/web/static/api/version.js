@@ -1,6 +1,6 @@
 // Orders the requests that have no request ID. Each one advances migrationVersion, which invalidates every earlier one.
 
-import { callHost } from './session.js';
+import { callHost, requireSession } from './session.js';
 import { hasErrorCode } from './xrpc.js';
 
 const MAX_ATTEMPTS = 5;
@@ -9,13 +9,31 @@ const REFUSAL_STATUSES = [400, 403, 404, 501];
 /** A host of format 2 or 3 ignores versionOnly, and has no migrationVersion. Only this message identifies its directory error. */
 const DIRECTORY_ERROR_PATTERN = /^the identity of \S+ is unavailable/;
 
+/** @type {Promise<unknown>} */
+let lastWrite = Promise.resolve();
+
 /** A standard host has no migrationVersion. @param {string} [migrationVersion] @returns {Record<string, string>} */
 export function formatVersionHeader(migrationVersion) {
   return migrationVersion ? { 'Mumble-Expected-Version': migrationVersion } : {};
 }
 
-/** Calls write with the header of the current version, and again after InvalidSwap. @param {(headers: Record<string, string>) => Promise<unknown>} write */
+/**
+ * Calls write with the header of the current version, and again after InvalidSwap. Calls would invalidate each other, so they
+ * run one at a time, and write must not make one. Only a secure page can also exclude other tabs.
+ * @template T @param {(headers: Record<string, string>) => Promise<T>} write @returns {Promise<T>}
+ */
 export async function writeInOrder(write) {
+  const { did } = requireSession();
+  const writeAsSameAccount = () => {
+    if (requireSession().did !== did) throw new Error('Another account has signed in, so this change was not saved.');
+    return writeWithVersion(write);
+  };
+  const writeExclusively = async () => (isSecureContext ? navigator.locks.request('mumble.preferences', writeAsSameAccount) : writeAsSameAccount());
+  return (lastWrite = lastWrite.then(writeExclusively, writeExclusively));
+}
+
+/** @template T @param {(headers: Record<string, string>) => Promise<T>} write @returns {Promise<T>} */
+async function writeWithVersion(write) {
   for (let attemptCount = 1; ; attemptCount++) {
     // With versionOnly, a Mumble host answers without the directory.
     const { migrationVersion } = await callHost('com.atproto.server.checkAccountStatus', { parameters: { versionOnly: 'true' } }).catch((error) => {
