@@ -17,19 +17,20 @@ Three checks told the client's own move from another device's by `State.Move`, w
 
 They share `State.HasPublished`. A state of an earlier release without a move counts as published from step `activate` on. At step
 `switch` it does while the account is deactivated on the new host; an active one was moved by another device. So was one
-for which `getHeads` reports `hasArrived`. The first fix missed that case, which a model-run reading found.
+for which `getHeads` reports `hasArrived`. The first fix missed that case, which a model-run reading found. A standard host, or one of an
+earlier release, sends no `hasArrived`. There a commit that the new key has signed since the import shows the arrival.
 
 ## Cost
 
-Up to two requests at step `switch`, so that abort needs the new host.
+Up to five requests at step `switch`, so that abort needs the new host and its session there.
 
 ## Open
 
-A standard host, or one of an earlier release, sends no `hasArrived`, and the state does not show whether it was published.
-There, if another device completed the move and the owner then
-deactivated the account, such a state still counts as published, and completing it can activate the account.
+A standard host signs nothing at an activation. If another device completed the move without a commit and the owner then deactivated the account,
+that host has the status and head that it has after this device's own interrupted move. Refusing both would strand the second. So such a state
+still counts as published, and completing it can activate the account.
 
 ## Test
 
-`TestPublishedMoveOfFormat2CanOnlyBeCompleted`, `TestUnsignedStateOfAnEarlierReleaseLeavesAMovedAccountDeactivated` and
-`TestKnownIssueUnsignedStateCannotBeAbortedIfTheNewHostReportsNoArrival` in `internal/cli/migration`.
+`TestPublishedMoveOfFormat2CanOnlyBeCompleted`, `TestUnsignedStateOfAnEarlierReleaseLeavesAMovedAccountDeactivated`,
+`TestUnsignedStateIsAbortedIfAStandardHostHasSignedACommit` and `TestKnownIssueUnsignedStateCannotBeAbortedIfTheNewHostReportsNoArrival` in `internal/cli/migration`.

@@ -16,6 +16,9 @@ import (
 // Abort cancels the signed move, if there is one, and lets the old host accept writes again. It fails once
 // the directory names the new host, and succeeds only if it can no longer come to name it.
 func Abort(ctx context.Context, config Config, state State) error {
+	if config.SaveState == nil {
+		config.SaveState = func(State) error { return nil }
+	}
 	m := &migration{Config: config, state: state}
 	actions, err := m.planAbort(ctx)
 	if err != nil {
@@ -42,7 +45,7 @@ func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
 	}
 	// If another device has moved the account there, this migration has nothing to complete.
 	if head := m.observation.History.Head().Data; isHost(head, m.state.Destination.Host) {
-		hasPublished, err := m.state.HasPublished(ctx, m.HTTP, m.DID)
+		hasPublished, err := m.hasPublished(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -66,18 +67,44 @@ func TestUnsignedStateOfAnEarlierReleaseLeavesAMovedAccountDeactivated(t *testin
 	}
 }
 
-func TestKnownIssueUnsignedStateCannotBeAbortedIfTheNewHostReportsNoArrival(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t)
-	u := n.createUser(t, "unreported", true)
-	state, next := n.moveAndDeactivate(u), n.http.Transport
+func (u *user) disableGetHeads() {
+	next := u.config.HTTP.Transport
 	u.config.HTTP = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
 		if request.URL.Path == "/xrpc/"+hostapi.MethodGetHeads {
 			return &http.Response{StatusCode: http.StatusNotImplemented, Body: io.NopCloser(strings.NewReader(`{"error":"MethodNotImplemented"}`)), Request: request}, nil
 		}
 		return next.RoundTrip(request)
 	})}
-	err := migration.Abort(t.Context(), u.config, state)
+}
+
+func TestUnsignedStateIsAbortedIfAStandardHostHasSignedACommit(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "signed", true)
+	copied := n.runUntilFailure(u, getCredentials)
+	state := n.moveAndDeactivate(u)
+	state.ImportedCommit, state.ImportedRev = copied.ImportedCommit, copied.ImportedRev
+	u.disableGetHeads()
+	if err := migration.Abort(t.Context(), u.config, state); err != nil {
+		t.Errorf("Abort: %v", err)
+	}
+	if _, err := migration.Run(t.Context(), u.config, state); !errors.Is(err, migration.ErrSourceRevoked) {
+		t.Errorf("Run: error = %v, expected %v", err, migration.ErrSourceRevoked)
+	}
+}
+
+func TestKnownIssueUnsignedStateCannotBeAbortedIfTheNewHostReportsNoArrival(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "unreported", true)
+	state := n.moveAndDeactivate(u)
+	session, err := client.Resume(state.Destination, client.Options{HTTPClient: n.http})
+	requireNoError(t, err)
+	latest, err := backup.FetchLatestCommit(t.Context(), session)
+	requireNoError(t, err)
+	state.ImportedCommit, state.ImportedRev = latest.CID, latest.Rev // A standard host signs nothing at an activation.
+	u.disableGetHeads()
+	err = migration.Abort(t.Context(), u.config, state)
 	if !errors.Is(err, handover.ErrPublished) {
 		requireNoError(t, err)
 	}

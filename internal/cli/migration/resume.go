@@ -59,6 +59,26 @@ func (s State) HasPublished(ctx context.Context, httpClient *http.Client, did id
 	return err == nil && !heads[0].HasArrived, err
 }
 
+// hasPublished is State.HasPublished, and also detects an arrival that the new host does not report. A migration saves
+// handover.StepActivate before it lets that host sign a commit.
+func (m *migration) hasPublished(ctx context.Context) (bool, error) {
+	hasPublished, err := m.state.HasPublished(ctx, m.HTTP, m.DID)
+	if !hasPublished || m.state.Move.Prev.Defined() || m.state.Step != handover.StepSwitch {
+		return hasPublished, err
+	}
+	if m.destination == nil {
+		if m.destination, err = client.Resume(m.state.Destination, m.getDestinationOptions()); err != nil {
+			return false, err
+		}
+	}
+	status, err := fetchStatus(ctx, m.destination)
+	if err != nil {
+		return false, err
+	}
+	hasSigned, err := m.hasSignedSinceImport(ctx, status)
+	return err == nil && !hasSigned, err
+}
+
 // checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
 func (m *migration) checkSourceHasAuthority(ctx context.Context) error {
 	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch
@@ -67,7 +87,7 @@ func (m *migration) checkSourceHasAuthority(ctx context.Context) error {
 		return nil
 	}
 	if m.observation.IsNamed {
-		if isPublished, err := m.state.HasPublished(ctx, m.HTTP, m.DID); isPublished || err != nil {
+		if isPublished, err := m.hasPublished(ctx); isPublished || err != nil {
 			return err
 		}
 	}

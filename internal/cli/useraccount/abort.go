@@ -28,6 +28,9 @@ func (m *Manager) AbortMigration(ctx context.Context, plcToken string, reportWar
 		return "", err
 	}
 	config := migration.Config{DID: ids.DID(account.DID), Directory: m.getDirectory(account), HTTP: m.Network.HTTP(), PLCToken: plcToken, ReportAbortWarning: reportWarning}
+	config.SaveState = func(state migration.State) error { // For a refreshed session of the new host.
+		return m.Store.Update(func(file *credentials.File) { file.EnsureAccount(account.DID).Migration = &state })
+	}
 	// A recovery needs no session.
 	if config.Source, err = m.resumeSession(account); err != nil && account.MigrationOptions.BackupDirectory == "" {
 		return "", err
