@@ -6,8 +6,9 @@
 
 **Cause.** [The comparison](recovery-overwrites-later-preferences.md) takes `migrationVersion` for the time of the last `putPreferences`, but `importRepo` advances it too.
 
-**Fix.** Partial: the recovery saves the preferences that it does not upload, and its warning names the file. The wrong choice stays open. The host would have to store the time of the preferences, which was not attempted.
+**Fix.** The host stores the time of the preferences, and reports it as `preferencesTime`. A command sends the time of their download, because a failed recovery
+can upload an earlier backup later. For preferences that an earlier release stored, `migrationVersion` still decides. The recovery saves the copy that it does not choose, and its warning names the file.
 
-**Cost.** None.
+**Cost.** One more row of 30 bytes in each change of preferences. Earlier builds apply it identically.
 
-**Tests.** `TestRecoverySavesThePreferencesThatItDoesNotUpload`, `TestKnownIssueRecoveryKeepsEarlierPreferencesAfterALaterImport`.
+**Tests.** `TestRecoveryReplacesEarlierPreferencesAfterALaterImport`, `TestRecoveryReplacesThePreferencesOfAnEarlierBackupThatWereUploadedLater`, `TestRecoverySavesThePreferencesThatItDoesNotUpload`.

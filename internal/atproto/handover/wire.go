@@ -26,6 +26,10 @@ type FenceInput struct {
 // A write of records is checked too, and does not advance it.
 const ExpectedVersionHeader = "Mumble-Expected-Version"
 
+// PreferencesTimeHeader is the RFC 3339 time at which the input of putPreferences was downloaded from another host. The
+// default is the present. checkAccountStatus returns it as preferencesTime.
+const PreferencesTimeHeader = "Mumble-Preferences-Time"
+
 // DeactivationInput extends the input of com.atproto.server.deactivateAccount.
 type DeactivationInput struct {
 	// OnlyIfMoved selects Hosting.Retire.

@@ -20,7 +20,7 @@ func (b Backup) ImportRepository(ctx context.Context, host *client.Client) error
 }
 
 func (b Backup) importArchive(ctx context.Context, host *client.Client, body *io.SectionReader) error {
-	return b.callInOrder(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", body, nil)
+	return b.callInOrder(ctx, host, "com.atproto.repo.importRepo", "application/vnd.ipld.car", nil, body, nil)
 }
 
 // ImportAndVerifyRepository also reads the repository back. The reference PDS applies an import as a difference,

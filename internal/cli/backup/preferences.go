@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/textfile"
 )
@@ -88,5 +90,10 @@ func (b Backup) RestorePreferences(ctx context.Context, host *client.Client, isS
 	if err != nil {
 		return nil, err
 	}
-	return omittedTypes, b.callInOrder(ctx, host, "app.bsky.actor.putPreferences", "application/json", NewBody(body), nil)
+	info, err := os.Stat(filepath.Join(b.Directory, preferencesFileName))
+	if err != nil {
+		return nil, err
+	}
+	header := http.Header{handover.PreferencesTimeHeader: {info.ModTime().Format(time.RFC3339Nano)}}
+	return omittedTypes, b.callInOrder(ctx, host, "app.bsky.actor.putPreferences", "application/json", header, NewBody(body), nil)
 }

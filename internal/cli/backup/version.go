@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 
 	"mumble.social/mumble/client"
@@ -14,10 +15,10 @@ import (
 // CallInOrder calls a procedure that a Mumble host refuses if it arrives after a later one, or after an activation.
 // It repeats the call once if an earlier, delayed one has overtaken it.
 func CallInOrder(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader, output any) error {
-	return Backup{}.callInOrder(ctx, host, nsid, contentType, body, output)
+	return Backup{}.callInOrder(ctx, host, nsid, contentType, nil, body, output)
 }
 
-func (b Backup) callInOrder(ctx context.Context, host *client.Client, nsid, contentType string, body *io.SectionReader, output any) (err error) {
+func (b Backup) callInOrder(ctx context.Context, host *client.Client, nsid, contentType string, header http.Header, body *io.SectionReader, output any) (err error) {
 	for range 2 {
 		var status struct{ MigrationVersion string }
 		err = host.Query(ctx, "com.atproto.server.checkAccountStatus", nil, &status)
@@ -29,9 +30,10 @@ func (b Backup) callInOrder(ctx context.Context, host *client.Client, nsid, cont
 				return err
 			}
 		}
-		request := client.Request{NSID: nsid, IsProcedure: true, ContentType: contentType, Body: body}
+		request := client.Request{NSID: nsid, IsProcedure: true, ContentType: contentType, Body: body, Header: http.Header{}}
+		maps.Copy(request.Header, header)
 		if status.MigrationVersion != "" {
-			request.Header = http.Header{handover.ExpectedVersionHeader: {status.MigrationVersion}}
+			request.Header.Set(handover.ExpectedVersionHeader, status.MigrationVersion)
 		}
 		var response *http.Response
 		if response, err = host.Send(ctx, request); err == nil {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -21,11 +22,10 @@ import (
 const derivedPreferenceType = "app.bsky.actor.defs#declaredAgePref"
 
 // keepLaterPreferences sets State.HasLaterPreferences if the new host may have received other preferences after the
-// backup's were downloaded. status.MigrationVersion is the time of the last putPreferences or importRepo, so the
-// backup's may still be later, and are saved.
+// backup's were downloaded. That compares two clocks, so the backup's may still be later, and are saved.
 func (m *migration) keepLaterPreferences(ctx context.Context, status accountStatus) error {
-	version, err := ids.ParseTID(status.MigrationVersion)
-	if err != nil || m.openBackup().HasPreferencesSince(version.Time()) {
+	storedAt, err := status.parsePreferencesTime()
+	if err != nil || m.openBackup().HasPreferencesSince(storedAt) {
 		return nil // saveReplacedPreferences applies.
 	}
 	stored, local, err := m.readBothPreferences(ctx)
@@ -41,6 +41,15 @@ func (m *migration) keepLaterPreferences(ctx context.Context, status accountStat
 	}
 	m.state.HasLaterPreferences = true
 	return nil
+}
+
+// parsePreferencesTime returns the time of the last putPreferences or importRepo if an earlier release stored the preferences.
+func (s accountStatus) parsePreferencesTime() (time.Time, error) {
+	if s.PreferencesTime != "" {
+		return time.Parse(time.RFC3339, s.PreferencesTime)
+	}
+	version, err := ids.ParseTID(s.MigrationVersion)
+	return version.Time(), err
 }
 
 // saveReplacedPreferences writes the new host's preferences to Config.OtherCopyDirectory if the backup lacks any of them.

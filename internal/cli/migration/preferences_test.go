@@ -3,19 +3,17 @@ package migration_test
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/cli/migration"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // recoverOverStalePreferences recovers from a backup with "enabled":false to a host that has earlier preferences and a
 // later import. It returns the host's preferences and those in Config.OtherCopyDirectory that a warning names.
-func recoverOverStalePreferences(t *testing.T) (stored, saved json.RawMessage) {
+func recoverOverStalePreferences(t *testing.T, hasPreferencesTime bool) (stored, saved json.RawMessage) {
 	n := startNetwork(t)
 	u := n.createUser(t, "bob", true)
 	n.runUntilFailure(u, getCredentials)
@@ -23,6 +21,9 @@ func recoverOverStalePreferences(t *testing.T) (stored, saved json.RawMessage) {
 	input := map[string]any{"repo": u.session.Session().DID, "collection": "test.mumble.item", "record": map[string]string{"$type": "test.mumble.item"}}
 	requireNoError(t, u.session.Procedure(t.Context(), "com.atproto.repo.createRecord", input, nil))
 	u.updateBackup()
+	if !hasPreferencesTime {
+		u.rewriteDestinationMessages(strings.NewReplacer(`"preferencesTime"`, `"unknownField"`))
+	}
 	recovery := u.config
 	recovery.Source, u.config.BackupDirectory = nil, t.TempDir()
 	n.runUntilFailure(u, putPreferences)
@@ -39,15 +40,35 @@ func recoverOverStalePreferences(t *testing.T) (stored, saved json.RawMessage) {
 
 func TestRecoverySavesThePreferencesThatItDoesNotUpload(t *testing.T) {
 	t.Parallel()
-	if stored, saved := recoverOverStalePreferences(t); !bytes.Contains(append(saved, stored...), []byte(`"enabled":false`)) {
+	if stored, saved := recoverOverStalePreferences(t, false); !bytes.Contains(append(saved, stored...), []byte(`"enabled":false`)) {
 		t.Errorf("stored = %s and saved = %s, expected the backup's preferences in one of them", stored, saved)
 	}
 }
 
-func TestKnownIssueRecoveryKeepsEarlierPreferencesAfterALaterImport(t *testing.T) {
-	var violation error
-	if stored, _ := recoverOverStalePreferences(t); !bytes.Contains(stored, []byte(`"enabled":false`)) {
-		violation = fmt.Errorf("preferences = %s, expected the backup's", stored)
+func TestRecoveryReplacesEarlierPreferencesAfterALaterImport(t *testing.T) {
+	t.Parallel()
+	if stored, _ := recoverOverStalePreferences(t, true); !bytes.Contains(stored, []byte(`"enabled":false`)) {
+		t.Errorf("preferences = %s, expected the backup's", stored)
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestRecoveryReplacesThePreferencesOfAnEarlierBackupThatWereUploadedLater(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	u.updateBackup()
+	earlierDirectory, laterDirectory := u.config.BackupDirectory, t.TempDir()
+	requireNoError(t, u.session.Procedure(t.Context(), putPreferences, json.RawMessage(strings.Replace(preferences, "true", "false", 1)), nil))
+	u.config.BackupDirectory = laterDirectory
+	u.updateBackup()
+	u.config.Source, u.config.BackupDirectory = nil, earlierDirectory
+	n.runUntilFailure(u, getCredentials)
+	u.config.BackupDirectory = laterDirectory
+	state, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
+	var stored json.RawMessage
+	requireNoError(t, u.resumeOnNewHost(state).Query(t.Context(), "app.bsky.actor.getPreferences", nil, &stored))
+	if !bytes.Contains(stored, []byte(`"enabled":false`)) {
+		t.Errorf("preferences = %s, expected the later backup's", stored)
+	}
 }

@@ -17,6 +17,7 @@ type accountStatus struct {
 	Activated, LacksCommits               bool
 	IndexedRecords                        int64
 	RepoCommit, RepoRev, MigrationVersion string
+	PreferencesTime                       string
 }
 
 func fetchStatus(ctx context.Context, host *client.Client) (status accountStatus, err error) {

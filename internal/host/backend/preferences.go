@@ -261,6 +261,7 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assigne
 			return err
 		}
 		change.AssignedFields = assignedFields
+		b.setPreferencesTime(r, change)
 		return setPreferences(change.Command, preferences)
 	})
 	return err

@@ -293,11 +293,16 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
+		preferencesTime, err := s.ReadPreferencesTime(repo.DID)
+		if err != nil {
+			return err
+		}
 		return xrpc.WriteJSON(w, map[string]any{
 			"activated": !repo.Deactivated, "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
 			"lacksCommits": lacksCommits, "migrationVersion": version.String(), "hasSignedMove": repo.HasSignedMove,
+			"preferencesTime": preferencesTime,
 		})
 	})
 }
