@@ -1,8 +1,8 @@
 package records
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
