@@ -53,8 +53,8 @@ func (c *Client) deleteReactions(ctx context.Context, collection, postURI string
 // waitsForWritesKey marks a context whose reads must include the last write despite Options.AllowStaleReads.
 type waitsForWritesKey struct{}
 
-// deleteDuplicates deletes the record that findRecord reads from the view, until a view that has the host's head
-// finds none. If the view lags, hides the subject or names no record at all, it reads the whole collection from the host instead.
+// deleteDuplicates deletes the record that findRecord reads from the view, until that names no other.
+// It then reads the whole collection from the host, because the view can lag, hide the subject or have taken a record down.
 func (c *Client) deleteDuplicates(
 	ctx context.Context, collection, subject string, findRecord func(context.Context) (uri string, err error),
 ) (result WriteResult, err error) {
@@ -64,11 +64,8 @@ func (c *Client) deleteDuplicates(
 	viewCtx := context.WithValue(ctx, waitsForWritesKey{}, true)
 	for deletedURI := ""; ; {
 		uri, err := findRecord(viewCtx)
-		if err != nil || uri == deletedURI {
+		if err != nil || uri == "" || uri == deletedURI {
 			return c.deleteListedRecords(ctx, collection, subject, result)
-		}
-		if uri == "" {
-			return result, nil
 		}
 		if syntax.ATURI(uri).Collection().String() != collection {
 			return result, fmt.Errorf("the view names %.300q, expected a record of %s", uri, collection)

@@ -117,3 +117,23 @@ func TestUnlikeDeletesALikeThatTheViewDoesNotName(t *testing.T) {
 		expectRecordCount(t, alice, "app.bsky.feed.like", 0)
 	}
 }
+
+func TestUnlikeDeletesADuplicateThatTheViewHasTakenDown(t *testing.T) {
+	visibleURIs := make(chan string, 1)
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Mumble-Repo-Rev", r.Header.Get("Mumble-Min-Rev"))
+		_, _ = io.WriteString(w, `{"posts":[{"viewer":{"like":"`+<-visibleURIs+`"}}]}`)
+	}))
+	defer view.Close()
+	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{ViewURL: view.URL})
+	posted, postErr := alice.Post(t.Context(), "hello")
+	_, hiddenErr := alice.Like(t.Context(), posted.Ref)
+	visible, visibleErr := alice.Like(t.Context(), posted.Ref)
+	visibleURIs <- visible.URI
+	close(visibleURIs)
+	_, undoErr := alice.Unlike(t.Context(), posted.URI)
+	if err := errors.Join(postErr, hiddenErr, visibleErr, undoErr); err != nil {
+		t.Fatal(err)
+	}
+	expectRecordCount(t, alice, "app.bsky.feed.like", 0)
+}

@@ -12,19 +12,32 @@ import (
 	"mumble.social/mumble/test/nodejs"
 )
 
-func TestKnownIssueContendedDraftThatIsDelayedAndEditedIsPublishedTwice(t *testing.T) {
+// runScenario runs a file of this directory against a new network, and returns its output.
+func runScenario(t *testing.T, fileName string) string {
 	topology := cluster.DefaultTopology()
 	topology.Hosts, topology.Relays, topology.Views = 2, 1, 1
 	network := clustertest.Start(t, topology)
-	command := nodejs.NewCommand(t, "test", "../scripts/with-chromium", "node", "--test", "--test-force-exit", "browser/contended-draft.js")
+	command := nodejs.NewCommand(t, "test", "../scripts/with-chromium", "node", "--test", "--test-force-exit", "browser/"+fileName)
 	command.Env = append(os.Environ(), "MUMBLE_CLUSTER="+network.ManifestPath)
 	var output strings.Builder
 	command.Stdout = &output
 	if err := command.Run(); err != nil {
 		t.Fatalf("%v: %s", err, &output)
 	}
+	return output.String()
+}
+
+func TestKnownIssueUnlikeInTheBrowserKeepsADuplicateThatIsTakenDown(t *testing.T) {
 	var violation error
-	if strings.Contains(output.String(), "postCount=2") {
+	if strings.Contains(runScenario(t, "hidden-like.js"), "likeCount=1") {
+		violation = errors.New("likeCount = 1, expected 0")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueContendedDraftThatIsDelayedAndEditedIsPublishedTwice(t *testing.T) {
+	var violation error
+	if strings.Contains(runScenario(t, "contended-draft.js"), "postCount=2") {
 		violation = errors.New("postCount = 2, expected 1")
 	}
 	knownissue.ExpectFailure(t, violation)

@@ -30,6 +30,11 @@ export async function takeDownAccount({ hostUrl, did }) {
   await callXrpc(hostUrl, 'com.atproto.admin.updateSubjectStatus', { input: { subject: { did }, takedown: { applied: true } }, token })
 }
 
+export async function takeDownRecordInView({ uri, cid }) {
+  const token = readFileSync(adminTokenFile, 'utf8').trim()
+  await callXrpc(viewUrl, 'com.atproto.admin.updateSubjectStatus', { input: { subject: { $type: 'com.atproto.repo.strongRef', uri, cid }, takedown: { applied: true } }, token })
+}
+
 // Returns once the view has the account's current revision.
 export async function waitUntilIndexed({ hostUrl, did }) {
   const { rev } = await callXrpc(hostUrl, `com.atproto.sync.getLatestCommit?did=${did}`)

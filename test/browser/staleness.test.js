@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createPost, createRecords, listRecords, viewUrl, waitUntil } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, listRecords, takeDownRecordInView, viewUrl, waitUntil } from './network.js'
 
 const [LIKES, FOLLOWS] = ['app.bsky.feed.like', 'app.bsky.graph.follow']
 const waitForWrites = (page) => page.locator('button[aria-busy]').waitFor({ state: 'detached' })
@@ -192,4 +192,12 @@ test('two changes of the preferences that overlap are both kept', async (t) => {
   })
   const { preferences } = await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })
   assert.deepEqual(preferences.flatMap(({ items = [] }) => items.map(({ value }) => value)), ['one', 'two'])
+})
+
+test('an undo removes a duplicate that the view has taken down', async (t) => {
+  const [account, author] = await Promise.all([createAccount('moderatedundoer'), createAccount('moderatedundone')])
+  await takeDownRecordInView((await createRecords(account, FOLLOWS, Array(2).fill({ subject: author.did })))[0])
+  const page = await openClient(t, { account, route: `#/profile/${author.did}` })
+  await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
+  await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
 })

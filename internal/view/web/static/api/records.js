@@ -68,15 +68,16 @@ export async function deleteMatchingRecords(collection, isMatch) {
 export async function deleteDuplicates(deletedUri, relation, subject) {
   const collection = RELATIONS[relation];
   const getTarget = (/** @type {string | StrongRef | undefined} */ value) => (typeof value === 'string' ? value : value?.uri);
+  const deleteListedRecords = () => deleteMatchingRecords(collection, (value) => getTarget(value.subject) === getTarget(subject));
   for (let uri; (uri = await findOwnRecord(relation, subject).catch(() => deletedUri)); deletedUri = uri) {
-    if (uri === deletedUri) { // The view lags or fails, so only the host knows the others.
-      return deleteMatchingRecords(collection, (value) => getTarget(value.subject) === getTarget(subject));
-    }
+    if (uri === deletedUri) return deleteListedRecords(); // The view lags or fails, so only the host knows the others.
     // The view must not be able to have the records of other subjects deleted.
     const record = await findRecord({ collection, rkey: parseAtUri(uri).rkey });
     if (record && getTarget(record.value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
     await deleteRecord(uri, collection);
   }
+  // The view omits a record that it has taken down. An account has too many likes and reposts to list them at each undo.
+  if (typeof subject === 'string') await deleteListedRecords();
 }
 
 /** @param {StrongRef} post */
