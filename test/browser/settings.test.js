@@ -487,3 +487,27 @@ test('a browser whose move was completed and reversed elsewhere moves again', as
   await waitForText(page, 'Your account is now on')
   assert.equal((await listRecords({ ...account, hostUrl: hostUrls[1] }, 'app.bsky.feed.post')).length, 1)
 })
+
+test('a backup records that the account is deactivated', async (t) => {
+  const account = await createAccount('hiddenarchivist')
+  const page = await openClient(t, { account, route: '#/account' })
+  const listBackupFiles = async () => execFileSync('tar', ['-tf', await downloadFile(page, 'Download backup')], { encoding: 'utf8' })
+  assert.doesNotMatch(await listBackupFiles(), /deactivated/)
+  await callXrpc(account.hostUrl, 'com.atproto.server.deactivateAccount', { input: {}, token: account.accessJwt })
+  assert.match(await listBackupFiles(), /^mumble-backup\/deactivated$/m)
+})
+
+test('a move keeps the notifications that were read just before its signature', async (t) => {
+  const [account, seenAt] = [await createAccount('latereader'), '2026-01-02T03:04:05.000Z']
+  const page = await beginMove(t, account)
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await page.route(/signPlcOperation/, async (route) => {
+    await callXrpc(account.hostUrl, 'app.bsky.notification.updateSeen', { input: { seenAt }, token: account.accessJwt })
+    await route.continue()
+  }, { times: 1 })
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+  const { accessJwt: token } = await signInAtSecondHost(account)
+  await waitUntil(async () => assert.equal((await callXrpc(hostUrls[1], 'app.bsky.notification.listNotifications', { token })).seenAt, seenAt))
+})

@@ -3,6 +3,7 @@
 //
 //	repo.car          the signed repository
 //	preferences.json  the private preferences
+//	deactivated       empty, and present only for a deactivated account
 //	blobs/CID         each blob, with its MIME type in blobs/CID.type
 //
 // Every file is verified before it atomically replaces the last, so an
@@ -52,6 +53,8 @@ type Backup struct {
 	// CheckUpload, if set, can refuse an upload of the repository or the preferences. It is called after the host's
 	// migrationVersion has been read, so a Mumble host refuses the upload if an import or activation follows the check.
 	CheckUpload func() error
+	// IncludesStatus makes Update record a deactivation. A migration does not, because it deactivates copies itself.
+	IncludesStatus bool
 }
 
 // Summary describes a backup.
@@ -77,6 +80,11 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 			return summary, err
 		}
 		summary.Repository = repository
+		if b.IncludesStatus {
+			if err := b.updateStatus(ctx, host); err != nil {
+				return summary, err
+			}
+		}
 		if err := b.UpdatePreferences(ctx, host); err != nil {
 			return summary, err
 		}

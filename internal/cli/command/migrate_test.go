@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
 	"os"
@@ -402,4 +403,25 @@ func TestRecoveryToAnotherHostKeepsTheAccountDeactivated(t *testing.T) {
 	requireNoError(t, u.openApp(0).Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
 	u.interruptMigration("Creating the account", "--to", u.hosts[1].URL)
 	u.expect(0, "stays deactivated", "account", "migrate", "--to", u.hosts[2].URL, "--from-backup", backupDirectory)
+}
+
+func TestRecoveryKeepsTheStatusOfItsBackup(t *testing.T) {
+	for _, isReactivated := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isReactivated=%t", isReactivated), func(t *testing.T) {
+			u := startMovingUser(t)
+			app := u.openApp(0)
+			requireNoError(t, app.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
+			backupDirectory := u.takeBackup()
+			if isReactivated {
+				requireNoError(t, app.Procedure(t.Context(), "com.atproto.server.activateAccount", nil, nil))
+				u.expect(0, "", "account", "backup", backupDirectory)
+			}
+			u.expect(0, "", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", backupDirectory)
+			var status struct{ Activated bool }
+			requireNoError(t, u.openApp(1).Query(t.Context(), "com.atproto.server.checkAccountStatus", nil, &status))
+			if status.Activated != isReactivated {
+				t.Errorf("activated = %t, expected %t", status.Activated, isReactivated)
+			}
+		})
+	}
 }

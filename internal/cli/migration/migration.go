@@ -220,6 +220,9 @@ func newMigration(config Config, state State) (*migration, error) {
 		config.OnPublished = func(*plc.Operation, time.Time) {}
 	}
 	m := &migration{Config: config, state: state}
+	if config.Source == nil && m.openBackup().IsDeactivated() {
+		m.state.IsDeactivated = true
+	}
 	var err error
 	if state.Step != handover.StepCreate {
 		m.destination, err = client.Resume(state.Destination, m.getDestinationOptions())

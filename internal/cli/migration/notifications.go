@@ -11,7 +11,7 @@ func (m *migration) recordSeenAt(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, formerHostTimeout)
 	defer cancel()
 	var page struct{ SeenAt, SeenSet string }
-	if m.Source.Query(ctx, "app.bsky.notification.listNotifications", url.Values{"limit": {"1"}, "includeSeenSet": {"stored"}}, &page) == nil {
+	if m.Source.Query(ctx, "app.bsky.notification.listNotifications", url.Values{"limit": {"1"}, "includeSeenSet": {"stored"}}, &page) == nil && page.SeenAt != "" {
 		m.state.SeenAt, m.state.SeenSet = page.SeenAt, page.SeenSet
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/seenset"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/migration"
@@ -81,5 +82,25 @@ func TestMoveOfAnInactiveAccountKeepsNotificationsRead(t *testing.T) {
 		if err := u.resumeOnNewHost(state).Query(t.Context(), "app.bsky.notification.listNotifications", nil, nil); !strings.Contains(fmt.Sprint(err), seenAt) {
 			t.Errorf("%s: the view answered %v, expected it to receive seenAt=%s", status, err, seenAt)
 		}
+	}
+}
+
+func TestResumedMoveKeepsNotificationsReadBeforeItsFence(t *testing.T) {
+	t.Parallel()
+	const seenAt = "2026-01-02T03:04:05.000000Z"
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = xrpc.WriteJSON(w, map[string]any{"seenAt": r.URL.Query().Get("seenAt"), "notifications": []any{}})
+	}))
+	defer view.Close()
+	n, useView := startNetwork(t), func(host *hosttest.Host) { host.HostConfig.ViewURL = view.URL }
+	n.oldHost, n.newHost = hosttest.Start(t, n.directory.URL, useView), hosttest.Start(t, n.directory.URL, useView)
+	u := n.createUser(t, "bob", true)
+	interrupted := n.runUntilFailure(u, handover.MethodFenceAccount)
+	requireNoError(t, u.session.Procedure(t.Context(), "app.bsky.notification.updateSeen", map[string]string{"seenAt": seenAt}, nil))
+	state, err := migration.Run(t.Context(), u.config, interrupted)
+	requireNoError(t, err)
+	var page struct{ SeenAt string }
+	if err := u.resumeOnNewHost(state).Query(t.Context(), "app.bsky.notification.listNotifications", nil, &page); err != nil || page.SeenAt != seenAt {
+		t.Errorf("seenAt = %q, error %v, expected %s", page.SeenAt, err, seenAt)
 	}
 }

@@ -63,6 +63,9 @@ func (m *migration) saveNewerCopy(ctx context.Context, head repo.Head) error {
 	if summary.Rev <= head.Commit.Rev { // The reference PDS reports the time of an import as its revision.
 		return nil
 	}
+	if err := retained.SetDeactivated(m.state.IsDeactivated); err != nil { // The owner may recover from this copy instead.
+		return err
+	}
 	return fmt.Errorf("%w: revision %s against %s", ErrNewerCopy, summary.Rev, head.Commit.Rev)
 }
 

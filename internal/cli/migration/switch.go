@@ -107,8 +107,12 @@ func (m *migration) fenceSource(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.recordSeenAt(ctx) // A fenced host refuses updateSeen, and a standard one refuses this read after the deactivation.
 	if m.state.IsFenced = m.state.IsFenced || isFenced; isFenced {
 		return m.recordSourceStatus(ctx)
+	}
+	if err := m.SaveState(m.state); err != nil {
+		return err
 	}
 	return m.Source.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
 }

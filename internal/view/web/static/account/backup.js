@@ -87,6 +87,18 @@ async function fetchRepositoryAndBlobList() {
   throw new Error('Your account kept changing during the backup. Try again.');
 }
 
+async function isDeactivated() {
+  const { status } = await callHost('com.atproto.sync.getRepoStatus', { parameters: { did: requireSession().did } }).catch(() => ({ status: 'unknown' }));
+  if (!status || status === 'deactivated') return Boolean(status);
+  try { // Another status, such as a takedown, hides a deactivation.
+    const { activated, lacksCommits } = await callHost('com.atproto.server.checkAccountStatus');
+    return !activated && !lacksCommits;
+  } catch (error) {
+    if (!hasErrorCode(error, 'AccountTakedown', 'InvalidToken')) throw error;
+    return false;
+  }
+}
+
 /** @param {ProgressListener} reportProgress */
 export async function createBackup(reportProgress) {
   await requireCurrentHost();
@@ -96,6 +108,7 @@ export async function createBackup(reportProgress) {
     ['repo.car', repository],
     ['preferences.json', new Blob([JSON.stringify(await callHost('app.bsky.actor.getPreferences'))])],
   ]);
+  if (await isDeactivated()) files.set('deactivated', new Blob());
   let missingCount = 0;
   for (const [index, cid] of cids.entries()) {
     reportProgress(`Downloading file ${index + 1}`);

@@ -126,12 +126,16 @@ async function copyAttachments(reportProgress, isSuperseded) {
   return missingCount;
 }
 
+/** The read state of notifications comes through the view, so a failure to copy it does not stop the move. */
+async function recordReadState() {
+  const { seenAt, seenSet } = await callNotifications('listNotifications', { parameters: { limit: 1, includeSeenSet: 'stored' } }).catch(() => ({}));
+  if (seenAt) destinationHost.updateSession({ seenAt, seenSet });
+}
+
 /** @param {string} token */
 async function signMove(token) {
   await checkSource();
-  // The read state of notifications comes through the view, so a failure to copy it does not stop the move.
-  const { seenAt, seenSet } = await callNotifications('listNotifications', { parameters: { limit: 1, includeSeenSet: 'stored' } }).catch(() => ({}));
-  destinationHost.updateSession({ seenAt, seenSet });
+  await recordReadState();
   const [{ identity, ownKeys }, recommended] = await Promise.all([fetchRotationKeys(), destinationHost.callMethod('com.atproto.identity.getRecommendedDidCredentials')]);
   // Entries that belong to neither host are kept.
   const input = {
@@ -189,6 +193,7 @@ async function isOperationOutdated() {
 /** @param {string} token The old host's confirmation code, unless it has signed already. @param {ProgressListener} reportProgress */
 async function publishMove(token, reportProgress) {
   if (!destinationHost.requireSession().operation) await signMove(token);
+  await recordReadState(); // The old host now refuses updateSeen.
   await copyData(reportProgress, isPublished);
   reportProgress('Publishing the move');
   try {

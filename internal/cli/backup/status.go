@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"context"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+const deactivationFileName = "deactivated"
+
+// IsDeactivated reports whether the owner had deactivated the account at the time of the backup.
+func (b Backup) IsDeactivated() bool {
+	_, err := os.Stat(filepath.Join(b.Directory, deactivationFileName))
+	return err == nil
+}
+
+// SetDeactivated replaces the result of IsDeactivated.
+func (b Backup) SetDeactivated(isDeactivated bool) error {
+	path := filepath.Join(b.Directory, deactivationFileName)
+	if isDeactivated {
+		return renameio.WriteFile(path, nil, 0o600)
+	}
+	return os.RemoveAll(path)
+}
+
+func (b Backup) updateStatus(ctx context.Context, host *client.Client) error {
+	var public struct{ Status string }
+	err := host.Query(ctx, "com.atproto.sync.getRepoStatus", url.Values{"did": {host.Session().DID}}, &public)
+	if err == nil && (public.Status == "" || public.Status == hostapi.StatusDeactivated) {
+		return b.SetDeactivated(public.Status != "")
+	}
+	// Another status, such as a takedown, hides a deactivation. Some standard hosts lack getRepoStatus.
+	var account struct{ Activated, LacksCommits bool }
+	err = host.Query(ctx, "com.atproto.server.checkAccountStatus", nil, xrpc.RequireFields(&account, "activated"))
+	if IsRefusedAfterTakedown(err) || account.LacksCommits { // The owner's choice is unknown, so the last one stays.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return b.SetDeactivated(!account.Activated)
+}
