@@ -20,15 +20,15 @@ The list is a JSON member of the account's details, so no format changes. A lead
 
 **Failed.** Two restores of one backup number such seals alike. If the same relay is late both times, it can discard the first restore's seal
 before the host reads it. Numbering the later restore lower needs a range that is not known to be free.
-`TestKnownIssueSecondRestoreWithoutARelaySupersedesAChangeAfterTheFirst` shows that.
+[Version vectors](concurrent-seals.md) later fixed that.
 
 **Cost.** Three more row reads for each seal, and one more seal for each such account. The backup's password still works until the relay
-returns. After over 256 changes of one list, or if the merged preferences exceed their limit, the later list replaces the relay's
-(`TestKnownIssueMergeReplacesAListAfterOver256Changes`).
+returns. After over 256 changes of one list, or if the merged preferences exceed their limit, the later list replaced the relay's,
+until [two](mutes-replace-late-preferences.md) later [fixes](merged-preferences-exceed-limits.md).
 
-**Open.** Someone with the replaced password sets the address, the administrator resets the password, and a reset through that address follows. The merge discards the address
-but keeps the last password, because the list does not record which reset came last. No fix was attempted. `TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards` shows it.
-The control of that test found that an account without an address needed no administrator, which is [fixed](reset-without-an-address-survives-merge.md).
+**Mistake.** Someone with the replaced password sets the address, the administrator resets the password, and a reset through that address follows. The merge discards the address
+but keeps the last password, because the list does not record which reset came last. The merge was later [replaced](merge-replays-credentials.md).
+The control of that case's test found that an account without an address needed no administrator, which is [fixed](reset-without-an-address-survives-merge.md).
 
 **Tests.** `TestAccountChangeDoesNotSupersedeTheSealOfALateRelay`, `TestLateSealIsMergedWithALaterPassword`,
 `TestLateSealRevokesCredentialsThatAReplacedPasswordHasSet`, `TestLateSealIsMergedWithLaterItems`, `TestChangeWithoutARelaySurvivesAnotherRestore`.

@@ -8,8 +8,7 @@
 
 **Fix.** Each such start begins a new list, linked to the previous one. A merge applies the lists that follow the relay's seal. Seals of the first list are numbered in steps of 256, and later ones in steps of 2.
 
-**Limits.** The relay can still discard the lost seal, as after a second restore, if the account had changes after two such starts before the loss, or has 128 after the restore
-(`TestKnownIssueRelayDiscardsALostSealAfter128Changes`).
-Eight lists are joined into one, which forgets the periods between them.
+**Limits.** The relay can still discard the lost seal, as after a second restore, if the account had changes after two such starts before the loss, or has 128 after the restore.
+Eight lists are joined into one, which forgets the periods between them. [Version vectors](concurrent-seals.md) later removed these limits.
 
 **Tests.** `TestLateSealIsMergedAfterABackupWithInterimChanges`, `TestLateSealIsMergedWithChangesAroundAReboot`.

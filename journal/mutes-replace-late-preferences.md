@@ -5,6 +5,9 @@
 
 **Cause.** Since be19e0c, `setActorMuted` assigns three fields, so 86 mutes exceed `maxItemFields` and the whole list is replaced.
 
-**Open.** No fix was attempted.
+**Fix.** The limit of 256 is gone. A change of a preference or an app password that would take the seal above 300 KiB gets 503 until the relay is back, so every acknowledged one is merged.
+The revocation of a stored app password is never refused.
 
-**Test.** `TestKnownIssueMergeReplacesAListAfterOver256Changes` exceeds the same limit with app passwords.
+**Cost.** 40 bytes in the seal for each changed item. That allows about 7,000 changes, or 1,000 beside the largest preferences.
+
+**Tests.** `TestMergeKeepsARevocationAfterOver256Changes`, `TestChangesThatExceedASealAreRefusedUntilTheMerge`.

@@ -9,7 +9,7 @@
 
 **Cost.** A seal does not record who activated the account. If the late seal replaces the password, an administrator must repeat an activation too.
 
-**Open.** An independent, model-run test of this fix found that it also discards an activation with the valid password, if a reset through a replaced address follows.
-Authorizing the activation by the password alone is untried. `TestKnownIssueMergeDiscardsAnActivationBeforeAResetThroughAFormerAddress` shows it.
+**Mistake.** An independent, model-run test of this fix found that it also discards an activation with the valid password, if a reset through a replaced address follows.
+[The replay of credentials](merge-replays-credentials.md) fixed both.
 
 **Test.** `TestMergeKeepsAnActivationOnlyWithAValidPassword`.

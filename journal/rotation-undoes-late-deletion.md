@@ -8,7 +8,6 @@
 
 **Fix.** Only an import, a published move or an activation of an account that is on another host counts as a return.
 
-**Open.** An import into such a copy needs only the backup's password. Deleting the copy could erase the key that a move in progress publishes, so that was not tried.
-`TestKnownIssueImportIntoAFormerCopyUndoesTheDeletionInALateSeal` is expected to fail.
+**Left.** An import into such a copy needed only the backup's password, until [a later fix](activation-undoes-late-deletion.md).
 
 **Test.** `TestKeyRotationDoesNotUndoTheDeletionInALateSeal`.

@@ -10,7 +10,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestLateSealIsMergedAfterABackupWithInterimChanges(t *testing.T) {
@@ -53,8 +52,7 @@ func TestKeyRotationDoesNotUndoTheDeletionInALateSeal(t *testing.T) {
 	}
 }
 
-// The import may begin the owner's return, which a deletion would interrupt.
-func TestKnownIssueImportIntoAFormerCopyUndoesTheDeletionInALateSeal(t *testing.T) {
+func TestImportIntoAFormerCopyDoesNotUndoTheDeletionInALateSeal(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	archive := f.export(f.moveAccount(f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))))
 	f.query(f.alice.Client, getCredentials, nil) // It records the departure.
@@ -66,7 +64,7 @@ func TestKnownIssueImportIntoAFormerCopyUndoesTheDeletionInALateSeal(t *testing.
 	if !f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Deleted {
 		violation = errors.New("the deleted copy exists")
 	}
-	knownissue.ExpectFailure(t, violation)
+	f.check(violation)
 }
 
 func TestLateSealDoesNotUndoTheRemovalOfItsItems(t *testing.T) {

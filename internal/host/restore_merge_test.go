@@ -14,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // newMergeFixture has a backup in which alice has testPassword.
@@ -176,8 +175,8 @@ func TestChangeWithoutARelaySurvivesAnotherRestore(t *testing.T) {
 	f.expectPassword(testPassword+" later", testPassword)
 }
 
-// The relay replaces the first restored host's seal with one of the second, before that has read it.
-func TestKnownIssueSecondRestoreWithoutARelaySupersedesAChangeAfterTheFirst(t *testing.T) {
+// The relay receives the second restored host's seals before that has read the first one's.
+func TestSecondRestoreWithoutARelayKeepsAChangeAfterTheFirst(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.loseHostAfterInterimChange(testPassword + " later")
 	f.startWithLateRelay(func() {
@@ -186,5 +185,5 @@ func TestKnownIssueSecondRestoreWithoutARelaySupersedesAChangeAfterTheFirst(t *t
 		f.waitForRelayCursor()
 	})
 	_, err := f.signIn(f.alice.Handle, testPassword+" later")
-	knownissue.ExpectFailure(t, err)
+	f.check(err)
 }

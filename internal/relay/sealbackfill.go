@@ -232,7 +232,7 @@ func (r *Relay) storeListedSeals(hostURL string, seals []hostapi.ListedSeal, for
 				return fmt.Errorf("%d seals are not of the host's %d known accounts", *foreignCount, source.AccountCount)
 			}
 		}
-		copied[buildSealKey(hostURL, listed.DID)+backfilledSuffix] = receivedSeal{data: listed.Seal, isAdmitted: true}
+		copied[buildSealKey(hostURL, listed.DID)+backfilledSuffix] = receivedSeal{seals: [][]byte{listed.Seal}, isAdmitted: true}
 	}
 	return r.storage.seals.storeSeals(copied)
 }

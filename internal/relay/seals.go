@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"net/http"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -37,7 +37,7 @@ type sealStore struct {
 }
 
 type receivedSeal struct {
-	data       []byte
+	seals      [][]byte // None supersedes another.
 	isAdmitted bool
 }
 
@@ -50,16 +50,13 @@ func (s *sealStore) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted
 	}
 	key := buildSealKey(hostURL, did)
 	previous := s.buffered[key]
-	if bytes.Compare(seal, previous.data) > 0 {
-		previous.data = bytes.Clone(seal)
-	}
-	s.buffered[key] = receivedSeal{data: previous.data, isAdmitted: isAdmitted || previous.isAdmitted}
+	s.buffered[key] = receivedSeal{seals: addUnsupersededSeal(previous.seals, bytes.Clone(seal)), isAdmitted: isAdmitted || previous.isAdmitted}
 }
 
 // flush makes the seals durable that were added before the call.
 func (s *sealStore) flush() error { return s.storeSeals(nil) }
 
-// storeSeals makes those of the buffered seals and of copied durable that are later than the stored ones. Only an admitted
+// storeSeals makes those of the buffered seals and of copied durable that no stored one supersedes. Only an admitted
 // seal gets a new row. A former host can replace its row, since it deletes its copy after the move.
 func (s *sealStore) storeSeals(copied map[string]receivedSeal) error {
 	s.writeMutex.Lock()
@@ -68,7 +65,7 @@ func (s *sealStore) storeSeals(copied map[string]receivedSeal) error {
 	buffered := s.buffered
 	s.buffered = nil
 	s.mutex.Unlock()
-	update := s.db.NewBatch()
+	update := s.db.NewIndexedBatch()
 	defer update.Close()
 	for _, seals := range []map[string]receivedSeal{buffered, copied} {
 		for key, seal := range seals {
@@ -88,10 +85,14 @@ func (s *sealStore) addLaterSeal(update *pebble.Batch, key string, seal received
 	if err == nil && !isStored && !seal.isAdmitted {
 		stored, isStored, err = store.Get(s.db, []byte(key+backfilledSuffix))
 	}
-	if err == nil && (isStored || seal.isAdmitted) && bytes.Compare(seal.data, stored) > 0 {
-		err = update.Set([]byte(key), seal.data, nil)
+	if err != nil || !isStored && !seal.isAdmitted {
+		return err
 	}
-	return err
+	highest := stored
+	if received := slices.MaxFunc(seal.seals, bytes.Compare); bytes.Compare(received, stored) > 0 {
+		highest, err = received, update.Set([]byte(key), received, nil)
+	}
+	return errors.Join(err, updateConcurrentSeals(update, strings.TrimSuffix(key, backfilledSuffix), highest, append(seal.seals, stored)))
 }
 
 // hasStreamedSeal reports whether the account has a row that every later seal of the host's stream replaces.
@@ -103,9 +104,7 @@ func (s *sealStore) hasStreamedSeal(hostURL string, did ids.DID) (bool, error) {
 func (s *sealStore) readSealTime(hostURL string, did ids.DID) (latest ids.TID, err error) {
 	for _, suffix := range []string{"", backfilledSuffix} {
 		_, viewErr := store.View(s.db, []byte(buildSealKey(hostURL, did)+suffix), func(seal []byte) error {
-			if len(seal) >= 8 {
-				latest = max(latest, ids.TID(binary.BigEndian.Uint64(seal)))
-			}
+			latest = max(latest, firehose.ReadSealTime(seal))
 			return nil
 		})
 		err = errors.Join(err, viewErr)
@@ -126,26 +125,42 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 	if err := r.storage.seals.flush(); err != nil {
 		return err
 	}
-	prefix := buildSealKey(hostURL, "")
-	bounds := store.PrefixBounds([]byte(prefix))
-	bounds.LowerBound = []byte(buildSealKey(hostURL, cursor) + backfilledSuffix + "\x00")
-	page, byteCount := hostapi.SealList{Seals: []hostapi.ListedSeal{}}, 0
-	err = store.Scan(r.storage.db, bounds, func(key, seal []byte) error {
-		listed := hostapi.ListedSeal{DID: ids.DID(strings.TrimSuffix(string(key[len(prefix):]), backfilledSuffix)), Seal: bytes.Clone(seal)}
-		if last := len(page.Seals) - 1; last >= 0 && page.Seals[last].DID == listed.DID {
-			page.Seals[last].Seal = slices.MaxFunc([][]byte{page.Seals[last].Seal, listed.Seal}, bytes.Compare)
-			return nil
-		}
-		if byteCount >= maxSealPageBytes {
-			page.Cursor = string(page.Seals[len(page.Seals)-1].DID)
-			return store.ErrStopScan
-		}
-		page.Seals = append(page.Seals, listed)
-		byteCount += len(key) + len(seal)
-		return nil
-	})
+	page, err := r.storage.seals.listSeals(hostURL, cursor)
 	if err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, page)
+}
+
+// listSeals returns, for the accounts after cursor, each seal that no other supersedes.
+func (s *sealStore) listSeals(hostURL string, cursor ids.DID) (hostapi.SealList, error) {
+	snapshot := s.db.NewSnapshot() // A seal can move between the rows of an account.
+	defer snapshot.Close()
+	prefix := buildSealKey(hostURL, "")
+	bounds := store.PrefixBounds([]byte(prefix))
+	bounds.LowerBound = []byte(buildSealKey(hostURL, cursor) + backfilledSuffix + "\x00")
+	page, byteCount := hostapi.SealList{Seals: []hostapi.ListedSeal{}}, 0
+	err := store.Scan(snapshot, bounds, func(key, first []byte) error {
+		did := ids.DID(strings.TrimSuffix(string(key[len(prefix):]), backfilledSuffix))
+		if did == cursor {
+			return nil
+		}
+		if byteCount >= maxSealPageBytes {
+			page.Cursor = string(cursor)
+			return store.ErrStopScan
+		}
+		cursor = did
+		backfilled, _, backfilledErr := store.Get(snapshot, []byte(buildSealKey(hostURL, did)+backfilledSuffix))
+		concurrent, err := readConcurrentSeals(snapshot, buildSealKey(hostURL, did))
+		seals := [][]byte{bytes.Clone(first)}
+		for _, seal := range append(concurrent, backfilled) {
+			seals = addUnsupersededSeal(seals, seal)
+		}
+		for _, seal := range slices.Backward(seals) {
+			page.Seals = append(page.Seals, hostapi.ListedSeal{DID: did, Seal: seal})
+			byteCount += len(key) + len(seal)
+		}
+		return errors.Join(backfilledErr, err)
+	})
+	return page, err
 }

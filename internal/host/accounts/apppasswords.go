@@ -71,7 +71,7 @@ func (s *Service) addAppPassword(r *http.Request, account *state.Repo, view *app
 	text := strings.ToLower(rand.Text())
 	view.Password = strings.Join([]string{text[:4], text[4:8], text[8:12], text[12:16]}, "-")
 	view.CreatedAt = s.Committer.Clock.Now().UTC().Truncate(time.Millisecond)
-	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(_ *commit.Change, details *state.Details) error {
+	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, details *state.Details) error {
 		created := state.AppPassword{ID: 1, Name: view.Name, Hash: hashAppPassword(account.DID, view.Password), CreatedAt: view.CreatedAt, Privileged: view.Privileged}
 		for _, existing := range details.AppPasswords {
 			if existing.Name == view.Name {
@@ -84,8 +84,14 @@ func (s *Service) addAppPassword(r *http.Request, account *state.Repo, view *app
 		if created.ID > MaxAppPasswords {
 			return xrpc.InvalidRequest("the account has %d app passwords, which is the limit", MaxAppPasswords)
 		}
+		mayLackSeal, err := s.Store.MayLackSeal(account.DID)
+		if claims := s.Auth.FindClaims(r); mayLackSeal && claims != nil {
+			if index := change.Current.FindSession(claims.SessionID); index >= 0 {
+				created.Creator = new(change.Current.Sessions[index])
+			}
+		}
 		details.AppPasswords = slices.Insert(details.AppPasswords, created.ID-1, created)
-		return nil
+		return err
 	})
 	return err
 }

@@ -77,6 +77,7 @@ func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmatio
 	if normalizeEmail(text) == confirmation.Account.Email {
 		_, err := s.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
 			change.RenewSeal = true // For CheckNotOvertaken.
+			change.AssignedFields = append(change.AssignedFields, state.FieldEmail)
 			return s.Redeem(change, confirmation)
 		})
 		return err

@@ -111,9 +111,6 @@ func (p *Preferences) deriveViewerState() (derived ViewerState, err error) {
 	if err := cmp.Or(p.readItem(MutesType, mutes), p.readItem(BookmarksType, &bookmarks)); err != nil {
 		return derived, err
 	}
-	if len(mutes.DIDs)+len(mutes.RepostDIDs)+len(mutes.QuoteDIDs)+len(mutes.Threads) > MaxMutes || len(mutes.Lists) > MaxMutedLists {
-		return derived, xrpc.InvalidRequest("an account can mute at most %d accounts and threads, and %d lists", MaxMutes, MaxMutedLists)
-	}
 	for _, bookmark := range bookmarks.Items {
 		derived.BookmarkURIs = append(derived.BookmarkURIs, bookmark.URI)
 	}
@@ -254,26 +251,46 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assigne
 			return err
 		}
 		preferences := Preferences{Items: []map[string]json.RawMessage{}}
-		if err := b.readJSONRow(state.PreferencesKey(did), &preferences); err != nil {
+		row, err := b.Store.ReadRow(state.PreferencesKey(did))
+		if row != nil {
+			err = json.Unmarshal(row, &preferences)
+		}
+		if err != nil {
 			return err
 		}
+		previousUsage, _ := preferences.measureUsage(len(row)) // An earlier format has accepted malformed mutes.
 		if err := modify(&preferences, change.Current); err != nil {
 			return err
 		}
 		change.AssignedFields = assignedFields
 		b.setPreferencesTime(r, change)
-		return setPreferences(change.Command, preferences)
+		return setPreferences(change.Command, preferences, previousUsage)
 	})
 	return err
 }
 
-func setPreferences(command *state.Command, preferences Preferences) error {
-	row, err := xrpc.MarshalUnescaped(preferences)
-	if len(row) > MaxPreferencesBytes { // Clients must be able to write back what they read.
+// preferenceUsage holds the quantities that have a limit.
+type preferenceUsage struct{ byteCount, muteCount, mutedListCount int }
+
+// measureUsage takes the length of the row that encodes p.
+func (p *Preferences) measureUsage(byteCount int) (preferenceUsage, error) {
+	var mutes Mutes
+	err := p.readItem(MutesType, &mutes)
+	return preferenceUsage{byteCount, len(mutes.DIDs) + len(mutes.RepostDIDs) + len(mutes.QuoteDIDs) + len(mutes.Threads), len(mutes.Lists)}, err
+}
+
+// setPreferences lets preferences shrink that the merge of two seals has taken above a limit.
+func setPreferences(command *state.Command, preferences Preferences, previous preferenceUsage) error {
+	row, encodingErr := xrpc.MarshalUnescaped(preferences)
+	usage, err := preferences.measureUsage(len(row))
+	if len(row) > max(MaxPreferencesBytes, previous.byteCount) { // Clients must be able to write back what they read.
 		return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(row), MaxPreferencesBytes)
 	}
+	if usage.muteCount > max(MaxMutes, previous.muteCount) || usage.mutedListCount > max(MaxMutedLists, previous.mutedListCount) {
+		return xrpc.InvalidRequest("an account can mute at most %d accounts and threads, and %d lists", MaxMutes, MaxMutedLists)
+	}
 	command.Set(state.PreferencesKey(command.DID), row)
-	return cmp.Or(err, setViewerState(command, preferences))
+	return cmp.Or(encodingErr, err, setViewerState(command, preferences))
 }
 
 // RestorePreferences stores a row of preferences, which may be empty, and what is derived from it.

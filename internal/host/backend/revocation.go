@@ -58,7 +58,7 @@ func (b *Backend) RevokeFormerAccess(r *http.Request, account *state.Repo) error
 	}
 	claims := b.Auth.FindClaims(r)
 	_, err := b.UpdateDetailsAsOwner(r, account, func(change *commit.Change, details *state.Details) error {
-		details.AppPasswords = nil
+		details.AppPasswords, change.AssignedFields = nil, []state.Field{state.FieldAppPasswords}
 		change.Account.EndSessions(func(id int64) bool { return claims == nil || id != claims.SessionID })
 		return nil
 	})

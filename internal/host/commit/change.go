@@ -23,6 +23,7 @@ const maxImportedRevisionLead = 5 * time.Minute
 // A change of status or handle is announced by itself.
 type Change struct {
 	*state.Command
+	state.Intent
 	// Current is the state before the change. For a new account, only its DID is set.
 	Current *state.Repo
 	// AnnounceIdentity emits an #identity event even if the handle is the same.
@@ -35,14 +36,6 @@ type Change struct {
 	PublishHead bool
 	// RenewSeal issues a seal even if nothing in it has changed.
 	RenewSeal bool
-	// IsDerived marks a change that follows from an identity. Its seal is deferred while state.Store.MayLackSeal.
-	IsDerived bool
-	// IsDeactivation overtakes an earlier activation, even if the status stays the same.
-	IsDeactivation bool
-	// PasswordReset is state.FieldResetByEmail, state.FieldResetByAdministrator or empty.
-	PasswordReset state.Field
-	// AssignedFields are set by the request even if their stored value stays the same, since a missing seal can have another.
-	AssignedFields []state.Field
 	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
 	// again instead.
 	IsRecovery    bool

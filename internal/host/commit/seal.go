@@ -41,7 +41,7 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	}
 	isInterim := mayLackSeal && change.Current.Version != 0 && !change.Current.Deleted && !change.Account.Deleted
 	if isInterim {
-		if change.DeferSeal(); change.IsDerived && previous.GetInterim() == nil {
+		if change.DeferSeal(); change.IsDerived && !previous.IsInterim() {
 			return nil, nil
 		}
 	}
@@ -51,33 +51,18 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	if err := c.store.CompleteSeal(seal, func(key []byte) ([]byte, error) { return c.readChangedRow(change, key) }); err != nil {
 		return nil, err
 	}
-	if !isInterim && seal.GetInterim() == nil {
-		return seal, nil
+	if isInterim {
+		startTime, err := c.store.ReadDeferralStart()
+		err = cmp.Or(err, seal.RecordChange(previous, startTime, change.Intent))
+		change.Set(state.DetailsKey(change.DID), seal.Details)
+		return seal, err
 	}
 	details, err := state.DecodeDetails(seal.Details)
-	if details.Interim = nil; isInterim {
-		startTime, readErr := c.store.ReadDeferralStart()
-		details.Interim = state.NewInterim(previous, startTime, issuedAt)
-		seal.IssuedAt = previous.IssuedAt + details.Interim.GetSealTimeStep()
-		err = cmp.Or(err, readErr, change.recordFields(details.Interim, previous, seal))
+	if err == nil && details.ClearInterim() {
+		err = change.SetDetails(details)
+		seal.Details, _ = change.FindRow(state.DetailsKey(change.DID))
 	}
-	err = cmp.Or(err, change.SetDetails(details))
-	seal.Details, _ = change.FindRow(state.DetailsKey(change.DID))
 	return seal, err
-}
-
-// recordFields adds what an owner or an administrator changes with c to interim.
-func (c *Change) recordFields(interim *state.Interim, before, after *state.Seal) error {
-	if c.IsDerived {
-		return nil
-	}
-	for _, field := range c.AssignedFields {
-		interim.AddAssignedField(field)
-	}
-	if interim.AddPasswordReset(c.PasswordReset, before.Account.Email); c.IsDeactivation {
-		interim.AddField(state.FieldDeactivated)
-	}
-	return interim.AddDifferences(before, after)
 }
 
 // readChangedRow returns the value that key has after change.

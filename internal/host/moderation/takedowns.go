@@ -110,7 +110,7 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	t.account, err = s.UpdateDetailsAsAdministrator(r, t.account.DID, func(change *commit.Change, details *state.Details) error {
-		change.AssignedFields = listAssignedFields(t, input)
+		change.AssignedFields, change.Authority = listAssignedFields(t, input), state.AuthorityAdministrator
 		if t.item == "" {
 			change.IsDeactivation = input.Deactivated != nil && input.Deactivated.Applied
 			return updateAccountStatus(change.Account, input)

@@ -34,7 +34,7 @@ func (c *comparison) restoreAccounts() error {
 // updateFromSeal does nothing if a later seal of the account supersedes seal.
 func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*commit.Change, *state.Seal) error) error {
 	_, err := c.Committer.Update(did, func(change *commit.Change) error {
-		combined, err := c.combineWithStored(change.Current.Account, seal)
+		combined, err := c.combineWithStored(change.Current.Account, seal, c.getCheckedReturn)
 		if change.IsRecovery = true; err != nil || combined == nil {
 			return cmp.Or(err, errUnchanged)
 		}
@@ -47,12 +47,12 @@ func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*
 }
 
 // combineWithStored returns nil if account reflects seal.
-func (c *comparison) combineWithStored(account *state.Account, seal *state.Seal) (*state.Seal, error) {
+func (c *comparison) combineWithStored(account *state.Account, seal *state.Seal, hasReturned state.ReturnCheck) (*state.Seal, error) {
 	stored, err := c.Store.ReadSeal(account)
 	if err != nil || stored.Reflects(seal) {
 		return nil, err
 	}
-	return state.CombineSeals(stored, seal)
+	return state.CombineSeals(stored, seal, hasReturned)
 }
 
 var errUnchanged = errors.New("the account needs no change")
@@ -72,7 +72,11 @@ func (c *comparison) releaseNames(change *commit.Change, seal *state.Seal) error
 	if !account.NeedsNewSeal(change.Current.Account) {
 		return errUnchanged
 	}
-	return nil
+	if !seal.IsInterim() {
+		return nil
+	}
+	stored, err := c.Store.ReadSeal(change.Current.Account) // applySeal merges it again.
+	return errors.Join(err, change.PreserveBaseAccess(stored))
 }
 
 func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
@@ -81,7 +85,7 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	if err != nil {
 		return err
 	}
-	if seal.GetInterim() != nil {
+	if seal.IsInterim() {
 		change.DeferSeal()
 	}
 	if change.RecoveredSeal = seal; account.Deleted {

@@ -31,6 +31,7 @@ type comparison struct {
 	seals map[ids.DID]*state.Seal
 	// identityChecks is empty unless isLate.
 	identityChecks map[ids.DID]identityCheck
+	returns        map[returnKey]bool
 	// listedSeals holds, by relay, the time of each seal that it has listed. A relay that keeps none is absent.
 	listedSeals map[string]map[ids.DID]ids.TID
 	// generation is the highest one in any seal.
@@ -73,6 +74,7 @@ func (s *Service) newComparison(options comparisonOptions) *comparison {
 		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}), unsignedRevs: make(map[ids.DID]ids.TID),
 		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
 		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row), identityChecks: make(map[ids.DID]identityCheck),
+		returns: make(map[returnKey]bool),
 	}
 }
 
@@ -138,6 +140,9 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 	if c.commitCount == 0 && len(c.seals) == 0 && len(c.provenRevs) == 0 {
 		return nil
 	}
+	if err := c.checkReturns(ctx); err != nil {
+		return err
+	}
 	if c.isLate {
 		if err := c.checkIdentities(ctx); err != nil {
 			return err
@@ -173,7 +178,7 @@ func (c *comparison) readSeals(ctx context.Context, relay hostapi.Client) error 
 		}
 		c.listedSeals[relay.XRPC.BaseURL] = listedSeals
 		for index := 0; index < len(page.Seals) && err == nil; index++ {
-			err = c.noteSeal(page.Seals[index], listedSeals)
+			err = c.noteSeal(ctx, page.Seals[index], listedSeals)
 		}
 		if err != nil || page.Cursor == "" {
 			return err
@@ -182,20 +187,20 @@ func (c *comparison) readSeals(ctx context.Context, relay hostapi.Client) error 
 	}
 }
 
-func (c *comparison) noteSeal(listed hostapi.ListedSeal, listedSeals map[ids.DID]ids.TID) error {
+func (c *comparison) noteSeal(ctx context.Context, listed hostapi.ListedSeal, listedSeals map[ids.DID]ids.TID) error {
 	seal, err := c.Store.GetSecrets().DecryptSeal(listed.DID, listed.Seal)
 	if err != nil {
 		c.sealLogging.Do(func() { c.Logger.Warn("ignoring a seal that this host did not issue", "did", listed.DID, "error", err) })
 		return nil
 	}
-	if listedSeals[listed.DID] = seal.IssuedAt; seal.Extension != nil {
+	if listedSeals[listed.DID] = max(listedSeals[listed.DID], seal.IssuedAt); seal.Extension != nil {
 		c.generation = max(c.generation, seal.Extension.Generation)
 	}
 	stored, err := c.Store.ReadSeal(&state.Account{DID: listed.DID})
 	if err != nil || stored.Reflects(seal) {
 		return err
 	}
-	c.seals[listed.DID], err = state.CombineSeals(seal, cmp.Or(c.seals[listed.DID], seal))
+	c.seals[listed.DID], err = state.CombineSeals(seal, cmp.Or(c.seals[listed.DID], seal), c.newReturnCheck(ctx))
 	return err
 }
 

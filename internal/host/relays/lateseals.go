@@ -31,7 +31,7 @@ func (c *comparison) checkIdentities(ctx context.Context) error {
 		if account := c.Store.GetRepo(did); account != nil {
 			stored = account.Account
 		}
-		seal, err := c.combineWithStored(stored, seal)
+		seal, err := c.combineWithStored(stored, seal, c.getCheckedReturn)
 		if err != nil {
 			return err
 		}

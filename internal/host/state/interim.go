@@ -1,141 +1,207 @@
 package state
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
+	"maps"
 	"reflect"
-	"slices"
+	"strconv"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-// Interim lists the changes of an account while MayLackSeal, so that CombineSeals can apply them to the missing seal.
-// The IssuedAt of their seals stays below that seal's, which its relay would otherwise discard.
-// See journal/account-change-supersedes-late-seal.md.
+// Interim records the changes of an account while MayLackSeal, so that CombineSeals can merge them with the missing seals.
+// See journal/concurrent-seals.md.
 type Interim struct {
-	// The account lacks any seal whose time is above BaseTime and below FirstChangeTime.
-	BaseTime        ids.TID `json:"baseTime,omitzero"`
-	FirstChangeTime ids.TID `json:"firstChangeTime"`
-	LastChangeTime  ids.TID `json:"lastChangeTime"`
-	// PasswordDigest identifies the password at BaseTime.
-	PasswordDigest string `json:"passwordDigest"`
-	// Fields is sorted. It holds field names, and results of formatItemField.
-	Fields []Field `json:"fields,omitempty"`
-	// Previous lists the changes up to BaseTime, which precede a start of the host. That start may have been from a backup.
-	Previous *Interim `json:"previous,omitempty"`
+	firehose.SealVersion
+	// ChangeTimes holds the time of the last assignment of each field since Base.
+	ChangeTimes map[Field]ids.TID `json:"changeTimes,omitempty"`
+	// BaseAccess is the state at Base, and AccessLog its changes in the order of their times.
+	BaseAccess accessState    `json:"baseAccess"`
+	AccessLog  []accessChange `json:"accessLog,omitempty"`
 }
 
 // Field names a part of a seal that CombineSeals takes from one side.
 type Field string
 
-// Fields that record a replacement of the password without the previous one.
-const (
-	FieldResetByEmail         Field = "resetByEmail"
-	FieldResetByAdministrator Field = "resetByAdministrator"
-)
-
-// Fields that a request records even if it leaves their value unchanged.
+// Fields that a request assigns even if it leaves their value unchanged.
 const (
 	FieldDeactivated Field = "deactivated"
 	FieldTakendown   Field = "takendown"
+	FieldEmail       Field = "email"
+	// FieldAppPasswords revokes every earlier app password.
+	FieldAppPasswords Field = "app"
+	// FieldArrival records a step of a move from another host.
+	FieldArrival Field = "arrival"
 )
 
-// FieldArrival records a step of a move from another host.
-const FieldArrival Field = "arrival"
-
 const (
-	fieldEmailAfterReset Field = "emailAfter" // Its items are the fields of the resets that preceded a change of the address.
-	fieldHandle          Field = "handle"
-	fieldEmail           Field = "email"
-	fieldPassword        Field = "password"
-	fieldHosting         Field = "hosting" // See copyHosting.
-	fieldAppPasswords    Field = "app"
-	fieldTakedowns       Field = "item"
-	fieldPreferences     Field = "pref"
+	fieldHandle      Field = "handle"
+	fieldPassword    Field = "password"
+	fieldHosting     Field = "hosting" // See copyHosting.
+	fieldSessions    Field = "session"
+	fieldTakedowns   Field = "item"
+	fieldPreferences Field = "pref"
 
-	// maxItemFields bounds a seal's size. Beyond it, a change of an item counts as one of its whole list.
-	maxItemFields = 256
-	// maxInterimCount bounds the chain of Interim.Previous.
-	maxInterimCount = 8
-	// firstInterimStep is a quarter of a microsecond. See GetSealTimeStep.
+	// maxInterimSealBytes leaves room for the changes that RecordChange never refuses.
+	maxInterimSealBytes = firehose.MaxSealSize - 20<<10
+	maxAccessLogLength  = 128
+	// firstInterimStep is a quarter of a microsecond. See RecordChange.
 	firstInterimStep = 128 * SealTimeStep
 )
 
+// Intent is what the difference between two seals does not show of a request.
+type Intent struct {
+	// Authority is the credential with which it has changed the password or activated the account.
+	Authority Authority
+	// AssignedFields are set even if their stored value stays the same, since a missing seal can have another.
+	AssignedFields []Field
+	// IsDerived marks a change that follows from an identity. Its seal is deferred while Store.MayLackSeal.
+	IsDerived bool
+	// IsDeactivation overtakes an earlier activation, even if the status stays the same.
+	IsDeactivation bool
+}
+
+// decodeDetails returns the Details of s, with an Interim even if s has no change since its Base.
+func (s *Seal) decodeDetails() (Details, error) {
+	details, err := DecodeDetails(s.Details)
+	if details.Interim == nil {
+		details.Interim = &Interim{SealVersion: firehose.SealVersion{Base: s.IssuedAt}, BaseAccess: newAccessState(s.Account, details)}
+	}
+	interim := details.Interim
+	if interim.Branches == nil {
+		interim.Branches = make(map[ids.TID]ids.TID)
+	}
+	if interim.ChangeTimes == nil {
+		interim.ChangeTimes = make(map[Field]ids.TID)
+	}
+	if details.LegacyInterim != nil {
+		details.LegacyInterim.addTo(interim, newAccessState(s.Account, details))
+		details.LegacyInterim = nil
+	}
+	return details, err
+}
+
+// GetVersion returns the changes that s includes.
+func (s *Seal) GetVersion() firehose.SealVersion {
+	details, _ := s.decodeDetails() // The host has encoded them.
+	return details.Interim.SealVersion
+}
+
 // GetTime returns when the last change in s was made.
-func (s *Seal) GetTime() ids.TID {
-	if interim := s.GetInterim(); interim != nil {
-		return interim.LastChangeTime
-	}
-	return s.IssuedAt
+func (s *Seal) GetTime() ids.TID { return s.GetVersion().GetTime() }
+
+// IsInterim reports whether s has a change that was made while MayLackSeal.
+func (s *Seal) IsInterim() bool { return len(s.GetVersion().Branches) > 0 }
+
+// GetArrivalTime returns the time of the last FieldArrival, or 0.
+func (s *Seal) GetArrivalTime() ids.TID {
+	details, _ := s.decodeDetails() // The host has encoded them.
+	return details.Interim.ChangeTimes[FieldArrival]
 }
 
-// GetInterim returns Details.Interim.
-func (s *Seal) GetInterim() *Interim {
-	details, _ := DecodeDetails(s.Details) // The host has encoded them.
-	return details.Interim
-}
-
-// Reflects reports whether other adds nothing to s.
+// Reflects is firehose.SupersedesSeal for decrypted seals.
 func (s *Seal) Reflects(other *Seal) bool {
-	interim, otherTime := s.GetInterim(), other.GetTime()
-	if otherTime == s.GetTime() { // A merge raises only IssuedAt.
-		return other.IssuedAt <= s.IssuedAt
-	}
-	return otherTime < s.GetTime() && !slices.ContainsFunc(interim.listChain(), func(element *Interim) bool {
-		return element.BaseTime < otherTime && otherTime < element.FirstChangeTime
-	})
+	version, otherVersion := s.GetVersion(), other.GetVersion()
+	return version.Includes(otherVersion) && (other.IssuedAt <= s.IssuedAt || !otherVersion.Includes(version))
 }
 
-// NewInterim returns the Interim of a change at changeTime that follows previous, on a host that runs since startTime.
-func NewInterim(previous *Seal, startTime, changeTime ids.TID) *Interim {
-	interim := previous.GetInterim()
-	if interim == nil || interim.LastChangeTime < startTime {
-		if len(interim.listChain()) >= maxInterimCount {
-			interim = interim.flattenAfter(0)
+// PreserveBaseAccess stores Interim.BaseAccess, so that a change of the stored account by c does not affect a later merge.
+func (c *Command) PreserveBaseAccess(stored *Seal) error {
+	details, err := stored.decodeDetails()
+	return errors.Join(err, c.SetDetails(details))
+}
+
+// RecordChange makes s, which follows previous, a seal of the branch that began at startTime. It lowers IssuedAt to just
+// above that of previous, because a relay of an earlier release keeps only the highest, and may have a missing seal.
+func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) error {
+	before, beforeErr := previous.decodeDetails()
+	after, afterErr := DecodeDetails(s.Details)
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return err
+	}
+	interim, changeTime := before.Interim, s.IssuedAt
+	previousFieldCount, previousLogLength := len(interim.ChangeTimes), len(interim.AccessLog)
+	interim.Branches[startTime], s.IssuedAt = changeTime, previous.IssuedAt+SealTimeStep
+	if len(interim.Branches) == 1 { // Later branches stay below the lost seals that continued this one.
+		s.IssuedAt = previous.IssuedAt + firstInterimStep
+	}
+	var fields []Field
+	if !intent.IsDerived {
+		interim.recordAccess(newAccessState(previous.Account, before), newAccessState(s.Account, after), changeTime, intent)
+		fields = append(listChangedFields(previous, s, before, after, startTime), intent.AssignedFields...)
+	}
+	isLimited := false
+	for _, field := range fields {
+		if field != FieldDeactivated && field != FieldEmail { // recordAccess has dealt with those.
+			interim.ChangeTimes[field] = changeTime
 		}
-		interim = &Interim{BaseTime: previous.GetTime(), FirstChangeTime: changeTime, PasswordDigest: computeShortDigest(previous.Account.PasswordHash), Previous: interim}
+		isLimited = isLimited || field.isItemOf(fieldPreferences) || field.isItemOf(FieldAppPasswords) && len(after.AppPasswords) >= len(before.AppPasswords)
 	}
-	interim.LastChangeTime = changeTime
-	return interim
+	after.Interim, after.LegacyInterim = interim, nil
+	var err error
+	s.Details, err = json.Marshal(after)
+	// Takedowns, deactivations, sign-outs, password resets and revocations of stored app passwords are never refused.
+	if isLimited && len(interim.ChangeTimes) > previousFieldCount && s.estimateSize() > max(maxInterimSealBytes, previous.estimateSize()) ||
+		intent.Authority == AuthorityPassword && len(interim.AccessLog) > max(maxAccessLogLength, previousLogLength) {
+		return xrpc.Unavailable("this host has not reached one of its relays since its start, and %s has as many changes as it can merge with that relay's copy", s.Account.DID)
+	}
+	return err
 }
 
-// GetSealTimeStep returns the increment of IssuedAt. It is smaller after another start, so that the seals of a host whose
-// backup has an Interim stay below the lost ones that continued it.
-func (i *Interim) GetSealTimeStep() ids.TID {
-	if i.Previous == nil {
-		return firstInterimStep
-	}
-	return SealTimeStep
-}
-
-// listChain returns i and its predecessors, latest first. It accepts nil.
-func (i *Interim) listChain() (chain []*Interim) {
-	for element := i; element != nil; element = element.Previous {
-		chain = append(chain, element)
-	}
-	return chain
-}
-
-// flattenAfter returns one Interim with the changes of i and of its predecessors that begin after sealTime.
-func (i *Interim) flattenAfter(sealTime ids.TID) *Interim {
-	flat := &Interim{LastChangeTime: i.LastChangeTime}
-	for _, element := range i.listChain() {
-		if element.FirstChangeTime > sealTime {
-			flat.BaseTime, flat.FirstChangeTime, flat.PasswordDigest = element.BaseTime, element.FirstChangeTime, element.PasswordDigest
-			flat.Fields = append(flat.Fields, element.Fields...)
+// listChangedFields omits the fields of accessState.
+func listChangedFields(previous, next *Seal, before, after Details, startTime ids.TID) (fields []Field) {
+	var beforeHosting, afterHosting Account
+	copyHosting(&beforeHosting, previous.Account)
+	copyHosting(&afterHosting, next.Account)
+	for field, isChanged := range map[Field]bool{
+		FieldTakendown: previous.Account.Takendown != next.Account.Takendown,
+		fieldHandle:    previous.Account.Handle != next.Account.Handle,
+		fieldHosting:   afterHosting.NeedsNewSeal(&beforeHosting) || !reflect.DeepEqual(before.Moves, after.Moves) || before.PendingImport != after.PendingImport,
+	} {
+		if isChanged {
+			fields = append(fields, field)
 		}
 	}
-	slices.Sort(flat.Fields)
-	flat.Fields = slices.Compact(flat.Fields)
-	return flat
+	for _, session := range previous.Account.Sessions {
+		// No other branch has a session that began in this one.
+		if session.RefreshedAt <= startTime.Time().Unix() && next.Account.FindSession(session.ID) < 0 {
+			fields = append(fields, formatSessionField(session.ID))
+		}
+	}
+	fields = appendChangedItems(fields, FieldAppPasswords, before.AppPasswords, after.AppPasswords, getAppPasswordKey)
+	fields = appendChangedItems(fields, fieldTakedowns, before.Takedowns, after.Takedowns, getTakedownKey)
+	return appendChangedItems(fields, fieldPreferences, splitPreferences(previous.Extension), splitPreferences(next.Extension), preferencePart.getKey)
+}
+
+// joinInterims returns the changes of both that follow the Base of primary, which must not be the lower one.
+func joinInterims(primary, secondary *Interim) *Interim {
+	return &Interim{
+		SealVersion: firehose.SealVersion{Base: primary.Base, Branches: joinTimes(primary.Base, primary.Branches, secondary.Branches)},
+		ChangeTimes: joinTimes(primary.Base, primary.ChangeTimes, secondary.ChangeTimes),
+		BaseAccess:  primary.BaseAccess,
+		AccessLog:   joinAccessLogs(primary.Base, primary.AccessLog, secondary.AccessLog),
+	}
+}
+
+func joinTimes[Key comparable](base ids.TID, primary, secondary map[Key]ids.TID) map[Key]ids.TID {
+	joined := maps.Clone(primary)
+	for key, changeTime := range secondary {
+		if changeTime > max(base, joined[key]) {
+			joined[key] = changeTime
+		}
+	}
+	return joined
 }
 
 // FormatAppPasswordField names every app password with name.
 func FormatAppPasswordField(name string) Field {
-	return formatItemField(fieldAppPasswords, "name "+name)
+	return formatItemField(FieldAppPasswords, "name "+name)
 }
 
 // FormatTakedownField names an element of Details.Takedowns.
@@ -146,99 +212,19 @@ func FormatPreferenceField(itemType, member, elementID string) Field {
 	return formatItemField(fieldPreferences, preferencePart{itemType: itemType, member: member, elementID: elementID}.getKey())
 }
 
-// AddAssignedField is AddField, but applies maxItemFields.
-func (i *Interim) AddAssignedField(field Field) {
-	if list, _, isItem := strings.Cut(string(field), " "); isItem && !i.hasField(field) && i.countItems(Field(list)) >= maxItemFields {
-		field = Field(list)
-	}
-	i.AddField(field)
-}
-
-func (i *Interim) countItems(list Field) int {
-	start, _ := slices.BinarySearch(i.Fields, list+" ")
-	end, _ := slices.BinarySearch(i.Fields, list+"!")
-	return end - start
-}
-
-// AddPasswordReset ignores an empty reset. email is the account's address at that time.
-func (i *Interim) AddPasswordReset(reset Field, email string) {
-	if i.AddField(reset); reset == FieldResetByEmail && !i.hasField(fieldEmail) {
-		i.AddField(formatItemField(reset, email))
-	}
-}
-
-// addEmailAfterResets records which resets precede a change of previousEmail.
-func (i *Interim) addEmailAfterResets(previousEmail string) {
-	for _, reset := range listResetFields(previousEmail) {
-		if i.flattenAfter(0).hasField(reset) {
-			i.AddField(formatItemField(fieldEmailAfterReset, string(reset)))
-		}
-	}
-}
-
-// hasEmailAfterReset reports whether the address was changed after a reset by the administrator or through validEmail.
-func (i *Interim) hasEmailAfterReset(validEmail string) bool {
-	return slices.ContainsFunc(listResetFields(validEmail), func(reset Field) bool {
-		return i.hasField(reset) && i.hasItem(fieldEmailAfterReset, string(reset))
-	})
-}
-
-func listResetFields(email string) []Field {
-	return []Field{FieldResetByAdministrator, formatItemField(FieldResetByEmail, email)}
-}
-
-// AddField ignores an empty field.
-func (i *Interim) AddField(field Field) {
-	if index, isPresent := slices.BinarySearch(i.Fields, field); !isPresent && field != "" {
-		i.Fields = slices.Insert(i.Fields, index, field)
-	}
-}
-
-func (i *Interim) hasField(field Field) bool {
-	_, isPresent := slices.BinarySearch(i.Fields, field)
-	return isPresent
-}
-
-func (i *Interim) hasItem(list Field, key string) bool {
-	return i.hasField(list) || i.hasField(formatItemField(list, key))
+func formatSessionField(id int64) Field {
+	return formatItemField(fieldSessions, strconv.FormatInt(id, 10))
 }
 
 func formatItemField(list Field, key string) Field {
 	return list + " " + Field(computeShortDigest([]byte(key)))
 }
 
+func (f Field) isItemOf(list Field) bool { return strings.HasPrefix(string(f), string(list)+" ") }
+
 func computeShortDigest(data []byte) string {
 	digest := sha256.Sum256(data)
 	return hex.EncodeToString(digest[:8])
-}
-
-// AddDifferences adds the fields in which two seals differ.
-func (i *Interim) AddDifferences(before, after *Seal) error {
-	beforeDetails, beforeErr := DecodeDetails(before.Details)
-	afterDetails, afterErr := DecodeDetails(after.Details)
-	var beforeHosting, afterHosting Account
-	copyHosting(&beforeHosting, before.Account)
-	copyHosting(&afterHosting, after.Account)
-	for field, isChanged := range map[Field]bool{
-		FieldDeactivated: before.Account.Deactivated != after.Account.Deactivated,
-		FieldTakendown:   before.Account.Takendown != after.Account.Takendown,
-		fieldHandle:      before.Account.Handle != after.Account.Handle,
-		fieldEmail:       before.Account.Email != after.Account.Email || beforeDetails.EmailConfirmed != afterDetails.EmailConfirmed,
-		fieldPassword:    !bytes.Equal(before.Account.PasswordHash, after.Account.PasswordHash),
-		fieldHosting: afterHosting.NeedsNewSeal(&beforeHosting) || !reflect.DeepEqual(beforeDetails.Moves, afterDetails.Moves) ||
-			beforeDetails.PendingImport != afterDetails.PendingImport,
-	} {
-		if isChanged {
-			i.AddField(field)
-		}
-	}
-	if before.Account.Email != after.Account.Email {
-		i.addEmailAfterResets(before.Account.Email)
-	}
-	addChangedItems(i, fieldAppPasswords, beforeDetails.AppPasswords, afterDetails.AppPasswords, getAppPasswordKey)
-	addChangedItems(i, fieldTakedowns, beforeDetails.Takedowns, afterDetails.Takedowns, getTakedownKey)
-	addChangedItems(i, fieldPreferences, splitPreferences(before.Extension), splitPreferences(after.Extension), preferencePart.getKey)
-	return errors.Join(beforeErr, afterErr)
 }
 
 // copyHosting copies the fields that a move or a key rotation changes together.
@@ -251,7 +237,7 @@ func copyHosting(destination, source *Account) {
 func getAppPasswordKey(password AppPassword) string { return string(password.Hash) }
 func getTakedownKey(item string) string             { return item }
 
-func addChangedItems[Item any](interim *Interim, list Field, before, after []Item, getKey func(Item) string) {
+func appendChangedItems[Item any](fields []Field, list Field, before, after []Item, getKey func(Item) string) []Field {
 	versions := make(map[string][2][]Item)
 	for side, items := range [][]Item{before, after} {
 		for _, item := range items {
@@ -260,16 +246,10 @@ func addChangedItems[Item any](interim *Interim, list Field, before, after []Ite
 			versions[getKey(item)] = pair
 		}
 	}
-	var changed []Field
 	for key, pair := range versions {
-		if !reflect.DeepEqual(pair[0], pair[1]) && !interim.hasItem(list, key) {
-			changed = append(changed, formatItemField(list, key))
+		if !reflect.DeepEqual(pair[0], pair[1]) {
+			fields = append(fields, formatItemField(list, key))
 		}
 	}
-	if interim.countItems(list)+len(changed) > maxItemFields {
-		changed = []Field{list}
-	}
-	for _, field := range changed {
-		interim.AddField(field)
-	}
+	return fields
 }

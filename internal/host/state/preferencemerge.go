@@ -3,12 +3,13 @@ package state
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-// MaxPreferencesBytes bounds the row at PreferencesKey.
+// MaxPreferencesBytes bounds the growth of the row at PreferencesKey.
 const MaxPreferencesBytes = 256 << 10
 
 // privateTypePrefix begins the $type of mutes, bookmarks and drafts, whose elements are changed individually.
@@ -18,6 +19,7 @@ const privateTypePrefix = "app.bsky.actor.defs#mumble"
 type preferencePart struct {
 	itemType, member, elementID string
 	value                       json.RawMessage
+	sortID                      string // The element's member id, if it has one.
 }
 
 func (p preferencePart) getKey() string { return p.itemType + " " + p.member + " " + p.elementID }
@@ -44,7 +46,7 @@ func splitPreferences(extension *SealExtension) (parts []preferencePart) {
 			for _, element := range elements {
 				var names struct{ URI, ID string }
 				_ = json.Unmarshal(element, &names)
-				parts = append(parts, preferencePart{itemType, member, cmp.Or(names.URI, names.ID, string(element)), element})
+				parts = append(parts, preferencePart{itemType, member, cmp.Or(names.URI, names.ID, string(element)), element, names.ID})
 			}
 		}
 	}
@@ -73,14 +75,18 @@ func joinPreferences(parts []preferencePart) ([]byte, error) {
 	return xrpc.MarshalUnescaped(map[string]any{"preferences": items})
 }
 
-// mergeExtensions returns later if either seal lacks the preferences, or the result would exceed MaxPreferencesBytes.
-func mergeExtensions(interim *Interim, earlier, later *SealExtension) *SealExtension {
-	if earlier == nil || later == nil || len(earlier.PreferencesDigest)+len(later.PreferencesDigest) > 0 {
-		return later
+// mergeExtensions returns that of m.secondary if either seal lacks the preferences. The result can exceed MaxPreferencesBytes.
+func (m sealMerge) mergeExtensions() *SealExtension {
+	primary, secondary := m.primary.Extension, m.secondary.Extension
+	if primary == nil || secondary == nil || len(primary.PreferencesDigest)+len(secondary.PreferencesDigest) > 0 {
+		return secondary
 	}
-	row, err := joinPreferences(mergeItems(interim, fieldPreferences, splitPreferences(earlier), splitPreferences(later), preferencePart.getKey))
-	if err != nil || len(row) > MaxPreferencesBytes {
-		return later
+	parts := mergeItems(m, fieldPreferences, splitPreferences(primary), splitPreferences(secondary), preferencePart.getKey)
+	// The pages of bookmarks and drafts require this order.
+	slices.SortStableFunc(parts, func(a, b preferencePart) int { return cmp.Compare(a.sortID, b.sortID) })
+	row, err := joinPreferences(parts)
+	if err != nil {
+		return secondary
 	}
-	return &SealExtension{Generation: later.Generation, Preferences: row}
+	return &SealExtension{Generation: max(primary.Generation, secondary.Generation), Preferences: row}
 }

@@ -22,7 +22,7 @@ import (
 // Seal is the state of an account that no commit holds. The host publishes it encrypted and authenticated, and relays
 // keep the latest, so a restored host recovers it without trusting them. See journal/host-restore.md.
 type Seal struct {
-	// IssuedAt orders the seals of one account. It is the only field that others can read.
+	// IssuedAt orders the seals of one history of an account. Others can read only it and the result of GetVersion.
 	IssuedAt ids.TID
 	// Rev is the highest revision that the account had at that time.
 	Rev     ids.TID
@@ -43,7 +43,7 @@ const SealTimeStep = 2
 type SealExtension struct {
 	// Generation is the result of ReadGeneration.
 	Generation ids.TID
-	// Preferences is a row. If it does not fit in a seal, only PreferencesDigest is set.
+	// Preferences is a row. If it did not fit in an encrypted seal, only PreferencesDigest is set.
 	Preferences, PreferencesDigest []byte
 }
 
@@ -76,17 +76,18 @@ func (s *Store) CompleteSeal(seal *Seal, readRow func(key []byte) ([]byte, error
 	if seal.Account.Deleted {
 		return generationErr
 	}
-	preferences, err := readRow(PreferencesKey(did))
-	if seal.Extension.Preferences = preferences; seal.estimateSize() > firehose.MaxSealSize {
-		seal.Extension = seal.Extension.replacePreferencesByDigest()
-	}
+	seal.Extension.Preferences, err = readRow(PreferencesKey(did))
 	return errors.Join(generationErr, err)
 }
 
-// estimateSize returns an upper bound of the encrypted size of a seal with an Extension.
+// estimateSize returns an upper bound of the encrypted size of s.
 func (s *Seal) estimateSize() int {
 	const overheadBytes = 256
-	return len(s.Account.encode(nil)) + len(s.Details) + len(s.Extension.Preferences) + overheadBytes
+	size := len(s.GetVersion().Append(s.Account.encode(nil))) + len(s.Details) + overheadBytes
+	if s.Extension != nil {
+		size += len(s.Extension.Preferences)
+	}
+	return size
 }
 
 func (e *SealExtension) replacePreferencesByDigest() *SealExtension {
@@ -134,13 +135,17 @@ func (s *Secrets) EncryptSeal(seal *Seal) ([]byte, error) {
 		return nil, err
 	}
 	plaintext := dagcbor.AppendBytes(seal.Account.encode(dagcbor.AppendInt(nil, int64(seal.Rev))), seal.Details)
+	var version firehose.SealVersion // Format 3 cannot read one.
 	if extension := seal.Extension; extension != nil {
+		if version = seal.GetVersion(); len(extension.Preferences) > 0 && seal.estimateSize() > firehose.MaxSealSize {
+			extension = extension.replacePreferencesByDigest()
+		}
 		plaintext = dagcbor.AppendInt(plaintext, int64(extension.Generation))
 		for _, field := range [][]byte{extension.Preferences, extension.PreferencesDigest} {
 			plaintext = dagcbor.AppendBytes(plaintext, field)
 		}
 	}
-	return aead.Seal(encodeSealTime(seal.IssuedAt), nil, plaintext, encodeSealTime(seal.IssuedAt)), nil
+	return version.Append(aead.Seal(encodeSealTime(seal.IssuedAt), nil, plaintext, encodeSealTime(seal.IssuedAt))), nil
 }
 
 // DecryptSeal fails unless this host issued encrypted for did.
@@ -149,7 +154,8 @@ func (s *Secrets) DecryptSeal(did ids.DID, encrypted []byte) (*Seal, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(encrypted) < sealTimeBytes {
+	// The version is for relays. Details has an authenticated copy.
+	if encrypted, _ = firehose.SplitSeal(encrypted); len(encrypted) < sealTimeBytes {
 		return nil, fmt.Errorf("the seal has only %d bytes", len(encrypted))
 	}
 	plaintext, err := aead.Open(nil, nil, encrypted[sealTimeBytes:], encrypted[:sealTimeBytes])

@@ -1,91 +1,172 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
+
+	"mumble.social/mumble/internal/atproto/ids"
 )
 
-// CombineSeals returns the later of two seals of one account. If that has an Interim which lacks the earlier one, it returns
-// a new seal with the changes of both.
-func CombineSeals(earlier, later *Seal) (*Seal, error) {
-	if earlier.GetTime() > later.GetTime() || earlier.GetTime() == later.GetTime() && earlier.IssuedAt > later.IssuedAt {
-		earlier, later = later, earlier
+// A merge orders the changes of all histories by time, and keeps these invariants, which TestMergeMatchesModel checks:
+//   - A password, app password or session that any history has replaced or revoked is invalid.
+//   - A password, email address, app password or activation applies only if its credential was valid at that time.
+//   - Any other field has its last assigned value.
+//   - A deleted account stays deleted, unless its identity has since moved to this host.
+
+// ReturnCheck reports whether the identity has moved to this host since deletion. arrival has a step of such a move.
+type ReturnCheck func(deletion, arrival *Seal) (bool, error)
+
+// history is one side of a merge.
+type history struct {
+	*Seal
+	details Details
+}
+
+// sealMerge holds two histories. That of primary has the higher Base, or else the earlier last change.
+type sealMerge struct {
+	primary, secondary history
+	joined             *Interim
+}
+
+// CombineSeals returns a seal that reflects two seals of one account.
+func CombineSeals(a, b *Seal, hasReturned ReturnCheck) (*Seal, error) {
+	if b.Reflects(a) {
+		return b, nil
 	}
-	if later.Reflects(earlier) {
-		return later, nil
+	if a.Reflects(b) {
+		return a, nil
 	}
-	details, earlierErr := DecodeDetails(earlier.Details)
-	laterDetails, laterErr := DecodeDetails(later.Details)
-	if err := errors.Join(earlierErr, laterErr); err != nil {
+	aDetails, aErr := a.decodeDetails()
+	bDetails, bErr := b.decodeDetails()
+	if err := errors.Join(aErr, bErr); err != nil {
 		return nil, err
 	}
-	interim := laterDetails.Interim.flattenAfter(earlier.GetTime())
-	laterDetails.Interim = interim
-	merged := &Seal{IssuedAt: max(earlier.IssuedAt, later.IssuedAt) + SealTimeStep, Rev: max(earlier.Rev, later.Rev), Account: earlier.Account.Clone()}
-	switch {
-	case !earlier.Account.Deleted:
-		isAuthorized := mergeCredentials(merged.Account, &details, later.Account, laterDetails)
-		mergeHosting(merged.Account, &details, later.Account, laterDetails, isAuthorized)
-		merged.Extension = mergeExtensions(interim, earlier.Extension, later.Extension)
-	case interim.hasField(FieldArrival): // The account has returned to a copy that the lost history had erased.
-		merged.Account, merged.Extension, details = later.Account.Clone(), later.Extension, laterDetails
-	case later.Extension != nil:
-		merged.Extension = &SealExtension{Generation: later.Extension.Generation}
+	m := sealMerge{primary: history{a, aDetails}, secondary: history{b, bDetails}}
+	if cmp.Or(cmp.Compare(aDetails.Interim.Base, bDetails.Interim.Base), cmp.Compare(bDetails.Interim.GetTime(), aDetails.Interim.GetTime())) < 0 {
+		m.primary, m.secondary = m.secondary, m.primary
 	}
-	if interim.hasField(FieldTakendown) {
-		merged.Account.Takendown = later.Account.Takendown
+	m.joined = joinInterims(m.primary.details.Interim, m.secondary.details.Interim)
+	merged, err := m.mergeAccounts(hasReturned)
+	if err != nil {
+		return nil, err
 	}
-	details.Takedowns = mergeItems(interim, fieldTakedowns, details.Takedowns, laterDetails.Takedowns, getTakedownKey)
-	slices.Sort(details.Takedowns)
-	interim.BaseTime, interim.PasswordDigest, interim.Previous = earlier.GetTime(), computeShortDigest(earlier.Account.PasswordHash), earlier.GetInterim()
-	details.Interim = interim
-	var err error
-	merged.Details, err = json.Marshal(details)
-	return merged, err
+	merged.IssuedAt, merged.Rev = max(a.IssuedAt, b.IssuedAt)+SealTimeStep, max(a.Rev, b.Rev)
+	merged.Account.Takendown = m.selectHistory(FieldTakendown).Account.Takendown
+	merged.details.Takedowns = mergeItems(m, fieldTakedowns, m.primary.details.Takedowns, m.secondary.details.Takedowns, getTakedownKey)
+	slices.Sort(merged.details.Takedowns)
+	merged.details.Interim = m.joined
+	merged.Details, err = json.Marshal(merged.details)
+	return merged.Seal, err
 }
 
-// mergeHosting applies a later activation only if isAuthorized.
-func mergeHosting(account *Account, details *Details, later *Account, laterDetails Details, isAuthorized bool) {
-	if laterDetails.Interim.hasField(FieldDeactivated) && (isAuthorized || later.Deactivated) {
-		account.Deactivated = later.Deactivated
+// getChangeTime returns the last assignment of any of fields in h, or 0 if the merged Base includes that.
+func (m sealMerge) getChangeTime(h history, fields ...Field) (latest ids.TID) {
+	for _, field := range fields {
+		if changeTime := h.details.Interim.ChangeTimes[field]; changeTime > m.joined.Base {
+			latest = max(latest, changeTime)
+		}
 	}
-	if laterDetails.Interim.hasField(fieldHandle) {
-		account.Handle = later.Handle
-	}
-	if laterDetails.Interim.hasField(fieldHosting) {
-		copyHosting(account, later)
-		details.Moves, details.PendingImport = laterDetails.Moves, laterDetails.PendingImport
-		account.Deactivated = account.Deactivated || later.RevisionFloor != 0 // Only an activation signs an import.
-	}
+	return latest
 }
 
-// mergeCredentials discards the later credentials that were set with a password which the earlier seal had replaced.
-// It reports whether the later password is authorized.
-func mergeCredentials(account *Account, details *Details, later *Account, laterDetails Details) bool {
-	interim := laterDetails.Interim
-	isAuthorized := computeShortDigest(account.PasswordHash) == interim.PasswordDigest
-	keepsLaterEmail := isAuthorized && interim.hasField(fieldEmail) || interim.hasEmailAfterReset(account.Email)
-	if keepsLaterEmail {
-		account.Email, details.EmailConfirmed = later.Email, laterDetails.EmailConfirmed
+// selectHistory returns the history with the last assignment of any of fields.
+func (m sealMerge) selectHistory(fields ...Field) history {
+	if m.getChangeTime(m.secondary, fields...) > m.getChangeTime(m.primary, fields...) {
+		return m.secondary
 	}
-	if interim.hasField(FieldResetByEmail) {
-		// Recovery clears a discarded later.Email and merges again, so two empty addresses authorize nothing.
-		isAuthorized = keepsLaterEmail || account.Email != "" && account.Email == later.Email
+	return m.primary
+}
+
+func (h history) clone() history {
+	return history{&Seal{Account: h.Account.Clone(), Extension: h.Extension}, h.details}
+}
+
+// mergeAccounts leaves out the takedowns, which outlast a deletion.
+func (m sealMerge) mergeAccounts(hasReturned ReturnCheck) (merged history, err error) {
+	if m.primary.Account.Deleted || m.secondary.Account.Deleted {
+		deletion, other := m.primary, m.secondary
+		if !deletion.Account.Deleted {
+			deletion, other = other, deletion
+		}
+		exists := !other.Account.Deleted && other.details.Interim.Base == m.joined.Base
+		if !exists && !other.Account.Deleted && m.getChangeTime(other, FieldArrival) != 0 {
+			exists, err = hasReturned(deletion.Seal, other.Seal)
+		}
+		if !exists {
+			merged = deletion.clone()
+			if extension := m.mergeExtensions(); extension != nil {
+				merged.Extension = &SealExtension{Generation: extension.Generation}
+			}
+			return merged, err
+		}
+		m.primary, m.secondary = other, other
 	}
-	isAuthorized = isAuthorized || interim.hasField(FieldResetByAdministrator)
-	account.Sessions = slices.DeleteFunc(slices.Clone(later.Sessions), func(session Session) bool { return account.FindSession(session.ID) < 0 })
-	details.AppPasswords = slices.DeleteFunc(details.AppPasswords, func(password AppPassword) bool { return interim.hasField(FormatAppPasswordField(password.Name)) })
+	merged = m.primary.clone()
+	account, details, access, hosting := merged.Account, &merged.details, m.joined.replayAccess(), m.selectHistory(fieldHosting)
+	account.Handle = m.selectHistory(fieldHandle).Account.Handle
+	copyHosting(account, hosting.Account)
+	details.Moves, details.PendingImport = hosting.details.Moves, hosting.details.PendingImport
+	account.Email, details.EmailConfirmed = access.Email, access.EmailConfirmed
+	// Only an activation signs an import.
+	account.Deactivated = access.Deactivated || account.RevisionFloor != 0 && m.joined.ChangeTimes[fieldHosting] != 0
+	account.PasswordHash = revokedPasswordHash
+	for _, h := range []history{m.primary, m.secondary} {
+		if computeShortDigest(h.Account.PasswordHash) == access.PasswordDigest {
+			account.PasswordHash = h.Account.PasswordHash
+		}
+	}
+	account.Sessions, details.AppPasswords, merged.Extension = m.mergeSessions(), m.mergeAppPasswords(account.PasswordHash), m.mergeExtensions()
+	return merged, nil
+}
+
+// mergeSessions keeps those of both histories. Sign-ins are in no seal, so one that a history lacks may have been ended.
+func (m sealMerge) mergeSessions() (sessions []Session) {
+	for _, session := range m.secondary.Account.Sessions {
+		if index := m.primary.Account.FindSession(session.ID); index >= 0 {
+			if other := m.primary.Account.Sessions[index]; other.RefreshedAt > session.RefreshedAt {
+				session = other
+			}
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}
+
+// mergeAppPasswords takes none from a history with another password than passwordHash, since a new password revokes all.
+func (m sealMerge) mergeAppPasswords(passwordHash []byte) (passwords []AppPassword) {
+	for _, pair := range [][2]history{{m.primary, m.secondary}, {m.secondary, m.primary}} {
+		own, other := pair[0], pair[1]
+		for _, password := range own.details.AppPasswords {
+			if bytes.Equal(own.Account.PasswordHash, passwordHash) && !hasAppPassword(passwords, password) && !m.isRevoked(password, own, other) {
+				passwords = append(passwords, password)
+			}
+		}
+	}
+	return resolveAppPasswordConflicts(passwords)
+}
+
+func hasAppPassword(passwords []AppPassword, password AppPassword) bool {
+	return slices.ContainsFunc(passwords, func(other AppPassword) bool { return bytes.Equal(other.Hash, password.Hash) })
+}
+
+// isRevoked reports whether other has revoked an app password of own, its name, or the session that created it.
+func (m sealMerge) isRevoked(password AppPassword, own, other history) bool {
+	field := formatItemField(FieldAppPasswords, getAppPasswordKey(password))
+	creationTime, ownBase, otherBase := m.getChangeTime(own, field), own.details.Interim.Base, other.details.Interim.Base
 	switch {
-	case !isAuthorized:
-		details.AppPasswords = mergeItems(interim, fieldAppPasswords, details.AppPasswords, nil, getAppPasswordKey)
-	case interim.hasField(fieldPassword):
-		account.PasswordHash, details.AppPasswords = later.PasswordHash, laterDetails.AppPasswords
-	default:
-		details.AppPasswords = resolveAppPasswordConflicts(mergeItems(interim, fieldAppPasswords, details.AppPasswords, laterDetails.AppPasswords, getAppPasswordKey))
+	case m.getChangeTime(other, FieldAppPasswords, FormatAppPasswordField(password.Name), FormatAppPasswordField(cmp.Or(password.OriginalName, password.Name))) > creationTime:
+		return true
+	case hasAppPassword(other.details.AppPasswords, password):
+		return false
+	case m.getChangeTime(other, field) != 0 || creationTime == 0 && otherBase >= ownBase: // other has had it.
+		return true
+	case creationTime == 0 || password.Creator == nil || other.Account.FindSession(password.Creator.ID) >= 0:
+		return false
 	}
-	return isAuthorized
+	return m.getChangeTime(other, formatSessionField(password.Creator.ID)) != 0 || otherBase > ownBase && password.Creator.RefreshedAt < otherBase.Time().Unix()
 }
 
 // resolveAppPasswordConflicts changes each ID and name that a preceding element has.
@@ -96,17 +177,20 @@ func resolveAppPasswordConflicts(passwords []AppPassword) []AppPassword {
 			password.ID = id
 		}
 		for slices.ContainsFunc(passwords[:index], func(other AppPassword) bool { return other.Name == password.Name }) {
-			password.Name += " 2"
+			password.Name, password.OriginalName = password.Name+" 2", cmp.Or(password.OriginalName, password.Name)
 		}
 	}
 	slices.SortFunc(passwords, func(a, b AppPassword) int { return cmp.Compare(a.ID, b.ID) })
 	return passwords
 }
 
-// mergeItems returns the items of earlier that interim has not changed, and then those of later that it has.
-func mergeItems[Item any](interim *Interim, list Field, earlier, later []Item, getKey func(Item) string) []Item {
+// mergeItems takes each item from the history that has assigned it last. Only a legacyInterim assigns a whole list.
+func mergeItems[Item any](m sealMerge, list Field, primary, secondary []Item, getKey func(Item) string) []Item {
+	isFromPrimary := func(item Item) bool {
+		return m.selectHistory(list, formatItemField(list, getKey(item))).Seal == m.primary.Seal
+	}
 	return slices.Concat(
-		slices.DeleteFunc(slices.Clone(earlier), func(item Item) bool { return interim.hasItem(list, getKey(item)) }),
-		slices.DeleteFunc(slices.Clone(later), func(item Item) bool { return !interim.hasItem(list, getKey(item)) }),
+		slices.DeleteFunc(slices.Clone(primary), func(item Item) bool { return !isFromPrimary(item) }),
+		slices.DeleteFunc(slices.Clone(secondary), isFromPrimary),
 	)
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // checkPasswordRefusal returns an error if alice can sign in with password.
@@ -32,8 +33,7 @@ func (f *restoreFixture) resetThroughNewAddress(password string, beforeReset fun
 	f.check(f.call(f.host.API.XRPC, resetPassword, object{"token": code, "password": password}))
 }
 
-// The administrator's reset authorizes the last password, whoever has set it.
-func TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards(t *testing.T) {
+func TestMergeDiscardsAResetThroughAnAddressThatItDiscards(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.check(f.call(f.alice.Client, updateEmail, object{"email": "owner@example.test", "token": testPassword}))
 	f.saveBackup()
@@ -41,10 +41,10 @@ func TestKnownIssueMergeKeepsAResetThroughAnAddressThatItDiscards(t *testing.T) 
 	f.restoreWithLateRelay(func() {
 		f.resetThroughNewAddress(testPassword+" other", func() { f.resetAlicesPassword(testPassword + " administrator") })
 	})
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" other"))
+	f.check(f.checkPasswordRefusal(testPassword + " other"))
 }
 
-func TestKnownIssueMergeDiscardsAnActivationBeforeAResetThroughAFormerAddress(t *testing.T) {
+func TestMergeKeepsAnActivationBeforeAResetThroughAFormerAddress(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.check(f.call(f.alice.Client, updateEmail, object{"email": "former@example.test", "token": testPassword}))
 	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
@@ -64,10 +64,10 @@ func TestKnownIssueMergeDiscardsAnActivationBeforeAResetThroughAFormerAddress(t 
 	if !status.Active {
 		violation = fmt.Errorf("status is %q after an activation with the valid password", status.Status)
 	}
-	knownissue.ExpectFailure(t, violation)
+	f.check(violation)
 }
 
-func TestKnownIssueMergeReplacesAListAfterOver256Changes(t *testing.T) {
+func TestMergeKeepsARevocationAfterOver256Changes(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	revokeAppPassword := func(name string) {
 		f.check(f.call(f.alice.Client, "com.atproto.server.revokeAppPassword", object{"name": name}))
@@ -80,10 +80,10 @@ func TestKnownIssueMergeReplacesAListAfterOver256Changes(t *testing.T) {
 			revokeAppPassword(strconv.Itoa(index))
 		}
 	})
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(revoked))
+	f.check(f.checkPasswordRefusal(revoked))
 }
 
-func TestKnownIssueRelayDiscardsALostSealAfter128Changes(t *testing.T) {
+func TestRelayKeepsALostSealAfter128Changes(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.replaceDisks()
 	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
@@ -98,11 +98,11 @@ func TestKnownIssueRelayDiscardsALostSealAfter128Changes(t *testing.T) {
 			f.setAlicesTakedown(false)
 		}
 	})
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword+" replaced"))
+	f.check(f.checkPasswordRefusal(testPassword + " replaced"))
 }
 
-// Both histories advance IssuedAt by the same step from the backup's seal, so the relay keeps the longer one.
-func TestKnownIssueRestoreSupersedesAChangeAfterARebootWithoutARelay(t *testing.T) {
+// Both histories advance IssuedAt by the same step from the backup's seal.
+func TestRestoreKeepsAChangeAfterARebootWithoutARelay(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.check(f.host.Stop())
 	f.host.SimulateReboot()
@@ -114,10 +114,10 @@ func TestKnownIssueRestoreSupersedesAChangeAfterARebootWithoutARelay(t *testing.
 		f.setAlicesTakedown(true)
 		f.setAlicesTakedown(false)
 	})
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
+	f.check(f.checkPasswordRefusal(testPassword))
 }
 
-func TestKnownIssueActivationAfterABackupDuringAMoveUndoesADeletion(t *testing.T) {
+func TestActivationAfterABackupDuringAMoveDoesNotUndoADeletion(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	sourceHost := hosttest.Start(t, f.directory.URL)
 	source, err := sourceHost.OpenSession(f.Context(), createAccount, "", object{"handle": sourceHost.FormatHandle("carol"), "password": testPassword})
@@ -132,5 +132,44 @@ func TestKnownIssueActivationAfterABackupDuringAMoveUndoesADeletion(t *testing.T
 		f.signInAlice()
 		f.check(f.call(f.alice.Client, activateAccount, nil))
 	})
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
+	f.check(f.checkPasswordRefusal(testPassword))
+}
+
+func TestMoveAfterTheLostDeletionOfACopyIsKept(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	sourceHost := hosttest.Start(t, f.directory.URL)
+	source, err := sourceHost.OpenSession(f.Context(), createAccount, "", object{"handle": sourceHost.FormatHandle("carol"), "password": testPassword})
+	f.check(err)
+	f.alice = f.createIncomingAccount(source, f.host)
+	f.saveBackup()
+	f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
+	f.restoreWithLateRelay(func() { f.post(f.moveAccount(source, f.alice)) })
+	f.post(f.alice)
+}
+
+func TestMergeRevokesAnAppPasswordOfAnEndedSession(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	time.Sleep(time.Second) // Session.RefreshedAt is in seconds.
+	_, err := f.host.Service.GetBackend().UpdateAccount(f.alice.DID, func(change *commit.Change) error {
+		change.Account.Sessions = nil
+		return nil
+	})
+	f.check(err)
+	var revoked, kept string
+	f.restoreWithLateRelay(func() {
+		revoked = f.createAlicesAppPassword("revoked")
+		f.signInAlice()
+		kept = f.createAlicesAppPassword("kept")
+	})
+	f.expectPassword(kept, revoked)
+}
+
+func TestMergeKeepsAnAdministratorsActivation(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.resetAlicesPassword(testPassword + " owner")
+	f.restoreWithLateRelay(func() {
+		f.callAsAdministrator("updateSubjectStatus", hostapi.SubjectStatus{Subject: hostapi.Subject{DID: string(f.alice.DID)}, Deactivated: &hostapi.StatusFlag{}})
+	})
+	f.expectStatus(f.alice.DID, "")
 }
