@@ -79,6 +79,7 @@ func (r *Relay) fillGaps(ctx context.Context, host reposync.HostID, gaps map[ids
 	err := r.copySeals(ctx, client, gaps)
 	if err == nil {
 		r.storage.gaps.markSealed(gaps)
+		r.storage.gaps.deferBackfills(gaps)
 		err = r.copyExports(ctx, client, gaps)
 	}
 	lacksSeals := r.lacksSeals(sources[index].URL, err) // Such a host does not read recovery data.

@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	// gapPrefix is followed by the DID of an account that has a gap. The value is sealOnlyGap, or empty if it needs an export.
+	// gapPrefix is followed by the DID of an account that has a gap. The value is sealOnlyGap, backfillGap, or empty for any other export.
 	gapPrefix   = "g"
 	sealOnlyGap = "s"
+	backfillGap = "b"
+
+	// backfillBatchSize bounds the exports of backfilled accounts that another gap waits for.
+	backfillBatchSize = 16
 
 	postponedGapDelay = time.Minute
 )
@@ -25,7 +29,9 @@ type gap struct {
 	head reposync.Head
 	// needsExport says that the host's commits in the relay's stream do not lead to head.
 	needsExport bool
-	number      uint64 // It differs between any two gaps, and is not zero.
+	// isBackfill says that the export follows the host's other gaps, because head only precedes the relay's first listing.
+	isBackfill bool
+	number     uint64 // It differs between any two gaps, and is not zero.
 }
 
 // hasExport reports whether the gap is closed by an export.
@@ -37,7 +43,9 @@ type gapQueue struct {
 	seals *sealStore
 	// createdAt is when the relay started with an empty store, or zero. Earlier heads are not gaps in its stream.
 	createdAt time.Time
-	wake      chan struct{}
+	// minBackfillTime is one retention age before the relay's start. A stream that had always run would retain each later commit.
+	minBackfillTime time.Time
+	wake            chan struct{}
 
 	mutex      sync.Mutex
 	gaps       map[ids.DID]gap
@@ -47,17 +55,26 @@ type gapQueue struct {
 	// Each key of due is in newHosts or has one goroutine, which removes it.
 	pending, due map[reposync.HostID]map[ids.DID]struct{}
 	newHosts     []reposync.HostID
+	// backlog holds the pending gaps that deferBackfills has removed from due. Each of its keys is one of due.
+	backlog map[reposync.HostID][]deferredGap
 }
 
-func (s *storage) loadGapQueue(createdAt time.Time) error {
+// deferredGap is outdated once the account's gap has another number.
+type deferredGap struct {
+	did    ids.DID
+	number uint64
+}
+
+func (s *storage) loadGapQueue(createdAt, minBackfillTime time.Time) error {
 	s.gaps = &gapQueue{
 		db: s.db, seals: s.seals, createdAt: createdAt, wake: make(chan struct{}, 1), gaps: make(map[ids.DID]gap), sealed: make(map[ids.DID]struct{}),
 		pending: make(map[reposync.HostID]map[ids.DID]struct{}), due: make(map[reposync.HostID]map[ids.DID]struct{}),
+		minBackfillTime: minBackfillTime, backlog: make(map[reposync.HostID][]deferredGap),
 	}
 	return store.Scan(s.db, store.PrefixBounds([]byte(gapPrefix)), func(key, value []byte) error {
 		did := ids.DID(key[len(gapPrefix):])
 		head, err := s.LoadHead(did)
-		s.gaps.setGap(did, gap{head: head, needsExport: string(value) != sealOnlyGap})
+		s.gaps.setGap(did, gap{head: head, needsExport: string(value) != sealOnlyGap, isBackfill: string(value) == backfillGap})
 		return err
 	})
 }
@@ -72,6 +89,13 @@ func (q *gapQueue) breaksChain(change *reposync.Change) bool {
 	// An account that is inactive in a new epoch may have left its host and returned.
 	isUnverifiable := head.State == reposync.AwaitingHost && !head.Active() && (previous.Epoch != head.Epoch || previous.Active())
 	return previous.Host != head.Host || isUnverifiable || change.SkipsCommits && previous.Data != head.Data
+}
+
+// isRecentBackfill reports whether change adds an account without its commits, of which a backup of its host may lack some.
+func (q *gapQueue) isRecentBackfill(change *reposync.Change) bool {
+	head := &change.Head
+	return change.IsBackfill && !change.Previous.Exists() && (change.SkipsCommits || !head.Active()) &&
+		(head.Rev == 0 || head.Rev.Time().After(q.minBackfillTime))
 }
 
 // mayLackSeal reports whether the host may have a seal for the account that its stream has not delivered, or that was not admitted.
@@ -90,9 +114,15 @@ func (q *gapQueue) observeChanges(changes []reposync.Change, update *pebble.Batc
 	for index := range changes {
 		change := &changes[index]
 		mayLackSeal, err := q.mayLackSeal(change)
-		if breaksChain := q.breaksChain(change); err == nil && (breaksChain || mayLackSeal) {
+		added := gap{head: change.Head, needsExport: q.breaksChain(change)}
+		if !added.needsExport && q.isRecentBackfill(change) {
+			added.needsExport, added.isBackfill = true, true
+		}
+		if err == nil && (added.needsExport || mayLackSeal) {
 			value := []byte(sealOnlyGap)
-			if q.addGap(change.DID, change.Head, breaksChain) {
+			if added = q.addGap(change.DID, added); added.isBackfill {
+				value = []byte(backfillGap)
+			} else if added.needsExport {
 				value = nil
 			}
 			err = update.Set([]byte(gapPrefix+change.DID), value, nil)
@@ -104,13 +134,15 @@ func (q *gapQueue) observeChanges(changes []reposync.Change, update *pebble.Batc
 	return nil
 }
 
-// addGap replaces the account's gap, and reports whether the new one needs an export.
-func (q *gapQueue) addGap(did ids.DID, head reposync.Head, breaksChain bool) (needsExport bool) {
+// addGap replaces the account's gap with added, which inherits its need for an export, and returns the result.
+func (q *gapQueue) addGap(did ids.DID, added gap) gap {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	needsExport = breaksChain || q.gaps[did].needsExport
-	q.setGap(did, gap{head: head, needsExport: needsExport})
-	return needsExport
+	if previous := q.gaps[did]; !added.needsExport {
+		added.needsExport, added.isBackfill = previous.needsExport, previous.isBackfill
+	}
+	q.setGap(did, added)
+	return added
 }
 
 // reopenGap copies an account that awaits its host again. It may have been active, and written, since the last copy.
@@ -164,6 +196,19 @@ func (q *gapQueue) markSealed(copied map[ids.DID]gap) {
 	}
 }
 
+// deferBackfills moves the gaps with isBackfill from batch, whose seals are stored, to the backlog.
+func (q *gapQueue) deferBackfills(batch map[ids.DID]gap) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for did, open := range batch {
+		if host := open.head.Host; open.isBackfill && q.gaps[did] == open {
+			delete(batch, did)
+			delete(q.due[host], did)
+			q.backlog[host] = append(q.backlog[host], deferredGap{did, open.number})
+		}
+	}
+}
+
 // lacksSeal reports whether the account's seal has yet to be copied since its last change.
 func (q *gapQueue) lacksSeal(did ids.DID) bool {
 	q.mutex.Lock()
@@ -207,6 +252,13 @@ func (q *gapQueue) postponeGap(did ids.DID, postponed gap) {
 func (q *gapQueue) selectBatch(host reposync.HostID) map[ids.DID]gap {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	for ; len(q.due[host]) < backfillBatchSize && len(q.backlog[host]) > 0; q.backlog[host] = q.backlog[host][1:] {
+		next := q.backlog[host][0]
+		if open := q.gaps[next.did]; open.number == next.number {
+			open.isBackfill = false
+			q.gaps[next.did], q.due[host][next.did] = open, struct{}{}
+		}
+	}
 	batch := make(map[ids.DID]gap)
 	for did := range q.due[host] {
 		if batch[did] = q.gaps[did]; len(batch) == hostapi.MaxSealBatchSize {
@@ -215,6 +267,7 @@ func (q *gapQueue) selectBatch(host reposync.HostID) map[ids.DID]gap {
 	}
 	if len(batch) == 0 {
 		delete(q.due, host)
+		delete(q.backlog, host)
 	}
 	return batch
 }

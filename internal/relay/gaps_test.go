@@ -14,7 +14,7 @@ func TestPostponedGapIsTriedAgain(t *testing.T) {
 		type didsByHost = map[reposync.HostID]map[ids.DID]struct{}
 		queue := &gapQueue{gaps: make(map[ids.DID]gap), pending: make(didsByHost), due: make(didsByHost)}
 		head := reposync.Head{Host: 1, Status: reposync.StatusDeactivated}
-		queue.addGap(testDID, head, true)
+		queue.addGap(testDID, gap{head: head, needsExport: true})
 		queue.postponeGap(testDID, queue.selectBatch(head.Host)[testDID])
 		if batch := queue.selectBatch(head.Host); len(batch) != 0 {
 			t.Fatalf("batch = %v right after the postponement, expected none", batch)

@@ -108,7 +108,11 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	}
 	s.seals = &sealStore{db: s.db}
 	s.backfills, err = loadBackfillTable(s.db)
-	if err := errors.Join(err, s.loadGapQueue(createdAt)); err != nil {
+	var minBackfillTime time.Time
+	if config.Retention.Age > 0 {
+		minBackfillTime = node.Now().Add(-config.Retention.Age)
+	}
+	if err := errors.Join(err, s.loadGapQueue(createdAt, minBackfillTime)); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
