@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -47,4 +48,15 @@ func TestProxiedRetryAfterPausesNoOtherClient(t *testing.T) {
 	f := newFixture(t, func(h *hosttest.Host) { h.HostConfig.ViewURL = view.URL })
 	f.expectError(f.host.API.XRPC.Query(t.Context(), "app.bsky.feed.getFeed", nil, nil), "TooManyRequests")
 	f.check(f.host.API.XRPC.Query(t.Context(), "app.bsky.actor.getProfile", nil, nil))
+}
+
+func TestPageThatExceedsTheViewsLimitIsProxiedWithMutes(t *testing.T) {
+	text := strings.Repeat("x", 11<<20)
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = xrpc.WriteJSON(w, object{"text": text}) }))
+	defer view.Close()
+	f := newFixture(t, func(h *hosttest.Host) { h.HostConfig.ViewURL = view.URL })
+	f.check(f.call(f.alice.Client, "app.bsky.graph.muteActor", object{"actor": "did:web:muted.test"}))
+	if output := f.query(f.alice.Client, "app.bsky.feed.getPostThread", nil); output["text"] != text {
+		t.Error("the response differs from the view's")
+	}
 }

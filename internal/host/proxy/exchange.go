@@ -102,14 +102,19 @@ func (x exchange) decodeResponse(ctx context.Context, body io.ReadCloser, output
 		return err
 	}
 	defer release()
-	encoded, err := io.ReadAll(http.MaxBytesReader(nil, body, maxDecodedResponseBytes))
+	maxBytes := int64(maxDecodedResponseBytes)
+	if x.service == x.view {
+		maxBytes *= maxConcurrentDecodings
+	}
+	encoded, err := io.ReadAll(http.MaxBytesReader(nil, body, maxBytes))
+	weight := 1 + int64(len(encoded)-1)/maxDecodedResponseBytes
 	if err == nil {
-		err = x.decodings.Acquire(ctx, 1)
+		err = x.decodings.Acquire(ctx, weight)
 	}
 	if err != nil {
 		return err
 	}
-	defer x.decodings.Release(1)
+	defer x.decodings.Release(weight)
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.UseNumber()
 	return decoder.Decode(output)

@@ -34,7 +34,8 @@ const (
 	MaxConcurrentRequests = 8192
 	Timeout               = 30 * time.Second
 
-	// maxDecodedResponseBytes bounds a response that mutes are applied to.
+	// maxDecodedResponseBytes bounds a response that mutes are applied to. One of the default view may have
+	// maxConcurrentDecodings times that size, and counts as that many decodings: its last item can exceed a page by megabytes.
 	maxDecodedResponseBytes = 5 << 20
 	// maxConcurrentDecodings is low, because decoded JSON can take 30 times its size.
 	maxConcurrentDecodings = 4
