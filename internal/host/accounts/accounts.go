@@ -159,6 +159,9 @@ func (s *Service) getPreferences(w http.ResponseWriter, r *http.Request, account
 	if err := s.RecordPreferenceRead(r, encoded); err != nil {
 		return err
 	}
+	if encoded, err = s.FilterPreferences(r, encoded); err != nil {
+		return err
+	}
 	xrpc.WriteEncodedJSON(w, slices.Concat(bytes.TrimSuffix(encoded, []byte("}")), []byte(`,"version":"`+version+`"}`)))
 	return nil
 }

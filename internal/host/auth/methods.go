@@ -194,6 +194,15 @@ func (a *Authenticator) AuthorizeProxiedCall(r *http.Request) error {
 	return a.authorizeIfOAuth(r, permission.Access{Resource: permission.ResourceRPC, Subject: GetMethod(r), Qualifier: audience})
 }
 
+// AuthorizeLocalMethods returns an error unless an authenticated request may also call each of methods, which are localViewMethods.
+func (a *Authenticator) AuthorizeLocalMethods(r *http.Request, methods []string) error {
+	accesses := make([]permission.Access, len(methods))
+	for index, method := range methods {
+		accesses[index] = permission.Access{Resource: permission.ResourceRPC, Subject: method, Qualifier: a.DefaultAudience}
+	}
+	return a.authorizeIfOAuth(r, accesses...)
+}
+
 // AuthorizeServiceToken returns an error unless the session of claims may have a token for method, which may be empty.
 // hostDID is this host's.
 func (a *Authenticator) AuthorizeServiceToken(account *state.Repo, claims *Claims, audience, method, hostDID string) error {

@@ -169,7 +169,12 @@ func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Rep
 // private state is removed only in a move to this host, and replaced only then or after an import. swapVersion, if set,
 // must be the version that ReadPreferences returns.
 func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
-	err := b.storePreferences(r, account, nil, func(preferences *Preferences, current *state.Repo) error {
+	forbiddenTypes, err := b.listForbiddenTypes(r, writeMethodsByType)
+	if err != nil {
+		return err
+	}
+	replacement.removeItems(forbiddenTypes)
+	err = b.storePreferences(r, account, nil, func(preferences *Preferences, current *state.Repo) error {
 		if swapVersion != "" {
 			if _, version, err := b.ReadPreferences(account.DID); err != nil || version != swapVersion {
 				return cmp.Or[error](err, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "swapVersion is %.40q, but the preferences now have version %s", swapVersion, version))
@@ -189,7 +194,7 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 		isFromOtherHost := isArriving && current.OtherHost != "" && current.OtherHost != b.PublicURL
 		for _, itemType := range privateStateTypes {
 			isReplaced := preferences.findItem(itemType) >= 0
-			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) && !isFromOtherHost {
+			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) && (!isFromOtherHost || slices.Contains(forbiddenTypes, itemType)) {
 				err = cmp.Or(err, preferences.writeItem(itemType, stored.Items[index]))
 			} else if isReplaced {
 				err = cmp.Or(err, b.requirePrivateState())
