@@ -120,3 +120,33 @@ func TestFenceOfALostOperationDependsOnNoLaterAuditLog(t *testing.T) {
 		})
 	}
 }
+
+// runWithEmptyDirectory calls run while the directory has an empty disk, and then returns its former one.
+func (f *fixture) runWithEmptyDirectory(run func()) {
+	f.Helper()
+	replaceDisk := func(dataDirectory string) {
+		f.check(f.directory.Stop())
+		f.directory.Config.DataDir = dataDirectory
+		f.directory.Start()
+		f.directory.WaitUntilReady()
+	}
+	formerDisk := f.directory.Config.DataDir
+	f.restartWith(func() { replaceDisk(f.TempDir()) })
+	run()
+	replaceDisk(formerDisk)
+}
+
+func TestSignUpIsRefusedWhileTheDirectoryHasASecondLog(t *testing.T) {
+	f := newFixture(t)
+	f.runWithEmptyDirectory(func() {
+		_, err := f.signUp(object{"handle": f.host.FormatHandle("bob")})
+		f.expectError(err, "ServiceUnavailable")
+	})
+	f.resolve(f.host.CreateAccount("bob").DID)
+}
+
+func TestHostWithoutAccountsFollowsANewDirectory(t *testing.T) {
+	f := newFixture(t)
+	f.check(f.call(f.newAdminClient(f.host), "com.atproto.admin.deleteAccount", object{"did": f.alice.DID}))
+	f.runWithEmptyDirectory(func() { f.resolve(f.host.CreateAccount("bob").DID) })
+}

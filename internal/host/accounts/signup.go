@@ -165,7 +165,10 @@ func (s *Service) publishIdentity(ctx context.Context, account *state.Account, r
 	if err != nil {
 		return "", xrpc.InvalidRequest("%v", err)
 	}
-	return genesis.DID(), s.SubmitOperation(ctx, genesis.DID(), genesis)
+	if err := s.SubmitOperation(ctx, genesis.DID(), genesis); err != nil {
+		return "", err
+	}
+	return genesis.DID(), s.CheckDirectoryKey(ctx)
 }
 
 func normalizeEmail(text string) string { return strings.ToLower(strings.TrimSpace(text)) }

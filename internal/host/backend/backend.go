@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,6 +61,8 @@ type Backend struct {
 	webResolutions  singleflight.Group
 	lease           updateLease
 	preferenceReads preferenceReads
+	// directoryKeyCheckedAt is the start of the last successful CheckDirectoryKey.
+	directoryKeyCheckedAt atomic.Pointer[time.Time]
 }
 
 // AccountHandler serves a request of an authenticated account.

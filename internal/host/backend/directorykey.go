@@ -1,0 +1,73 @@
+package backend
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/activetime"
+)
+
+const (
+	// directoryKeyLifetime is shorter than the replacement of a directory's disk.
+	directoryKeyLifetime = 100 * time.Millisecond
+	directoryKeyTimeout  = 2 * time.Second
+	maxSampledIdentities = 8
+)
+
+// CheckDirectoryKey must follow the submission of a genesis operation. It fails if the directory has started a second log,
+// which its restore would discard. See journal/directory-without-key-starts-second-log.md.
+func (b *Backend) CheckDirectoryKey(ctx context.Context) error {
+	startedAt := time.Now()
+	if checkedAt := b.directoryKeyCheckedAt.Load(); checkedAt != nil && startedAt.Sub(*checkedAt) < directoryKeyLifetime {
+		return nil
+	}
+	err := b.compareDirectoryKey(ctx)
+	if err == nil {
+		b.directoryKeyCheckedAt.Store(&startedAt)
+	}
+	return err
+}
+
+func (b *Backend) compareDirectoryKey(ctx context.Context) error {
+	requestContext, cancel := activetime.WithTimeout(ctx, directoryKeyTimeout)
+	defer cancel()
+	checkpoint, err := b.Directory.FetchCheckpoint(requestContext, tlog.Hash{})
+	if err != nil { // A standard directory has no checkpoints.
+		return ctx.Err()
+	}
+	rowKey := state.MetadataKey("directory key " + b.Directory.BaseURL)
+	knownKey, err := b.Store.ReadRow(rowKey)
+	if err != nil || string(knownKey) == checkpoint.Key {
+		return err
+	}
+	if lacksIdentities, err := b.lacksSampledIdentities(ctx); err != nil {
+		return err
+	} else if lacksIdentities {
+		return xrpc.Unavailable("the directory has started a new log with the key %s, which lacks this host's identities; its operator must restore it, "+
+			"or this host's must delete those accounts", checkpoint.Key)
+	}
+	var command state.Command
+	command.Set(rowKey, []byte(checkpoint.Key))
+	return b.Store.Execute(ctx, &command)
+}
+
+// lacksSampledIdentities reports whether the host has did:plc accounts, and the directory knows none of the first ones.
+func (b *Backend) lacksSampledIdentities(ctx context.Context) (bool, error) {
+	const pageSize = 1000
+	accounts, err := b.Store.ListRepos("", pageSize)
+	missingCount := 0
+	for _, account := range accounts {
+		if account.Deleted || !account.DID.IsPLC() || missingCount == maxSampledIdentities {
+			continue
+		}
+		if _, err := b.ResolveIdentity(ctx, account.DID); !xrpc.HasErrorName(err, "UnresolvableDid") {
+			return false, err
+		}
+		missingCount++
+	}
+	return missingCount > 0, err
+}
