@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -120,6 +121,15 @@ func (g *Group) addMember(ctx context.Context, url string) error {
 	if err != nil {
 		return xrpc.InvalidRequest("start the new member first, with --member and the group's secret: %v", err)
 	}
+	g.mutex.Lock()
+	groupID := g.groupID
+	g.mutex.Unlock()
+	if status.Membership.GroupID != "" && status.Membership.GroupID != groupID {
+		return xrpc.InvalidRequest("%s belongs to another group; start the new member with an empty data directory, and this group's members in --member", url)
+	}
+	if status.MemberURL != "" && status.MemberURL != url {
+		return xrpc.InvalidRequest("the node at %s has --member-url=%s; a member is added by that URL", url, status.MemberURL)
+	}
 	if version := daemon.FormatVersion + int(status.SupportedMigrations); version < g.FormatVersion() {
 		return xrpc.InvalidRequest("%s supports format version %d, and the group has version %d; upgrade it first", url, version, g.FormatVersion())
 	}
@@ -176,6 +186,7 @@ func (g *Group) removeMember(ctx context.Context, url string) error {
 		if isFirstCheck = false; index < 0 {
 			return true, nil
 		}
+		g.confirmResponsive(ctx, members, url)
 		if err := checkMajorityRemains(members, url); err != nil {
 			return false, err
 		}
@@ -185,6 +196,20 @@ func (g *Group) removeMember(ctx context.Context, url string) error {
 		}
 		return false, nil
 	})
+}
+
+// confirmResponsive clears IsResponsive of each voter, other than removedURL, that does not answer a new request.
+func (g *Group) confirmResponsive(ctx context.Context, members []MemberReport, removedURL string) {
+	var requests sync.WaitGroup
+	for index, member := range members {
+		if member.IsResponsive && !member.IsLeader && !member.IsLearner && member.URL != removedURL {
+			requests.Go(func() {
+				_, err := g.fetchStatus(ctx, member.URL, statusRequest{})
+				members[index].IsResponsive = err == nil
+			})
+		}
+	}
+	requests.Wait()
 }
 
 func checkMajorityRemains(members []MemberReport, removedURL string) error {

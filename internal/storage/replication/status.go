@@ -26,6 +26,8 @@ type statusRequest struct {
 
 type memberStatus struct {
 	announcement
+	// MemberURL is empty in the response of an earlier release.
+	MemberURL  string     `json:"memberUrl,omitempty"`
 	Membership membership `json:"membership"`
 	Term       uint64     `json:"term"`
 	LastID     entryID    `json:"lastId"` // Its last durable or committed entry.
@@ -70,6 +72,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	committed := g.getCommittedState()
 	status := memberStatus{
 		announcement:  g.buildAnnouncement(),
+		MemberURL:     g.config.MemberURL,
 		IsDiskCurrent: g.witness.IsDiskCurrent(),
 		Generations:   g.generations.getAll(),
 		Membership:    committed.membership,
