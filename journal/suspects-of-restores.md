@@ -10,4 +10,4 @@ Model-run tests had left these leads without a reproduction.
 | Skipped frames that a pending key has signed are ignored | By reading only: the command that first signs with a key also seals it as current, in an earlier event, and a relay stores seals before frames. |
 | A restored `#account` has a revision below a `#sync` | By reading only: it names the head before its own change, and Mumble's consumers confirm each status with the host. The views of three random histories converged. |
 | A false loss error with a late relay | Not reproduced. By reading, an earlier release or a restart hides that relay's former cursor. The error says only that writes may be lost, and signing heads again changes no record. |
-| An arrival in format 2 is restored as desynchronized | Not tried. That status is correct if no relay has copied the imported repository. |
+| An arrival in format 2 is restored as desynchronized | [Fixed](backup-before-an-import.md) where the relay retains the whole history |

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -152,4 +153,28 @@ func TestFirstCommitFromAnExportIsNoPlaceholder(t *testing.T) {
 	f.restore()
 	f.check(f.call(bob.Client, activateAccount, nil))
 	f.post(bob)
+}
+
+// A relay has no export of an account that arrived while its host had format 2.
+func TestBackupBeforeAnImportRecoversThePreviousHostsCommits(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	previousHost := hosttest.Start(t, f.directory.URL, func(other *hosttest.Host) { other.HostConfig.RelayURLs = []string{f.relayInstance.URL} })
+	source, err := previousHost.OpenSession(t.Context(), createAccount, "", object{"handle": previousHost.FormatHandle("bob"), "password": testPassword})
+	f.check(err)
+	f.post(source)
+	f.waitForRelay(f.relay, source.DID, f.post(source).Commit.CID)
+	destination := f.createIncomingAccount(source, f.host)
+	f.saveBackup()
+	destination = f.moveAccount(source, destination)
+	last := f.post(destination)
+	f.waitForRelay(f.relay, source.DID, last.Commit.CID)
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		isWithheld := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData)
+		if isWithheld {
+			xrpc.WriteError(w, xrpc.NotImplemented(r.URL.Path))
+		}
+		return isWithheld
+	}))
+	f.restore()
+	f.expectHead(destination, last)
 }

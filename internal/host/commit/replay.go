@@ -99,12 +99,17 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	base := p.prepare(c.store)
 	// The commits that a #sync skips leave the records as they are.
 	skipsCommit := event.IsCommit && checked.Commit.Prev.Defined() && checked.Commit.Prev != base.Commit
-	if checked.PrevData != cmp.Or(base.Data, mst.EmptyRoot) || checked.Commit.Rev <= base.Rev || skipsCommit {
+	isEarlier := checked.Commit.Rev <= base.Rev
+	startsHistory := !checked.Commit.Prev.Defined() && checked.CID != base.Commit && base.IsAwaitingFirstImport()
+	if checked.PrevData != cmp.Or(base.Data, mst.EmptyRoot) || isEarlier && !startsHistory || skipsCommit {
 		return state.Proposal{}, fmt.Errorf("%w: commit %s of %s does not extend the head %s", ErrNotReplayable, checked.CID, base.DID, base.Commit)
 	}
 	change := &Change{Command: state.NewCommand(base), Current: base, IsRecovery: true}
 	if err := r.Accept(change, checked); err != nil {
 		return state.Proposal{}, err
+	}
+	if isEarlier && r.IsOwn {
+		return state.Proposal{}, fmt.Errorf("%w: commit %s precedes a deletion of %s", ErrNotReplayable, checked.CID, base.DID)
 	}
 	nodes, err := c.computeNodeChanges(p.tree, base.Head, checked)
 	if err := cmp.Or(err, c.completeChange(change)); err != nil {

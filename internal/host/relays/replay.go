@@ -127,14 +127,15 @@ func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer,
 // noteUnreplayable takes a commit of this host that follows a gap as proof of that gap.
 func (c *comparison) noteUnreplayable(ctx context.Context, summary firehose.Summary, frame []byte) error {
 	account := c.Store.GetRepo(summary.DID)
-	if account != nil && summary.Rev <= max(account.Rev, account.RevisionFloor) {
+	isEarlier := account != nil && summary.Rev <= max(account.Rev, account.RevisionFloor)
+	if isEarlier && !account.IsAwaitingFirstImport() {
 		return nil
 	}
 	checked, _, err := commit.CheckFrame(frame)
 	if err != nil {
 		return nil
 	}
-	if c.ancestry.noteCommit(checked.Head, false); account == nil || summary.Rev <= c.provenRevs[summary.DID] {
+	if c.ancestry.noteCommit(checked.Head, false); account == nil || isEarlier || summary.Rev <= c.provenRevs[summary.DID] {
 		return nil
 	}
 	return c.noteProof(ctx, account.Account, checked.Head)
@@ -179,7 +180,8 @@ func (c *comparison) staysInactive(current *state.Repo, rev ids.TID) bool {
 func (c *comparison) acceptCommit(ctx context.Context, change *commit.Change, checked repo.Checked) (isOwn bool, err error) {
 	current, seal := change.Current, c.seals[change.DID]
 	isNew := !current.Commit.Defined()
-	if isNew && seal == nil || checked.Commit.Rev <= current.RevisionFloor {
+	_, isRecovered := c.recoveredDIDs[change.DID] // Only the first commit may lower the revision, so that catchUp ends.
+	if isNew && seal == nil || checked.Commit.Rev <= current.RevisionFloor || isRecovered && checked.Commit.Rev <= current.Rev {
 		return false, errForeignCommit
 	}
 	err = c.verifyOwnSignature(ctx, current.Account, &checked.Commit)

@@ -3,6 +3,7 @@ package state
 import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -14,6 +15,17 @@ const noHead = "none"
 
 // PlaceholderRev is the revision of the empty head of such an account. Any commit that a relay returns later supersedes it.
 const PlaceholderRev ids.TID = 1
+
+// IsAwaitingFirstImport reports whether the account is moving to this host, and has only an empty head that was never published.
+// Its previous host's commits can be below that head's revision.
+func (r *Repo) IsAwaitingFirstImport() bool {
+	isIncoming := r.Fenced && r.Deactivated && r.OtherHost != "" && !r.PendingSigningKey.Defined()
+	if !isIncoming || r.RevisionFloor != 0 || r.RecordCount != 0 || r.CommitSeq != 0 {
+		return false
+	}
+	head, err := repo.DecodeHead(r.Block)
+	return err == nil && !head.Commit.Prev.Defined()
+}
 
 // FenceIncomplete refuses the writes and public reads of the account of command, whose commits after head are lost.
 func (s *Store) FenceIncomplete(command *Command, head cid.CID) {
