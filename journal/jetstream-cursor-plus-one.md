@@ -14,6 +14,6 @@ No live time is a whole millisecond, which the check for an old disk ignores.
 **Cost.** Times run ahead of the clock above 200,000 events a second, instead of 500,000. A cursor that is further ahead than the interval that a resumption
 renumbers skips events. An independent, model-run test of this fix showed that after an ordinary catch-up with 800,000 deletions. The interval is therefore 5 s instead of 1 s
 (`TestJetstreamResumesAfterABurstOf200000Events`), so each resumption reads five times as many changes. That tolerates a million events at once, as the releases did,
-and does not remove the limit (`TestKnownIssueJetstreamCursorFromABurstSkipsEvents`). Advancing the indexer's stored time by each change's events is untried.
+and [a later fix](jetstream-cursor-from-a-burst.md) removed the limit.
 
 **Tests.** `TestJetstreamResumesAReplayThatBeganAfterARebuild`, `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot`, `TestEventTimeIsNotAWholeMillisecond`.

@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"sync/atomic"
@@ -10,23 +11,21 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 func TestJetstreamResumesAfterABurstOf200000Events(t *testing.T) {
-	if err := resumeAfterBurst(t, 200_000); err != nil {
-		t.Error(err)
-	}
+	resumeAfterBurst(t, 200_000)
 }
 
-func TestKnownIssueJetstreamCursorFromABurstSkipsEvents(t *testing.T) {
-	knownissue.ExpectFailure(t, resumeAfterBurst(t, renumberingInterval.Microseconds()/eventTimeStride))
+func TestJetstreamCursorFromABurstSkipsNoEvent(t *testing.T) {
+	resumeAfterBurst(t, renumberingInterval.Microseconds()/eventTimeStride)
 }
 
-// resumeAfterBurst returns an error if a cursor that follows over eventCount events skips one. The indexer's clock is
+// resumeAfterBurst checks that a cursor that follows over eventCount events skips none. The indexer's clock is
 // stopped during the burst, so the event rate does not depend on the machine.
-func resumeAfterBurst(t *testing.T, eventCount int64) error {
+func resumeAfterBurst(t *testing.T, eventCount int64) {
 	const writesPerCommit = 200
 	f := startFixture(t)
 	var stoppedTime atomic.Pointer[time.Time]
@@ -74,9 +73,26 @@ func resumeAfterBurst(t *testing.T, eventCount int64) error {
 	times := readPostTimes(1, nextKey)
 	time.Sleep(time.Until(time.UnixMicro(times[nextKey])))
 	stoppedTime.Store(nil)
-	var violation error
-	if readPostTimes(times[cursorKey], f.createPost())[nextKey] == 0 {
-		violation = fmt.Errorf("cursor=%d skips the event with time_us=%d", times[cursorKey], times[nextKey])
+	lastKey := f.createPost()
+	if resumed := readPostTimes(times[cursorKey], lastKey); len(resumed) != 3 || resumed[nextKey] != times[nextKey] {
+		t.Errorf("times from cursor=%d = %v, expected 3 posts, with %s at %d", times[cursorKey], resumed, nextKey, times[nextKey])
 	}
-	return violation
+	if err := f.routing.Publish(trimmedPartition{member.Service, eventCount / writesPerCommit / 2}); err != nil {
+		t.Fatal(err)
+	}
+	if readPostTimes(times[cursorKey], lastKey)[nextKey] == 0 {
+		t.Errorf("cursor=%d in a trimmed feed skips the event with time_us=%d", times[cursorKey], times[nextKey])
+	}
+}
+
+// trimmedPartition retains only the changes after trimmedOffset.
+type trimmedPartition struct {
+	*indexer.Indexer
+	trimmedOffset int64
+}
+
+func (p trimmedPartition) SeekFeed(ctx context.Context, unixMicroseconds int64) (viewstate.SeekResult, error) {
+	result, err := p.Indexer.SeekFeed(ctx, unixMicroseconds)
+	result.Offset, result.IsTrimmed = max(result.Offset, p.trimmedOffset), result.Offset <= p.trimmedOffset
+	return result, err
 }

@@ -32,8 +32,8 @@ const (
 	MaxJetstreamDIDs = 10_000
 	// maxJetstreamHeadBytes holds that many did:plc in the URL, where standard clients put them.
 	maxJetstreamHeadBytes = 640 << 10
-	// renumberingInterval is how long before a cursor the numbering of events is repeated. The result
-	// is the same unless the partitions accepted a million events within it.
+	// renumberingInterval is how long before a cursor the numbering of events is repeated outside
+	// a viewstate.Burst. It is above lookbackPerBacklog times viewstate.MaxBacklogOutsideBurst.
 	renumberingInterval = 5 * time.Second
 	// idlePingInterval keeps a proxy from closing a stream that has no events.
 	idlePingInterval = 30 * time.Second
@@ -79,17 +79,22 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 		stream.noteHello()
 	}
 	startTime := max(1, stream.cursor-renumberingInterval.Microseconds())
-	if stream.cursor > s.node.Now().UnixMicro() {
-		stream.cursor = 0 // An indexer's clock may be ahead of this one, so the feeds still start at the cursor.
-	}
 	if params.Get("cursor") == "" {
 		startTime = math.MaxInt64
 	}
 	// The start of every feed is fixed before the handshake, after which the client may expect each change.
 	table := s.routing.Table()
 	var positions []viewstate.SeekResult
+	var isNumberingExact bool
 	seek := func() (err error) {
-		positions, err = seekFeeds(r.Context(), table, startTime)
+		now := s.node.Now().UnixMicro()
+		if positions, err = seekFeeds(r.Context(), table, startTime); err != nil {
+			return err
+		}
+		isNumberingExact, err = seekBeforeBursts(r.Context(), table, positions, startTime, stream.cursor)
+		if stream.cursor > now+sumBacklogs(table, positions, now) {
+			stream.cursor = 0 // An indexer's clock may be ahead of this one, so the feeds still start at the cursor.
+		}
 		return err
 	}
 	return s.serveWebSocket(w, r, seek, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
@@ -100,6 +105,9 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 			case <-time.After(closeTimeout):
 			}
 			return err
+		}
+		if !isNumberingExact {
+			stream.cursor = 0 // Any retained event may have followed the cursor.
 		}
 		select {
 		case <-hello:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -77,6 +78,16 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 	if isRetained {
 		result.GapEnd = result.FeedStart
 	}
+	metadata, err := x.loadMetadata(x.group.Reader())
+	if err != nil {
+		return result, err
+	}
+	// The feed of a successor starts with what its source retained.
+	result.IsTrimmed = result.Offset <= x.group.Events().TrimmedSeq() && (result.Offset > 0 || metadata.HasHistory)
+	if result.Bursts, err = repostore.LoadBursts(x.group.Reader()); err != nil {
+		return result, err
+	}
+	result.Bursts = slices.DeleteFunc(result.Bursts, func(burst viewstate.Burst) bool { return burst.End <= unixMicroseconds })
 	rollbacks, err := repostore.LoadRollbacks(x.group.Reader())
 	for _, rollback := range rollbacks {
 		if rollback.IsRestore {

@@ -136,6 +136,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 			return indexer.machine.MigrateToFormat4(tx)
 		},
 		nil, // Format 5 only sets viewstate.Change.HasSpacedTimes.
+		nil, // Format 6 only stores each viewstate.Burst.
 	}
 	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
 	if err := node.MigrateFormat("indexes", nil); err != nil {

@@ -48,6 +48,28 @@ type SeekResult struct {
 	FeedStart int64 `json:",omitempty"`
 	// Rollbacks are those that ended after that time, unless its changes would no longer be retained.
 	Rollbacks []Rollback `json:",omitempty"`
+	// Bursts are those that end after that time.
+	Bursts []Burst `json:",omitempty"`
+	// IsTrimmed means that changes from that time on may no longer be retained.
+	IsTrimmed bool `json:",omitempty"`
+}
+
+// A partition's backlog, in microseconds, bounds how far it makes Jetstream times run ahead of the clock. It decreases
+// as time passes. Each event increases it by BacklogPerEvent, divided by the partition's fraction of all slots.
+const (
+	BacklogPerEvent        = 7
+	MaxBacklogOutsideBurst = 1_000_000
+)
+
+// Burst is the time, in Unix microseconds, from when a partition's backlog exceeded MaxBacklogOutsideBurst until it is zero.
+type Burst struct{ Start, End int64 }
+
+// GetBacklog returns an upper bound of the backlog at unixMicroseconds, or zero if that is outside b.
+func (b Burst) GetBacklog(unixMicroseconds int64) int64 {
+	if unixMicroseconds < b.Start {
+		return 0
+	}
+	return max(0, b.End-unixMicroseconds)
 }
 
 // Rollback is the time, in Unix microseconds, from the last command on a disk that may be old until a partition

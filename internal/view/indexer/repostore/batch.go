@@ -99,6 +99,8 @@ type eventBuffer struct {
 	updateIndex int // Of the update that is being applied.
 	events      []bufferedEvent
 	payloads    []byte
+	// streamEventCount is an upper bound of the number of Jetstream events of the changes.
+	streamEventCount int64
 }
 
 type bufferedEvent struct {
@@ -121,6 +123,10 @@ func (b *eventBuffer) add(change *viewstate.Change) {
 	}
 	if change.LacksEntries = entryBytes > maxEventEntryBytes; change.LacksEntries {
 		change.Entries = nil
+	}
+	b.streamEventCount += int64(len(change.Records))
+	if !change.HasSameIdentity || change.HasNewStatus {
+		b.streamEventCount += 2
 	}
 	start := len(b.payloads)
 	b.payloads = wire.AppendChange(b.payloads, change)

@@ -258,7 +258,7 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	emitEvents(tx, m.writers)
 	m.commandNumber++
 	m.writeStaleTerms(tx)
-	return cmp.Or(m.writeLists(tx), err)
+	return cmp.Or(m.updateBacklog(tx), m.writeLists(tx), err)
 }
 
 // addWriter appends a writer with a new branch of tx to m.writers.
