@@ -20,10 +20,9 @@ Renumbering stored changes would make a cursor skip events on a node of an earli
 The first version missed the cursor's own event after a clock correction had shortened the gap, which `TestJetstreamGapEndsAtTheCorrectionOfAClockThatWasAhead` showed.
 Even and odd times were later replaced by a stride of 5; see [jetstream-cursor-plus-one.md](jetstream-cursor-plus-one.md).
 
-**Open.** One bit cannot say which of two gaps a replay began after, so a cursor before both is still refused, as is one from a change of format 4.
+**Open.** One bit cannot say which of two gaps a replay began after, so [the partitions store that](jetstream-rebuild-during-a-replay.md). A cursor from a change of format 4 is still refused.
 
 **Cost.** Format 5, and a second read of one second of changes for such a cursor. A cursor that a client takes from a microsecond clock gets no `OutdatedCursor` if it
 happens to equal such an odd time.
 
-**Tests.** `TestJetstreamResumesAReplayThatBeganAfterARebuild`, `TestChangesOfEarlierFormatsKeepTheirEventTimes`,
-`TestKnownIssueJetstreamRefusesADeliveredCursorAfterTwoRebuilds`.
+**Tests.** `TestJetstreamResumesAReplayThatBeganAfterARebuild`, `TestChangesOfEarlierFormatsKeepTheirEventTimes`.

@@ -136,7 +136,7 @@ func (f *fixture) rebuildOtherSlots(partitionCount int) {
 	}
 	f.replacePartitions(ranges...)
 	partitions := []viewstate.Partition{intact}
-	for _, rebuilt := range f.indexers[3:] {
+	for _, rebuilt := range f.indexers[len(f.indexers)-partitionCount:] {
 		partitions = append(partitions, rebuilt.Service)
 	}
 	if err := f.routing.Publish(partitions...); err != nil {
@@ -199,11 +199,39 @@ func TestEventTimeIsNotAWholeMillisecond(t *testing.T) {
 	}
 }
 
-func TestKnownIssueJetstreamRefusesADeliveredCursorAfterTwoRebuilds(t *testing.T) {
+func TestJetstreamResumesAReplayThatBeganAfterTwoRebuilds(t *testing.T) {
 	f := startFixture(t)
 	key := f.createPost()
-	f.readUntilPost(1, key)
+	liveCursor := f.readUntilPost(1, key)[key]
 	f.rebuildOtherSlots(2)
+	f.readUntilPost(f.readUntilPost(1, key)[key], key)
+	f.expectGap(liveCursor)
+}
+
+// replayBetweenRebuilds returns a post, and its time in a replay that precedes a second rebuild into partitionCount partitions.
+func (f *fixture) replayBetweenRebuilds(partitionCount int) (key string, cursor int64) {
+	key = f.createPost()
+	f.readUntilPost(1, key)
+	f.rebuildOtherSlots(1)
+	cursor = f.readUntilPost(1, key)[key]
+	f.rebuildOtherSlots(partitionCount)
+	return key, cursor
+}
+
+func TestJetstreamReportsARebuildDuringAReplay(t *testing.T) {
+	for _, partitionCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(partitionCount), func(t *testing.T) {
+			f := startFixture(t)
+			_, cursor := f.replayBetweenRebuilds(partitionCount)
+			f.expectGap(cursor)
+			f.expectGap(cursor + 1)
+		})
+	}
+}
+
+func TestKnownIssueJetstreamRefusesADeliveredCursorAfterAReplayBetweenTwoRebuilds(t *testing.T) {
+	f := startFixture(t)
+	key, _ := f.replayBetweenRebuilds(1)
 	c, err := f.dialJetstream(url.Values{"cursor": {fmt.Sprint(f.readUntilPost(1, key)[key])}})
 	if err != nil {
 		t.Fatal(err)

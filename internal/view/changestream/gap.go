@@ -52,8 +52,8 @@ func (n *eventNumbering) assignTime(change *viewstate.Change, cursor int64) int6
 // already did when that cursor was delivered. The protocol has no event that could report a gap.
 func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult) error {
 	var gapEnds, restoreEnds []int64
+	stream.numbering.gapEnd = min(findLatestFeedStart(positions), s.node.Now().UnixMicro()) // A live event must not have a replayed time.
 	for _, position := range positions {
-		stream.numbering.gapEnd = max(stream.numbering.gapEnd, min(position.FeedStart, s.node.Now().UnixMicro())) // A live event must not have a replayed time.
 		if stream.cursor != 0 && stream.cursor < position.GapEnd {
 			gapEnds = append(gapEnds, position.GapEnd)
 		}
@@ -71,26 +71,28 @@ func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewsta
 	if len(gapEnds) == 0 {
 		return nil
 	}
-	// The successors of a partition share its gap. Of two different gaps, one may be newer than the cursor.
 	gapEnd := slices.Max(gapEnds)
-	if replayTime, isFound := findEventTime(stream.cursor, replayTimeOffset); isFound && len(slices.Compact(append(gapEnds, restoreEnds...))) == 1 {
-		if isReplayed, err := s.isReplayedCursor(ctx, stream, table, positions, replayTime); isReplayed || err != nil {
+	if replayTime, isFound := findEventTime(stream.cursor, replayTimeOffset); isFound && !hasEarlierReplay(positions, replayTime) {
+		change, err := s.findReplayedChange(ctx, stream, table, positions, replayTime)
+		// The successors of a partition share its gap. Between two different gaps, a replay may have begun that is not recorded.
+		ends := append(gapEnds, restoreEnds...)
+		if firstEnd := slices.Min(ends); err != nil || change != nil && (firstEnd == slices.Max(ends) || change.HasRecordedReplays && !hasRollbackAfter(positions, firstEnd)) {
 			return err
 		}
 	}
 	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there or at 1, and fetch the repositories again", gapEnd)
 }
 
-// isReplayedCursor reports whether replayTime is the time of an event that had a live one before the gap.
+// findReplayedChange returns the change of the event at replayTime, or nil unless that had a live time before the gap.
 // A cursor from a clock, or from a change of an earlier format, can have the same remainder.
-func (s *server) isReplayedCursor(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult, replayTime int64) (isReplayed bool, err error) {
+func (s *server) findReplayedChange(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult, replayTime int64) (replayed *viewstate.Change, err error) {
 	numbering, options := stream.numbering, stream.options.Load()
 	err = mergeFeeds(ctx, table, positions, stream.cursor, s.barrier, func(change *viewstate.Change) {
 		stream.visitEvents(change, options, func(string, bool, func(*jsonEncoder)) {
 			if numbering.assignTime(change, replayTime) == replayTime && change.HasSpacedTimes {
-				isReplayed = true
+				replayed = new(*change)
 			}
 		})
 	}, func() error { return nil })
-	return isReplayed, err
+	return replayed, err
 }

@@ -107,7 +107,10 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if !isNumberingExact {
-			stream.cursor = 0 // Any retained event may have followed the cursor.
+			startTime, stream.cursor = 0, 0 // Any retained event may have followed the cursor.
+		}
+		if err := recordReplay(ctx, table, positions, max(startTime, stream.cursor)); err != nil {
+			return err
 		}
 		select {
 		case <-hello:

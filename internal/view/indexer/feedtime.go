@@ -88,6 +88,10 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 		return result, err
 	}
 	result.Bursts = slices.DeleteFunc(result.Bursts, func(burst viewstate.Burst) bool { return burst.End <= unixMicroseconds })
+	result.RecordsReplays = x.hasFormat6()
+	if result.ReplayedGapEnds, err = repostore.LoadReplayedGaps(x.group.Reader()); err != nil {
+		return result, err
+	}
 	rollbacks, err := repostore.LoadRollbacks(x.group.Reader())
 	for _, rollback := range rollbacks {
 		if rollback.IsRestore {
@@ -98,6 +102,15 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 		}
 	}
 	return result, err
+}
+
+// RecordReplay adds gapEnd to viewstate.SeekResult.ReplayedGapEnds, on the leader.
+func (x *Indexer) RecordReplay(ctx context.Context, gapEnd int64) error {
+	session := x.session.Load()
+	if session == nil || !x.hasFormat6() {
+		return x.newUnavailableError("has no leader of format 6 on this member")
+	}
+	return session.executeControl(context.WithoutCancel(ctx), repostore.Control{ReplayedGapEnd: gapEnd})
 }
 
 func (x *Indexer) findFeedPosition(ctx context.Context, unixMicroseconds int64) (position viewstate.FeedPosition, err error) {

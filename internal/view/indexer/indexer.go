@@ -136,7 +136,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 			return indexer.machine.MigrateToFormat4(tx)
 		},
 		nil, // Format 5 only sets viewstate.Change.HasSpacedTimes.
-		nil, // Format 6 only stores each viewstate.Burst.
+		nil, // Format 6 only stores bursts and replays, for Jetstream.
 	}
 	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
 	if err := node.MigrateFormat("indexes", nil); err != nil {
@@ -240,6 +240,8 @@ func (x *Indexer) hasFormat3() bool { return x.group.FormatVersion() >= 3 }
 
 // hasFormat4 is the same for format 4.
 func (x *Indexer) hasFormat4() bool { return x.group.FormatVersion() >= 4 }
+
+func (x *Indexer) hasFormat6() bool { return x.group.FormatVersion() >= 6 }
 
 // openSnapshot returns the current state, and whether the member had caught up before it.
 func (x *Indexer) openSnapshot() (snapshot replication.Snapshot, isCurrent bool, err error) {

@@ -62,6 +62,7 @@ func (x *Indexer) registerRoutes() {
 		return x.Barrier(ctx, input.Awaited)
 	})))
 	router.Procedure(remote.SeekFeedNSID, onLeader(serveProcedure(x.SeekFeed)))
+	router.Procedure(remote.RecordReplayNSID, onLeader(serveCommand(x.RecordReplay)))
 	router.Procedure(remote.UpdateTakedownNSID, onLeader(s.newTakedownHandler()))
 	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))

@@ -52,6 +52,10 @@ type SeekResult struct {
 	Bursts []Burst `json:",omitempty"`
 	// IsTrimmed means that changes from that time on may no longer be retained.
 	IsTrimmed bool `json:",omitempty"`
+	// ReplayedGapEnds has the view's latest FeedStart at each replay of earlier events: its two highest values.
+	// The partition stores them if RecordsReplays.
+	ReplayedGapEnds []int64 `json:",omitempty"`
+	RecordsReplays  bool    `json:",omitempty"`
 }
 
 // A partition's backlog, in microseconds, bounds how far it makes Jetstream times run ahead of the clock. It decreases
@@ -120,6 +124,8 @@ type Change struct {
 	Time int64
 	// HasSpacedTimes means that the Jetstream events of the change have evenly spaced times. It is set from format 5 on.
 	HasSpacedTimes bool
+	// HasRecordedReplays means that SeekResult.ReplayedGapEnds covers every replay of the change. It is set from format 6 on.
+	HasRecordedReplays bool
 	// SplitOrder is set if a split has copied the change. It is the first slot of the source partition, followed by
 	// 48 bits of the offset there, and orders the changes with the same Time across the successors.
 	SplitOrder int64

@@ -171,6 +171,12 @@ func (p *Partition) SeekFeed(ctx context.Context, unixMicroseconds int64) (views
 	return callProcedure[viewstate.SeekResult](ctx, p, SeekFeedNSID, unixMicroseconds)
 }
 
+// RecordReplay adds gapEnd to viewstate.SeekResult.ReplayedGapEnds.
+func (p *Partition) RecordReplay(ctx context.Context, gapEnd int64) error {
+	_, err := callProcedure[struct{}](ctx, p, RecordReplayNSID, gapEnd)
+	return err
+}
+
 // Status implements viewstate.Partition.
 func (p *Partition) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus, error) {
 	return callLeader[viewstate.RepoStatus](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {

@@ -114,6 +114,9 @@ type Control struct {
 	// These need format 4 on every member.
 	Unannounced []ids.DID           `json:",omitempty"` // Accounts whose unannounced records the checkpoint has received.
 	Correction  *IdentityCorrection `json:",omitempty"`
+
+	// ReplayedGapEnd is added to viewstate.SeekResult.ReplayedGapEnds. It needs format 6 on every member.
+	ReplayedGapEnd int64 `json:",omitempty"`
 }
 
 func (c *Control) changesAccounts() bool {

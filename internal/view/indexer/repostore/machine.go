@@ -216,6 +216,8 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 		return fmt.Errorf("%w: the partition is retired", ErrRejected)
 	case command.Control != nil && command.Control.BuildLists:
 		return m.buildLists(tx)
+	case command.Control != nil && command.Control.ReplayedGapEnd != 0:
+		return saveReplayedGap(tx, command.Control.ReplayedGapEnd)
 	case command.Control != nil && !command.Control.changesAccounts():
 		return m.applyControl(tx, command.Control)
 	case command.History != nil:
@@ -271,7 +273,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.feedTime, w.outcome, w.budget = commandTime, m.feedTime, Outcome{}, m.limits.budget
-	w.hasFormat4, w.hasFormat5 = tx.FormatVersion() >= 4, tx.FormatVersion() >= 5
+	w.hasFormat4, w.hasFormat5, w.hasFormat6 = tx.FormatVersion() >= 4, tx.FormatVersion() >= 5, tx.FormatVersion() >= 6
 	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished || m.metadata.HasHistory && m.metadata.Phase == PhaseActive, &m.metadata.Catalog, m.storedIDs
 	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}

@@ -29,6 +29,7 @@ type repoWriter struct {
 	isPublished     bool
 	hasFormat4      bool
 	hasFormat5      bool
+	hasFormat6      bool
 	deferredBuckets int
 	lists           listBuffer
 	staleRows       []wire.Encoder // For tableStaleTerms.
@@ -99,7 +100,7 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 		w.change.IsRevealed = w.wasHidden && w.change.Account.Visible()
 		w.change.HasSameIdentity = w.previous.DID != "" && w.change.Account.WithIdentityOf(&w.previous) == w.change.Account
 		w.change.HasNewStatus = w.previous.DID == "" || w.previous.Active != w.change.Account.Active || w.previous.Status != w.change.Account.Status
-		w.change.Time, w.change.HasSpacedTimes = w.feedTime, w.hasFormat5
+		w.change.Time, w.change.HasSpacedTimes, w.change.HasRecordedReplays = w.feedTime, w.hasFormat5, w.hasFormat6
 		w.events.add(&w.change)
 	}
 }

@@ -18,7 +18,7 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 	putIdentity(&encoder, &change.Account)
 	putHead(&encoder, &change.Account)
 	encoder.PutString(change.PreviousHandle)
-	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true, change.LacksEntries, change.SplitOrder != 0, change.HasSpacedTimes)
+	encoder.PutFlags(change.IsRevealed, change.HasNewStatus, true, change.LacksEntries, change.SplitOrder != 0, change.HasSpacedTimes, change.HasRecordedReplays)
 	encoder.PutInt(change.Time)
 	if change.SplitOrder != 0 {
 		encoder.PutInt(change.SplitOrder)
@@ -128,7 +128,7 @@ func DecodeChange(offset int64, payload []byte) (viewstate.Change, error) {
 	change.PreviousHandle = decoder.ReadString()
 	var hasTime bool // Events of format 2 have none.
 	var hasSplitOrder bool
-	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime, &change.LacksEntries, &hasSplitOrder, &change.HasSpacedTimes); hasTime {
+	if decoder.ReadFlags(&change.IsRevealed, &change.HasNewStatus, &hasTime, &change.LacksEntries, &hasSplitOrder, &change.HasSpacedTimes, &change.HasRecordedReplays); hasTime {
 		change.Time = decoder.ReadInt()
 	}
 	if hasSplitOrder {
