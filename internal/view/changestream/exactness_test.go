@@ -19,12 +19,13 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // gatedPartition lets a test change the repositories before each fill.
 type gatedPartition struct {
-	viewstate.Partition
+	*indexer.Indexer
 	fills chan chan struct{}
 }
 
@@ -38,12 +39,12 @@ func (p *gatedPartition) Fill(ctx context.Context, minPosition viewstate.FeedPos
 		}
 	case <-ctx.Done():
 	}
-	return p.Partition.Fill(ctx, minPosition, queries)
+	return p.Indexer.Fill(ctx, minPosition, queries)
 }
 
 func (f *fixture) routeToGatedPartition() *gatedPartition {
 	f.replacePartitions(ids.AllSlots)
-	gated := &gatedPartition{f.routing.Table().Partitions()[0], make(chan chan struct{})}
+	gated := &gatedPartition{f.indexers[len(f.indexers)-1].Service, make(chan chan struct{})}
 	_ = f.routing.Publish(gated) // One partition cannot overlap another.
 	return gated
 }
@@ -55,7 +56,7 @@ func TestAccountRevealedDuringTheLastFillOfABackfillIsSent(t *testing.T) {
 	released := <-gated.fills
 	for _, isActive := range []bool{false, true} {
 		f.SetActive(account, isActive)
-		f.waitForAccount(gated.Partition, account.DID, func(account *viewstate.Account) bool { return account.Visible() == isActive })
+		f.waitForAccount(gated.Indexer, account.DID, func(account *viewstate.Account) bool { return account.Visible() == isActive })
 	}
 	close(released)
 	select {
@@ -98,7 +99,7 @@ func TestEveryCompleteCopyIsTheRepositoryAtItsRevision(t *testing.T) {
 	accounts, params, history := f.Accounts[:2], url.Values{}, new(sync.Map)
 	for _, account := range accounts {
 		f.WriteRecords(account, 2200, 100_000)
-		f.recordHistory(history, gated.Partition, account.DID)
+		f.recordHistory(history, gated.Indexer, account.DID)
 		params.Add("did", string(account.DID))
 	}
 
@@ -128,7 +129,7 @@ func TestEveryCompleteCopyIsTheRepositoryAtItsRevision(t *testing.T) {
 		if account := accounts[f.Random.IntN(2)]; remainingChanges > 0 {
 			remainingChanges--
 			delete(currentCopies, account.DID)
-			f.changeRepository(gated.Partition, history, account, isHidden)
+			f.changeRepository(gated.Indexer, history, account, isHidden)
 		}
 	}
 	for len(currentCopies) < len(accounts) {

@@ -208,7 +208,8 @@ func (j *jetstream) visitEvents(change *viewstate.Change, options *jetstreamOpti
 	// needs no deletion, whose key would be text from a hidden account.
 	for index := range change.Records {
 		if record := &change.Records[index]; account.Active || record.Deleted && record.IsUpdate && account.Status != "deleted" {
-			sendEvent("commit", options.filter.matchesPath(record.Path), func(e *jsonEncoder) { encodeCommitFields(e, account, record) })
+			isSelected := options.filter.matchesPath(record.Path) && (record.Deleted || !change.HasLaterTakedown)
+			sendEvent("commit", isSelected, func(e *jsonEncoder) { encodeCommitFields(e, account, record) })
 		}
 	}
 }

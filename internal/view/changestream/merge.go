@@ -113,7 +113,7 @@ func mergeFeeds(ctx context.Context, table *viewstate.Table, positions []viewsta
 	}
 	var feeds []*mergedFeed
 	for index, partition := range table.Partitions() {
-		readBatch, stop := iter.Pull2(followWithRetries(ctx, table, delayedPartition{partition, barrier}, positions[index].FeedPosition))
+		readBatch, stop := iter.Pull2(followWithRetries(ctx, table, redactedPartition{delayedPartition: delayedPartition{partition, barrier}}, positions[index].FeedPosition))
 		defer stop()
 		feeds = append(feeds, &mergedFeed{readBatch: readBatch})
 	}

@@ -38,7 +38,11 @@ func newAccountMessage(step *scan.Step, filter filter) (message accountMessage, 
 		return message, false
 	}
 	message = accountMessage{messageType: TypeChange, account: &change.Account}
-	if !change.Account.Visible() {
+	if change.HasLaterTakedown {
+		message.account = new(change.Account)
+		message.account.Active, message.account.Status = false, "takendown"
+	}
+	if !message.account.Visible() {
 		return message, true
 	}
 	if step.CopiedPath != "" { // A #change always applies to a complete copy.

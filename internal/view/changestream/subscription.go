@@ -84,7 +84,7 @@ func (s *subscription) readPartition(ctx context.Context, partition viewstate.Pa
 		cursor.IsCopying = s.filter.hasBackfill
 	}
 	scope := scan.Scope{Slots: slots, DIDs: s.filter.dids, OmitsHidden: true, FillLock: &s.fillMutex}
-	return scan.Run(ctx, delayedPartition{partition, s.barrier}, scope, cursor, func(steps []scan.Step) error {
+	return scan.Run(ctx, redactedPartition{delayedPartition: delayedPartition{partition, s.barrier}, keepsCopy: true}, scope, cursor, func(steps []scan.Step) error {
 		recordCount := 0
 		for _, step := range steps {
 			if step.Page != nil {

@@ -63,6 +63,21 @@ func (x *Indexer) ListTakedowns(ctx context.Context, page remote.TakedownPage) (
 	return repostore.ListTakedowns(snapshot, page.Start, page.Limit)
 }
 
+// FindTakedowns returns the current state of subjects. Before format 6 it finds none, because a reversal would not repeat an account's records.
+func (x *Indexer) FindTakedowns(ctx context.Context, subjects []repostore.Takedown) (found repostore.FoundTakedowns, err error) {
+	if err := x.catchUpWithLeader(ctx); err != nil || !x.hasFormat6() {
+		return found, err
+	}
+	snapshot, _, err := x.openSnapshot()
+	if err != nil {
+		return found, err
+	}
+	defer snapshot.Close()
+	found, err = repostore.FindTakedowns(snapshot, subjects)
+	found.Offset = snapshot.LastSeq
+	return found, err
+}
+
 // UpdateHost implements remote.Administration on the leader.
 func (x *Indexer) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
 	engine, err := x.requireEngine()

@@ -136,7 +136,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 			return indexer.machine.MigrateToFormat4(tx)
 		},
 		nil, // Format 5 only sets viewstate.Change.HasSpacedTimes.
-		nil, // Format 6 only stores bursts and replays, for Jetstream.
+		nil, // Format 6 only stores bursts, replays and reversed takedowns, for streams.
 	}
 	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
 	if err := node.MigrateFormat("indexes", nil); err != nil {

@@ -66,6 +66,7 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.UpdateTakedownNSID, onLeader(s.newTakedownHandler()))
 	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
+	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
 	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
 	router.Procedure(remote.RequestRepairNSID, onLeader(serveCommand(func(ctx context.Context, input remote.RepairInput) error {
 		return x.RequestRepair(ctx, input.DID)

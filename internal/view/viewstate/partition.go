@@ -126,6 +126,8 @@ type Change struct {
 	HasSpacedTimes bool
 	// HasRecordedReplays means that SeekResult.ReplayedGapEnds covers every replay of the change. It is set from format 6 on.
 	HasRecordedReplays bool
+	// HasLaterTakedown means that the view has taken down the account since. It is not stored: only a stream sets it.
+	HasLaterTakedown bool
 	// SplitOrder is set if a split has copied the change. It is the first slot of the source partition, followed by
 	// 48 bits of the offset there, and orders the changes with the same Time across the successors.
 	SplitOrder int64

@@ -177,6 +177,16 @@ func (p *Partition) RecordReplay(ctx context.Context, gapEnd int64) error {
 	return err
 }
 
+// FindTakedowns returns the current state of subjects. A partition with a member of an earlier release finds none.
+func (p *Partition) FindTakedowns(ctx context.Context, subjects []repostore.Takedown) (repostore.FoundTakedowns, error) {
+	return callLeader[repostore.FoundTakedowns](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		if err := client.Procedure(ctx, FindTakedownsNSID, subjects, output); !xrpc.HasErrorName(err, "MethodNotImplemented") {
+			return err
+		}
+		return nil
+	})
+}
+
 // Status implements viewstate.Partition.
 func (p *Partition) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus, error) {
 	return callLeader[viewstate.RepoStatus](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {

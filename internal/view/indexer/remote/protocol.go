@@ -37,6 +37,7 @@ const (
 	RecordReplayNSID   = "social.mumble.indexer.recordReplay"
 	UpdateTakedownNSID = "social.mumble.indexer.updateTakedown"
 	ListTakedownsNSID  = "social.mumble.indexer.listTakedowns"
+	FindTakedownsNSID  = "social.mumble.indexer.findTakedowns"
 	UpdateHostNSID     = "social.mumble.indexer.updateHost"
 	RetireNSID         = "social.mumble.indexer.retire"
 )

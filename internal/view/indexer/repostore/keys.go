@@ -15,7 +15,7 @@
 //	h handle                           -> DID
 //	j DID                              -> empty: the account has an unfinished job
 //	l bucket command-number            -> deferred changes of lists
-//	m name                             -> metadata with the catalog, session and import progress
+//	m name                             -> metadata with the catalog, session, import progress and reversed takedowns
 //	p DID-prefix                       -> the first DID stored with that 32-bit prefix
 //	q command-number row-number        -> terms whose postings may be obsolete
 //	r DID path                         -> sort time and packed record
@@ -61,6 +61,7 @@ var (
 	importProgressKey  = []byte{tableMetadata, 'i'}
 	historyProgressKey = []byte{tableMetadata, 'h'}
 	migrationCursorKey = []byte{tableMetadata, 'c'}
+	reversalPrefix     = []byte{tableMetadata, 'r'}
 	checkpointPrefix   = []byte{tableCheckpoint}
 )
 

@@ -244,7 +244,7 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	case command.Control != nil && command.Control.Correction != nil:
 		err = m.addWriter(tx, command.Time).applyCorrection(command.Control.Correction)
 	case command.Control != nil:
-		err = m.addWriter(tx, command.Time).applyTakedown(command.Control.Takedown)
+		err = m.addWriter(tx, command.Time).applyTakedown(command.Control.Takedown, tx.NextSeq())
 	case command.Advance != nil:
 		err = m.addWriter(tx, command.Time).advanceJobs(command.Advance.After)
 	default:

@@ -59,7 +59,8 @@ func (w *repoWriter) isPathTakenDown(path string) (isTakenDown bool, err error) 
 	return isTakenDown, err
 }
 
-func (w *repoWriter) applyTakedown(takedown *Takedown) error {
+// applyTakedown emits the change at offset.
+func (w *repoWriter) applyTakedown(takedown *Takedown, offset int64) error {
 	if found, err := w.openAccount(takedown.DID); err != nil {
 		return err
 	} else if !found {
@@ -75,6 +76,9 @@ func (w *repoWriter) applyTakedown(takedown *Takedown) error {
 		return err
 	}
 	if takedown.Path == "" {
+		if w.account.isTakenDown && !takedown.IsApplied && w.hasFormat6 {
+			w.recordReversal(offset)
+		}
 		w.account.isTakenDown = takedown.IsApplied
 		return w.runJob()
 	}
