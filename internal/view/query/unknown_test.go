@@ -251,3 +251,15 @@ func TestBacklinksOfARepositoryWithoutARevisionAreNotFound(t *testing.T) {
 		expectEqual(t, "Mumble-Repo-Rev of "+read[0], client.Get(read[0], read[1:]...).Header.Get("Mumble-Repo-Rev"), formatRev(author))
 	}
 }
+
+func TestAccountThatIsInactiveInANewEpochIsNotUnavailable(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	alice.Active, alice.Status, alice.SyncState, alice.Withheld = false, "deactivated", viewstate.AwaitingHost, true
+	alice.Publish()
+	client.Synchronize()
+	client.As(alice).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(400, "AccountDeactivated", getTimeline)
+	status := client.Get("social.mumble.view.getRepoStatus", "did", string(alice.DID))
+	expectFields(t, status.JSON, map[string]string{"active": "false", "status": "deactivated", "syncState": "awaitingHost", "rev": ""})
+}

@@ -106,7 +106,7 @@ func (c *Call) RequireViewer() error {
 	}
 	switch viewer := c.ReportDID(c.Viewer()); {
 	case viewer == nil:
-	case viewer.Account.Withheld:
+	case viewer.IsUnknown():
 		return &WithheldError{DID: c.Viewer(), IsUnconfirmed: viewer.IsUnconfirmed}
 	case !viewer.Visible && viewer.Account.Status != "":
 		return newHiddenAccountError(&viewer.Account)

@@ -50,10 +50,10 @@ func getRepoStatus(c *Call) error {
 		return err
 	}
 	account, state := &actor.Account, actor.Account.SyncState
-	if account.Withheld {
-		if state == viewstate.Synchronized {
-			state = viewstate.Repairing
-		}
+	if account.Withheld && state == viewstate.Synchronized {
+		state = viewstate.Repairing
+	}
+	if account.IsUnknown() {
 		unavailable := xrpc.Unavailable("%v", &WithheldError{DID: account.DID})
 		if unavailable.Fields = map[string]any{"syncState": state.String()}; account.Rev != 0 && state == viewstate.AwaitingHost {
 			unavailable.Fields["lastRev"] = account.Rev
