@@ -135,3 +135,18 @@ func TestHandleOfADeletedAccountDoesNotResolve(t *testing.T) {
 	client.Synchronize()
 	client.ExpectError(400, "HandleNotFound", resolveHandle, "handle", alice.Handle)
 }
+
+func TestFlatThreadListsEveryReplyToADeletedReply(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	root := createPost(alice, "root")
+	deleted := alice.Create(bsky.PostCollection, newReply(root, root))
+	expected := []string{root, deleted}
+	for range 30 {
+		expected = append(expected, alice.Create(bsky.PostCollection, newReply(deleted, root)))
+	}
+	alice.Delete(deleted)
+	client.Synchronize()
+	expectEqual(t, "items", querytest.CollectTexts(client.Get(threadV2Method, "anchor", root).Items("thread"), "uri"), expected)
+}

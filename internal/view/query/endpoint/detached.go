@@ -112,7 +112,8 @@ func (t *flatThreadWriter) appendDetached(anchor *hydrate.Post) (last *cache.Ite
 		}
 	})
 	for _, parent := range parents {
-		for index, reply := range t.sortReplies(repliesByParent[parent.URI], 1) {
+		// branchingFactor does not apply, because no request for the parent could list the omitted replies.
+		for index, reply := range t.sortReplies(repliesByParent[parent.URI], 0) {
 			if t.isPageFull() {
 				return last
 			}
