@@ -226,3 +226,16 @@ func TestInvalidSpecificationNamesItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestTopicFindsEachOf63Hashtags(t *testing.T) {
+	network, client := startView(t, nil, "topics")
+	text := "#A0" // It repeats the first tag.
+	for index := range 63 {
+		text += fmt.Sprintf(" #%c%d", 'a'+index/10, index%10)
+	}
+	post := network.CreateAccount("alice").Create(bsky.PostCollection, object{"text": text})
+	client.Synchronize()
+	if actual := client.Get("app.bsky.feed.getFeed", "feed", "topics", "tag", "g2").Text("feed.0.post.uri"); actual != post {
+		t.Errorf("first post with tag=g2 = %q, expected %s", actual, post)
+	}
+}

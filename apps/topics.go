@@ -8,12 +8,8 @@ import (
 	"mumble.social/mumble/app"
 )
 
-const (
-	// matchesKey lists the posts that match the configured topic.
-	matchesKey = "matches"
-	// maxIndexedTags bounds the entries of one post.
-	maxIndexedTags = 16
-)
+// matchesKey lists the posts that match the configured topic.
+const matchesKey = "matches"
 
 // topic selects the posts that have one of tags or words, if there are any, and one of languages, if
 // there are any. With no criteria at all, it selects the posts that have a hashtag.
@@ -34,7 +30,7 @@ func newTopics(name string, options app.Options) (app.App, error) {
 			return []app.List{{Index: indexName, Key: matchesKey}}
 		},
 	}
-	index := app.Index{Name: indexName, Version: 1, Collections: []string{postCollection}, Uncounted: true, Extract: selected.extract}
+	index := app.Index{Name: indexName, Version: 2, Collections: []string{postCollection}, Uncounted: true, Extract: selected.extract}
 	return app.App{Name: name, Indexes: []app.Index{index}, Feeds: []app.Feed{feed}}, nil
 }
 
@@ -75,7 +71,7 @@ func (t topic) extract(post app.Record, emit func(key, value string)) {
 	if isMatch {
 		emit(matchesKey, "")
 	}
-	for _, tag := range tags[:min(len(tags), maxIndexedTags)] {
+	for _, tag := range tags {
 		emit("#"+tag, "")
 	}
 }

@@ -67,9 +67,9 @@ func Indexes() []viewstate.Index {
 		IndexListBlocks:  {Name: "listBlocks", Collections: []string{ListBlockCollection}, Distinct: true, Uncounted: true, Extract: extractBlockedList},
 		IndexGates:       {Name: "gates", Collections: []string{ThreadgateCollection, PostgateCollection}, Local: true, Uncounted: true, Extract: extractGateAuthor},
 
-		IndexPostSearch:    {Name: "postSearch", Version: 2, Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
-		IndexAccountSearch: {Name: "accountSearch", Version: 1, Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
-		IndexCatalogSearch: {Name: "catalogSearch", Version: 1, Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
+		IndexPostSearch:    {Name: "postSearch", Version: 3, Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
+		IndexAccountSearch: {Name: "accountSearch", Version: 2, Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
+		IndexCatalogSearch: {Name: "catalogSearch", Version: 2, Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
 		IndexCreations:     {Name: "creations", Collections: []string{ListCollection, GeneratorCollection, StarterPackCollection, LabelerCollection}, Local: true, Extract: extractCreator},
 		IndexNestedReplies: {Name: "nestedReplies", Collections: posts, Uncounted: true, Extract: forPosts(extractNestedReply)},
 	}

@@ -20,6 +20,9 @@ var tokenCases = map[string]string{
 	"مُحَمَّد हिन्दी":          "محمد हिन्दी",
 	"👍🏽❤️ 🇯🇵 + <b>":            "👍 ❤ 🇯🇵 b",
 	"\ufeff\r\n":               "",
+
+	"hello\u200e \u2068world\u2069 co\u00adoperate": "hello world cooperate",
+	"1\ufe0f\u20e3first last\u200c 👩\u200d💻":        "1 first last 👩\u200d💻",
 }
 
 func TestTokenize(t *testing.T) {

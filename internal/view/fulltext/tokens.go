@@ -26,6 +26,14 @@ var optionalMarks = &unicode.RangeTable{
 	R32: []unicode.Range32{{Lo: 0x1f3fb, Hi: 0x1f3ff, Stride: 1}},
 }
 
+// invisibleControls only affect layout: the soft hyphen, directional marks and isolates, and word joiners.
+var invisibleControls = &unicode.RangeTable{
+	R16: []unicode.Range16{
+		{Lo: 0x00ad, Hi: 0x00ad, Stride: 1}, {Lo: 0x061c, Hi: 0x061c, Stride: 1}, {Lo: 0x200e, Hi: 0x200f, Stride: 1},
+		{Lo: 0x202a, Hi: 0x202e, Stride: 1}, {Lo: 0x2060, Hi: 0x206f, Stride: 1}, {Lo: 0xfeff, Hi: 0xfeff, Stride: 1},
+	},
+}
+
 // baseLetters maps the Latin letters whose accent has no decomposition.
 var baseLetters = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ı", "i", "æ", "ae", "œ", "oe")
 
@@ -44,14 +52,14 @@ func isUnspacedToken(token string) bool {
 	return isUnspaced(first)
 }
 
-// Normalize removes the differences of case, width, compatibility forms and optional marks.
+// Normalize removes the differences of case, width, compatibility forms, optional marks and invisible controls.
 func Normalize(text string) string {
 	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
 		return strings.ToLower(text)
 	}
 	folded := baseLetters.Replace(cases.Fold().String(norm.NFKD.String(text)))
 	return norm.NFC.String(strings.Map(func(r rune) rune {
-		if unicode.Is(optionalMarks, r) {
+		if unicode.In(r, optionalMarks, invisibleControls) {
 			return -1
 		}
 		return r
@@ -83,7 +91,7 @@ func isolateSymbols(text string) string {
 // "alice" is a word of "alice's" and of "alice.example.com".
 func replaceJoiner(r rune) rune {
 	switch r {
-	case '.', ':', '_', '\'', '’':
+	case '.', ':', '_', '\'', '’', '\u20e3': // The last makes a digit a keycap emoji.
 		return ' '
 	}
 	return r
@@ -100,7 +108,7 @@ func Tokenize(text string) []string {
 	tokens := make([]string, 0, len(text)/usualWordBytes+1)
 	addWord := func(word string) {
 		if strings.ContainsFunc(word, isSearchable) {
-			tokens = append(tokens, word)
+			tokens = append(tokens, strings.TrimRight(word, "\u200c\u200d")) // These joiners have an effect only within a word.
 		}
 	}
 	for segments := words.FromString(strings.Map(replaceJoiner, Normalize(isolateSymbols(text)))); segments.Next(); {
