@@ -63,6 +63,28 @@ func TestKnownIssueWriteThatOutlastsAMoveIsLost(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
+func TestKnownIssueDelayedImportAtAStandardHostUndoesLaterWrites(t *testing.T) {
+	n := startNetwork(t)
+	reference, mover := startReferenceHost(t, n), n.signUp(n.hosts[0].URL, "mover")
+	data := backup.Backup{Directory: t.TempDir(), ReportProgress: func(string) {}}
+	state, err := migration.Run(t.Context(), migration.Config{
+		DID: ids.DID(mover.Session().DID), Directory: plc.Client{HTTP: http.DefaultClient, BaseURL: n.directory.URL}, HTTP: http.DefaultClient,
+		Source: mover, BackupDirectory: data.Directory, RotationKey: signing.GenerateK256(), PLCToken: password,
+		Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
+	}, migration.NewState(reference.url))
+	requireNoError(t, err)
+	moved, err := client.Resume(state.Destination, client.Options{})
+	requireNoError(t, err)
+	_, err = moved.Post(t.Context(), "after the move")
+	_, expected := fetchRecords(t, moved)
+	requireNoError(t, errors.Join(err, data.ImportRepository(t.Context(), moved))) // The same request as in the move.
+	var violation error
+	if _, actual := fetchRecords(t, moved); len(actual) != len(expected) {
+		violation = fmt.Errorf("%s has %d records, expected %d", reference.url, len(actual), len(expected))
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestKnownIssueReactivatedAccountIsUnsignedAfterAMoveToAStandardHost(t *testing.T) {
 	n := startNetwork(t)
 	reference, mover := startReferenceHost(t, n), n.signUp(n.hosts[0].URL, "mover")
