@@ -511,3 +511,14 @@ test('a move keeps the notifications that were read just before its signature', 
   const { accessJwt: token } = await signInAtSecondHost(account)
   await waitUntil(async () => assert.equal((await callXrpc(hostUrls[1], 'app.bsky.notification.listNotifications', { token })).seenAt, seenAt))
 })
+
+test('a file that the new host has taken down does not stop a move', async (t) => {
+  const account = await createAccount('moderatedmover')
+  await createBlob(account, 'taken down')
+  const page = await beginMove(t, account)
+  await page.route(/repo\.uploadBlob/, (route) => route.fulfill({ status: 400, json: { error: 'BlobTakendown' }, headers: { 'Access-Control-Allow-Origin': '*' } }))
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, account.password)
+  await findButton(page, 'Move my account').click()
+  await waitForText(page, 'Your account is now on')
+})

@@ -241,7 +241,7 @@ func (b Backup) uploadBlob(ctx context.Context, host *client.Client, blob cid.CI
 	}
 	return uploadFile(b.locateBlob(blob), func(body *io.SectionReader) error {
 		_, err := host.UploadBlob(ctx, cmp.Or(mimeType, defaultMimeType), body)
-		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Message == "Blob has been takendown, cannot re-upload" {
+		if failure, ok := errors.AsType[*client.Error](err); ok && (failure.Name == "BlobTakendown" || failure.Message == "Blob has been takendown, cannot re-upload") {
 			return errBlobUnavailable // The reference PDS has no error name for the case.
 		}
 		return err

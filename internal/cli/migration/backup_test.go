@@ -87,3 +87,18 @@ func TestTruncatedBlobIsReportedAndABrokenTransferIsRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestBlobThatTheNewHostHasTakenDownDoesNotStopAMove(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	state := n.runUntilFailure(u, putPreferences)
+	paths, err := filepath.Glob(filepath.Join(u.config.BackupDirectory, "blobs", "*"))
+	requireNoError(t, err)
+	subject := map[string]any{"$type": "com.atproto.admin.defs#repoBlobRef", "did": u.config.DID, "cid": filepath.Base(paths[0])}
+	input := map[string]any{"subject": subject, "takedown": map[string]bool{"applied": true}}
+	requireNoError(t, n.newHost.NewAdminClient().Procedure(t.Context(), "com.atproto.admin.updateSubjectStatus", input, nil))
+	if state, err = migration.Run(t.Context(), u.config, state); err != nil || len(state.MissingBlobs) != 1 {
+		t.Errorf("MissingBlobs = %v, error = %v; expected one blob and no error", state.MissingBlobs, err)
+	}
+}

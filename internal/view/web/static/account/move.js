@@ -109,7 +109,7 @@ async function copyData(reportProgress, isSuperseded) {
   destinationHost.updateSession({ copy: { rev, missingCount, isDeactivated: !activated } });
 }
 
-/** Returns the number of files that the old host could not deliver. @param {ProgressListener} reportProgress @param {() => Promise<boolean>} isSuperseded */
+/** Returns the number of files that the old host could not deliver, or that the new one has taken down. @param {ProgressListener} reportProgress @param {() => Promise<boolean>} isSuperseded */
 async function copyAttachments(reportProgress, isSuperseded) {
   await transferInOrder('app.bsky.actor.putPreferences', () => callHost('app.bsky.actor.getPreferences'), isSuperseded);
   let [blobCount, missingCount] = [0, 0];
@@ -119,7 +119,8 @@ async function copyAttachments(reportProgress, isSuperseded) {
       const input = await fetchBlob(cid);
       if (!input) missingCount++;
       else await destinationHost.callMethod('com.atproto.repo.uploadBlob', { input, timeoutMs: TRANSFER_TIMEOUT_MS }).catch((cause) => {
-        throw new Error(`The new host did not take the file in ${recordUri}. ${cause.message}`, { cause });
+        if (!hasErrorCode(cause, 'BlobTakendown')) throw new Error(`The new host did not take the file in ${recordUri}. ${cause.message}`, { cause });
+        missingCount++;
       });
     }
   }
