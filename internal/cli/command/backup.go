@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
@@ -32,7 +33,10 @@ func writeBackup(ctx context.Context, command *cli.Command) error {
 	if command.NArg() != 1 {
 		return newUsageError("`mumble backup` takes the name of the file to write")
 	}
-	path := command.Args().First()
+	path, err := resolveSymbolicLink(command.Args().First())
+	if err != nil {
+		return err
+	}
 	client, err := newNodeAdminClient(command)
 	if err != nil {
 		return err
@@ -42,7 +46,7 @@ func writeBackup(ctx context.Context, command *cli.Command) error {
 		return err
 	}
 	defer response.Body.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
 	}
@@ -62,6 +66,14 @@ func writeBackup(ctx context.Context, command *cli.Command) error {
 	}
 	fmt.Fprintf(command.Root().Writer, "Wrote and verified %s (%s).\n", path, humanize.IBytes(uint64(size)))
 	return nil
+}
+
+// resolveSymbolicLink returns path unless it is a link. It fails if the target is absent, as on a volume that is not mounted.
+func resolveSymbolicLink(path string) (string, error) {
+	if _, err := os.Readlink(path); err != nil {
+		return path, nil
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // checkSameOrigin keeps a node that has started on an empty disk from replacing the backup of its lost state.

@@ -95,3 +95,15 @@ func TestBackupDoesNotReplaceOneOfAnUnrelatedState(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupReplacesTheTargetOfASymbolicLink(t *testing.T) {
+	targetPath, linkPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "link")
+	requireNoError(t, errors.Join(os.WriteFile(targetPath, nil, 0o600), os.Symlink(targetPath, linkPath)))
+	node := startBackupDirectory(t, true, directory.Config{})
+	node.expectBackup(t, linkPath, 0, "Wrote and verified")
+	if content, err := os.ReadFile(targetPath); len(content) == 0 {
+		t.Errorf("the link's target is empty (error = %v)", err)
+	}
+	requireNoError(t, os.Remove(targetPath))
+	node.expectBackup(t, linkPath, 1, "no such file")
+}

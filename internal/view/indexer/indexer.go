@@ -227,6 +227,13 @@ func (x *Indexer) getBackupOrigin() (string, error) {
 	if !metadata.IsPublished {
 		return "", x.newUnavailableError("is not built yet")
 	}
+	if metadata.Phase == repostore.PhaseRetired {
+		var memberURLs []string
+		for _, successor := range metadata.Successors {
+			memberURLs = append(memberURLs, successor.Members...)
+		}
+		return "", fmt.Errorf("the partition is retired; back up its successors at %v", memberURLs)
+	}
 	return fmt.Sprintf("partition %d", metadata.ID), nil
 }
 
