@@ -14,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/useraccount"
-	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/textfile"
 	"mumble.social/mumble/internal/testing/checker/audit"
 )
@@ -40,7 +39,7 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	views := manifest.SelectServices(cluster.RoleView)
+	views := manifest.SelectRole(cluster.RoleView)
 	if len(views) == 0 {
 		return newUsageError("name the view to audit with --view")
 	}
@@ -53,7 +52,7 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 			return err
 		}
 	}
-	network := netclient.NewUnguarded()
+	network := newManifestClient(manifest)
 	account, err := resolveAccount(ctx, network, manifest, actor)
 	if err != nil {
 		return err

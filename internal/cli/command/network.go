@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -66,6 +67,18 @@ func loadNetwork(command *cli.Command) (manifest cluster.Manifest, err error) {
 func newNamedNode(role, url string) cluster.Node {
 	name := netclient.Hostname(url)
 	return cluster.Node{Name: name, Service: name, Role: role, URL: url}
+}
+
+// newManifestClient returns a client that fails over between the listed members of the directory and of each host.
+func newManifestClient(manifest cluster.Manifest) *netclient.Client {
+	network := netclient.NewUnguarded()
+	for _, first := range slices.Concat(manifest.SelectServices(cluster.RoleDirectory), manifest.SelectServices(cluster.RoleHost)) {
+		members := slices.DeleteFunc(manifest.SelectRole(first.Role), func(node cluster.Node) bool { return node.Service != first.Service })
+		if len(members) > 1 {
+			network.ObserveHeaders(first.URL, http.Header{netclient.MembersHeader: {strings.Join(listURLs(members), ",")}})
+		}
+	}
+	return network
 }
 
 // resolveAccount returns the current identity of a DID or handle.

@@ -44,12 +44,12 @@ func runTrace(ctx context.Context, command *cli.Command) error {
 	if actor, err = expandAccountName(ctx, command, actor); err != nil {
 		return err
 	}
-	network := netclient.NewUnguarded()
+	network := newManifestClient(manifest)
 	account, err := resolveAccount(ctx, network, manifest, actor)
 	if err != nil {
 		return err
 	}
-	consumers := slices.Concat(manifest.SelectServices(cluster.RoleRelay), manifest.SelectServices(cluster.RoleView))
+	consumers := slices.Concat(manifest.SelectServices(cluster.RoleRelay), manifest.SelectRole(cluster.RoleView))
 	report := trace.Run(ctx, network.HTTP(), account, strings.TrimSuffix(path, "/"), consumers)
 	if command.Bool("json") {
 		err = printJSON(command, report)

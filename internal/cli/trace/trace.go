@@ -113,7 +113,7 @@ func inspectHost(ctx context.Context, client *http.Client, account identity.Iden
 func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node, hostURL string, host hostapi.RepoStatus, path string) Hop {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	hop, consumer := Hop{Name: node.Service, Role: node.Role, URL: node.URL}, hostapi.NewClient(client, node.URL)
+	hop, consumer := Hop{Name: cmp.Or(node.Name, node.Service), Role: node.Role, URL: node.URL}, hostapi.NewClient(client, node.URL)
 	var state inspection.RepoState
 	err := consumer.XRPC.Query(ctx, inspection.MethodTraceRepo, url.Values{"did": {string(host.DID)}}, &state)
 	if hostapi.IsUnsupported(err) {
