@@ -4,19 +4,19 @@ A model-run reading of the code and of this journal listed these. "By reading" m
 
 | Suspect | Outcome | Evidence |
 |---|---|---|
-| A term won twice, an old disk of a sole voter and an abandoned history, in directory and indexer groups | Fixed in the code that all groups share. **Not tried** on those two roles. | [term-won-twice.md](term-won-twice.md), [old-disk-of-sole-voter.md](old-disk-of-sole-voter.md), [abandoned-history-returns.md](abandoned-history-returns.md) |
-| The same with five members | The third is tested; the others were **not tried** | `TestDiskWithAnAbandonedHistoryIsRefused` |
+| A term won twice, an old disk of a sole voter and an abandoned history, in directory and indexer groups | Fixed | On real processes of both roles, no member with a blocked fsync was elected, an old sole voter caught up, and an abandoned history was refused. Release e71e2c6 failed five of those six cases. See [term-won-twice.md](term-won-twice.md), [old-disk-of-sole-voter.md](old-disk-of-sole-voter.md), [abandoned-history-returns.md](abandoned-history-returns.md). |
+| The same with five members | Fixed | On real processes: the first with hosts, the second with all three roles, the third with directories and indexers. Also `TestDiskWithAnAbandonedHistoryIsRefused`. |
 | A rejoin of five members assumes a clock rate | True by reading; **not tried** | The member waits three election timeouts, after which a candidate ignores votes. That candidate's monotonic clock must not lose more than the member's restart takes. |
-| `submitPlcOperation` says "had no effect" after it had one | Fixed with the other identity changes, by reading | [interrupted-identity-change.md](interrupted-identity-change.md) |
-| A deposed leader refuses a new handle in `repo` | Fixed with the blobs | [deposed-leader-denies-blob.md](deposed-leader-denies-blob.md) |
-| A move's last export comes from a survivor's old state | Fixed for every read; not tried with a move | [answers-before-recovery.md](answers-before-recovery.md) |
+| `submitPlcOperation` says "had no effect" after it had one | Fixed | A real leader that lost its majority meanwhile answered `OutcomeUnknown`, and a retry completed the move; see [interrupted-identity-change.md](interrupted-identity-change.md). |
+| A deposed leader refuses a new handle in `repo` | Fixed | None of 40 such writes was refused in ten pauses of a real leader; see [deposed-leader-denies-blob.md](deposed-leader-denies-blob.md). |
+| A move's last export comes from a survivor's old state | Fixed | A real move that was resumed during the recovery had the recovered commits; see [answers-before-recovery.md](answers-before-recovery.md). |
 | A record write or an import outlives its session | Fixed | `TestRequestDoesNotOutliveItsSession` |
 | `describeRepo` exhausts descriptors | Fixed, by reading | [outbound-connections-exhaust-descriptors.md](outbound-connections-exhaust-descriptors.md) |
 | Unread pages of `listChangedRepos` hold memory | Fixed for every response; not tried with this method | [slow-clients-hold-memory.md](slow-clients-hold-memory.md) |
 | A relay that never heard of the host counts as read | True beside a ban; fixed | [empty-relay-beside-a-ban.md](empty-relay-beside-a-ban.md). If no relay knows the host, there is nothing to wait for, and a restored one logs an error. |
 | Accounts unchanged since format 2 have no seal | True; fixed | [upgrade-seals-no-account.md](upgrade-seals-no-account.md) |
 | A seal exceeds its limit after many moves | **Not tried** | A seal now has [320 KiB](restore-loses-large-preferences.md). By reading, that takes about 2,000 signed moves that can all still take effect, which only the holder of a password or rotation key can make. |
-| A delayed `importRepo` overwrites an active account at the reference PDS | **Not tried** | That host has no precondition that a client could send. It is a case of [the delayed write without an ID](delayed-duplicate-undoes-later-write.md). |
+| A delayed `importRepo` overwrites an active account at the reference PDS | True; **open** | [delayed-import-at-a-standard-host.md](delayed-import-at-a-standard-host.md) |
 | A full disk damages a backup | Refuted | With a limit on file sizes, `mumble backup` failed, kept the earlier file and left no other. |
 | A full disk damages a member that receives a snapshot | Refuted | A temporary test injected `ENOSPC` at every third write, 20 times, and then cut the power. Each restart served every value. The store's manifest was exempt. |
 | A directory is rebuilt from a backup older than its key | True; fixed | [directory-without-key-starts-second-log.md](directory-without-key-starts-second-log.md) |

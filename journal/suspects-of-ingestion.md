@@ -42,9 +42,9 @@ Model-run checks of the fixes listed these.
 | `mumble trace` misses an unconfirmed account | True; fixed | [trace-misses-unconfirmed-account.md](trace-misses-unconfirmed-account.md) |
 | A single directory's clock closes recovery windows | True; **open** | [directory-clock-ahead.md](directory-clock-ahead.md) |
 | A directory without its key starts a second log | Fixed while a relay runs; otherwise **open** | [directory-without-key-starts-second-log.md](directory-without-key-starts-second-log.md). A backup from before the key is the same case. |
-| A removed member of a directory passes barriers | Fixed earlier; not repeated | [removed-member-stays-ready.md](removed-member-stays-ready.md) |
+| A removed member of a directory passes barriers | Fixed earlier | A real removed member was not ready, and its `/export` never lacked a later operation; see [removed-member-stays-ready.md](removed-member-stays-ready.md). |
 | An unread `/export` holds memory | Fixed earlier for every response; not repeated | [slow-clients-hold-memory.md](slow-clients-hold-memory.md) |
-| The bugs of elections and old disks also affect directories | Not tried on a directory | Their fixes are in the replication package, which every role uses. |
+| The bugs of elections and old disks also affect directories | Fixed there too | [suspects-of-hosts.md](suspects-of-hosts.md) |
 | An empty relay knows only a host's member that is down | **Open**; no fix was built | The relay answers 503. A member would have to announce itself in `requestCrawl`, and the relay would have to trust its stream and seals without the host's URL. That is a new extension with a new trust decision. |
 | A stalled labeler that never sends `FutureCursor` counts as complete | **Open**; no fix exists | [incomplete-labelers.md](incomplete-labelers.md) |
 | A relay calls a deactivated account that rotated its key `desynchronized` | True by reading; not changed | It is inactive either way. No head of the new epoch can be verified, and the stored status may be from the former one. |
