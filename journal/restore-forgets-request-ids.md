@@ -15,11 +15,14 @@ client's retry then created the post again.
 
 **Second fix.** A write that only an export recovered had no digest. The host now also indexes digests by account, and sends them with the export that a relay copies.
 
-**Left.** No event records a request that changed nothing; see `TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing`.
+**Third fix.** A request that changed nothing has no event. Its repetition can only undo a later commit, so the host stores its digest, and the account's next commit carries it.
+That adds a row read to each write, whose effect on throughput was not measured.
+
+**Left.** That commit carries the last 100 such digests, because each rewrites their row; see `TestKnownIssueRestoreForgetsARequestIDBefore100WritesThatChangedNothing`.
 The field is unsigned, so a relay that can
 predict a request's ID and content could mark it as executed in a recovery. Mumble's clients choose random IDs.
 
 **Cost.** 26 bytes in a commit whose request has an ID, and 16 for each further delete that shares it. The index adds a key of 33 bytes for each
 such request; its effect on throughput was not measured.
 
-**Tests.** `TestRestoreFromAnExportRemembersRequestIDs`, `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.
+**Tests.** `TestRestoreKeepsTheRequestIDOfAWriteThatChangedNothing`, `TestRestoreFromAnExportRemembersRequestIDs`, `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.

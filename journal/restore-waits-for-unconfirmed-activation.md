@@ -17,9 +17,12 @@ sends `sealedAt` with the status, and the relay remembers up to 1,024 of those f
 
 **Third fix.** A restart of the relay forgot those times. It now stores each in the batch that stores the status.
 
+**Fourth fix.** A status that an earlier release has stored is older than the upgrade, so the relay now returns that time for it. If its clock was then behind the host's,
+an activation just before the deactivation can excuse a missing seal.
+
 **Cost.** A field of `getHeads` and `getCommits`, and a row in the relay for each inactive account. A host still waits, until `--recovery-timeout`,
-for an earlier release's relay in this state, so relays are upgraded first. Without the time, the host cannot tell this state from a withheld deactivation.
+if the activation precedes the relay's upgrade too, so relays are upgraded first. Without the time, the host cannot tell this state from a withheld deactivation.
 `TestKnownIssueRestoreWaitsForASealWhoseTimeAnEarlierRelayLacks` shows that.
 
-**Tests.** `TestRestartedRelayRemembersTheSealTimeOfAStatus`, `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
+**Tests.** `TestRestoreAcceptsAnActivationAfterTheUpgradeOfItsRelay`, `TestRestartedRelayRemembersTheSealTimeOfAStatus`, `TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed`,
 `TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed`.

@@ -83,12 +83,25 @@ func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *te
 	knownissue.ExpectFailure(t, violation)
 }
 
-// A request that changes nothing has no commit, so no relay has its digest.
-func TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing(t *testing.T) {
+func TestRestoreKeepsTheRequestIDOfAWriteThatChangedNothing(t *testing.T) {
+	if err := repeatUnchangedWriteAfterRestore(t, 99); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueRestoreForgetsARequestIDBefore100WritesThatChangedNothing(t *testing.T) {
+	knownissue.ExpectFailure(t, repeatUnchangedWriteAfterRestore(t, 100))
+}
+
+// repeatUnchangedWriteAfterRestore sends laterCount more such writes before the next commit.
+func repeatUnchangedWriteAfterRestore(t *testing.T, laterCount int) error {
 	f := newRestoreFixture(t, 1)
 	f.saveBackup()
 	repeatDelete := func() { f.writeItem(withRequestID(f.alice, "id"), "deleteRecord", "key", "") }
 	repeatDelete()
+	for index := range laterCount {
+		f.writeItem(withRequestID(f.alice, fmt.Sprint("later", index)), "deleteRecord", "key", "")
+	}
 	f.writeItem(f.alice, "createRecord", "key", "text")
 	last := f.post(f.alice)
 	repeatDelete()
@@ -101,7 +114,7 @@ func TestKnownIssueRestoreForgetsTheRequestIDOfAWriteThatChangedNothing(t *testi
 	if head, _ := f.verifyExport(f.alice); head.CID != last.Commit.CID {
 		violation = errors.New("the retry deleted a record that was created after its first execution")
 	}
-	knownissue.ExpectFailure(t, violation)
+	return violation
 }
 
 // The published key stands for the result of a lost rotation by an earlier release.

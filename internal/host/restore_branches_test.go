@@ -173,3 +173,20 @@ func TestMergeKeepsAnAdministratorsActivation(t *testing.T) {
 	})
 	f.expectStatus(f.alice.DID, "")
 }
+
+func TestActivationOfAWebAccountDoesNotUndoItsDeletion(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	source := &fixture{TB: t, directory: f.directory, host: hosttest.Start(t, f.directory.URL)}
+	web := source.createWebAccount()
+	account := f.createIncomingAccount(web.Account, f.host)
+	f.saveBackup()
+	f.publishWebDocument(web, account)
+	activateCopy := func() { f.check(f.call(account.Client, activateAccount, object{"skipPreviousHost": true})) }
+	activateCopy()
+	f.waitForRelay(f.relay, account.DID, f.post(account).Commit.CID)
+	f.callAsAdministrator("deleteAccount", object{"did": account.DID})
+	f.restoreWithLateRelay(activateCopy)
+	if !f.host.Service.GetBackend().Store.GetRepo(account.DID).Deleted {
+		t.Error("the deleted account exists")
+	}
+}

@@ -124,3 +124,17 @@ func TestKnownIssueEarlierRelayKeepsOnlyOneOfTwoConcurrentSeals(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
 }
+
+// The seal of a deletion is in no branch, so it supersedes the relay's.
+func TestKnownIssueDeletionSupersedesTheTakedownInALateSeal(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.setAlicesTakedown(true)
+	f.restoreWithLateRelay(func() {
+		f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
+	})
+	var violation error
+	if !f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Takendown {
+		violation = fmt.Errorf("%s would be created again without its takedown", f.alice.DID)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

@@ -91,8 +91,7 @@ func (r *Relay) readStatusSealTime(did ids.DID, host reposync.HostID) (ids.TID, 
 		return 0, nil
 	}
 	if r.storage.gaps.lacksSeal(did) || r.storage.backfills.isPending(resolved.Host) {
-		stored, err := r.storage.loadSealTime(did)
-		return max(stored, r.engine.GetAnsweredSealTime(host, did)), err
+		return r.storage.loadSealTime(did, r.engine.GetAnsweredSealTime(host, did))
 	}
 	return r.storage.seals.readSealTime(resolved.Host, did)
 }

@@ -29,7 +29,7 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// URL, AccountLimit, Reason, PendingBytes, PendingGaps, ExchangeCount and PendingRev are extensions.
+// URL, AccountLimit, Reason, PendingBytes, PendingSeq, PendingGaps, ExchangeCount and PendingRev are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
 	URL          string `json:"url,omitempty"`
@@ -40,6 +40,8 @@ type HostStatus struct {
 	Reason       string `json:"reason,omitempty"`
 	// PendingBytes is the size of the events up to Seq that the stored heads do not reflect yet. A restored host waits for 0.
 	PendingBytes int `json:"pendingBytes,omitempty"`
+	// PendingSeq is reposync.SourceStatus.PendingSeq.
+	PendingSeq int64 `json:"pendingSeq,omitempty"`
 	// PendingGaps counts the accounts whose seal or export the relay has yet to copy for a restore of the host.
 	// An outstanding copy of all of its seals counts as one.
 	PendingGaps int `json:"pendingGaps,omitempty"`
@@ -197,7 +199,7 @@ func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), URL: source.URL, Seq: source.Seq, AccountCount: source.AccountCount,
 		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countPending(source.URL),
-		ExchangeCount: source.ExchangeCount,
+		ExchangeCount: source.ExchangeCount, PendingSeq: source.PendingSeq,
 	}
 	if r.storage.backfills.isPending(source.URL) {
 		status.PendingGaps++

@@ -103,7 +103,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		}
 	}
 	s.isCurrent = s.witness.IsDiskCurrent()
-	if err := errors.Join(s.loadCreationTime(createdAt), s.recover(startTime.UnixMicro())); err != nil {
+	if err := errors.Join(s.loadCreationTime(createdAt), s.storeUpgradeTime(node.Now()), s.recover(startTime.UnixMicro())); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	s.seals = &sealStore{db: s.db}

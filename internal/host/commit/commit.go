@@ -215,6 +215,9 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 			rejection = cmp.Or(c.checkOvertaken(p, parts), rejection)
 		}
 	}
+	if rejection == nil {
+		rejection = p.unpublished.loadRow(c.store, p.did)
+	}
 	if rejection != nil {
 		return c.store.Propose(command), unchanged, rejection
 	}
@@ -223,13 +226,14 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	}
 	if built == nil {
 		c.markExecuted(command, parts)
+		p.unpublished.addParts(command, parts)
 		return p.trackRequests(c.store.Propose(command), parts), unchanged, nil
 	}
 	command.Conditions = request.Conditions
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
 	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
 	c.markExecuted(command, parts)
-	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, parts)}
+	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, appendDigests(p.unpublished.takeDigests(command), parts))}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
 	return p.trackRequests(p.propose(c.store, base, command), parts), Result{Head: command.Head, ops: built.Ops}, nil
 }
@@ -291,13 +295,9 @@ func (c *Committer) sign(tree *contents.Tree, base *state.Repo, rev ids.TID, wri
 	})
 }
 
-func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built, parts []Request) state.Event {
+func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built, requestDigests []byte) state.Event {
 	event := built.NewEvent(0, c.Clock.Now())
-	for _, part := range parts {
-		if part.Origin.ID != "" {
-			event.Requests = append(event.Requests, part.digest[:]...)
-		}
-	}
+	event.Requests = requestDigests
 	return state.Event{Frame: event.Append(buffer), IsCommit: true}
 }
 

@@ -155,7 +155,7 @@ func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 func MarkReplayedRequests(command *state.Command, frame []byte) {
 	const digestBytes = len(state.RequestDigest{})
 	decoded, _ := firehose.Decode(frame)
-	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests) <= firehose.MaxOps*digestBytes {
+	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests) <= (firehose.MaxOps+maxUnpublishedRequests)*digestBytes {
 		command.MarkAllExecuted(event.DID, event.Requests, event.Rev.Time())
 	}
 }

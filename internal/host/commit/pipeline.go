@@ -37,6 +37,7 @@ type pipeline struct {
 	latest   state.Proposal // Valid if proposed is not nil.
 	// proposedRequests holds the requests with an ID that are in flight.
 	proposedRequests map[state.RequestDigest]state.Proposal
+	unpublished      unpublishedRequests
 
 	// Guarded by pipelineCache.mutex. A request holds a reference until its proposal is resolved.
 	referenceCount int
@@ -60,6 +61,7 @@ func (p *pipeline) waitForProposal(proposal state.Proposal) error {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.drain()
+		p.unpublished = unpublishedRequests{}
 	}
 	return err
 }
@@ -158,6 +160,7 @@ func (c *pipelineCache) release(p *pipeline) {
 		return
 	}
 	p.proposed, p.proposedRequests, p.latest, p.idleBytes = nil, nil, state.Proposal{}, pipelineOverheadBytes
+	p.unpublished = unpublishedRequests{}
 	if p.tree != nil {
 		p.idleBytes += p.tree.SizeBytes()
 	}

@@ -262,10 +262,19 @@ func (s *Service) CheckUnconfirmedRelays(ctx context.Context, followIdentities f
 	return errors.Join(failures...)
 }
 
-// checkUnconfirmedRelay does not wait for the relay's backlog, which by now may be that of new events.
+// checkUnconfirmedRelay waits only for the relay's backlog from before the host's start, since that of new events need never end.
 func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus, startedAt time.Time, followIdentities func(context.Context, []ids.DID) error) error {
 	if status.Error != "" {
+		delete(s.lateSubscriptions.observed, status.URL)
 		return errors.New(status.Error)
+	}
+	lastStart, err := s.Store.ReadDeferralStart()
+	// An earlier release reports no PendingSeq.
+	if err != nil || status.PendingBytes > 0 && cmp.Or(status.PendingSeq, status.Seq) < lastStart.Time().UnixMicro() {
+		return cmp.Or(err, status.checkReadable(true))
+	}
+	if status.Seq < lastStart.Time().UnixMicro() && s.lateSubscriptions.checkDrained(status) != nil {
+		return nil // The next call compares it.
 	}
 	c := s.newComparison(comparisonOptions{startedAt: startedAt, isLate: true})
 	if err := c.catchUp(ctx, []string{status.URL}); err != nil {

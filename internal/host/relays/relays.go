@@ -55,6 +55,8 @@ type Service struct {
 	sealLogging  rate.Sometimes
 	// unreturnedMutex serializes updateUnreturnedSeqs.
 	unreturnedMutex sync.Mutex
+	// lateSubscriptions belongs to the task that calls CheckUnconfirmedRelays.
+	lateSubscriptions subscriptionTracker
 	// recoveryError is why the latest attempt of Recover did not finish.
 	recoveryError atomic.Pointer[error]
 	// incompleteDiskCheck is nil unless a relay has yet to respond to hasLaterRelay or repeatDiskCheck.
@@ -64,6 +66,7 @@ type Service struct {
 // Register adds the package's routes.
 func Register(b *backend.Backend, relayURLs []string) *Service {
 	s := &Service{Backend: b, relayURLs: relayURLs, sealLogging: rate.Sometimes{Interval: time.Minute}}
+	s.lateSubscriptions.observed = make(map[string]observedSeq)
 	s.forkCount = promauto.With(b.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "host_forks_total", Help: "Repositories found to have been written on an old disk that lacked a relay's commits.",
 	})
@@ -197,6 +200,8 @@ type RelayStatus struct {
 	Seq    int64  `json:"seq"`
 	// PendingBytes is the size of the events that a Mumble relay has received and not stored yet.
 	PendingBytes int64 `json:"pendingBytes,omitempty"`
+	// PendingSeq is the last seq of the oldest batch of those that it has not verified.
+	PendingSeq int64 `json:"pendingSeq,omitempty"`
 	// ExchangeCount is the number of subscriptions and requests to this host that a Mumble relay's process has begun.
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
 	// SubscribedSeq is the highest cursor that it has subscribed with.

@@ -34,6 +34,10 @@ func buildAccountRequestPrefix(did ids.DID, now time.Time) []byte {
 	return append(buildRequestPrefix(now), digest[:8]...)
 }
 
+// BuildUnpublishedRequestsKey returns the key of the concatenated digests of the account's requests that have changed nothing
+// since its last commit.
+func BuildUnpublishedRequestsKey(did ids.DID) []byte { return append(DetailsKey(did), 'q') }
+
 // MarkExecuted makes HasExecuted true for RequestRetention after now.
 func (c *Command) MarkExecuted(did ids.DID, digest RequestDigest, now time.Time) {
 	c.Set(append(buildAccountRequestPrefix(did, now), digest[:]...), present)

@@ -77,7 +77,7 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 	// What no input takes over from this receipt is released at the end.
 	unclaimed := receipt{span: src.cursor.openSpan(cursor), source: src, byteCount: batch.byteCount}
 	unclaimed.span.openedAt, unclaimed.span.ticket, src.inputBytes = now, ticket, src.inputBytes+batch.byteCount
-	unclaimed.span.prefetchDelay = src.prefetch.delay
+	unclaimed.span.prefetchDelay, unclaimed.span.inputBytes = src.prefetch.delay, batch.byteCount
 	admitted.ticket, admitted.span = ticket, unclaimed.span
 	duplicateCount, hasReaders := 0, g.hasReaders()
 	for i := range batch.events {

@@ -88,6 +88,7 @@ type cursorSpan struct {
 	window          *cursorWindow
 	value           string // The cursor after its last input.
 	unfinishedCount int
+	inputBytes      int // Its part of source.inputBytes.
 	// For a stream, when the inputs arrived and the barrier that started then.
 	openedAt         time.Time
 	ticket           barrierTicket
@@ -100,6 +101,17 @@ func (w *cursorWindow) openSpan(value string) *cursorSpan {
 	span := &cursorSpan{window: w, value: value, unfinishedCount: 1}
 	w.spans.push(span)
 	return span
+}
+
+// findPendingSeq returns the cursor after the oldest span that has inputBytes, or 0.
+func (w *cursorWindow) findPendingSeq() int64 {
+	for _, span := range w.spans.all() {
+		if span.inputBytes > 0 {
+			seq, _ := strconv.ParseInt(span.value, 10, 64) // It is empty before the stream's first event.
+			return seq
+		}
+	}
+	return 0
 }
 
 // receipt is an unfinished input's claim on its cursor and on its source's memory budget.
@@ -120,7 +132,9 @@ func (s *cursorSpan) newReceipt() receipt {
 func (e *core) reduceClaim(r *receipt, byteCount int) {
 	releasedBytes := max(0, r.byteCount-byteCount)
 	r.byteCount -= releasedBytes
-	r.source.inputBytes -= releasedBytes
+	if r.source.inputBytes -= releasedBytes; r.span != nil {
+		r.span.inputBytes -= releasedBytes
+	}
 	if releasedBytes > 0 {
 		e.memory.Release(r.source.url, int64(releasedBytes))
 	}

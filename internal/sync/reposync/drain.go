@@ -12,6 +12,9 @@ import (
 // maxAnsweredSealTimes bounds exchangeTable.sealTimes, which is needed only until the relay has copied those seals.
 const maxAnsweredSealTimes = 1024
 
+// NotFoundSealTime precedes every seal. A host that answers notFound has lost the account, and has no seal of a deletion.
+const NotFoundSealTime ids.TID = 1
+
 // exchangeTable numbers the subscriptions and repair requests to one host, from 1. core.mu guards it.
 type exchangeTable struct {
 	count int64
@@ -53,7 +56,11 @@ func (r *repairRequest) noteAnswers(rev ids.TID, heads []hostapi.SignedHead, isL
 			if len(table.sealTimes) >= maxAnsweredSealTimes {
 				clear(table.sealTimes)
 			}
-			table.sealTimes[r.jobs[index].entry.did] = head.SealedAt
+			did := r.jobs[index].entry.did
+			if head.Status == hostapi.StatusNotFound {
+				head.SealedAt = max(table.sealTimes[did], NotFoundSealTime)
+			}
+			table.sealTimes[did] = head.SealedAt
 		}
 	}
 	if table.answeredRevs[r] = max(rev, table.answeredRevs[r]); isLast {

@@ -269,6 +269,7 @@ func (entry *repoEntry) holdSpan(r *receipt) {
 			return
 		}
 	}
+	r.span.inputBytes -= r.byteCount
 	entry.heldSpans, r.span = append(entry.heldSpans, r.span), nil
 }
 

@@ -63,6 +63,8 @@ type SourceStatus struct {
 
 	// For a relay's hosts only.
 	AccountCount int64 `json:"accountCount,omitempty"`
+	// PendingSeq is the last seq of the oldest batch of events in PendingBytes that is not verified, or 0.
+	PendingSeq int64 `json:"-"`
 	// SubscribedSeq is the highest cursor that this engine has subscribed with.
 	SubscribedSeq int64 `json:"-"`
 	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
@@ -215,6 +217,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 		quota := e.hosts.findQuota(h.id)
 		status.AccountCount, status.Throttled, status.Banned = quota.countAdmitted(), quota.isThrottled, h.policy.Banned
 		status.PendingBytes, status.ExchangeCount = status.PendingBytes+h.unstoredBytes, h.exchanges.count
+		status.PendingSeq = src.cursor.findPendingSeq()
 		status.IsStandard, status.IsListed = h.isStandard && !health.hasExtensions, h.confirmation.isListed
 	}
 	return status
