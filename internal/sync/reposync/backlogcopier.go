@@ -1,12 +1,13 @@
 package reposync
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -14,153 +15,255 @@ const (
 	// copyInterval is how often a backlogCopier looks for expiring frames.
 	copyInterval        = freshnessTarget / 8
 	copyRetryDelay      = freshnessTarget / 2
+	maxCopyRequests     = maxPrefetchRequests
 	maxCopyRequestBytes = 2 * maxPrefetchRequestBytes
 )
 
 var errSpoolUnavailable = errors.New("the spool is full or has failed")
 
 // backlogCopier moves a backlog of announced frames to the spool before its relay trims them. Otherwise a view that
-// lags in a purge would have to fetch the repositories, which costs more than their commits. core.mu guards it.
-// See journal/purge-outlasts-the-relays-retention.md.
+// lags in a purge would have to fetch the repositories, which costs more than their commits. Spooled frames are
+// unverified, so another relay's copy is used only if this relay confirms its digest. It blames no relay for a failure,
+// which the prefetchers do when they need the frames. core.mu guards it. See journal/purge-outlasts-the-relays-retention.md.
 type backlogCopier struct {
 	*core
 	source *source
 	// frames has, in the relay's order, those that are bulk or arrived behind a bulk one. Some have left their queues.
-	frames      queue[announcedFrame]
-	requestedAt time.Time // The start of the request in progress, or zero.
+	frames queue[backlogFrame]
+	// postponed has the expiring ones whose request has failed, or that another request was about to supply.
+	postponed    []backlogFrame
+	expiringSeq  int64
+	requestCount int
+	failedAt     time.Time // Zero unless the last request has failed.
 }
 
-// announcedFrame is the position of a deferred frame that arrived as an announcement.
-type announcedFrame struct {
+// backlogFrame is the position of a deferred frame in its queue and in its relay's log.
+type backlogFrame struct {
 	entry    *repoEntry
 	queue    *deferredQueue
 	position int
 	seq      int64
 }
 
-// findUnfetched returns the frame, or nil if it has left its queue or a prefetcher has requested it.
-func (a announcedFrame) findUnfetched() *deferredFrame {
-	if index := a.position - a.queue.removedCount; index >= 0 {
-		if frame := &a.queue.frames.all()[index]; frame.isAnnounced() && !frame.isRequested {
+// findUnspooled returns the frame, or nil if it has left its queue or is in the spool.
+func (b backlogFrame) findUnspooled() *deferredFrame {
+	if index := b.position - b.queue.removedCount; index >= 0 {
+		if frame := &b.queue.frames.all()[index]; frame.spooled.file == nil {
 			return frame
 		}
 	}
 	return nil
 }
 
-// findUncopied is findUnfetched for a commit that no other source has supplied either.
-func (a announcedFrame) findUncopied(now time.Time) *deferredFrame {
-	if frame := a.findUnfetched(); frame != nil && !a.entry.deferred.hasLocalCopy(frame, now) {
-		return frame
+// findOtherCopy returns the frame in which another reliable relay has supplied the same commit. Without one, isExpected
+// says whether such a relay is about to.
+func (b backlogFrame) findOtherCopy(frame *deferredFrame, now time.Time) (_ *deferredFrame, isExpected bool) {
+	for _, candidate := range b.entry.deferred.queues {
+		if index, found := candidate.findReliableCommit(frame.rev, frame.commit, now); found && candidate != b.queue {
+			other := &candidate.frames.all()[index]
+			if !other.isAnnounced() {
+				return other, false
+			}
+			isExpected = isExpected || now.Sub(other.copyStartedAt) < silenceTimeout
+		}
 	}
-	return nil
+	return nil, isExpected
 }
 
-// hasLocalCopy reports whether a reliable source has supplied the commit of frame, to memory or to the spool.
-func (d *deferredRepo) hasLocalCopy(frame *deferredFrame, now time.Time) bool {
-	return slices.ContainsFunc(d.queues, func(candidate *deferredQueue) bool {
-		index, found := candidate.findReliableCommit(frame.rev, frame.commit, now)
-		return found && !candidate.frames.all()[index].isAnnounced()
-	})
+// frameCopy is the content of a deferred frame for use without core.mu: a clone of its data, or a reference to its
+// part of the spool. The zero value has none.
+type frameCopy struct {
+	data      []byte
+	spooled   spooledFrame
+	sizeBytes int
 }
 
-func (c *backlogCopier) addFrame(frame announcedFrame) {
+func newFrameCopy(frame *deferredFrame) frameCopy {
+	switch {
+	case frame == nil:
+		return frameCopy{}
+	case frame.spooled.file != nil:
+		return frameCopy{spooled: frame.spooled.addReference(), sizeBytes: frame.sizeBytes}
+	default:
+		return frameCopy{data: bytes.Clone(frame.data), sizeBytes: frame.sizeBytes}
+	}
+}
+
+// computeDigest returns "" if the content is absent or unreadable.
+func (f *frameCopy) computeDigest() string {
+	data := f.data
+	if f.spooled.file != nil {
+		data, _ = f.spooled.read(f.sizeBytes)
+		defer stream.RecycleFrame(data)
+	}
+	if data == nil {
+		return ""
+	}
+	return stream.ComputeDigest(data)
+}
+
+// copyRequest is one call of stream.VisitFrames. Its slices have one element per frame.
+type copyRequest struct {
+	prefetchRequest
+	frames      []backlogFrame
+	otherCopies []frameCopy
+	resultCount int // The number of frames that need no further request.
+}
+
+func (c *backlogCopier) addFrame(frame backlogFrame) {
 	if c.frames.len() > 2*c.source.deferredCount+stream.MaxRequestedFrames {
-		isRemoved := func(a announcedFrame) bool { return a.position < a.queue.removedCount }
-		c.frames = queue[announcedFrame]{items: slices.DeleteFunc(c.frames.all(), isRemoved)}
+		c.frames = queue[backlogFrame]{items: deleteFinishedFrames(c.frames.all())}
 	}
 	c.frames.push(frame)
+}
+
+func deleteFinishedFrames(frames []backlogFrame) []backlogFrame {
+	return slices.DeleteFunc(frames, func(b backlogFrame) bool { return b.findUnspooled() == nil })
 }
 
 func (c *backlogCopier) run(ctx context.Context) error {
 	client := c.newMeteredClient(&meteredTransport{byteCount: c.metrics.prefetchedBytes})
 	for delay := copyInterval; sleep(ctx, delay, nil) == nil; {
-		if delay = copyInterval; !c.copyExpiringFrames(ctx, client) {
-			delay = copyRetryDelay
+		hasBacklog := false
+		c.withLock(func() { hasBacklog = c.skipToBacklog(time.Now()) })
+		if delay = copyInterval; !hasBacklog {
+			continue
 		}
+		expiringSeq, err := stream.GetExpiringSeq(ctx, client, c.source.url)
+		if err != nil {
+			delay = copyRetryDelay
+			continue
+		}
+		c.withLock(func() {
+			c.expiringSeq = expiringSeq
+			c.startRequests(time.Now())
+		})
 	}
 	return ctx.Err()
 }
 
-// copyExpiringFrames reports whether the relay and the spool have worked. It blames no relay for a failure, which the
-// prefetchers do when they need the frames.
-func (c *backlogCopier) copyExpiringFrames(ctx context.Context, client *http.Client) bool {
-	hasBacklog := false
-	if c.withLock(func() { hasBacklog = c.skipToBacklog(time.Now()) }); !hasBacklog {
-		return true
+// skipToBacklog forgets the oldest frames that need no copy. It reports whether others remain, while the relay's oldest
+// unfinished input has waited for freshnessTarget.
+func (c *backlogCopier) skipToBacklog(now time.Time) bool {
+	for c.frames.len() > 0 && c.frames.front().findUnspooled() == nil {
+		c.frames.pop()
 	}
-	expiringSeq, err := stream.GetExpiringSeq(ctx, client, c.source.url)
-	for err == nil {
-		var selected []announcedFrame
-		var request prefetchRequest
-		if c.withLock(func() { selected, request = c.selectFrames(expiringSeq, time.Now()) }); len(selected) == 0 {
-			return true
+	c.postponed = deleteFinishedFrames(c.postponed)
+	return c.frames.len()+len(c.postponed) > 0 && now.Sub(c.source.cursor.spans.front().openedAt) >= freshnessTarget
+}
+
+// canRequest reports whether a request may start. They go one at a time after a failure, and on a full link.
+func (c *backlogCopier) canRequest(now time.Time) bool {
+	if now.Sub(c.failedAt) < copyRetryDelay || now.Sub(c.spool.failedAt) < demotionPeriod {
+		return false
+	}
+	return c.requestCount == 0 || c.requestCount < maxCopyRequests && c.failedAt.IsZero() && !c.source.mayHaveFullLink(now)
+}
+
+func (c *backlogCopier) startRequests(now time.Time) {
+	for c.canRequest(now) {
+		request := c.selectFrames(now)
+		if request.byteCount == 0 {
+			return
 		}
-		err = c.copyFrames(ctx, client, selected, &request)
-		c.withLock(func() {
-			if c.requestedAt = (time.Time{}); errors.Is(err, stream.ErrFrameNotServed) {
-				c.frames = queue[announcedFrame]{} // The repair of a gap replaces the frames behind it.
+		c.requestCount++
+		c.spawn(func(ctx context.Context) error {
+			if err := c.copyFrames(ctx, request); ctx.Err() == nil {
+				c.withLock(func() { c.finishRequest(request, err, time.Now()) })
 			}
+			return ctx.Err()
 		})
 	}
-	return false
 }
 
-func (c *backlogCopier) copyFrames(ctx context.Context, client *http.Client, selected []announcedFrame, request *prefetchRequest) error {
-	frames, err := request.fetchFrames(ctx, client, c.source.url)
-	for index, data := range frames {
-		location := c.spool.writeFrame(c.source, data)
-		if stream.RecycleFrame(data); location.file == nil {
+// selectFrames takes the oldest expiring frames.
+func (c *backlogCopier) selectFrames(now time.Time) *copyRequest {
+	request := &copyRequest{}
+	c.postponed = slices.DeleteFunc(c.postponed, func(candidate backlogFrame) bool { return !request.isFull() && request.tryAddFrame(candidate, now) })
+	for c.frames.len() > 0 && c.frames.front().seq <= c.expiringSeq && !request.isFull() {
+		if candidate := c.frames.pop(); !request.tryAddFrame(candidate, now) {
+			c.postponed = append(c.postponed, candidate)
+		}
+	}
+	return request
+}
+
+func (r *copyRequest) isFull() bool {
+	return r.byteCount >= maxCopyRequestBytes || len(r.frames) == stream.MaxRequestedFrames
+}
+
+// tryAddFrame returns false if candidate has to wait for another request.
+func (r *copyRequest) tryAddFrame(candidate backlogFrame, now time.Time) bool {
+	frame := candidate.findUnspooled()
+	if frame == nil || !frame.isAnnounced() {
+		return true
+	}
+	other, isExpected := candidate.findOtherCopy(frame, now)
+	if isExpected || frame.isRequested {
+		return false
+	}
+	frame.copyStartedAt = now
+	r.addFrame(candidate.entry, frame)
+	r.frames, r.otherCopies = append(r.frames, candidate), append(r.otherCopies, newFrameCopy(other))
+	return true
+}
+
+// copyFrames spools each frame as it arrives. core.mu is not held.
+func (c *backlogCopier) copyFrames(ctx context.Context, request *copyRequest) error {
+	input := stream.FrameRequest{Seqs: request.listSeqs()}
+	for index := range request.otherCopies {
+		input.Digests = append(input.Digests, request.otherCopies[index].computeDigest())
+	}
+	ctx, cancel := activetime.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	client := c.newMeteredClient(&meteredTransport{byteCount: c.metrics.prefetchedBytes, sharedCount: &c.source.prefetch.readBytes})
+	return stream.VisitFrames(ctx, client, c.source.url, input, request.sizes, func(index int, result stream.FrameResult) (err error) {
+		defer stream.RecycleFrame(result.Frame)
+		if result.MatchesDigest {
+			err = c.attachCopy(request.frames[index], request.otherCopies[index])
+		} else if result.Frame != nil {
+			if err = request.checkEnvelope(index, result.Frame); err == nil {
+				err = c.attachCopy(request.frames[index], frameCopy{data: result.Frame, sizeBytes: len(result.Frame)})
+			}
+		}
+		if err == nil {
+			request.resultCount++
+		}
+		return err
+	})
+}
+
+// attachCopy gives target a reference to content in the spool. core.mu is not held.
+func (c *backlogCopier) attachCopy(target backlogFrame, content frameCopy) error {
+	location := content.spooled
+	if location.file == nil {
+		if location = c.spool.writeFrame(c.source, content.data); location.file == nil {
 			return errSpoolUnavailable
 		}
-		c.withLock(func() { c.attachCopy(selected[index], location) })
+		defer c.withLock(func() { c.spool.release(location) })
 	}
-	return err
+	c.withLock(func() {
+		if frame := target.findUnspooled(); frame != nil && frame.isAnnounced() && !frame.isRequested {
+			frame.spooled, frame.sizeBytes = location.addReference(), content.sizeBytes // Another relay's seq may have another length.
+			c.deferral.scheduleTurn(target.entry)
+		} else if frame != nil {
+			c.postponed = append(c.postponed, target)
+		}
+	})
+	return nil
 }
 
-// skipToBacklog forgets the oldest frames that need no copy, and reports whether the next has waited for freshnessTarget.
-func (c *backlogCopier) skipToBacklog(now time.Time) bool {
-	for ; c.frames.len() > 0; c.frames.pop() {
-		if frame := c.frames.front().findUncopied(now); frame != nil {
-			return now.Sub(frame.receipt.span.openedAt) >= freshnessTarget
-		}
+func (c *backlogCopier) finishRequest(request *copyRequest, err error, now time.Time) {
+	for _, other := range request.otherCopies {
+		c.spool.release(other.spooled)
 	}
-	return false
-}
-
-// selectFrames starts a request for the oldest frames up to expiringSeq, if there are any.
-func (c *backlogCopier) selectFrames(expiringSeq int64, now time.Time) (selected []announcedFrame, request prefetchRequest) {
-	if !c.skipToBacklog(now) || !c.mayRequest(now) {
-		return nil, request
+	if c.requestCount, c.failedAt = c.requestCount-1, (time.Time{}); err != nil {
+		c.failedAt = now
 	}
-	for _, candidate := range c.frames.all() {
-		if candidate.seq > expiringSeq || request.byteCount >= maxCopyRequestBytes || len(selected) == stream.MaxRequestedFrames {
-			break
-		}
-		if frame := candidate.findUncopied(now); frame != nil {
-			selected, c.requestedAt = append(selected, candidate), now
-			request.addFrame(candidate.entry, frame)
-		}
+	if !errors.Is(err, stream.ErrFrameNotServed) {
+		c.postponed = slices.Concat(request.frames[request.resultCount:], c.postponed)
 	}
-	return selected, request
-}
-
-// mayRequest reports whether the spool works, and no other relay is about to supply the same commits.
-func (c *backlogCopier) mayRequest(now time.Time) bool {
 	for src := range c.audit.listStreams(nil) {
-		if now.Sub(src.backlogCopier.requestedAt) < silenceTimeout {
-			return false
-		}
+		src.backlogCopier.startRequests(now)
 	}
-	return now.Sub(c.spool.failedAt) >= demotionPeriod
-}
-
-func (c *backlogCopier) attachCopy(announced announcedFrame, location spooledFrame) {
-	frame := announced.findUnfetched()
-	if frame == nil {
-		c.spool.release(location)
-		return
-	}
-	frame.spooled = location
-	c.deferral.scheduleTurn(announced.entry)
 }

@@ -129,6 +129,10 @@ func findBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) (viol
 		trimBacklog(s)
 		s.write(2 * drainTime)
 		s.expectStored(spammers...)
+		time.Sleep(freshnessTarget)
+		if usedBytes := s.engine.spool.space.Used() + s.engine.memory.Used(); usedBytes > 0 {
+			t.Errorf("%d bytes of the spool and the memory budget are still used", usedBytes)
+		}
 		for _, account := range spammers {
 			if commitCount, exportCount := account.getFetchCounts(); commitCount+exportCount > 0 {
 				violation = fmt.Errorf("%d fetches of commits and %d of exports for an undamaged repository", commitCount, exportCount)
@@ -138,14 +142,47 @@ func findBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) (viol
 	return violation
 }
 
-func TestKnownIssueBacklogOfADistantRelayIsTrimmedBeforeItIsCopied(t *testing.T) {
+func expectNoBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) {
+	t.Helper()
+	if err := findBacklogFetch(t, trimBacklog); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBacklogOfADistantRelayIsCopiedBeforeItIsTrimmed(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
+	expectNoBacklogFetch(t, func(s *overloadSimulation) {
 		for _, relay := range s.relays {
 			relay.fetchDelay.Store(int64(400 * time.Millisecond))
 		}
 		s.expireFrames(3 * freshnessTarget)
-	}))
+	})
+}
+
+func TestFramesBehindTrimmedOnesAreCopied(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.network.bytesPerSecond.Store(1 << 30)
+		s.relays[1].setDown(true)
+		s.directory.stopFor(time.Minute) // No frame leaves its queue.
+		firstSeq := s.relays[0].getLastSeq()
+		s.publishBeyondThePrefetchWindow(s.subjects[:4])
+		time.Sleep(freshnessTarget)
+		relay, lastSeq := s.relays[0], s.relays[0].getLastSeq()
+		trimmedSeq := (firstSeq + lastSeq) / 2
+		relay.update(func() { relay.trimmedSeq, relay.expiringSeq = trimmedSeq, lastSeq })
+		time.Sleep(freshnessTarget)
+		s.engine.withLock(func() {
+			for _, account := range s.subjects[:4] {
+				for _, frame := range s.engine.entries[account.DID].deferred.queues[0].frames.all() {
+					if frame.isAnnounced() && frame.announcedSeq > trimmedSeq {
+						t.Fatalf("the retained frame with seq=%d was not copied", frame.announcedSeq)
+					}
+				}
+			}
+		})
+	})
 }
 
 func TestKnownIssueRestartDiscardsASpooledBacklog(t *testing.T) {
@@ -157,15 +194,26 @@ func TestKnownIssueRestartDiscardsASpooledBacklog(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueCorruptSpooledFrameDisplacesTheOtherRelaysCopy(t *testing.T) {
+func TestCorruptSpooledFrameDoesNotDisplaceTheOtherRelaysCopy(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
-		corrupt := s.relays[0]
-		corrupt.update(func() {
-			corrupt.expiringSeq = int64(len(corrupt.frames))
-			corrupt.alterFetched = func(frame []byte) []byte { return bytes.Replace(frame, []byte("xxxxxxxx"), []byte("yyyyyyyy"), 1) }
+	alterRecord := func(frame []byte) []byte { return bytes.Replace(frame, []byte("xxxxxxxx"), []byte("yyyyyyyy"), 1) }
+	for name, alterFetched := range map[string]func([]byte) []byte{
+		"every frame": alterRecord,
+		"one frame in 31": func(frame []byte) []byte {
+			if summary, _ := firehose.Peek(frame); summary.Seq%31 == 0 {
+				return alterRecord(frame)
+			}
+			return frame
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectNoBacklogFetch(t, func(s *overloadSimulation) {
+				corrupt := s.relays[0]
+				corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterFetched })
+				s.write(3 * freshnessTarget)
+				s.expireFrames(3 * freshnessTarget)
+			})
 		})
-		s.write(3 * freshnessTarget)
-		s.expireFrames(3 * freshnessTarget)
-	}))
+	}
 }

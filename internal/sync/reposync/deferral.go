@@ -59,7 +59,7 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
 		d.reduceClaim(&frame.receipt, deferredOverheadBytes)
 	}
 	if pending.frames.push(frame); frame.isAnnounced() && (frame.isBulk() || pending.frames.all()[0].isBulk()) {
-		src.backlogCopier.addFrame(announcedFrame{entry, pending, pending.removedCount + pending.frames.len() - 1, frame.announcedSeq})
+		src.backlogCopier.addFrame(backlogFrame{entry, pending, pending.removedCount + pending.frames.len() - 1, frame.announcedSeq})
 	}
 	pending.claimedBytes += frame.receipt.byteCount
 	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)

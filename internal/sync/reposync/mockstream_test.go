@@ -201,7 +201,7 @@ func newMockRelay() (*mockRelay, http.Handler) {
 		frames, alter, trimmedSeq := relay.frames, relay.alterFetched, relay.trimmedSeq
 		w.Header().Set(stream.ExpiringSeqHeader, strconv.FormatInt(relay.expiringSeq, 10))
 		relay.mu.Unlock()
-		for _, seq := range input.Seqs {
+		for index, seq := range input.Seqs {
 			var frame []byte
 			if seq > trimmedSeq {
 				frame = frames[seq-1]
@@ -209,6 +209,7 @@ func newMockRelay() (*mockRelay, http.Handler) {
 			if frame != nil && alter != nil {
 				frame = alter(frame)
 			}
+			frame = input.SelectMessage(index, frame)
 			relay.sentBytes.Add(int64(len(frame)))
 			_, _ = w.Write(append(binary.AppendUvarint(nil, uint64(len(frame))), frame...))
 		}

@@ -106,10 +106,14 @@ func (d *deferral) startPrefetcher(src *source, isBulk bool) *prefetcher {
 	return p
 }
 
-// canRequest reports whether a request may start. While the relay's live commits are late, the link may
-// be full, so bulk requests go one at a time.
+// mayHaveFullLink reports whether the relay's live commits are late.
+func (src *source) mayHaveFullLink(now time.Time) bool {
+	return src.health.lag > stream.MaxLiveAge && src.isDelivering(now)
+}
+
+// canRequest reports whether a request may start. On a full link, bulk requests go one at a time.
 func (p *prefetcher) canRequest() bool {
-	isLinkFull := p.isBulk && p.requestCount > 0 && p.source.health.lag > stream.MaxLiveAge && p.source.isDelivering(time.Now())
+	isLinkFull := p.isBulk && p.requestCount > 0 && p.source.mayHaveFullLink(time.Now())
 	return p.lane.turns.Len() > 0 && p.byteCount < maxPrefetchedBytes && !isLinkFull
 }
 
@@ -217,17 +221,28 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, relayURL string) ([][]byte, error) {
 	ctx, cancel := activetime.WithTimeout(ctx, stallTimeout)
 	defer cancel()
+	frames, err := stream.GetFrames(ctx, client, relayURL, r.listSeqs(), r.sizes)
+	for index, frame := range frames {
+		if err := r.checkEnvelope(index, frame); err != nil {
+			return nil, err
+		}
+	}
+	return frames, err
+}
+
+func (r *prefetchRequest) listSeqs() []int64 {
 	seqs := make([]int64, len(r.announced))
 	for index, summary := range r.announced {
 		seqs[index] = summary.Seq
 	}
-	frames, err := stream.GetFrames(ctx, client, relayURL, seqs, r.sizes)
-	for index, frame := range frames {
-		if summary, _ := firehose.Peek(frame); summary != r.announced[index] {
-			return nil, fmt.Errorf("%w: seq=%d is %+v, but was announced as %+v", stream.ErrFrameNotServed, seqs[index], summary, r.announced[index])
-		}
+	return seqs
+}
+
+func (r *prefetchRequest) checkEnvelope(index int, frame []byte) error {
+	if summary, _ := firehose.Peek(frame); summary != r.announced[index] {
+		return fmt.Errorf("%w: it is %+v, but was announced as %+v", stream.ErrFrameNotServed, summary, r.announced[index])
 	}
-	return frames, err
+	return nil
 }
 
 // finishRequest stores the frames of a request. Unless it will be repeated, missing frames are forgotten like any that a

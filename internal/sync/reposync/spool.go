@@ -158,6 +158,12 @@ func (l spooledFrame) read(sizeBytes int) ([]byte, error) {
 	return frame, nil
 }
 
+// addReference returns l, which then needs one more release.
+func (l spooledFrame) addReference() spooledFrame {
+	l.file.frameCount++
+	return l
+}
+
 // release frees the space of a frame, if it has any.
 func (s *spool) release(location spooledFrame) {
 	file := location.file

@@ -24,7 +24,7 @@ const (
 	MethodGetFrames = "social.mumble.sync.getFrames"
 	// MaxRequestedFrames bounds FrameRequest.Seqs.
 	MaxRequestedFrames   = 1024
-	maxFrameRequestBytes = 32 * MaxRequestedFrames
+	maxFrameRequestBytes = 96 * MaxRequestedFrames
 	// ExpiringSeqHeader, in a response of getFrames, is the last sequence number that has passed half of the retention in bytes or age.
 	ExpiringSeqHeader = "Mumble-Expiring-Seq"
 )
@@ -36,6 +36,8 @@ var ErrFrameNotServed = errors.New("the server does not have the frame that it a
 type FrameRequest struct {
 	Seqs        []int64 `json:"seqs"`
 	Compression string  `json:"compression,omitempty"`
+	// Digests[i], unless it is empty or absent, is ComputeDigest of a copy of Seqs[i] that the client already has.
+	Digests []string `json:"digests,omitempty"`
 }
 
 func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
@@ -56,10 +58,10 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 	var encoder compressor
 	output := bufio.NewWriterSize(w, readBufferBytes)
 	defer output.Flush()
-	for _, seq := range input.Seqs {
+	for index, seq := range input.Seqs {
 		var message []byte
 		if event, err := s.config.Log.Read(seq); err == nil {
-			message = s.config.ExtractFrame(event.Payload)
+			message = input.SelectMessage(index, s.config.ExtractFrame(event.Payload))
 		} else if !errors.Is(err, eventlog.ErrTrimmed) && !errors.Is(err, eventlog.ErrNotFound) {
 			s.node.Logger.Error("cannot read the event log", "seq", seq, "error", err)
 			xrpc.AbortResponse()
@@ -78,24 +80,50 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 
 // GetFrames returns the frames that a server has announced with these sequence numbers and sizes.
 func GetFrames(ctx context.Context, client *http.Client, serverURL string, seqs []int64, sizes []int) ([][]byte, error) {
-	response, err := requestFrames(ctx, client, serverURL, seqs)
+	frames := make([][]byte, len(seqs))
+	err := VisitFrames(ctx, client, serverURL, FrameRequest{Seqs: seqs}, sizes, func(index int, result FrameResult) error {
+		if frames[index] = result.Frame; result.Frame == nil {
+			return fmt.Errorf("%w: it has 0 bytes, not %d", ErrFrameNotServed, sizes[index])
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
+	return frames, nil
+}
+
+// FrameResult is the response for one sequence number. It is the zero value if the frame is not retained.
+type FrameResult struct {
+	Frame         []byte // Nil if MatchesDigest.
+	MatchesDigest bool
+}
+
+// VisitFrames is GetFrames for a request that may have digests, or frames that are not retained. It calls visit as each
+// result arrives, and returns its first error.
+func VisitFrames(ctx context.Context, client *http.Client, serverURL string, request FrameRequest, sizes []int, visit func(index int, result FrameResult) error) error {
+	response, err := requestFrames(ctx, client, serverURL, request)
+	if err != nil {
+		return err
+	}
 	defer response.Body.Close()
-	frames, body := make([][]byte, len(seqs)), bufio.NewReaderSize(response.Body, readBufferBytes)
-	for index, seq := range seqs {
-		if frames[index], err = readRequestedFrame(body, sizes[index]); err != nil {
-			return nil, fmt.Errorf("the frame with seq=%d: %w", seq, err)
+	body := bufio.NewReaderSize(response.Body, readBufferBytes)
+	for index, seq := range request.Seqs {
+		result, err := readRequestedFrame(body, sizes[index], request.hasDigest(index))
+		if err == nil {
+			err = visit(index, result)
+		}
+		if err != nil {
+			return fmt.Errorf("the frame with seq=%d: %w", seq, err)
 		}
 	}
 	_, _ = body.Peek(1) // Reaching the end lets the connection be reused.
-	return frames, nil
+	return nil
 }
 
 // GetExpiringSeq returns a server's ExpiringSeqHeader, or 0 without one.
 func GetExpiringSeq(ctx context.Context, client *http.Client, serverURL string) (int64, error) {
-	response, err := requestFrames(ctx, client, serverURL, []int64{0}) // No frame has that number.
+	response, err := requestFrames(ctx, client, serverURL, FrameRequest{Seqs: []int64{0}}) // No frame has that number.
 	if err != nil {
 		return 0, err
 	}
@@ -105,8 +133,7 @@ func GetExpiringSeq(ctx context.Context, client *http.Client, serverURL string) 
 	return expiringSeq, nil
 }
 
-func requestFrames(ctx context.Context, client *http.Client, serverURL string, seqs []int64) (*http.Response, error) {
-	input := FrameRequest{Seqs: seqs}
+func requestFrames(ctx context.Context, client *http.Client, serverURL string, input FrameRequest) (*http.Response, error) {
 	if !netclient.IsLoopbackURL(serverURL) {
 		input.Compression = compressionS2
 	}
@@ -127,21 +154,24 @@ func requestFrames(ctx context.Context, client *http.Client, serverURL string, s
 	return response, nil
 }
 
-func readRequestedFrame(body *bufio.Reader, sizeBytes int) ([]byte, error) {
+func readRequestedFrame(body *bufio.Reader, sizeBytes int, hasDigest bool) (FrameResult, error) {
 	length, err := binary.ReadUvarint(body)
-	if err != nil {
-		return nil, err
+	if err != nil || length == 0 {
+		return FrameResult{}, err
 	}
-	if length == 0 || length > uint64(sizeBytes) {
-		return nil, fmt.Errorf("%w: it has %d bytes, not %d", ErrFrameNotServed, length, sizeBytes)
+	if length > uint64(sizeBytes) {
+		return FrameResult{}, fmt.Errorf("%w: it has %d bytes, not %d", ErrFrameNotServed, length, sizeBytes)
 	}
 	message := AllocateFrame(int(length))
 	if _, err := io.ReadFull(body, message); err != nil {
-		return nil, err
+		return FrameResult{}, err
+	}
+	if hasDigest && string(message) == matchMessage {
+		return FrameResult{MatchesDigest: true}, nil
 	}
 	frame, err := decompress(message)
 	if err == nil && len(frame) != sizeBytes {
 		err = fmt.Errorf("%w: it sent %d bytes, not %d", ErrFrameNotServed, len(frame), sizeBytes)
 	}
-	return frame, err
+	return FrameResult{Frame: frame}, err
 }
