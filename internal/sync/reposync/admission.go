@@ -139,10 +139,10 @@ func (g *ingestion) refusesUnread(src *source, entry *repoEntry) bool {
 	return true
 }
 
-// shouldDefer reports whether a commit must give way to others. Only its own source's frames count, so
+// shouldDefer reports whether a commit must give way to others. Only its own source's and restored frames count, so
 // forged frames from another source cannot delay it.
 func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEvent) bool {
-	if stream.IsBulk(event.summary.OpCount, len(event.frame)) || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil {
+	if stream.IsBulk(event.summary.OpCount, len(event.frame)) || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil || g.spool.hasRestoredFrames(entry) {
 		return true
 	}
 	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {

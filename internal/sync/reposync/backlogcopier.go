@@ -102,12 +102,14 @@ func (f *frameCopy) computeDigest() string {
 	return stream.ComputeDigest(data)
 }
 
-// copyRequest is one call of stream.VisitFrames. Its slices have one element per frame.
+// copyRequest is one call of stream.VisitFrames.
 type copyRequest struct {
 	prefetchRequest
 	frames      []backlogFrame
-	otherCopies []frameCopy
-	resultCount int // The number of frames that need no further request.
+	otherCopies []frameCopy // One for each of frames.
+	resultCount int         // The number of frames that need no further request.
+	// residentFrames need only be written to the spool, for the sake of a restart.
+	residentFrames map[backlogFrame]frameCopy
 }
 
 func (c *backlogCopier) addFrame(frame backlogFrame) {
@@ -143,13 +145,13 @@ func (c *backlogCopier) run(ctx context.Context) error {
 }
 
 // skipToBacklog forgets the oldest frames that need no copy. It reports whether others remain, while the relay's oldest
-// unfinished input has waited for freshnessTarget.
+// unfinished input has waited for freshnessTarget or is behind restored ones.
 func (c *backlogCopier) skipToBacklog(now time.Time) bool {
 	for c.frames.len() > 0 && c.frames.front().findUnspooled() == nil {
 		c.frames.pop()
 	}
 	c.postponed = deleteFinishedFrames(c.postponed)
-	return c.frames.len()+len(c.postponed) > 0 && now.Sub(c.source.cursor.spans.front().openedAt) >= freshnessTarget
+	return c.frames.len()+len(c.postponed) > 0 && (c.spool.restored.deferredCount > 0 || now.Sub(c.source.cursor.spans.front().openedAt) >= freshnessTarget)
 }
 
 // canRequest reports whether a request may start. They go one at a time after a failure, and on a full link.
@@ -178,10 +180,10 @@ func (c *backlogCopier) startRequests(now time.Time) {
 
 // selectFrames takes the oldest expiring frames.
 func (c *backlogCopier) selectFrames(now time.Time) *copyRequest {
-	request := &copyRequest{}
-	c.postponed = slices.DeleteFunc(c.postponed, func(candidate backlogFrame) bool { return !request.isFull() && request.tryAddFrame(candidate, now) })
+	request := &copyRequest{residentFrames: make(map[backlogFrame]frameCopy)}
+	c.postponed = slices.DeleteFunc(c.postponed, func(candidate backlogFrame) bool { return !request.isFull() && c.tryAddFrame(request, candidate, now) })
 	for c.frames.len() > 0 && c.frames.front().seq <= c.expiringSeq && !request.isFull() {
-		if candidate := c.frames.pop(); !request.tryAddFrame(candidate, now) {
+		if candidate := c.frames.pop(); !c.tryAddFrame(request, candidate, now) {
 			c.postponed = append(c.postponed, candidate)
 		}
 	}
@@ -193,9 +195,15 @@ func (r *copyRequest) isFull() bool {
 }
 
 // tryAddFrame returns false if candidate has to wait for another request.
-func (r *copyRequest) tryAddFrame(candidate backlogFrame, now time.Time) bool {
+func (c *backlogCopier) tryAddFrame(r *copyRequest, candidate backlogFrame, now time.Time) bool {
 	frame := candidate.findUnspooled()
-	if frame == nil || !frame.isAnnounced() {
+	if frame == nil {
+		return true
+	}
+	if !frame.isAnnounced() {
+		if c.config.RetainsSpool && !frame.isShared {
+			r.residentFrames[candidate], r.byteCount = newFrameCopy(frame), r.byteCount+frame.sizeBytes
+		}
 		return true
 	}
 	other, isExpected := candidate.findOtherCopy(frame, now)
@@ -210,6 +218,14 @@ func (r *copyRequest) tryAddFrame(candidate backlogFrame, now time.Time) bool {
 
 // copyFrames spools each frame as it arrives. core.mu is not held.
 func (c *backlogCopier) copyFrames(ctx context.Context, request *copyRequest) error {
+	for target, content := range request.residentFrames {
+		if err := c.attachCopy(target, content); err != nil {
+			return err
+		}
+	}
+	if len(request.frames) == 0 {
+		return nil
+	}
 	input := stream.FrameRequest{Seqs: request.listSeqs()}
 	for index := range request.otherCopies {
 		input.Digests = append(input.Digests, request.otherCopies[index].computeDigest())
@@ -243,8 +259,9 @@ func (c *backlogCopier) attachCopy(target backlogFrame, content frameCopy) error
 		defer c.withLock(func() { c.spool.release(location) })
 	}
 	c.withLock(func() {
-		if frame := target.findUnspooled(); frame != nil && frame.isAnnounced() && !frame.isRequested {
-			frame.spooled, frame.sizeBytes = location.addReference(), content.sizeBytes // Another relay's seq may have another length.
+		// Another relay's seq may have another length, and the size of a frame in a prefetcher's window must not change.
+		if frame := target.findUnspooled(); frame != nil && (frame.sizeBytes == content.sizeBytes || frame.isAnnounced() && !frame.isRequested) {
+			frame.spooled, frame.sizeBytes = location.addReference(), content.sizeBytes
 			c.deferral.scheduleTurn(target.entry)
 		} else if frame != nil {
 			c.postponed = append(c.postponed, target)

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/stream"
@@ -133,6 +135,7 @@ func findBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) (viol
 		if usedBytes := s.engine.spool.space.Used() + s.engine.memory.Used(); usedBytes > 0 {
 			t.Errorf("%d bytes of the spool and the memory budget are still used", usedBytes)
 		}
+		s.expectNoSpoolFiles()
 		for _, account := range spammers {
 			if commitCount, exportCount := account.getFetchCounts(); commitCount+exportCount > 0 {
 				violation = fmt.Errorf("%d fetches of commits and %d of exports for an undamaged repository", commitCount, exportCount)
@@ -185,18 +188,23 @@ func TestFramesBehindTrimmedOnesAreCopied(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartDiscardsASpooledBacklog(t *testing.T) {
+// Another member has the same sink, and its own disk.
+func TestKnownIssueNewLeaderLacksASpooledBacklog(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
 		s.expireFrames(3 * freshnessTarget)
 		s.stop()
+		s.filesystem = vfs.NewMem()
 		s.startEngine(false)
 	}))
 }
 
+func alterRecord(frame []byte) []byte {
+	return bytes.Replace(frame, []byte("xxxxxxxx"), []byte("yyyyyyyy"), 1)
+}
+
 func TestCorruptSpooledFrameDoesNotDisplaceTheOtherRelaysCopy(t *testing.T) {
 	t.Parallel()
-	alterRecord := func(frame []byte) []byte { return bytes.Replace(frame, []byte("xxxxxxxx"), []byte("yyyyyyyy"), 1) }
 	for name, alterFetched := range map[string]func([]byte) []byte{
 		"every frame": alterRecord,
 		"one frame in 31": func(frame []byte) []byte {

@@ -58,8 +58,10 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
 	if frame.data == nil {
 		d.reduceClaim(&frame.receipt, deferredOverheadBytes)
 	}
-	if pending.frames.push(frame); frame.isAnnounced() && (frame.isBulk() || pending.frames.all()[0].isBulk()) {
-		src.backlogCopier.addFrame(backlogFrame{entry, pending, pending.removedCount + pending.frames.len() - 1, frame.announcedSeq})
+	pending.frames.push(frame)
+	startsBacklog := frame.isAnnounced() && (frame.isBulk() || pending.frames.all()[0].isBulk()) || src.health.hasExtensions && d.spool.hasRestoredFrames(entry)
+	if pending.isBacklog = pending.isBacklog || startsBacklog; pending.isBacklog {
+		src.backlogCopier.addFrame(backlogFrame{entry, pending, pending.removedCount + pending.frames.len() - 1, frame.seq})
 	}
 	pending.claimedBytes += frame.receipt.byteCount
 	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)
@@ -204,11 +206,12 @@ type deferredRun struct {
 	firstRev ids.TID
 }
 
-// spooledInput is an input whose frame a worker has yet to read.
+// spooledInput is an input whose frame is in the spool. A worker releases that once it has delivered the input.
 type spooledInput struct {
-	input     *input
-	location  spooledFrame
-	sizeBytes int
+	input      *input
+	location   spooledFrame
+	sizeBytes  int
+	isInMemory bool
 }
 
 // deferralWorker verifies and delivers one batch of runs at a time.
@@ -271,16 +274,15 @@ func (w *deferralWorker) verifyBatch(ctx context.Context) error {
 
 func (w *deferralWorker) readSpooledFrames() error {
 	for _, spooled := range w.spooledInputs {
-		frame, err := spooled.location.read(spooled.sizeBytes)
+		if spooled.isInMemory {
+			continue
+		}
+		frame, err := spooled.readFrame()
 		if err != nil {
 			return err
 		}
-		w.withLock(func() {
-			spooled.input.frame = frame
-			w.spool.release(spooled.location)
-		})
+		w.withLock(func() { spooled.input.frame = frame })
 	}
-	w.spooledInputs = nil
 	return nil
 }
 
@@ -331,7 +333,7 @@ func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk 
 		isBulk: isBulk, hasPosition: true,
 	}
 	if frame.spooled.file != nil {
-		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes})
+		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes, frame.data != nil})
 	}
 	entry.inputs.push(in)
 	w.verifier.addTask(in, frame.sizeBytes)
@@ -350,6 +352,10 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 		task.input.hasPassedBarrier, task.input.barrierError = true, unconfirmed[task.input.summary.DID]
 	}
 	w.verifier.deliverTasks(now)
+	for _, spooled := range w.spooledInputs {
+		w.spool.release(spooled.location)
+	}
+	w.spooledInputs = nil
 	if weight, takenAt := w.weight, w.takenAt; weight > 0 {
 		w.verifyingWeight, w.weight = w.verifyingWeight-weight, 0
 		w.output.queueAfterAll(CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
@@ -385,7 +391,8 @@ func (d *deferral) dropFrame(pending *deferredQueue) {
 }
 
 func (d *deferral) finishRun(entry *repoEntry, run *deferredRun, now time.Time) {
-	run.queue.isSuspect = entry.head.Rev < run.firstRev && len(entry.held) == 0
+	// A restored queue has the frames of all relays, so the valid copy may follow an invalid one.
+	run.queue.isSuspect = entry.head.Rev < run.firstRev && len(entry.held) == 0 && run.queue.source != d.spool.restored
 	d.resumeRepo(entry, now)
 }
 

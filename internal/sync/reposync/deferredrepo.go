@@ -24,15 +24,16 @@ type deferredFrame struct {
 	receipt            receipt
 	sizeBytes, opCount int
 	spooled            spooledFrame
-	isShared           bool        // Its source's reader may be copying data to the spool.
-	isRequested        bool        // A prefetcher is fetching it.
-	copyStartedAt      time.Time   // When its relay's backlogCopier last requested it.
+	isShared           bool      // Its source's reader may be copying data to the spool.
+	isRequested        bool      // A prefetcher is fetching it.
+	copyStartedAt      time.Time // When its relay's backlogCopier last requested it.
+	seq                int64
 	announcedSeq       int64       // 0 unless it arrived as an announcement.
 	prefetcher         *prefetcher // The one whose window includes data, if any.
 }
 
 func newDeferredFrame(event *peekedEvent, claim receipt) deferredFrame {
-	frame := deferredFrame{rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), opCount: event.summary.OpCount, receipt: claim}
+	frame := deferredFrame{seq: event.summary.Seq, rev: event.summary.Rev, commit: event.summary.Commit, data: event.frame, sizeBytes: len(event.frame), opCount: event.summary.OpCount, receipt: claim}
 	if event.announcedBytes > 0 {
 		frame.data, frame.sizeBytes, frame.announcedSeq = nil, event.announcedBytes, event.summary.Seq
 	}
@@ -56,6 +57,7 @@ type deferredQueue struct {
 	removedCount int
 	claimedBytes int  // The memory budget of frames.
 	isSuspect    bool // Its last run did not advance the head.
+	isBacklog    bool // Its source's backlogCopier gets each new frame.
 }
 
 // deferredRepo is the deferred work of one repository. Its methods accept a nil receiver, which has none.

@@ -57,6 +57,8 @@ type Config struct {
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
+	// RetainsSpool leaves the spool's files for the node's next engine. If none will follow, the caller calls RemoveSpool.
+	RetainsSpool bool
 	// MaxHosts bounds the hosts that a RecordSink's engine follows, apart from established ones. Default: 10,000.
 	MaxHosts int
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
@@ -122,6 +124,9 @@ func (e *Engine) Run(ctx context.Context) error {
 		}
 		directorySeq, err := e.directory.initializeDirectoryCursor(groupCtx)
 		if err != nil {
+			return err
+		}
+		if err := e.spool.restoreFrames(groupCtx); err != nil {
 			return err
 		}
 		e.startTasks(groupCtx, group, directorySeq)

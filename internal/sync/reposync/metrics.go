@@ -103,6 +103,7 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 		for _, h := range e.hosts.byURL {
 			repairCount += h.repairCount
 		}
+		inputBytes, deferredCount = e.spool.restored.inputBytes, e.spool.restored.deferredCount
 		for _, src := range e.ingestion.sources {
 			inputBytes, deferredCount = inputBytes+src.inputBytes, deferredCount+src.deferredCount
 		}

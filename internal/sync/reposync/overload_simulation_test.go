@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -41,6 +43,7 @@ type overloadSimulation struct {
 	engine     *Engine
 	stop       func()
 	recordCost time.Duration
+	filesystem vfs.FS // That of every engine's node.
 	// users write steadily, and subjects only as a scenario directs.
 	users, subjects []*hostedRepo
 	// relay publishes an event. A scenario replaces it to delay or lose events.
@@ -54,7 +57,7 @@ func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
 	s := &overloadSimulation{
 		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{},
 		directory: &virtualDirectory{identities: make(map[ids.DID]identity.Identity)},
-		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time), recordCost: virtualRecordCost,
+		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time), recordCost: virtualRecordCost, filesystem: vfs.NewMem(),
 	}
 	s.relay, s.sink.beforeStore = s.publish, s.delayBatch
 	s.network.bytesPerSecond.Store(20 << 20)
@@ -96,6 +99,7 @@ func (s *overloadSimulation) addAccount(h *mockHost) *hostedRepo {
 func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	node := s.network.newNode()
 	config := Config{Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
+	node.FS, config.RetainsSpool = s.filesystem, true
 	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})
 	if err != nil {
 		s.t.Fatal(err)

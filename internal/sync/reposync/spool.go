@@ -21,7 +21,7 @@ const (
 	maxSpoolFiles = 64
 )
 
-// spool keeps a backlog that would fill a source's memory in unlinked files, so that the frames behind it are read.
+// spool keeps a backlog that would fill a source's memory in files, so that the frames behind it are read.
 // The stored cursors stay behind it, so it is never synced. If it is full or fails, frames stay in memory.
 // core.mu guards it. See journal/relay-backlog-delays-host.md.
 type spool struct {
@@ -31,11 +31,14 @@ type spool struct {
 	files      map[*spoolFile]struct{}
 	failedAt   time.Time
 	nameCount  atomic.Int64
+	restored   *source // That of the frames of an earlier engine. It has no stream, and is not in ingestion.sources.
 }
 
 // spoolFile holds frames of one source. It is closed when the last of them is released.
 type spoolFile struct {
 	file       vfs.File
+	path       string // Empty if it is unlinked, as it is without Config.RetainsSpool.
+	isRestored bool   // An earlier engine wrote it, so it may be damaged.
 	source     *source
 	sizeBytes  int64
 	frameCount int
@@ -55,7 +58,10 @@ type overflowFrame struct {
 }
 
 func newSpool(e *core, node *daemon.Node) *spool {
-	return &spool{core: e, filesystem: node.FS, space: scheduler.NewBudget(spoolFactor * node.Memory.Capacity()), files: make(map[*spoolFile]struct{})}
+	return &spool{
+		core: e, filesystem: node.FS, space: scheduler.NewBudget(spoolFactor * node.Memory.Capacity()),
+		files: make(map[*spoolFile]struct{}), restored: &source{url: "spool"},
+	}
 }
 
 func (s *spool) getFileCapacity() int64 {
@@ -98,9 +104,17 @@ func (s *spool) writeFrames(src *source, frames []overflowFrame) {
 
 // writeFrame returns the zero value if the spool is full or fails. core.mu is not held.
 func (s *spool) writeFrame(src *source, data []byte) spooledFrame {
-	location, err := s.allocate(src, len(data))
-	if location.file != nil {
-		_, err = location.file.file.WriteAt(data, location.offset)
+	var header []byte
+	if s.config.RetainsSpool {
+		header = encodeSpoolHeader(data)
+	}
+	location, err := s.allocate(src, len(header)+len(data))
+	if start := location.offset; location.file != nil {
+		location.offset += int64(len(header))
+		// The header is written last, so that a killed process leaves none without its frame.
+		if _, err = location.file.file.WriteAt(data, location.offset); err == nil && header != nil {
+			_, err = location.file.file.WriteAt(header, start)
+		}
 	}
 	if err == nil {
 		return location
@@ -124,29 +138,34 @@ func (s *spool) allocate(src *source, sizeBytes int) (location spooledFrame, err
 	if location.file != nil || !s.space.TryAcquire(src.url, s.getFileCapacity()) {
 		return location, nil
 	}
-	file, err := s.createFile()
+	file, path, err := s.createFile(src)
 	if err != nil {
 		s.space.Release(src.url, s.getFileCapacity())
 		return location, err
 	}
-	created := &spoolFile{file: file, source: src, sizeBytes: int64(sizeBytes), frameCount: 1}
+	created := &spoolFile{file: file, path: path, source: src, sizeBytes: int64(sizeBytes), frameCount: 1}
 	s.withLock(func() { src.spoolFile, s.files[created] = created, struct{}{} })
 	return spooledFrame{file: created}, nil
 }
 
-func (s *spool) createFile() (vfs.File, error) {
+func (s *spool) createFile(src *source) (_ vfs.File, retainedPath string, err error) {
 	if usage, err := s.filesystem.GetDiskUsage(s.dataDirectory); err == nil && usage.AvailBytes < uint64(s.space.Capacity()) {
-		return nil, fmt.Errorf("the disk has %d bytes available, expected at least %d", usage.AvailBytes, s.space.Capacity())
+		return nil, "", fmt.Errorf("the disk has %d bytes available, expected at least %d", usage.AvailBytes, s.space.Capacity())
 	}
-	path := s.filesystem.PathJoin(s.dataDirectory, fmt.Sprint("deferred-", s.nameCount.Add(1)))
+	number := s.nameCount.Add(1)
+	name := fmt.Sprint("deferred-", number)
+	if s.config.RetainsSpool {
+		name = fmt.Sprintf(retainedFileFormat, uint64(NewHostID(src.url)), number)
+	}
+	path := s.filesystem.PathJoin(s.dataDirectory, name)
 	file, err := s.filesystem.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
+	if err != nil || s.config.RetainsSpool {
+		return file, path, err
 	}
 	if err := s.filesystem.Remove(path); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, "", errors.Join(err, file.Close())
 	}
-	return file, nil
+	return file, "", nil
 }
 
 // read needs no lock.
@@ -176,9 +195,19 @@ func (s *spool) release(location spooledFrame) {
 	if file.source.spoolFile == file {
 		file.source.spoolFile = nil
 	}
+	if file.path == "" {
+		s.discardFile(file)
+	} else { // Until the sink has its commits, a restart needs it.
+		s.output.queueAfterAll(CheckpointEntry{}, func() { s.discardFile(file) })
+	}
+}
+
+func (s *spool) discardFile(file *spoolFile) {
 	s.spawn(func(context.Context) error { // Freeing its blocks can wait for the disk.
 		s.withLock(func() { delete(s.files, file) })
-		_ = file.file.Close()
+		if _ = file.file.Close(); file.path != "" {
+			s.removeFile(file.path)
+		}
 		s.space.Release(file.source.url, s.getFileCapacity())
 		return nil
 	})

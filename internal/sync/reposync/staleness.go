@@ -29,13 +29,13 @@ func (e *Engine) GetStaleness() Staleness {
 	if e.ingestion.isSuspended(now) {
 		return Staleness{now.Sub(e.directory.confirmedAt), CauseDirectory}
 	}
-	staleness := e.measureStreamDelay(now)
+	staleness, restored := e.measureStreamDelay(now), e.spool.restored
 	for _, src := range e.ingestion.sources {
-		if src.cursor.spans.len() == 0 || src.inputBytes == 0 {
+		if src.cursor.spans.len() == 0 || src.inputBytes+restored.inputBytes == 0 {
 			continue
 		}
 		if age := now.Sub(src.cursor.spans.front().openedAt); age > max(staleness.Age, freshnessTarget) {
-			if staleness = (Staleness{age, CauseBacklog}); src.deferredCount > 0 {
+			if staleness = (Staleness{age, CauseBacklog}); src.deferredCount+restored.deferredCount > 0 {
 				staleness.Cause = CauseDeferred
 			}
 		}

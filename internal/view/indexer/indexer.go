@@ -189,6 +189,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
 	}
 	if len(x.config.Replication.Members) > 0 {
+		reposync.RemoveSpool(x.node)
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })
 		tasks.Go(func() error { return reposync.LearnSourceMembers(ctx, x.node.Network, x.mirror, x.config.Relays) })
 	}

@@ -99,6 +99,9 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	}
 	x.session.Store(s)
 	defer x.session.Store(nil)
+	if metadata.Phase != repostore.PhaseActive {
+		reposync.RemoveSpool(x.node)
+	}
 	switch metadata.Phase {
 	case repostore.PhaseActive:
 		err = s.runActive(ctx)
@@ -119,6 +122,7 @@ func (s *session) runActive(ctx context.Context) error {
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent = x.group.Continuity() == replication.StateCurrent
+	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
 	sink := newSink(s)
 	engine, err := reposync.NewEngine(x.node, config, pausableSink{sink, &s.submitMutex})
 	if err != nil {

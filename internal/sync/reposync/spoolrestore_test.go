@@ -1,0 +1,135 @@
+package reposync
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func (s *overloadSimulation) restartEngine() {
+	s.stop()
+	s.startEngine(false)
+}
+
+func (s *overloadSimulation) listSpoolFiles() []string {
+	names, err := s.filesystem.List("")
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return names
+}
+
+func (s *overloadSimulation) expectNoSpoolFiles() {
+	if names := s.listSpoolFiles(); len(names) > 0 {
+		s.t.Errorf("the files %q remain, expected none", names)
+	}
+}
+
+func (s *overloadSimulation) alterSpoolFiles(alter func(content []byte) []byte) {
+	for _, name := range s.listSpoolFiles() {
+		file, err := s.filesystem.Open(name)
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		content, _ := io.ReadAll(file)
+		if file, err = s.filesystem.Create(name, vfs.WriteCategoryUnspecified); err == nil {
+			_, err = file.Write(alter(content))
+		}
+		if err != nil {
+			s.t.Fatal(err)
+		}
+	}
+}
+
+func TestRestartKeepsASpooledBacklog(t *testing.T) {
+	t.Parallel()
+	for name, trimBacklog := range map[string]func(*overloadSimulation){
+		"one restart": func(s *overloadSimulation) {
+			s.expireFrames(3 * freshnessTarget)
+			s.restartEngine()
+			s.write(2 * freshnessTarget)
+			s.expectStaleness(freshnessTarget, 3*freshnessTarget, CauseDeferred)
+		},
+		"small commits and further restarts": func(s *overloadSimulation) {
+			for range 3 {
+				s.publish(commitUpdates(s.subjects[:4], 4, 1)...)
+				s.publishBulk(s.subjects[:4], 1)
+				s.expireFrames(freshnessTarget)
+				s.publishBulk(s.subjects[:4], 2) // The relays retain these.
+				s.restartEngine()
+				s.write(time.Second)
+			}
+		},
+		"small commits behind restored ones": func(s *overloadSimulation) {
+			for range 3 {
+				s.expireFrames(freshnessTarget)
+				s.restartEngine()
+				s.write(time.Second)
+				s.publish(commitUpdates(s.subjects[:4], 4, 1)...)
+			}
+		},
+		"corrupt copies of one relay": func(s *overloadSimulation) {
+			corrupt := s.relays[0]
+			corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterRecord })
+			s.write(freshnessTarget)
+			s.expireFrames(freshnessTarget)
+			s.restartEngine()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectNoBacklogFetch(t, trimBacklog)
+		})
+	}
+}
+
+func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
+	t.Parallel()
+	for name, alter := range map[string]func(s *overloadSimulation, content []byte) []byte{
+		"truncated": func(_ *overloadSimulation, content []byte) []byte { return content[:len(content)/2+1000] },
+		"zeroed": func(_ *overloadSimulation, content []byte) []byte {
+			clear(content[len(content)/2:])
+			return content
+		},
+		"altered records": func(_ *overloadSimulation, content []byte) []byte {
+			return bytes.ReplaceAll(content, []byte("number"), []byte("nomber"))
+		},
+		"headers of another account": func(s *overloadSimulation, content []byte) []byte {
+			return bytes.ReplaceAll(content, []byte(s.subjects[0].DID+"\x64size"), []byte(s.subjects[5].DID+"\x64size"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			violation := findBacklogFetch(t, func(s *overloadSimulation) {
+				s.expireFrames(freshnessTarget)
+				s.stop()
+				s.alterSpoolFiles(func(content []byte) []byte { return alter(s, content) })
+				s.startEngine(false)
+				s.t.Cleanup(func() { s.expectStored(slices.Concat(s.users, s.subjects)...) })
+			})
+			if violation == nil {
+				t.Error("no repository was fetched, so the files were not damaged")
+			}
+		})
+	}
+}
+
+func TestRemoveSpoolLeavesNoFile(t *testing.T) {
+	t.Parallel()
+	_ = findBacklogFetch(t, func(s *overloadSimulation) { // Fetches are expected.
+		s.expireFrames(freshnessTarget)
+		if s.stop(); len(s.listSpoolFiles()) == 0 {
+			t.Error("the engine has left no file")
+		}
+		node := s.network.newNode()
+		defer node.Network.Close()
+		node.FS = s.filesystem
+		RemoveSpool(node)
+		s.expectNoSpoolFiles()
+		s.startEngine(false)
+	})
+}
