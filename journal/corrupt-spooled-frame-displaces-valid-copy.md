@@ -1,13 +1,19 @@
-# A corrupt spooled frame displaces another relay's copy
+# A corrupt spooled frame displaced another relay's copy
 
 **Found by** an independent, model-run test of the fixes of backlogs.
 
 **Symptom.** One of two relays served altered frames of an expiring backlog. The view rejected them, but fetched from the host 24 to 41 times.
 
-**Cause** (from the code). `copyFrames` checks only the envelope. `hasLocalCopy` then makes the other relay's copier skip the frame,
-and verification fails only after that relay has trimmed it.
+**Cause.** The copier checked only the envelope. The other relay's copier then skipped the frame, and verification failed only after that relay had trimmed it.
+Prefetched frames, and those that a stream sent in full, had the same effect.
 
-**Open.** No fix was attempted: the view converges with correct answers, and too little time was left to test a change to ingestion.
-A fix must verify frames before it spools them, or spool each relay's copy.
+**Fix.** Each relay is asked for each of its expiring frames. If the view has another relay's copy, `getFrames` carries its SHA-256, and the relay answers with one byte
+if its own frame is equal apart from `seq`. Both queues then refer to one copy in the spool. Otherwise the relay sends its frame, as does one that ignores `digests`.
+The same case on real binaries then had no fetch in three runs.
 
-**Test.** `TestKnownIssueCorruptSpooledFrameDisplacesTheOtherRelaysCopy`.
+**Options, by reasoning.** Verifying before spooling would repeat 16 µs per record, at the rate of the stream, in a view that already lacks processors.
+It would also pass a forged `prevData`. Spooling both copies would double the traffic and halve the spool.
+
+**Cost.** With two relays, the view and the second relay each read and hash an expiring frame once.
+
+**Tests.** `TestCorruptSpooledFrameDoesNotDisplaceTheOtherRelaysCopy`, `TestGetFramesOmitsOnlyFramesWithTheGivenDigest`.
