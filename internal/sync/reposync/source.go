@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -49,6 +50,7 @@ type source struct {
 	host          *host // Nil for a relay.
 	wake, resumed signal
 	barriers      chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
+	spoolMutex    sync.Mutex           // Keeps concurrent writers from each creating a file. It is taken before core.mu.
 
 	cursor cursorWindow
 	seq    *int64 // The last event received, or nil to subscribe at the live end.

@@ -129,6 +129,8 @@ func (s *spool) writeFrame(src *source, data []byte) spooledFrame {
 
 // allocate returns room for a frame, or the zero value if src has its share. core.mu is not held.
 func (s *spool) allocate(src *source, sizeBytes int) (location spooledFrame, err error) {
+	src.spoolMutex.Lock()
+	defer src.spoolMutex.Unlock()
 	s.withLock(func() {
 		if current := src.spoolFile; current != nil && current.sizeBytes+int64(sizeBytes) <= s.getFileCapacity() {
 			location = spooledFrame{current, current.sizeBytes}

@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 func withMinimumBuffer(n *testNetwork) { n.bufferBytes = daemon.MinBufferBytes }
@@ -101,5 +104,24 @@ func TestSpooledFramesThatAnAdoptedHeadOvertakesAreReportedWhole(t *testing.T) {
 		if sizeBytes == 0 {
 			t.Errorf("the frame with rev=%s was reported without its content", rev)
 		}
+	}
+}
+
+type slowCreateFilesystem struct{ vfs.FS }
+
+func (f slowCreateFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	time.Sleep(100 * time.Millisecond)
+	return f.FS.Create(name, category)
+}
+
+// Each file counts with its whole capacity.
+func TestConcurrentWritersShareOneSpoolFile(t *testing.T) {
+	s, src := newSpool(&core{}, &daemon.Node{FS: slowCreateFilesystem{vfs.NewMem()}, Memory: scheduler.NewBudget(daemon.MinBufferBytes)}), &source{}
+	var writers sync.WaitGroup
+	for range maxCopyRequests {
+		writers.Go(func() { s.writeFrame(src, []byte("frame")) })
+	}
+	if writers.Wait(); len(s.files) != 1 {
+		t.Errorf("the spool has %d files, expected 1", len(s.files))
 	}
 }
