@@ -34,7 +34,8 @@ type backlogCopier struct {
 	postponed    []backlogFrame
 	expiringSeq  int64
 	requestCount int
-	failedAt     time.Time // Zero unless the last request has failed.
+	hasFailed    bool      // The last request had no result.
+	failedAt     time.Time // Zero unless the one before it had none either.
 }
 
 // backlogFrame is the position of a deferred frame in its queue and in its relay's log.
@@ -154,7 +155,7 @@ func (c *backlogCopier) skipToBacklog(now time.Time) bool {
 	return c.frames.len()+len(c.postponed) > 0 && (c.spool.restored.deferredCount > 0 || now.Sub(c.source.cursor.spans.front().openedAt) >= freshnessTarget)
 }
 
-// canRequest reports whether a request may start. They go one at a time after a failure, and on a full link.
+// canRequest reports whether a request may start. They go one at a time after repeated failures, and on a full link.
 func (c *backlogCopier) canRequest(now time.Time) bool {
 	if now.Sub(c.failedAt) < copyRetryDelay || now.Sub(c.spool.failedAt) < demotionPeriod {
 		return false
@@ -210,7 +211,9 @@ func (c *backlogCopier) tryAddFrame(r *copyRequest, candidate backlogFrame, now 
 	if isExpected || frame.isRequested {
 		return false
 	}
-	frame.copyStartedAt = now
+	if frame.copyStartedAt.IsZero() { // Retries must not keep the other relays waiting.
+		frame.copyStartedAt = now
+	}
 	r.addFrame(candidate.entry, frame)
 	r.frames, r.otherCopies = append(r.frames, candidate), append(r.otherCopies, newFrameCopy(other))
 	return true
@@ -274,9 +277,11 @@ func (c *backlogCopier) finishRequest(request *copyRequest, err error, now time.
 	for _, other := range request.otherCopies {
 		c.spool.release(other.spooled)
 	}
-	if c.requestCount, c.failedAt = c.requestCount-1, (time.Time{}); err != nil {
+	hasFailed := err != nil && request.resultCount == 0
+	if c.failedAt = (time.Time{}); hasFailed && c.hasFailed {
 		c.failedAt = now
 	}
+	c.requestCount, c.hasFailed = c.requestCount-1, hasFailed
 	if !errors.Is(err, stream.ErrFrameNotServed) {
 		c.postponed = slices.Concat(request.frames[request.resultCount:], c.postponed)
 	}

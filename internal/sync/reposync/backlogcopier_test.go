@@ -3,7 +3,9 @@ package reposync
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,6 +159,23 @@ func TestBacklogOfADistantRelayIsCopiedBeforeItIsTrimmed(t *testing.T) {
 	expectNoBacklogFetch(t, func(s *overloadSimulation) {
 		for _, relay := range s.relays {
 			relay.fetchDelay.Store(int64(400 * time.Millisecond))
+		}
+		s.expireFrames(3 * freshnessTarget)
+	})
+}
+
+func TestTruncatedResponsesDoNotPauseTheCopyingOfABacklog(t *testing.T) {
+	t.Parallel()
+	expectNoBacklogFetch(t, func(s *overloadSimulation) {
+		var frameCount atomic.Int64
+		abortSomeResponses := func(frame []byte) []byte {
+			if frameCount.Add(1)%5 == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			return frame
+		}
+		for _, relay := range s.relays {
+			relay.update(func() { relay.alterFetched = abortSomeResponses })
 		}
 		s.expireFrames(3 * freshnessTarget)
 	})

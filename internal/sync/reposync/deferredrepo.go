@@ -26,7 +26,7 @@ type deferredFrame struct {
 	spooled            spooledFrame
 	isShared           bool      // Its source's reader may be copying data to the spool.
 	isRequested        bool      // A prefetcher is fetching it.
-	copyStartedAt      time.Time // When its relay's backlogCopier last requested it.
+	copyStartedAt      time.Time // When its relay's backlogCopier first requested it.
 	seq                int64
 	announcedSeq       int64       // 0 unless it arrived as an announcement.
 	prefetcher         *prefetcher // The one whose window includes data, if any.
