@@ -8,11 +8,15 @@ Its spool was under 4% full.
 **Cause.** The copier had one request of 4 MiB in flight, at most 14 MB/s at that distance. At the first trimmed frame it also discarded its queue,
 including retained frames.
 
-**Fix.** It has up to eight requests per relay, or one after a failure or while that relay's live commits are late. Each frame is spooled as it arrives,
+**Fix.** It has up to eight requests per relay, or one after two in a row without a result, or while that relay's live commits are late. Each frame is spooled as it arrives,
 so a request holds one fetched frame in memory. A trimmed frame is skipped.
 
-**Result.** RESULT
+The same case on real binaries then had no fetch in four runs.
+
+**Failed attempts.** Earlier versions still fetched in 9 of 12 runs. The test's proxy truncates some responses, and each failure paused the copier for 1 s,
+of a margin of about 2 s. Concurrent writers could also each create a spool file.
 
 **Cost.** Seven more connections per relay while a backlog expires.
 
-**Tests.** `TestBacklogOfADistantRelayIsCopiedBeforeItIsTrimmed`, `TestFramesBehindTrimmedOnesAreCopied`.
+**Tests.** `TestBacklogOfADistantRelayIsCopiedBeforeItIsTrimmed`, `TestFramesBehindTrimmedOnesAreCopied`, `TestTruncatedResponseDoesNotPauseTheCopyingOfABacklog`,
+`TestConcurrentWritersShareOneSpoolFile`.

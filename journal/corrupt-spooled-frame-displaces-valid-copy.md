@@ -11,6 +11,8 @@ Prefetched frames, and those that a stream sent in full, had the same effect.
 if its own frame is equal apart from `seq`. Both queues then refer to one copy in the spool. Otherwise the relay sends its frame, as does one that ignores `digests`.
 The same case on real binaries then had no fetch in three runs.
 
+**A second cause.** The head audit waited for one relay's frame, and started a repair when that was dropped, which a restart then carried out. It now waits for the other relay's copy.
+
 **Options, by reasoning.** Verifying before spooling would repeat 16 µs per record, at the rate of the stream, in a view that already lacks processors.
 It would also pass a forged `prevData`. Spooling both copies would double the traffic and halve the spool.
 

@@ -18,4 +18,4 @@ costs a repair. The same case on real binaries then had no fetch, once after a s
 **Open, not attempted.** A replicated partition's next leader is another member, which lacks the files, and fetches those repositories
 (`TestKnownIssueNewLeaderLacksASpooledBacklog`). If the leader has failed, no other node but the hosts has the commits. A fix would have to replicate the spool.
 
-**Tests.** `TestRestartKeepsASpooledBacklog`, `TestDamagedSpoolCostsOnlyARepair`, `TestRemoveSpoolLeavesNoFile`, `TestUnusedSpoolFilesAreRemovedAtTheStart`.
+**Tests.** `TestRestartKeepsASpooledBacklog`, `TestRestartKeepsValidCopiesBesideCorruptOnes`, `TestDamagedSpoolCostsOnlyARepair`, `TestRemoveSpoolLeavesNoFile`, `TestUnusedSpoolFilesAreRemovedAtTheStart`.

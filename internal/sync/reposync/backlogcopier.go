@@ -208,7 +208,10 @@ func (c *backlogCopier) tryAddFrame(r *copyRequest, candidate backlogFrame, now 
 		return true
 	}
 	other, isExpected := candidate.findOtherCopy(frame, now)
-	if isExpected || frame.isRequested {
+	if frame.isRequested {
+		other, isExpected = nil, !c.source.prefetch.isFailing(now)
+	}
+	if isExpected {
 		return false
 	}
 	if frame.copyStartedAt.IsZero() { // Retries must not keep the other relays waiting.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,12 +123,19 @@ func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
 }
 
 // findBacklogFetch queues a backlog, calls trimBacklog, and returns an error if a repository is then fetched from its host.
-func findBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) (violation error) {
+func findBacklogFetch(t *testing.T, trimBacklog func(*overloadSimulation)) error {
+	return findFetchAfterTrim(t, func(s *overloadSimulation, accounts []*hostedRepo) time.Duration {
+		_, drainTime := s.publishBeyondThePrefetchWindow(accounts)
+		return drainTime
+	}, trimBacklog)
+}
+
+func findFetchAfterTrim(t *testing.T, publishBacklog func(*overloadSimulation, []*hostedRepo) time.Duration, trimBacklog func(*overloadSimulation)) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
 		s.network.bytesPerSecond.Store(1 << 30)
 		spammers := s.subjects[:4]
-		_, drainTime := s.publishBeyondThePrefetchWindow(spammers)
+		drainTime := publishBacklog(s, spammers)
 		s.write(2 * freshnessTarget)
 		trimBacklog(s)
 		s.write(2 * drainTime)
@@ -164,20 +171,24 @@ func TestBacklogOfADistantRelayIsCopiedBeforeItIsTrimmed(t *testing.T) {
 	})
 }
 
-func TestTruncatedResponsesDoNotPauseTheCopyingOfABacklog(t *testing.T) {
+func TestTruncatedResponseDoesNotPauseTheCopyingOfABacklog(t *testing.T) {
 	t.Parallel()
 	expectNoBacklogFetch(t, func(s *overloadSimulation) {
-		var frameCount atomic.Int64
-		abortSomeResponses := func(frame []byte) []byte {
-			if frameCount.Add(1)%5 == 0 {
-				panic(http.ErrAbortHandler)
+		var abortOnce sync.Once
+		relay, lastCommit := s.relays[0], s.subjects[0].Head.CID
+		relay.update(func() {
+			relay.expiringSeq, relay.alterFetched = int64(len(relay.frames)), func(frame []byte) []byte {
+				if summary, _ := firehose.Peek(frame); summary.Commit == lastCommit {
+					abortOnce.Do(func() {
+						time.Sleep(virtualRoundTrip / 2) // The other requests end first.
+						panic(http.ErrAbortHandler)
+					})
+				}
+				return frame
 			}
-			return frame
-		}
-		for _, relay := range s.relays {
-			relay.update(func() { relay.alterFetched = abortSomeResponses })
-		}
-		s.expireFrames(3 * freshnessTarget)
+		})
+		s.write(copyRetryDelay)
+		s.expireFrames(0)
 	})
 }
 
@@ -240,6 +251,16 @@ func TestCorruptSpooledFrameDoesNotDisplaceTheOtherRelaysCopy(t *testing.T) {
 				corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterFetched })
 				s.write(3 * freshnessTarget)
 				s.expireFrames(3 * freshnessTarget)
+				for range 10 { // The corrupt frames get their turns.
+					s.write(time.Second)
+					s.engine.withLock(func() {
+						for _, entry := range s.engine.entries {
+							if entry.repair.isActive() {
+								s.t.Fatal("an account has a repair, although a reliable relay's commits are queued")
+							}
+						}
+					})
+				}
 			})
 		})
 	}

@@ -411,6 +411,7 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 		}
 		return pending.frames.len() == 0
 	})
+	state.reassignWaiters(now)
 	state.waiters = slices.DeleteFunc(state.waiters, func(waiter frameWaiter) bool {
 		isDone := waiter.queue.removedCount > waiter.position
 		if isDone {

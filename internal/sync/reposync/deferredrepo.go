@@ -72,9 +72,26 @@ type deferredRepo struct {
 
 // frameWaiter calls onDone once the frame at a position of a queue has been delivered or dropped.
 type frameWaiter struct {
-	queue    *deferredQueue
-	position int
-	onDone   func(now time.Time)
+	queue        *deferredQueue
+	position     int
+	rev          ids.TID
+	commit       cid.CID
+	isReassigned bool
+	onDone       func(now time.Time)
+}
+
+// reassignWaiters lets those whose frames came from a lying source wait for another's copy. That happens only once, so
+// that relays cannot postpone a repair in turns.
+func (d *deferredRepo) reassignWaiters(now time.Time) {
+	for index, waiter := range d.waiters {
+		if waiter.isReassigned || !waiter.queue.source.health.hasSentInvalidData(now) {
+			continue
+		}
+		if other, found := d.findCommit(waiter.rev, waiter.commit, now); found {
+			other.isReassigned, other.onDone = true, waiter.onDone
+			d.waiters[index] = other
+		}
+	}
 }
 
 func (d *deferredRepo) listQueues() []*deferredQueue {
@@ -97,7 +114,7 @@ func (d *deferredRepo) findQueue(src *source) *deferredQueue {
 func (d *deferredRepo) findCommit(rev ids.TID, commit cid.CID, now time.Time) (waiter frameWaiter, found bool) {
 	for _, candidate := range d.listQueues() {
 		if index, found := candidate.findReliableCommit(rev, commit, now); found {
-			return frameWaiter{queue: candidate, position: candidate.removedCount + index}, true
+			return frameWaiter{queue: candidate, position: candidate.removedCount + index, rev: rev, commit: commit}, true
 		}
 	}
 	return frameWaiter{}, false

@@ -45,6 +45,10 @@ func (s *overloadSimulation) alterSpoolFiles(alter func(content []byte) []byte) 
 	}
 }
 
+func publishWithinThePrefetchWindow(s *overloadSimulation, accounts []*hostedRepo) (drainTime time.Duration) {
+	return s.publishBulk(accounts, 24)
+}
+
 func TestRestartKeepsASpooledBacklog(t *testing.T) {
 	t.Parallel()
 	for name, trimBacklog := range map[string]func(*overloadSimulation){
@@ -72,19 +76,25 @@ func TestRestartKeepsASpooledBacklog(t *testing.T) {
 				s.publish(commitUpdates(s.subjects[:4], 4, 1)...)
 			}
 		},
-		"corrupt copies of one relay": func(s *overloadSimulation) {
-			corrupt := s.relays[0]
-			corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterRecord })
-			s.write(freshnessTarget)
-			s.expireFrames(freshnessTarget)
-			s.restartEngine()
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectNoBacklogFetch(t, trimBacklog)
+			if err := findFetchAfterTrim(t, publishWithinThePrefetchWindow, trimBacklog); err != nil {
+				t.Error(err)
+			}
 		})
 	}
+}
+
+func TestRestartKeepsValidCopiesBesideCorruptOnes(t *testing.T) {
+	t.Parallel()
+	expectNoBacklogFetch(t, func(s *overloadSimulation) {
+		corrupt := s.relays[0]
+		corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterRecord })
+		s.write(freshnessTarget)
+		s.expireFrames(freshnessTarget)
+		s.restartEngine()
+	})
 }
 
 func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
@@ -96,7 +106,7 @@ func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
 			return content
 		},
 		"altered records": func(_ *overloadSimulation, content []byte) []byte {
-			return bytes.ReplaceAll(content, []byte("number"), []byte("nomber"))
+			return bytes.ReplaceAll(content, []byte("text"), []byte("test"))
 		},
 		"headers of another account": func(s *overloadSimulation, content []byte) []byte {
 			return bytes.ReplaceAll(content, []byte(s.subjects[0].DID+"\x64size"), []byte(s.subjects[5].DID+"\x64size"))
@@ -104,7 +114,7 @@ func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			violation := findBacklogFetch(t, func(s *overloadSimulation) {
+			violation := findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) {
 				s.expireFrames(freshnessTarget)
 				s.stop()
 				s.alterSpoolFiles(func(content []byte) []byte { return alter(s, content) })
@@ -120,7 +130,7 @@ func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
 
 func TestRemoveSpoolLeavesNoFile(t *testing.T) {
 	t.Parallel()
-	_ = findBacklogFetch(t, func(s *overloadSimulation) { // Fetches are expected.
+	_ = findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) { // Fetches are expected.
 		s.expireFrames(freshnessTarget)
 		if s.stop(); len(s.listSpoolFiles()) == 0 {
 			t.Error("the engine has left no file")
