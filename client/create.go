@@ -43,7 +43,20 @@ func (c *Client) createRecord(ctx context.Context, collection string, content an
 		return result, err
 	}
 	result.WasSavedEarlier = isRepeated && result.Commit.Rev == ""
+	if handleResult, isSet := ctx.Value(resultHandlerKey{}).(func(WriteResult) error); isSet && err == nil {
+		if err := handleResult(result); err != nil {
+			return result, err
+		}
+	}
 	return result, errors.Join(err, c.forgetKey(key.String()))
+}
+
+type resultHandlerKey struct{}
+
+// WithResultHandler returns a context whose creations of records stay unconfirmed until handleResult has succeeded. A
+// process that is killed before it has reported the result can then repeat the call; see Options.UpdateUnconfirmedWrites.
+func WithResultHandler(ctx context.Context, handleResult func(WriteResult) error) context.Context {
+	return context.WithValue(ctx, resultHandlerKey{}, handleResult)
 }
 
 // reserveKey returns the key of an unconfirmed write with digest that no other call is using, or else a new one.

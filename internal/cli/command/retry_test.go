@@ -46,3 +46,28 @@ func TestPostThatIsRepeatedAfterLostResponsesIsPublishedOnce(t *testing.T) {
 		t.Errorf("timeline = %q, expected one post", timeline)
 	}
 }
+
+// snapshotWriter copies the file at path when it is written to.
+type snapshotWriter struct {
+	path            string
+	output, content []byte
+}
+
+func (w *snapshotWriter) Write(output []byte) (_ int, err error) {
+	w.output = append(w.output, output...)
+	w.content, err = os.ReadFile(w.path)
+	return len(output), err
+}
+
+func TestPostThatIsKilledBeforeItsOutputIsPublishedOnce(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	shell := userShell{t, t.TempDir()}
+	shell.expect(0, "", "account", "create", "alice", "--host", host.URL)
+	root, writer := newRootCommand(), &snapshotWriter{path: filepath.Join(shell.configDirectory, "accounts.json")}
+	root.Writer = writer
+	if status := run(t.Context(), root, []string{"mumble", "post", "hello"}); status != 0 {
+		t.Fatalf("status = %d, expected 0", status)
+	}
+	requireNoError(t, os.WriteFile(writer.path, writer.content, 0o600))
+	shell.expect(0, string(writer.output), "post", "hello")
+}

@@ -66,22 +66,21 @@ func publishPost(ctx context.Context, command *cli.Command, session *client.Clie
 		return err
 	}
 	defer lock.Close()
-	var result client.WriteResult
+	ctx = client.WithResultHandler(ctx, func(result client.WriteResult) error {
+		if result.WasSavedEarlier {
+			fmt.Fprintln(command.Root().ErrWriter, "An earlier, unconfirmed command had published this already, so nothing was added. Repeat this one to post the text again.")
+		}
+		return printResult(command, result, "%s", result.URI)
+	})
 	if uri := command.String("reply-to"); uri == "" {
-		result, err = session.Post(ctx, command.Args().First())
+		_, err = session.Post(ctx, command.Args().First())
 	} else {
 		var parent client.Post
 		if parent, err = session.GetPost(ctx, uri); err == nil {
-			result, err = session.Reply(ctx, parent, command.Args().First())
+			_, err = session.Reply(ctx, parent, command.Args().First())
 		}
 	}
-	if err != nil {
-		return err
-	}
-	if result.WasSavedEarlier {
-		fmt.Fprintln(command.Root().ErrWriter, "An earlier, unconfirmed command had published this already, so nothing was added. Repeat this one to post the text again.")
-	}
-	return printResult(command, result, "%s", result.URI)
+	return err
 }
 
 func followAccount(ctx context.Context, command *cli.Command, session *client.Client) error {
