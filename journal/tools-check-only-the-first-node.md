@@ -6,8 +6,9 @@
 
 **Cause.** They took one URL per service from `cluster.json`.
 
-**Fix.** They check every query node, and give the listed members to the failover client. Mirrors store no repositories, so `mumble status` covers them.
+**Fix.** They check every query node, and give the listed members to the failover client. `audit` waited for a paused node without limit, and now fails after 30 s.
+Mirrors store no repositories, so `mumble status` covers them.
 
 **Cost.** An audit reads the repository once for each query node.
 
-**Tests.** `TestTraceAndAuditCheckEveryQueryNode`, `TestManifestClientKnowsTheListedMembers`.
+**Tests.** `TestTraceAndAuditCheckEveryQueryNode`, `TestManifestClientKnowsTheListedMembers`, `TestRequestToAStalledViewTimesOut`.

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/testing/checker/independent"
@@ -24,6 +25,7 @@ const (
 	MaxExportBytes = 1 << 30
 	maxAttempts    = 10
 	maxDifferences = 20
+	pageTimeout    = 30 * time.Second
 )
 
 // Target names an account, with its current host and key, and a view.
@@ -120,12 +122,13 @@ func (a *auditor) addDifference(format string, args ...any) {
 func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Values, arrayName string) (elements []T, err error) {
 	// A faithful view lists no more than the repository holds, which ends a cycle of cursors.
 	for pageCount := 0; pageCount <= len(a.export.Records) && len(elements) <= len(a.export.Records); pageCount++ {
-		response, err := a.view.Send(ctx, xrpc.Request{NSID: nsid, Params: params})
-		if err != nil {
-			return nil, err
-		}
+		pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
 		var page map[string]json.RawMessage
-		if err := xrpc.DecodeResponse(response, &page); err != nil {
+		response, err := a.view.Send(pageCtx, xrpc.Request{NSID: nsid, Params: params})
+		if err == nil {
+			err = xrpc.DecodeResponse(response, &page)
+		}
+		if cancel(); err != nil {
 			return nil, err
 		}
 		if reported := response.Header.Get("Mumble-Repo-Rev"); !strings.Contains(reported, a.result.DID+"="+a.result.Rev) {
