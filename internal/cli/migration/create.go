@@ -43,6 +43,9 @@ func (m *migration) createAccount(ctx context.Context) error {
 	if !isHost(history.Head().Data, hostURL) {
 		m.state.SourceHost = history.Head().Data.Host()
 	}
+	if m.state.SourceHandle = ""; m.Account.Handle == "" {
+		m.state.SourceHandle = history.Head().Data.Handle()
+	}
 	if m.Account.Password == "" && m.ReadDestinationPassword != nil {
 		var err error
 		if m.Account.Password, err = m.ReadDestinationPassword(); err != nil {

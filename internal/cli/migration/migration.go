@@ -38,6 +38,8 @@ type State struct {
 	Destination client.Session `json:"destination"` // Only Host is set before StepCreate completes.
 	// SourceHost is the host that the directory named when the migration began. The state of format 3 lacks it.
 	SourceHost string `json:"sourceHost,omitempty"`
+	// SourceHandle is the handle from which that on the new host was derived. It is empty if the owner chose one.
+	SourceHandle string `json:"sourceHandle,omitempty"`
 	// IsDeactivated is set if the owner had deactivated the account, which then stays so.
 	IsDeactivated bool `json:"deactivated,omitempty"`
 	// IsDeactivationPending is set before an activateAccount with keepDeactivated, which a host of format 3 ignores.

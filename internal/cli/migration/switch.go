@@ -62,6 +62,9 @@ func (m *migration) chooseMove(ctx context.Context) error {
 	}
 	move := handover.Move{Prev: base.CID, Signer: m.getOwnerKey()}
 	if !slices.Contains(base.Data.RotationKeys, move.Signer) {
+		if err := m.copyHandleChange(ctx); err != nil {
+			return err
+		}
 		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.buildData(base.Data), m.PLCToken, m.ReadSourcePassword)
 		if err != nil {
 			return err
@@ -118,6 +121,11 @@ func (m *migration) fenceSource(ctx context.Context) error {
 }
 
 func (m *migration) publishMove(ctx context.Context) error {
+	if m.state.Move.Signer == m.getOwnerKey() { // An operation that the old host has signed cannot change.
+		if err := m.copyHandleChange(ctx); err != nil {
+			return err
+		}
+	}
 	operation, base, err := m.signMove()
 	if err != nil {
 		return err
