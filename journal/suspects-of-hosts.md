@@ -15,7 +15,7 @@ A model-run reading of the code and of this journal listed these. "By reading" m
 | Unread pages of `listChangedRepos` hold memory | Fixed for every response; not tried with this method | [slow-clients-hold-memory.md](slow-clients-hold-memory.md) |
 | A relay that never heard of the host counts as read | True beside a ban; fixed | [empty-relay-beside-a-ban.md](empty-relay-beside-a-ban.md). If no relay knows the host, there is nothing to wait for, and a restored one logs an error. |
 | Accounts unchanged since format 2 have no seal | True; fixed | [upgrade-seals-no-account.md](upgrade-seals-no-account.md) |
-| A seal exceeds its limit after many moves | **Not tried** | A seal now has [320 KiB](restore-loses-large-preferences.md). By reading, that takes about 2,000 signed moves that can all still take effect, which only the holder of a password or rotation key can make. |
+| A seal exceeds its limit after many moves | True; fixed | [pending-moves-overflow-a-seal.md](pending-moves-overflow-a-seal.md) |
 | A delayed `importRepo` overwrites an active account at the reference PDS | True; **open** | [delayed-import-at-a-standard-host.md](delayed-import-at-a-standard-host.md) |
 | A full disk damages a backup | Refuted | With a limit on file sizes, `mumble backup` failed, kept the earlier file and left no other. |
 | A full disk damages a member that receives a snapshot | Refuted | A temporary test injected `ENOSPC` at every third write, 20 times, and then cut the power. Each restart served every value. The store's manifest was exempt. |

@@ -29,6 +29,9 @@ func (h Hosting) Retire(o Observation) Hosting {
 	return h.Observe(o)
 }
 
+// maxPendingMoves keeps an account's seal within its size limit, beside the largest preferences.
+const maxPendingMoves = 64
+
 // Fence stops writes for as long as move can take effect.
 func (h Hosting) Fence(o Observation, move Move) (Hosting, error) {
 	afterMove, err := o.simulate(move)
@@ -39,8 +42,11 @@ func (h Hosting) Fence(o Observation, move Move) (Hosting, error) {
 	if err := h.checkNoPendingMove(afterMove); err != nil {
 		return h, err
 	}
-	h.Moves = slices.DeleteFunc(slices.Clone(h.Moves), func(known Move) bool { return known == move || !o.CanTakeEffect(known) })
-	h.Fenced, h.Moves = true, append(h.Moves, move)
+	moves := slices.DeleteFunc(slices.Clone(h.Moves), func(known Move) bool { return known == move || !o.CanTakeEffect(known) })
+	if len(moves) >= maxPendingMoves {
+		return h, xrpc.NewError(http.StatusBadRequest, ErrorInvalidMove, "%d signed moves can still take effect, and the limit is %d; publish or cancel the last one", len(moves), maxPendingMoves)
+	}
+	h.Fenced, h.Moves = true, append(moves, move)
 	return h, nil
 }
 
