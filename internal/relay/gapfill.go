@@ -77,17 +77,19 @@ func (r *Relay) fillGaps(ctx context.Context, host reposync.HostID, gaps map[ids
 	defer cancel()
 	client := hostapi.NewClient(r.node.Network.HTTP(), sources[index].URL)
 	err := r.copySeals(ctx, client, gaps)
+	var hiddenHeads map[ids.DID]bool
 	if err == nil {
 		r.storage.gaps.markSealed(gaps)
 		r.storage.gaps.deferBackfills(gaps)
-		err = r.copyExports(ctx, client, gaps)
+		hiddenHeads, err = r.findHiddenHeads(ctx, client, gaps)
+		err = cmp.Or(r.copyExports(ctx, client, gaps, hiddenHeads), err)
 	}
 	lacksSeals := r.lacksSeals(sources[index].URL, err) // Such a host does not read recovery data.
 	if err != nil && !lacksSeals {
 		return err
 	}
 	for did, closed := range gaps {
-		if lacksSeals || !closed.hasExport() {
+		if lacksSeals || !closed.hasExport() && !hiddenHeads[did] {
 			if err := r.storage.gaps.closeGap(did, closed); err != nil {
 				return err
 			}
@@ -105,10 +107,10 @@ func (r *Relay) copySeals(ctx context.Context, host hostapi.Client, gaps map[ids
 	return r.storeListedSeals(host.XRPC.BaseURL, seals, new(int64))
 }
 
-func (r *Relay) copyExports(ctx context.Context, host hostapi.Client, gaps map[ids.DID]gap) error {
+func (r *Relay) copyExports(ctx context.Context, host hostapi.Client, gaps map[ids.DID]gap, hiddenHeads map[ids.DID]bool) error {
 	batch := hostapi.RepoBatch{SealsInactive: true}
 	for did, open := range gaps {
-		if open.hasExport() {
+		if open.hasExport() || hiddenHeads[did] {
 			batch.DIDs = append(batch.DIDs, did)
 		}
 	}

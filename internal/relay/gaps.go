@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -53,10 +54,16 @@ type gapQueue struct {
 	sealed     map[ids.DID]struct{} // The pending gaps that lack only their export.
 	// pending holds the gaps whose data has not been copied, and due those of them that can be copied now.
 	// Each key of due is in newHosts or has one goroutine, which removes it.
-	pending, due map[reposync.HostID]map[ids.DID]struct{}
-	newHosts     []reposync.HostID
+	pending, due   map[reposync.HostID]map[ids.DID]struct{}
+	newHosts       []reposync.HostID
+	uncheckedSeals []streamedSeal // For addInactiveGaps.
 	// backlog holds the pending gaps that deferBackfills has removed from due. Each of its keys is one of due.
 	backlog map[reposync.HostID][]deferredGap
+}
+
+type streamedSeal struct {
+	host reposync.HostID
+	did  ids.DID
 }
 
 // deferredGap is outdated once the account's gap has another number.
@@ -149,6 +156,7 @@ func (q *gapQueue) addGap(did ids.DID, added gap) gap {
 func (q *gapQueue) reopenGap(hostURL string, did ids.DID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.uncheckedSeals = append(q.uncheckedSeals, streamedSeal{reposync.NewHostID(hostURL), did})
 	if open := q.gaps[did]; open.head.State == reposync.AwaitingHost && open.head.Host == reposync.NewHostID(hostURL) {
 		q.setGap(did, open)
 	}
@@ -275,5 +283,9 @@ func (q *gapQueue) selectBatch(host reposync.HostID) map[ids.DID]gap {
 func (q *gapQueue) countPending(hostURL string) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.pending[reposync.NewHostID(hostURL)])
+	host := reposync.NewHostID(hostURL)
+	if slices.ContainsFunc(q.uncheckedSeals, func(seal streamedSeal) bool { return seal.host == host }) {
+		return max(1, len(q.pending[host]))
+	}
+	return len(q.pending[host])
 }

@@ -307,7 +307,7 @@ func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, opti
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
-	if err := errors.Join(s.backfills.addLosses(update), s.gaps.observeChanges(batch.Changes, update), s.addSealTimes(batch.Changes, update)); err != nil {
+	if err := errors.Join(s.backfills.addLosses(update), s.addInactiveGaps(update), s.gaps.observeChanges(batch.Changes, update), s.addSealTimes(batch.Changes, update)); err != nil {
 		return nil, 0, err
 	}
 	var key, value []byte
