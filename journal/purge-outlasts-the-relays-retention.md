@@ -31,6 +31,7 @@ The views had `GOMAXPROCS=6`, to scale their bulk window. `--buffer-bytes` was 1
 purge, which took 32 s in virtual time. Each lane now gives up only its own frames.
 
 **What remains.** A backlog beyond the spool and the retention together, or beyond the retention of a relay of an earlier release, exists only on the hosts.
+No view can avoid that fetch: hosts do not wait for views, so a lasting excess fills any finite spool and log, and the view must then fetch the commits or lack them.
 Its exports still delay reads and commits on a saturated machine. Two attempts ran in one of two views each, on 8 processors with relays of 65ec557, and were dropped:
 
 - Making the applier's additional goroutines live work after a batch of over 500 ms. The backlog was no shorter, and up to 920 reads/s were refused against 60.

@@ -22,4 +22,7 @@ burst, at the limit of fills. Some of those might have been answered within 1 s:
 **Open.** The node cannot tell a pool from a closed-loop client, so smaller pools are left alone
 (`TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused`). Answers and refusals of small pages together reach about 1.5 times the capacity, and the rest still waits in the pool.
 
+Thresholds of 64 and 16 reads were tried, in virtual time. Each made a pool of 128 meet that test's limit. But 100 closed-loop clients, which need about 100 ms per answer, then had 60% of their
+reads refused, and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload` failed. A full pool and such clients both send a read as soon as a response arrives, so no rule refuses only the former.
+
 **Tests.** `TestExcessBehindAConnectionPoolIsRefused`, `TestClientsThatRetryAtOnceGetFewRefusalsPerAnswer` and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload`.

@@ -25,5 +25,9 @@ The indexer would have to report the processor time of its applier, feed and com
 
 **Cost.** Beside reads that stay late, as when one client saturates a view, bulk commits and a catch-up get as little as a third of their former rate.
 
+**Open, after two more attempts.** In `TestKnownIssuePurgeThatFillsTheProcessorDelaysReads`, 91% of the reads wait over 20 ms, against a limit of 1%.
+Dividing the window by 8 after each batch with late reads, down to one commit, and doubling it after each second without any, left 37%. Also counting a read as late
+from 5 ms left 22%, and slowed the purge by a quarter. Both made `TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay` fail, and were dropped.
+
 **Tests.** `TestPurgeThatIsSlowToStoreLeavesTheProcessorToReads` and `TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads`, which were expected failures with the
 same limits; `TestThrottledBackgroundWindowGrowsWithTheProcessors`; `TestPurgeAndRepairFinishBesideReadsThatStayLate` for what must not change.
