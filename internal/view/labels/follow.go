@@ -131,8 +131,13 @@ func (l *labeler) followStream(ctx context.Context) error {
 	var silence <-chan struct{} // Nil before the connection, and once it has caught up.
 	stopSilence, hasCaughtUp := context.CancelFunc(func() {}), false
 	defer func() { stopSilence() }()
-	for {
+	for keyChecks := time.Tick(maxKeyAge); ; {
 		select {
+		case <-keyChecks:
+			if err := l.checkRefusal(ctx); err != nil {
+				return err
+			}
+			continue
 		case err := <-ended:
 			return err
 		case frames := <-batches:
@@ -185,6 +190,9 @@ func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreated
 			return 0, err
 		}
 	}
+	if len(valid) < len(encoded) {
+		l.addRefusal(&next.Refusal, encoded)
+	}
 	if len(valid) > 0 {
 		lastCreatedAt = valid[len(valid)-1].getTime("cts")
 	}
@@ -231,7 +239,7 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 			l.results.WithLabelValues("malformed").Inc()
 		case header.Get("op").Int() == -1:
 			if body.Get("error").Text() == "FutureCursor" { // The labeler has renumbered its stream, and a replay is harmless.
-				state.Cursor = 0
+				state.Cursor, state.Refusal = 0, refusal{}
 			}
 			return labels, fmt.Errorf("the labeler sent the error %.100q: %.300q", body.Get("error").Text(), body.Get("message").Text())
 		case header.Get("t").Text() == "#labels":

@@ -49,7 +49,8 @@ type streamState struct {
 	// HasCaughtUp means that the table has held the labeler's whole history, and has neither missed nor refused a label since.
 	HasCaughtUp bool
 	// HasGap is set only by format 3, where the labeler had discarded events before this node received them.
-	HasGap bool `json:",omitempty"`
+	HasGap  bool    `json:",omitempty"`
+	Refusal refusal `json:",omitzero"`
 }
 
 // table holds the latest label of one labeler for each URI and value. It keeps negations and expired
@@ -134,7 +135,7 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 			continue
 		}
 		if next.ByteCount+addedBytes > t.maxBytes {
-			next.streamState, limitErr = streamState{Cursor: previous.Cursor}, errTableFull
+			next.streamState, limitErr = streamState{Cursor: previous.Cursor, Refusal: previous.Refusal}, errTableFull
 			break
 		}
 		next.RowCount, next.ByteCount = next.RowCount+addedRowCount, next.ByteCount+addedBytes
@@ -143,7 +144,7 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 			return err
 		}
 	}
-	encoded, _ := json.Marshal(next) // It has only integers and a boolean.
+	encoded, _ := json.Marshal(next) // It has only integers, booleans and a string.
 	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.Sync)); err != nil {
 		return err
 	}

@@ -66,3 +66,16 @@ func TestLabelOfASupersededKeyIsDropped(t *testing.T) {
 	labeler.Publish(superseded, labeler.SignLabel(post, "current"))
 	waitForLabels(client, post, "current")
 }
+
+func TestLabelThatPrecedesItsKeyIsReadAgain(t *testing.T) {
+	t.Parallel()
+	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+	post := createPost(network.CreateAccount("alice"), "a")
+	node, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	earlier, publishKey := labeler.SignLabel(post, "earlier"), labeler.RotateKeyWithoutPublishing()
+	labeler.Publish(earlier, labeler.SignLabel(post, "later"))
+	waitForLabels(client, post, "earlier")
+	node.Restart()
+	publishKey()
+	waitForLabels(client, post, "earlier", "later")
+}

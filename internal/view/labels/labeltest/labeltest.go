@@ -2,6 +2,7 @@
 package labeltest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"maps"
@@ -33,6 +34,7 @@ type Labeler struct {
 
 	mu                   sync.Mutex
 	key                  signing.PrivateKey
+	formerKey            string   // If it is set, the DID document has it instead of key.
 	frames               [][]byte // The sequence number is the index plus one.
 	connections          []net.Conn
 	cursors              []int
@@ -60,7 +62,7 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.URL.Path == "/.well-known/did.json" {
 		_ = json.NewEncoder(w).Encode(object{
 			"id":                 l.DID,
-			"verificationMethod": []object{{"id": l.DID + "#atproto_label", "type": "Multikey", "publicKeyMultibase": l.key.Public().Multibase()}},
+			"verificationMethod": []object{{"id": l.DID + "#atproto_label", "type": "Multikey", "publicKeyMultibase": cmp.Or(l.formerKey, l.key.Public().Multibase())}},
 			"service":            []object{{"id": "#atproto_labeler", "type": "AtprotoLabeler", "serviceEndpoint": l.server.URL}},
 		})
 	} else if connection, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
@@ -140,6 +142,18 @@ func (l *Labeler) RotateKey() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.key = signing.GenerateP256()
+}
+
+// RotateKeyWithoutPublishing replaces the signing key. The DID document changes only with publishKey.
+func (l *Labeler) RotateKeyWithoutPublishing() (publishKey func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.formerKey, l.key = l.key.Public().Multibase(), signing.GenerateP256()
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.formerKey = ""
+	}
 }
 
 // ResetStream discards all events, so that sequence numbers restart.
