@@ -42,6 +42,8 @@ type Mirror struct {
 	// window is the relay's at the start of the current connection; nil without one.
 	window atomic.Pointer[stream.Window]
 	lag    mirrorLag
+	// maxIssuedSeq is from the last handshake of fetchRelaySeq.
+	maxIssuedSeq atomic.Int64
 }
 
 // OpenMirror opens the mirror's log and registers its endpoints.
@@ -55,7 +57,8 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	m.lag.registerMetric(node.Metrics)
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
-	node.Router.Query(stream.NSID, stream.NewServer(node, stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, AnnouncesFrames: true}).Serve)
+	streamConfig := stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, GetMaxIssuedSeq: m.maxIssuedSeq.Load, AnnouncesFrames: true}
+	node.Router.Query(stream.NSID, stream.NewServer(node, streamConfig).Serve)
 	identity.ForwardCopyRequests(node, config.RelayURL)
 	node.Router.Fallback(func(w http.ResponseWriter, r *http.Request) error {
 		http.Redirect(w, r, config.RelayURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
@@ -171,5 +174,6 @@ func (m *Mirror) fetchRelaySeq(ctx context.Context) (int64, error) {
 	if err := stream.Subscribe(handshakeCtx, m.node.Network, request, func([][]byte) error { return nil }); relayWindow == nil {
 		return 0, xrpc.Unavailable("the relay did not report its position: %v", err)
 	}
+	m.maxIssuedSeq.Store(relayWindow.MaxIssuedSeq)
 	return relayWindow.LastSeq, nil
 }

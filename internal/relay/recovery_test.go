@@ -135,3 +135,20 @@ func TestSkippedCommitsOfAnInactiveAccountAreNotPublic(t *testing.T) {
 		})
 	})
 }
+
+func TestMirrorAcceptsACursorThatItsRelayMayHaveIssued(t *testing.T) {
+	n := startNetwork(t, 0)
+	cursor := time.Now().UnixMicro()
+	n.relay.Restart()
+	mirror := daemontest.Start(t, "mirror", func(node *daemon.Node) (*relay.Mirror, error) {
+		return relay.OpenMirror(node, relay.MirrorConfig{RelayURL: n.relay.URL})
+	})
+	var event firehose.Event
+	_ = stream.Subscribe(t.Context(), netclient.NewUnguarded(), stream.Request{URL: mirror.URL, Cursor: &cursor}, func(frames [][]byte) error {
+		event, _ = firehose.Decode(frames[0])
+		return io.EOF
+	})
+	if info, isInfo := event.(*firehose.Info); !isInfo || info.Name != "OutdatedCursor" {
+		t.Errorf("the first event is %+v, expected OutdatedCursor", event)
+	}
+}

@@ -74,7 +74,8 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame, AnnouncesFrames: true, MaxIssuedSeq: r.storage.nextSeq - 1})
+	maxIssuedSeq := r.storage.nextSeq - 1
+	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame, AnnouncesFrames: true, GetMaxIssuedSeq: func() int64 { return maxIssuedSeq }})
 	r.registerEndpoints()
 	hostmembers.ServeOnRelay(node)
 	return r, nil

@@ -136,7 +136,7 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 		return nil, fmt.Errorf("subscribing to %s: %w", member, err)
 	}
 	limited.lift()
-	window := parseWindow(header.Get(windowHeader))
+	window := parseWindow(header)
 	if request.OnConnect != nil {
 		request.OnConnect(window)
 	}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -45,9 +46,9 @@ type Config struct {
 	// Barrier returns once Log has every event that the service has published
 	// anywhere. It runs before a cursor is judged to be in the future.
 	Barrier func(context.Context) error
-	// MaxIssuedSeq, if it is above the end of Log, is the highest sequence number that a later copy of Log may have had.
-	// A cursor up to it is outdated, not in the future.
-	MaxIssuedSeq int64
+	// GetMaxIssuedSeq returns the highest sequence number that a later copy of Log may have had.
+	// A cursor between the end of Log and it is outdated, not in the future.
+	GetMaxIssuedSeq func() int64
 	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
 	// ExtractFrame returns the frame within an event's payload. Default: the whole payload.
@@ -131,6 +132,12 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 	// a cursor receives every event published after it has connected.
 	window := Window{TrimmedSeq: s.config.Log.TrimmedSeq(), LastSeq: s.config.Log.LastSeq()}
 	w.Header().Set(windowHeader, window.String())
+	if s.config.GetMaxIssuedSeq != nil {
+		if seq := s.config.GetMaxIssuedSeq(); seq > window.LastSeq {
+			window.MaxIssuedSeq = seq
+			w.Header().Set(maxIssuedHeader, strconv.FormatInt(seq, 10))
+		}
+	}
 	conn, _, _, err := ws.HTTPUpgrader{Header: w.Header()}.Upgrade(r, w)
 	if err == nil {
 		selectCubic(conn)

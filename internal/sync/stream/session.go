@@ -75,7 +75,7 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 	switch {
 	case afterSeq == noCursor:
 		afterSeq = lastSeq
-	case afterSeq > lastSeq && afterSeq <= s.server.config.MaxIssuedSeq:
+	case afterSeq > lastSeq && afterSeq <= window.MaxIssuedSeq:
 		s.appendFrame((&firehose.Info{Name: "OutdatedCursor", Message: fmt.Sprintf("the events after %d up to cursor=%d are lost", lastSeq, afterSeq)}).Append(nil))
 	case afterSeq > lastSeq:
 		return newErrorFrame("FutureCursor", "cursor=%d is above the last sequence number, %d", afterSeq, lastSeq)
