@@ -140,7 +140,7 @@ type Reader interface {
 	Param(name string) string
 
 	// Page returns the part of the merged lists that the "limit" and "cursor" parameters select, and
-	// the cursor of the next page, which is "" at the end.
+	// the cursor of the next page, which is "" at the end. A record that is in several of the lists has one entry.
 	Page(lists ...List) (entries []Entry, cursor string, err error)
 	// Scan returns the newest entries of list that are not after asOf, up to limit, which is at most
 	// MaxScanEntries.

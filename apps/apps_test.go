@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/apps"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/view/bsky"
@@ -237,5 +238,40 @@ func TestTopicFindsEachOf63Hashtags(t *testing.T) {
 	client.Synchronize()
 	if actual := client.Get("app.bsky.feed.getFeed", "feed", "topics", "tag", "g2").Text("feed.0.post.uri"); actual != post {
 		t.Errorf("first post with tag=g2 = %q, expected %s", actual, post)
+	}
+}
+
+func TestPageListsARecordOfTwoListsOnceAtAnyLimit(t *testing.T) {
+	const nsid = "com.example.listPosts"
+	index := app.Index{Name: "posts", Collections: []string{bsky.PostCollection}, Extract: func(_ app.Record, emit func(key, value string)) {
+		emit("a", "")
+		emit("b", "")
+	}}
+	listPosts := app.Query{NSID: nsid, Handle: func(reader app.Reader) (any, error) {
+		entries, cursor, err := reader.Page(app.List{Index: "posts", Key: "a"}, app.List{Index: "posts", Key: "b"})
+		return object{"entries": entries, "cursor": cursor}, err
+	}}
+	network, client := startView(t, []app.App{{Name: "pages", Indexes: []app.Index{index}, Queries: []app.Query{listPosts}}})
+	alice := network.CreateAccount("alice")
+	for range 5 {
+		alice.Create(bsky.PostCollection, object{"text": "post"})
+	}
+	client.Synchronize()
+	for _, limit := range []int{1, 3, 100} {
+		entryCount, params := 0, querytest.NewParams("limit", fmt.Sprint(limit))
+		for hasMore := true; hasMore; hasMore = params.Get("cursor") != "" {
+			var page struct {
+				Entries []app.Entry
+				Cursor  string
+			}
+			if err := (xrpc.Client{HTTP: http.DefaultClient, BaseURL: client.URL}).Query(t.Context(), nsid, params, &page); err != nil {
+				t.Fatal(err)
+			}
+			entryCount += len(page.Entries)
+			params.Set("cursor", page.Cursor)
+		}
+		if entryCount != 5 {
+			t.Errorf("%d entries with limit=%d, expected 5", entryCount, limit)
+		}
 	}
 }

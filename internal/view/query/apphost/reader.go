@@ -109,7 +109,8 @@ func (r *reader) Page(lists ...app.List) (entries []app.Entry, cursor string, er
 	}
 	r.addLists(merger, lists...)
 	last := r.call.VisitItems(merger, limit, func(item *cache.Item) bool {
-		isShown := r.isItemShown(item)
+		// A record that is in several of the lists has the same position in each, so no cursor can lie between its entries.
+		isShown := r.isItemShown(item) && (len(entries) == 0 || entries[len(entries)-1].URI != item.URI())
 		if isShown {
 			entries = append(entries, convertItem(item))
 		}
@@ -149,6 +150,7 @@ func (r *reader) Count(list app.List) int {
 	if !isValid {
 		return 0
 	}
+	r.call.Reader.NoteUseOfAllAccounts() // An app can select its items by a count.
 	return int(r.call.Reader.Count(index, list.Key))
 }
 
@@ -187,6 +189,7 @@ func (r *reader) CountEngagement(uri string) app.Counts {
 	if !bsky.IsRecordURI(uri) {
 		return app.Counts{}
 	}
+	r.call.Reader.NoteUseOfAllAccounts()
 	link := cache.NewLink(uri)
 	post := r.call.Reader.Post(&link.Ref, uri)
 	if post == nil {
