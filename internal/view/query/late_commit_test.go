@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -166,4 +167,49 @@ func TestSearchWhoseAuthorWritesAMatchDuringEveryFillIsServed(t *testing.T) {
 	changeDuringFills(t, client, post)
 	posts := client.Get("app.bsky.feed.searchPosts", "q", "coffee").Items("posts")
 	expectEqual(t, "newest post", posts[0].Text("record.text"), fmt.Sprint("coffee ", posts[0].Text("repoRev"), " ", len(posts)))
+}
+
+// readTimelineDuringReposts returns an error if a timeline is served only once its author stops. During each fill, that
+// reposts two uncached posts, and then deletes the repost at the index that selectDeleted returns.
+func readTimelineDuringReposts(t *testing.T, selectDeleted func(repostCount int) int) error {
+	const maxChangeCount = 60
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	viewer, alice, bob := network.CreateAccount("viewer"), network.CreateAccount("alice"), network.CreateAccount("bob")
+	createFollow(viewer, alice)
+	var posts, reposts []string
+	for range 3 * maxChangeCount {
+		posts = append(posts, createPost(bob, "post"))
+	}
+	createRepost := func() {
+		reposts, posts = append(reposts, alice.Create(bsky.RepostCollection, object{"subject": object{"uri": posts[0]}})), posts[1:]
+	}
+	for range maxChangeCount {
+		createRepost()
+	}
+	var changeCount atomic.Int64
+	changeDuringFills(t, client, func() {
+		if changeCount.Add(1) <= maxChangeCount {
+			createRepost()
+			createRepost()
+			index := selectDeleted(len(reposts))
+			alice.Delete(reposts[index])
+			reposts = slices.Delete(reposts, index, index+1)
+		}
+	})
+	expectEqual(t, "length of the page", len(client.As(viewer).Get(getTimeline).Items("feed")), 50)
+	if changeCount.Load() > maxChangeCount {
+		return fmt.Errorf("the timeline needed over %d fills", maxChangeCount)
+	}
+	return nil
+}
+
+func TestTimelineWhoseAuthorUndoesNewRepostsIsServed(t *testing.T) {
+	if err := readTimelineDuringReposts(t, func(repostCount int) int { return repostCount - 2 }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownIssueTimelineWhoseAuthorReplacesOldRepostsIsNotServed(t *testing.T) {
+	knownissue.ExpectFailure(t, readTimelineDuringReposts(t, func(int) int { return 0 }))
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"maps"
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -14,7 +15,7 @@ import (
 //
 // If the response shows that repository anywhere else, it is assembled again with the item. From then on
 // the read pins each repository that it shows: it reports that revision, and omits the posts, reposts and likes
-// of later ones. Any other change of the repository ends the pin. See journal/late-items.md.
+// of later ones. Any other change, except the deletion of those, ends the pin. See journal/late-items.md.
 
 // minItemsBeforeLate exempts a list that fits in a page, whose length a client can compare with its count.
 const minItemsBeforeLate = 50
@@ -91,20 +92,26 @@ func (c loggedChange) isAddition() bool {
 		!slices.ContainsFunc(c.Entries, func(entry viewstate.EntryChange) bool { return entry.Removed })
 }
 
-func (c loggedChange) keepsPin() bool {
-	return c.isAddition() && c.HasSameIdentity && c.Account.Visible() && !c.IsRevealed &&
+// keepsPin takes a function that reports whether the pinned revision lacks the record that c replaces at a path.
+func (c loggedChange) keepsPin(isAbsent func(path string) bool) bool {
+	return c.HasSameIdentity && c.Account.Visible() && !c.IsRevealed &&
+		!slices.ContainsFunc(c.Entries, func(entry viewstate.EntryChange) bool { return entry.Removed && !isAbsent(entry.Path) }) &&
 		!slices.ContainsFunc(c.Records, func(record viewstate.RecordChange) bool {
-			return !slices.Contains(pinnableCollections, record.Collection())
+			return !slices.Contains(pinnableCollections, record.Collection()) || (record.Deleted || record.IsUpdate) && !isAbsent(record.Path)
 		})
 }
 
 // collectLaterRecords returns false if source can no longer be shown at its pin.
 func (l *lateItems) collectLaterRecords(source Key, pinned pin) bool {
-	changes := l.listChanges(source)
-	if slices.ContainsFunc(changes, func(change loggedChange) bool { return change.batchNumber >= pinned.batchCount && !change.keepsPin() }) {
-		return false
-	}
-	for _, change := range changes {
+	for _, change := range l.listChanges(source) {
+		isInPin := change.batchNumber == pinned.batchCount && change.Account.Rev <= pinned.rev
+		isAbsent := func(path string) bool {
+			return isInPin || l.laterRecords[hashRecordURI(change.Account.DID, path)] == source
+		}
+		if change.batchNumber >= pinned.batchCount && !change.keepsPin(isAbsent) {
+			maps.DeleteFunc(l.laterRecords, func(_, recordSource Key) bool { return recordSource == source })
+			return false
+		}
 		if change.batchNumber >= pinned.batchCount && change.Account.Rev > pinned.rev {
 			for _, record := range change.Records {
 				l.laterRecords[hashRecordURI(record.DID, record.Path)] = source
@@ -187,6 +194,9 @@ func (r *Reader) OmitIfLate(item *Item) bool {
 		return false
 	}
 	if slices.ContainsFunc(l.listChanges(source), func(change loggedChange) bool { return change.batchNumber > l.startBatchCount && !change.isAddition() }) {
+		if l.fillCount >= minFillsBeforeReplay {
+			l.startPinning()
+		}
 		return false
 	}
 	l.omittedSources = append(l.omittedSources, source)
