@@ -99,6 +99,8 @@ func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
 	}
 	if x.call.OmitsRecords {
 		w.Header().Add(headerIncomplete, "records")
+	} else if x.call.HasPartialTotals {
+		w.Header().Add(headerIncomplete, "totals")
 	}
 	sendJSON(w, http.StatusOK, x.call.Body)
 	return nil

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -224,7 +225,7 @@ func TestInboundListsAreIncompleteWhileAnAccountWithoutEntriesIsUnknown(t *testi
 		} {
 			expectEqual(t, method+" with an account that is "+state, client.As(viewer).Get(method, params...).Header.Get("Mumble-Incomplete"), expected)
 		}
-		expectEqual(t, "author feed", client.As(viewer).Get(getAuthorFeed, "actor", viewer.Handle).Header.Get("Mumble-Incomplete"), "")
+		expectEqual(t, "author feed", client.As(viewer).Get(getAuthorFeed, "actor", viewer.Handle).Header.Get("Mumble-Incomplete"), strings.Replace(expected, "records", "totals", 1))
 	}
 	moving.Partition.SetUnconfirmed(unfetched.DID)
 	expectHeader("unfetched", "records")
@@ -262,4 +263,54 @@ func TestAccountThatIsInactiveInANewEpochIsNotUnavailable(t *testing.T) {
 	client.As(alice).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(400, "AccountDeactivated", getTimeline)
 	status := client.Get("social.mumble.view.getRepoStatus", "did", string(alice.DID))
 	expectFields(t, status.JSON, map[string]string{"active": "false", "status": "deactivated", "syncState": "awaitingHost", "rev": ""})
+}
+
+func TestAccountThatIsInactiveWithoutAReasonIsNotUnknown(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	alice.Active, alice.SyncState, alice.Withheld = false, viewstate.AwaitingHost, true
+	alice.Publish()
+	client.Synchronize()
+	client = client.WithHeader("Mumble-Min-Rev-Timeout-Ms", "0")
+	client.ExpectError(400, "InvalidRequest", getAuthorFeed, "actor", string(alice.DID))
+	client.As(alice).ExpectError(400, "InvalidRequest", getTimeline)
+	client.ExpectError(400, "RepoNotFound", "social.mumble.view.listRecords", "did", string(alice.DID))
+	expectEqual(t, "Mumble-Incomplete", client.Get("app.bsky.graph.getFollowers", "actor", bob.Handle).Header.Get("Mumble-Incomplete"), "")
+}
+
+func TestReadsThatAnUnfetchedAccountCanAffectAreIncomplete(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	unfetched, alice := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unfetched"), network.CreateAccount("alice")
+	network.Partitions[0].SetUnconfirmed(unfetched.DID)
+	createFollow(alice, unfetched)
+	post := createPost(alice, "post")
+	pack := alice.Create(bsky.StarterPackCollection, object{"name": "pack", "list": unfetched.FormatURI(bsky.ListCollection + "/a")})
+	client.Synchronize()
+	for _, read := range []struct{ nsid, name, value, expected string }{
+		{"app.bsky.graph.getKnownFollowers", "actor", alice.Handle, "records"},
+		{"app.bsky.graph.getFollows", "actor", alice.Handle, "records"},
+		{"app.bsky.graph.getStarterPack", "starterPack", pack, "records"},
+		{getProfile, "actor", alice.Handle, "totals"},
+		{getPosts, "uris", post, "totals"},
+	} {
+		expectEqual(t, "Mumble-Incomplete of "+read.nsid, client.As(alice).Get(read.nsid, read.name, read.value).Header.Get("Mumble-Incomplete"), read.expected)
+	}
+}
+
+func TestDeletedAccountDoesNotKeepAReusedHandle(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"alice", "bob"}, {"bob", "alice"}} { // Either DID can be the higher one.
+		network, client := startNode(t, 1, 0)
+		deleted, successor := network.CreateAccount(names[0]), network.CreateAccount(names[1])
+		deleted.Active, deleted.Status, successor.Handle = false, "deleted", ""
+		deleted.Publish()
+		successor.Publish()
+		client.Synchronize()
+		waiting := client.WithHeader("Mumble-Min-Rev", formatRev(successor)).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000")
+		successor.Handle = deleted.Handle
+		time.AfterFunc(100*time.Millisecond, func() { successor.Publish() })
+		expectEqual(t, "did", waiting.Get(getProfile, "actor", deleted.Handle).Text("did"), string(successor.DID))
+	}
 }

@@ -65,7 +65,7 @@ type Account struct {
 func (a *Account) Visible() bool { return a.Active && !a.Withheld }
 
 // IsUnknown reports whether the account is hidden although it may be active, and have any records.
-func (a *Account) IsUnknown() bool { return a.Withheld && a.Status == "" }
+func (a *Account) IsUnknown() bool { return a.Withheld && a.Active }
 
 // WithIdentityOf returns the account with the Handle, Host, SigningKey and Epoch of other.
 func (a Account) WithIdentityOf(other *Account) Account {

@@ -228,7 +228,14 @@ func (r *Reader) ResolveHandle(handle string) (did ids.DID, isKnown bool) {
 		}
 		return "", !cell.isUnconfirmed
 	}
-	return cell.owners[len(cell.owners)-1], true
+	for _, owner := range slices.Backward(cell.owners[1:]) {
+		if actor := r.Actor(owner); actor == nil {
+			return "", false
+		} else if !actor.IsDeleted() {
+			return owner, true
+		}
+	}
+	return cell.owners[0], true
 }
 
 func (c *handleCell) kind() kind { return kindHandle }
@@ -263,6 +270,9 @@ func (c *handleCell) updateOwner(account *viewstate.Account) {
 }
 
 func (c *handleCell) countBytes() int { return len(c.handle) + 48*len(c.owners) }
+
+// IsDeleted reports whether the account is deleted, so that another can have taken its handle.
+func (a *Actor) IsDeleted() bool { return a.Account.Status == "deleted" }
 
 // ProfileRecord returns the account's profile record, or nil.
 func (a *Actor) ProfileRecord() []byte { return a.profileRecord }

@@ -8,7 +8,12 @@ import (
 
 // NoteUseOfAllAccounts declares that any account could contribute an item to the response.
 func (r *Reader) NoteUseOfAllAccounts() {
-	r.mayOmitAccounts = r.mayOmitAccounts || r.hadUnknownAccounts || r.generation.unknownFeedCount.Load() > 0
+	r.mayOmitAccounts = r.mayOmitAccounts || r.HasUnknownAccounts()
+}
+
+// HasUnknownAccounts reports whether some account was unknown during the read, so that any count may lack its records.
+func (r *Reader) HasUnknownAccounts() bool {
+	return r.hadUnknownAccounts || r.generation.unknownFeedCount.Load() > 0
 }
 
 // MayOmitAccounts reports whether the last read called NoteUseOfAllAccounts while some account was unknown.

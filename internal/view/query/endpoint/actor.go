@@ -93,6 +93,7 @@ func getFollowers(c *Call) error {
 
 // getKnownFollowers pages through the viewer's follows, which are far fewer than an account's followers can be.
 func getKnownFollowers(c *Call) error {
+	c.Reader.NoteUseOfAllAccounts()
 	var subject ids.DID
 	getList := func(did ids.DID) *cache.List {
 		subject = did
@@ -145,6 +146,7 @@ func (c *Call) appendSourceProfile(item *cache.Item) bool {
 // That of an inactive or unknown account is a placeholder, so that the record can be found and deleted.
 func (c *Call) appendSubjectProfile(item *cache.Item) bool {
 	if actor := c.Reader.Actor(ids.DID(item.Value())); actor != nil {
+		c.OmitsRecords = c.OmitsRecords || actor.IsUnknown()
 		c.AppendSeparator()
 		c.AppendProfile(actor)
 	}

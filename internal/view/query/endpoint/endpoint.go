@@ -108,7 +108,7 @@ func (c *Call) RequireViewer() error {
 	case viewer == nil:
 	case viewer.IsUnknown():
 		return &WithheldError{DID: c.Viewer(), IsUnconfirmed: viewer.IsUnconfirmed}
-	case !viewer.Visible && viewer.Account.Status != "":
+	case viewer.Found && !viewer.Account.Active:
 		return newHiddenAccountError(&viewer.Account)
 	}
 	return nil

@@ -164,9 +164,13 @@ func getUnreadCount(c *Call) error {
 	c.merger.Reset(c.Reader, viewstate.Position{})
 	c.addNotificationLists(&c.merger)
 	unreadCount := int64(0)
-	for scannedCount := 0; scannedCount < maxScannedItems && unreadCount < maxUnreadCount; scannedCount++ {
+	for scannedCount := 0; unreadCount < maxUnreadCount; scannedCount++ {
 		item := c.merger.Next()
 		if item == nil || item.SortTime <= state.seen.AllSeenUntil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
+			break
+		}
+		if scannedCount == maxScannedItems {
+			c.HasPartialTotals = true
 			break
 		}
 		if !c.Reader.OmitIfLate(item) && !state.isRead(item) && c.isNotifying(item) {

@@ -128,6 +128,10 @@ func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
 		return "", errMissed
 	}
 	c.HasUnknownHandle = c.HasUnknownHandle || did == ""
+	if did != "" && c.HasMinRevs {
+		actor := c.Reader.Actor(did)
+		c.HasUnknownHandle = c.HasUnknownHandle || actor != nil && actor.IsDeleted()
+	}
 	if !isKnown {
 		return "", xrpc.Unavailable("the handle %q may belong to an account that this view cannot confirm now", text)
 	}

@@ -129,7 +129,7 @@ func (c *Call) appendRecordPage(account *viewstate.Account, paths *viewstate.Res
 	switch name := inactiveRepoErrors[account.Status]; {
 	case !account.Active && name != "":
 		return xrpc.NewError(http.StatusBadRequest, name, "repository %s is %s", account.DID, account.Status)
-	case !account.Active && account.Status != "":
+	case !account.Active:
 		return newRepoNotFoundError(string(account.DID))
 	case !account.Visible() || account.Rev == 0:
 		return xrpc.Unavailable("repository %s is being fetched from its host", account.DID)

@@ -28,6 +28,8 @@ type Builder struct {
 	IsIncomplete bool
 	// OmitsRecords reports that a post or another record is omitted, although it may exist, because its account IsUnknown.
 	OmitsRecords bool
+	// HasPartialTotals reports that a count may be too low.
+	HasPartialTotals bool
 	// MissingAccount is an account that IsUnknown, and without whose records the response would be wrong.
 	MissingAccount *cache.Actor
 	// HasTooManyListBlocks reports that the viewer's blocks cannot be evaluated.

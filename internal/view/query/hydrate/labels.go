@@ -25,7 +25,7 @@ func (b *Builder) IsShown(actor *cache.Actor) bool {
 func (b *Builder) FindRecord(uri string) (record Record, isShown bool) {
 	did, _ := bsky.SplitURI(uri)
 	record = Record{URI: uri, Content: b.Reader.Record(uri), Author: b.Reader.Actor(did)}
-	return record, record.Content != nil && record.Content.Found && record.Author != nil && b.IsShown(record.Author) && !b.Labels.IsRedacted(uri)
+	return record, record.Author != nil && b.IsShown(record.Author) && record.Content != nil && record.Content.Found && !b.Labels.IsRedacted(uri)
 }
 
 // MergeLabels adds the labelers' labels of a DID or a record URI to the open view whose members start

@@ -20,6 +20,7 @@ func (b *Builder) AppendListItem(uri string, member ids.DID) {
 	b.AppendSeparator()
 	b.AppendIdentifier(`{"uri":`, uri)
 	if actor := b.Reader.Actor(member); actor != nil {
+		b.OmitsRecords = b.OmitsRecords || actor.IsUnknown()
 		b.Append(`,"subject":`)
 		b.AppendProfile(actor)
 	}
