@@ -8,6 +8,6 @@
 
 **Fix.** They read it again once the old host refuses `updateSeen`. From a standard host, which has no fence, the command reads it just before the deactivation.
 
-**Cost.** One more request, which can wait 10 s for a stalled view, or 30 s in the browser.
+**Cost.** One more request.
 
 **Tests.** `TestResumedMoveKeepsNotificationsReadBeforeItsFence`, and in `test/browser`: "a move keeps the notifications that were read just before its signature".

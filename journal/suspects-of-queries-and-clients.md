@@ -22,4 +22,4 @@ A model-run reading of the code and of this journal listed these.
 | `trace` calls a taken-down post up to date | Fixed earlier | [trace-calls-hidden-post-up-to-date.md](trace-calls-hidden-post-up-to-date.md) |
 | One sampled like dominates `trending` | Fixed earlier | [trending-with-one-like.md](trending-with-one-like.md) |
 | `subscribeChanges` is wrong under record takedowns | Not shown | `TestSnapshotOmitsARecordThatIsTakenDown` covers a live and a new subscriber. On real processes, neither got a record of a taken-down account, and both got all after its reinstatement. |
-| Fill responses and stalled subscribers are outside the memory budget | Not tried | [The manual](../docs/streams.md#limits) bounds the subscribers, and what each holds. |
+| Fill responses and stalled subscribers are outside the memory budget | True for fills; fixed | [fill-responses-outside-budget.md](fill-responses-outside-budget.md). The [limit](../docs/streams.md#limits) of 64 stalled subscribers added 215 MiB to a real view. |

@@ -104,3 +104,25 @@ func TestResumedMoveKeepsNotificationsReadBeforeItsFence(t *testing.T) {
 		t.Errorf("seenAt = %q, error %v, expected %s", page.SeenAt, err, seenAt)
 	}
 }
+
+func TestMoveKeepsNotificationsReadWhileTheOldHostsViewFails(t *testing.T) {
+	t.Parallel()
+	const seenAt = "2026-01-02T03:04:05.000000Z"
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = xrpc.WriteJSON(w, map[string]any{"seenAt": r.URL.Query().Get("seenAt"), "notifications": []any{}})
+	}))
+	defer view.Close()
+	failingView := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer failingView.Close()
+	useFailingView := func(host *hosttest.Host) { host.HostConfig.ViewURL = failingView.URL }
+	n, useView := startNetwork(t), func(host *hosttest.Host) { host.HostConfig.ViewURL = view.URL }
+	n.oldHost, n.newHost = hosttest.Start(t, n.directory.URL, useFailingView), hosttest.Start(t, n.directory.URL, useView)
+	u := n.createUser(t, "bob", true)
+	requireNoError(t, u.session.Procedure(t.Context(), "app.bsky.notification.updateSeen", map[string]string{"seenAt": seenAt}, nil))
+	state, err := migration.Run(t.Context(), u.config, migration.NewState(n.newHost.URL))
+	requireNoError(t, err)
+	var page struct{ SeenAt string }
+	if err := u.resumeOnNewHost(state).Query(t.Context(), "app.bsky.notification.listNotifications", nil, &page); err != nil || page.SeenAt != seenAt {
+		t.Errorf("seenAt = %q, error %v, expected %s", page.SeenAt, err, seenAt)
+	}
+}

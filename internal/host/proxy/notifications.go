@@ -107,7 +107,7 @@ func (p *proxy) fetchSeenSet(w http.ResponseWriter, r *http.Request, account *st
 	return page.SeenSet
 }
 
-// writeReadState answers includeSeenSet=stored for an inactive account, which a view refuses.
+// writeReadState answers includeSeenSet=stored without a view, which may be down or refuse an inactive account.
 func (p *proxy) writeReadState(w http.ResponseWriter, did ids.DID) error {
 	stored, err := p.Store.ReadRow(state.SeenAtKey(did))
 	if err != nil {

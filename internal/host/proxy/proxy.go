@@ -153,7 +153,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if method == listNotificationsMethod && account.Status() != "" && r.URL.Query().Get("includeSeenSet") == "stored" && p.namesDefaultView(r) {
+	if method == listNotificationsMethod && r.URL.Query().Get("includeSeenSet") == "stored" && p.namesDefaultView(r) {
 		return p.writeReadState(w, account.DID)
 	}
 	service, err := p.selectService(ctx, r, account, method)

@@ -127,7 +127,7 @@ async function copyAttachments(reportProgress, isSuperseded) {
   return missingCount;
 }
 
-/** The read state of notifications comes through the view, so a failure to copy it does not stop the move. */
+/** An earlier release needs its view for the read state of notifications, so a failure to copy it does not stop the move. */
 async function recordReadState() {
   const { seenAt, seenSet } = await callNotifications('listNotifications', { parameters: { limit: 1, includeSeenSet: 'stored' } }).catch(() => ({}));
   if (seenAt) destinationHost.updateSession({ seenAt, seenSet });
