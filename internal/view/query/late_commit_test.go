@@ -213,3 +213,31 @@ func TestTimelineWhoseAuthorUndoesNewRepostsIsServed(t *testing.T) {
 func TestKnownIssueTimelineWhoseAuthorReplacesOldRepostsIsNotServed(t *testing.T) {
 	knownissue.ExpectFailure(t, readTimelineDuringReposts(t, func(int) int { return 0 }))
 }
+
+func TestCountsOfATimelineAreThoseOfItsRevisions(t *testing.T) {
+	for _, isGated := range []bool{false, true} {
+		t.Run(fmt.Sprint("isGated=", isGated), func(t *testing.T) {
+			t.Parallel()
+			network, client := startNode(t, 1, 0)
+			viewer, alice := network.CreateAccount("viewer"), network.CreateAccount("alice")
+			createFollow(viewer, alice)
+			root, replyCount := createPost(alice, "root"), 0
+			if isGated {
+				putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followerRule"})
+			}
+			var countsByRev sync.Map
+			createReply := func() {
+				alice.Create(bsky.PostCollection, newReply(root, root))
+				replyCount++
+				countsByRev.Store(alice.Rev.String(), replyCount)
+			}
+			for range 60 {
+				createReply()
+			}
+			changeDuringFills(t, client, createReply)
+			shown := client.As(viewer).Get(getTimeline, "limit", "20").At("feed.0.reply.root")
+			expected, _ := countsByRev.Load(shown.Text("repoRev"))
+			expectEqual(t, "replyCount", shown.Text("replyCount"), fmt.Sprint(expected))
+		})
+	}
+}

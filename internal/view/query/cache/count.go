@@ -39,7 +39,7 @@ func (r *Reader) SourceCount(index viewstate.IndexID, source ids.DID) int64 {
 
 func (r *Reader) getCount(key Key, template countCell) (count int64, isKnown bool) {
 	if cell := find(r, &r.store.counts, key); cell != nil {
-		return cell.count, !cell.isPartial
+		return cell.count - r.late.laterCounts[key], !cell.isPartial
 	}
 	r.addMiss(key, &countCell{subject: strings.Clone(template.subject), index: template.index, bySource: template.bySource})
 	return 0, true

@@ -47,6 +47,9 @@ type lateItems struct {
 	laterRecords  map[Key]Key
 	replayedPosts map[string]*Post
 	hasConflict   bool
+	// laterCounts has, by the key of a countCell, what the changes after all pins add to it. pinnedPosts lack that.
+	laterCounts map[Key]int64
+	pinnedPosts map[Key]*Post
 }
 
 type loggedChange struct {
@@ -80,11 +83,18 @@ func (l *lateItems) beginAssembly(current *generation) {
 	l.batchCount, l.omittedSources, l.usedSources, l.hasConflict = batchCount, l.omittedSources[:0], l.usedSources[:0], false
 	clear(l.laterRecords)
 	clear(l.replayedPosts)
+	clear(l.pinnedPosts)
 	for source, pinned := range l.pins {
 		if !l.collectLaterRecords(source, pinned) {
-			delete(l.pins, source)
+			l.endPin(source)
 		}
 	}
+}
+
+// endPin must precede the first read of the assembly.
+func (l *lateItems) endPin(source Key) {
+	delete(l.pins, source)
+	maps.DeleteFunc(l.laterRecords, func(_, recordSource Key) bool { return recordSource == source })
 }
 
 func (c loggedChange) isAddition() bool {
@@ -109,7 +119,6 @@ func (l *lateItems) collectLaterRecords(source Key, pinned pin) bool {
 			return isInPin || l.laterRecords[hashRecordURI(change.Account.DID, path)] == source
 		}
 		if change.batchNumber >= pinned.batchCount && !change.keepsPin(isAbsent) {
-			maps.DeleteFunc(l.laterRecords, func(_, recordSource Key) bool { return recordSource == source })
 			return false
 		}
 		if change.batchNumber >= pinned.batchCount && change.Account.Rev > pinned.rev {
@@ -153,6 +162,7 @@ func (l *lateItems) requireUsedSources() (hasConflict bool) {
 func (l *lateItems) startPinning() {
 	if l.pins == nil {
 		l.pins, l.laterRecords = make(map[Key]pin), make(map[Key]Key)
+		l.laterCounts, l.pinnedPosts = make(map[Key]int64), make(map[Key]*Post)
 	}
 }
 
@@ -175,16 +185,24 @@ func (r *Reader) GetPinnedRev(actor *Actor) ids.TID {
 	return r.late.pins[actor.Key].rev
 }
 
+// IsAfterPin reports whether item is omitted because of a pin. Counts then omit it too.
+func (r *Reader) IsAfterPin(item *Item) bool {
+	if len(r.late.laterRecords) == 0 {
+		return false
+	}
+	source, isLater := r.late.laterRecords[HashString(item.URI())]
+	pinned, isPinned := r.late.pins[source]
+	return isLater && isPinned && item.batchNumber >= pinned.batchCount
+}
+
 // OmitIfLate returns true if the caller should treat item as absent, because it arrived after the read began.
 func (r *Reader) OmitIfLate(item *Item) bool {
 	l := &r.late
 	if len(l.laterRecords) > 0 {
-		uri := HashString(item.URI())
-		source, isLater := l.laterRecords[uri]
-		if pinned, isPinned := l.pins[source]; isLater && isPinned && item.batchNumber >= pinned.batchCount {
+		if r.IsAfterPin(item) {
 			return true
 		}
-		l.noteRecordUse(uri)
+		l.noteRecordUse(HashString(item.URI()))
 	}
 	if item.batchNumber <= l.startBatchCount {
 		return false

@@ -58,6 +58,8 @@ func (r *Reader) PartialPost(ref *Ref, uri string) *Post {
 	}
 	if post == nil {
 		r.addMiss(key, &Post{URI: strings.Clone(uri)})
+	} else if len(r.late.laterCounts) > 0 {
+		return r.late.subtractLaterCounts(post, ref.Key)
 	}
 	return post
 }

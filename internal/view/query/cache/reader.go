@@ -176,6 +176,7 @@ func (r *Reader) assemble(generation *generation, assembler Assembler) error {
 	defer lock.RUnlock()
 	r.hadUnknownAccounts = r.hadUnknownAccounts || generation.unknownFeedCount.Load() > 0
 	r.late.beginAssembly(generation)
+	r.collectLaterCounts()
 	return assembler.Assemble(r)
 }
 

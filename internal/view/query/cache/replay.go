@@ -56,6 +56,9 @@ func (r *Reader) replayPost(uri string) *Post {
 			change := &batch.changes[changeIndex]
 			for index := range change.Entries {
 				if entry := &change.Entries[index]; int(entry.Index) < len(post.Counts) && entry.Key == uri {
+					if source := r.findCachedActor(HashDID(change.Account.DID)); source != nil && change.Account.Rev > source.Account.Rev {
+						break // The cache has not applied the change yet.
+					}
 					post.Counts[entry.Index] = max(0, post.Counts[entry.Index]+int32(getCountDelta(entry)))
 				}
 			}

@@ -165,6 +165,9 @@ func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 		if item == nil {
 			break
 		}
+		if b.Reader.IsAfterPin(item) {
+			continue
+		}
 		if b.Reader.OmitIfLate(item) {
 			count--
 		} else if checkedCount++; b.ViolatesGate(gate, item.URI()) {
