@@ -49,6 +49,14 @@ No change of format.
 `TestMirrorReturnsEveryEntryThatItsRelayLacks`, `TestPartitionStoresEverySlotWhileItsRelayIsDown`,
 `TestMirrorsSubmitLostOperationsAndContinueAfterAFork`, `TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`
 
-`TestKnownIssueConflictingChangeAfterARestoreStopsANode` shows what remains. Failing only that identity's barriers was considered, and
-not built. A ready node would then show that account without its later deletions, indefinitely. And if the directory lacks more
-operations than it has added, the mirror has no free positions for its changes.
+## What remains
+
+`TestKnownIssueConflictingChangeAfterARestoreStopsANode` is expected to fail. Two attempts let the node continue. Both made that test's barrier pass, and were discarded:
+
+- The mirror kept its own version of the identity. The barrier then passed without an acknowledged move, and the node still named the former host.
+- The mirror took the directory's version. That undid an acknowledged key rotation, and the change got a position that readers had already
+  passed, so `ChangesSince` never reported it.
+
+No chain holds both operations, so no barrier of the whole node can be true. The node also gets the same input from a directory that
+helps the holder of a replaced key (`TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`, which both attempts failed).
+Failing only that identity's barriers was not built: a ready node would show that account without its later deletions, indefinitely.
