@@ -113,7 +113,9 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		return err
 	}
 	// The fence is atomic with the seal, whose Rev a later pass would not compare.
-	if (c.provenRevs[change.DID] > max(current.Rev, current.RevisionFloor) || lacksImport(current, seal) || lacksLaterImport) && !hasLeft(account) {
+	storedRev := max(current.Rev, current.RevisionFloor)
+	lacksCommits := c.provenRevs[change.DID] > storedRev || lacksImport(current, seal) || lacksLaterImport
+	if lacksCommits && !hasLeft(account) || getDepartureRev(seal) > storedRev {
 		c.Store.FenceIncomplete(change.Command, current.Commit)
 	}
 	change.PublishHead = current.Status() != "" && account.Status() == "" && current.CommitSeq == 0
@@ -174,6 +176,15 @@ func (c *comparison) reportMissingBlobs() error {
 
 // hasLeft reports whether the relays' head of account is that of another host.
 func hasLeft(account *state.Account) bool { return account.Fenced && account.OtherKey != "" }
+
+// getDepartureRev returns this host's last revision of an account that has left, and otherwise 0. A change of the identity can
+// make that head the current one again.
+func getDepartureRev(seal *state.Seal) ids.TID {
+	if !backend.HasDeparted(seal.Account) {
+		return 0
+	}
+	return cmp.Or(seal.Account.RevisionFloor, seal.Rev)
+}
 
 // hasLostRotation reports whether account's OtherKey is one that this host will derive, so that it has not left.
 func (c *comparison) hasLostRotation(account *state.Account) bool {

@@ -65,7 +65,10 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 	}
 	replayer := c.newReplayer(ctx)
 	importExport := func(header hostapi.SectionHeader, archive *hostapi.SectionReader) error {
-		if header.Error != "" || account.OtherKey != "" && !c.hasLostRotation(account) { // The export of an account that has left is its new host's.
+		// The export of an account that has left is its new host's, unless it precedes the seal.
+		seal := c.seals[did]
+		isForeign := account.OtherKey != "" && !c.hasLostRotation(account) && (seal == nil || header.Rev > getDepartureRev(seal))
+		if header.Error != "" || isForeign {
 			return nil
 		}
 		return c.importExport(ctx, did, archive, header.Requests, replayer)

@@ -1,0 +1,46 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/relay"
+)
+
+func TestRestoreCompletesOrHidesTheCopyOfADepartedAccount(t *testing.T) {
+	for _, withholdsCommits := range []bool{false, true} {
+		t.Run(fmt.Sprintf("withholdsCommits=%t", withholdsCommits), func(t *testing.T) {
+			f := newRestoreFixture(t, 1)
+			bob, rotationKey := f.signUpWithKey("bob")
+			archive := f.export(bob)
+			f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+			f.saveBackup()
+			f.check(f.call(bob.Client, deactivateAccount, object{}))
+			f.check(f.importArchive(bob, archive)) // Only an export leads from the backup to this head.
+			f.check(f.call(bob.Client, activateAccount, nil))
+			last := f.post(bob)
+			f.waitForRelay(f.relay, bob.DID, last.Commit.CID)
+			f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
+			hostKey := f.resolve(bob.DID).SigningKey
+			f.publishUpdate(bob, rotationKey, func(data plc.Data) plc.Data { return data.WithSigningKey(signing.GenerateK256().Public()) })
+			f.check(f.call(bob.Client, "com.atproto.identity.refreshIdentity", object{"identifier": bob.DID}))
+			if withholdsCommits {
+				f.withholdCommits()
+			}
+			f.replaceDisks()
+			f.publishUpdate(bob, rotationKey, func(data plc.Data) plc.Data { return data.WithSigningKey(hostKey) })
+			if f.cluster.Start(); withholdsCommits {
+				f.expectStatus(bob.DID, hostapi.StatusDesynchronized)
+			} else {
+				f.expectStatus(bob.DID, "")
+			}
+			status := f.query(bob.Client, "com.atproto.server.checkAccountStatus", nil)
+			if status["lacksCommits"] != withholdsCommits || !withholdsCommits && status["repoRev"] != last.Commit.Rev.String() {
+				t.Errorf("status = %v after a write at revision %s", status, last.Commit.Rev)
+			}
+		})
+	}
+}
