@@ -49,12 +49,7 @@ func (s *Service) repeatDiskCheck(ctx context.Context) error {
 		return nil
 	}
 	s.Logger.Error("a relay that did not respond at the start has later events than this disk, and will be compared with it")
-	var command state.Command
-	command.BeginSealDeferral(check.startedAt)
-	if err := s.markUnconfirmed(&command, check.startedAt); err != nil {
-		return err
-	}
-	err := s.Store.Execute(ctx, &command)
+	err := s.beginLateRecovery(ctx, new(state.Command), check.startedAt)
 	if err == nil {
 		s.incompleteDiskCheck.Store(nil)
 	}

@@ -113,6 +113,9 @@ func (s *Service) upgradeAccounts(ctx context.Context) error {
 	if row, err := s.Store.ReadRow(upgradedKey); row != nil || err != nil {
 		return err
 	}
+	if hasLaterSeals, err := s.checkIgnoredSeals(ctx); hasLaterSeals || err != nil {
+		return err
+	}
 	dids, err := s.Store.ListPartlySealed()
 	if err := errors.Join(err, s.hideIncompleteRepos(), s.renewSeals(ctx, dids)); err != nil {
 		return err

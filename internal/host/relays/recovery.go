@@ -75,6 +75,15 @@ func (s *Service) beginRecovery(ctx context.Context, startedAt time.Time) error 
 	return s.Store.StartTerm(ctx, &begin)
 }
 
+// beginLateRecovery executes command, with the rows that make CheckUnconfirmedRelays compare every relay.
+func (s *Service) beginLateRecovery(ctx context.Context, command *state.Command, startedAt time.Time) error {
+	command.BeginSealDeferral(startedAt)
+	if err := s.markUnconfirmed(command, startedAt); err != nil {
+		return err
+	}
+	return s.Store.Execute(ctx, command)
+}
+
 // markUnconfirmed makes command set each getUnconfirmedKey that is absent.
 func (s *Service) markUnconfirmed(command *state.Command, startedAt time.Time) error {
 	if isUnconfirmed, err := s.hasUnconfirmedRelay(); err != nil {

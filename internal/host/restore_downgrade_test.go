@@ -1,0 +1,64 @@
+package host_test
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
+)
+
+func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
+	t.Parallel()
+	const newPassword = "a later password"
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
+	relayURL := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
+	}).URL
+	isUpgraded := false
+	f.host = hosttest.Wrap(t, daemontest.Start(t, "host", func(node *daemon.Node) (*host.Host, error) {
+		config := host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, CacheBytes: 16 << 20}
+		if !isUpgraded { // It has no relay, because an earlier release cannot read that relay's seals.
+			return host.OpenInFormat2(node, config)
+		}
+		config.RelayURLs = []string{relayURL}
+		return host.Open(node, config)
+	}))
+	f.alice, _ = f.signUpWithKey("alice")
+	backupDirectory := t.TempDir()
+	f.restartWith(func() {
+		f.check(os.CopyFS(backupDirectory, os.DirFS(f.host.Config.DataDir)))
+		isUpgraded = true
+	})
+	relayClient := hostapi.NewClient(f.host.API.XRPC.HTTP, relayURL)
+	bob := f.host.CreateAccount("bob")
+	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
+	f.check(f.call(f.alice.Client, changePassword, object{"password": testPassword, "newPassword": newPassword}))
+	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
+	daemontest.WaitUntil(t, "the relay has every seal", func() error {
+		var status relay.HostStatus
+		err := relayClient.XRPC.Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {f.host.URL}}, &status)
+		if status.PendingGaps > 0 {
+			return fmt.Errorf("status = %+v", status)
+		}
+		return err
+	})
+	f.restartWith(func() {
+		f.host.SimulateReboot()
+		f.host.Config.DataDir, isUpgraded = backupDirectory, false
+	})
+	f.restartWith(func() { isUpgraded = true })
+	daemontest.WaitUntil(t, "the password and the sign-up are recovered", func() error {
+		if _, err := f.host.API.GetLatestCommit(t.Context(), bob.DID); err != nil {
+			return err
+		}
+		return f.call(f.host.API.XRPC, "com.atproto.server.createSession", object{"identifier": f.alice.DID, "password": newPassword})
+	})
+}
