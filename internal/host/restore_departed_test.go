@@ -7,8 +7,23 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
 )
+
+func (f *restoreFixture) waitForRelayMirror() {
+	f.Helper()
+	headSeq, err := f.directory.PLC.FetchHeadSeq(f.Context())
+	f.check(err)
+	mirror := plc.Client{HTTP: f.directory.PLC.HTTP, BaseURL: f.relayInstance.URL + plc.CopyPathPrefix}
+	daemontest.WaitUntil(f, "the relay has the directory's log", func() error {
+		checkpoint, err := mirror.FetchCopyCheckpoint(f.Context())
+		if err == nil && checkpoint.N < headSeq {
+			return fmt.Errorf("it has %d entries, expected %d", checkpoint.N, headSeq)
+		}
+		return err
+	})
+}
 
 func TestRestoreCompletesOrHidesTheCopyOfADepartedAccount(t *testing.T) {
 	for _, withholdsCommits := range []bool{false, true} {
@@ -32,6 +47,7 @@ func TestRestoreCompletesOrHidesTheCopyOfADepartedAccount(t *testing.T) {
 			}
 			f.replaceDisks()
 			f.publishUpdate(bob, rotationKey, func(data plc.Data) plc.Data { return data.WithSigningKey(hostKey) })
+			f.waitForRelayMirror() // The relay gives the export only to the identity's key.
 			if f.cluster.Start(); withholdsCommits {
 				f.expectStatus(bob.DID, hostapi.StatusDesynchronized)
 			} else {
