@@ -91,7 +91,8 @@ type Change struct {
 	// Frames are the events that a plain Sink republishes, in order, with its own sequence
 	// numbers (firehose.AppendWithSeq).
 	Frames [][]byte
-	// SkipsCommits says that Frames announce Head with a #sync, without the commits that lead to it.
+	// SkipsCommits says that Frames announce Head without the commits that lead to it: with a #sync, or with a first
+	// commit that has a predecessor.
 	SkipsCommits bool
 	// Block is the signed commit of Head, for a plain Sink, if the change has moved to that commit.
 	Block []byte
