@@ -12,6 +12,6 @@ and every view went back to it, although the relay had the later commits.
 **Cost.** Such a former copy cannot be read publicly. That is the usual outcome: a relay replaces its export with the new host's, and
 gives that of an unverified account only to the identity's current key.
 
-**Not changed.** By reading only: a relay that responds after `--recovery-timeout` is not asked for an account that has left meanwhile, and has no later seal.
+**The same mistake** kept a relay that responded after `--recovery-timeout` from being asked for an account that had left meanwhile. It now is.
 
-**Test.** `TestRestoreCompletesOrHidesTheCopyOfADepartedAccount`.
+**Tests.** `TestRestoreCompletesOrHidesTheCopyOfADepartedAccount`, `TestLateRelayCompletesOrHidesTheCopyOfAnAccountThatLeftMeanwhile`.

@@ -3,6 +3,7 @@ package host_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -56,6 +57,31 @@ func TestRestoreCompletesOrHidesTheCopyOfADepartedAccount(t *testing.T) {
 			status := f.query(bob.Client, "com.atproto.server.checkAccountStatus", nil)
 			if status["lacksCommits"] != withholdsCommits || !withholdsCommits && status["repoRev"] != last.Commit.Rev.String() {
 				t.Errorf("status = %v after a write at revision %s", status, last.Commit.Rev)
+			}
+		})
+	}
+}
+
+func TestLateRelayCompletesOrHidesTheCopyOfAnAccountThatLeftMeanwhile(t *testing.T) {
+	for _, withholdsCommits := range []bool{false, true} {
+		t.Run(fmt.Sprintf("withholdsCommits=%t", withholdsCommits), func(t *testing.T) {
+			f := newRestoreFixture(t, 1)
+			bob, rotationKey := f.signUpWithKey("bob")
+			f.saveBackup()
+			last := f.post(bob)
+			f.waitForRelay(f.relay, bob.DID, last.Commit.CID)
+			f.replaceDisks()
+			f.check(f.relayInstance.Stop())
+			f.publishUpdate(bob, rotationKey, func(data plc.Data) plc.Data { return data.WithHost("https://other.test") })
+			f.recoveryTimeout = time.Millisecond
+			if f.cluster.Start(); withholdsCommits {
+				f.withholdCommits()
+			}
+			f.relayInstance.Start()
+			f.waitForMetadataDeletion("seal deferral")
+			stored := f.host.Service.GetBackend().Store.GetRepo(bob.DID)
+			if !stored.Fenced || stored.IsDesynchronized != withholdsCommits || !withholdsCommits && stored.Commit != last.Commit.CID {
+				t.Errorf("fenced=%t, status %q and revision %s after a write at %s", stored.Fenced, stored.Status(), stored.Rev, last.Commit.Rev)
 			}
 		})
 	}

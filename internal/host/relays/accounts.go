@@ -186,13 +186,15 @@ func getDepartureRev(seal *state.Seal) ids.TID {
 	return cmp.Or(seal.Account.RevisionFloor, seal.Rev)
 }
 
-// hasLostRotation reports whether account's OtherKey is one that this host will derive, so that it has not left.
-func (c *comparison) hasLostRotation(account *state.Account) bool {
-	if account.OtherHost != c.PublicURL {
-		return false
+// hasUncomparedDeparture reports whether the host may have recorded account's OtherKey before it had compared every relay.
+// Such a relay can have later commits of this host.
+func (c *comparison) hasUncomparedDeparture(account *state.Account) bool {
+	hasRow := func(key []byte) bool {
+		row, err := c.Store.ReadRow(key)
+		return row != nil || err != nil
 	}
-	row, err := c.Store.ReadRow(state.BuildLostRotationKey(account.DID))
-	return row != nil || err != nil
+	return account.OtherHost == c.PublicURL && hasRow(state.BuildLostRotationKey(account.DID)) ||
+		backend.HasDeparted(account) && account.RevisionFloor == 0 && hasRow(state.BuildDeferredSealKey(account.DID))
 }
 
 // dropTakenName clears a handle or an email address that another account has.
@@ -209,7 +211,7 @@ func (c *comparison) dropTakenName(did ids.DID, buildKey func(string) []byte, na
 // import an export that has them, or give them up, and then activate the account.
 func (c *comparison) fenceIncompleteRepo(did ids.DID, missingRev ids.TID) error {
 	account := c.Store.GetRepo(did)
-	if account == nil || account.Deleted || max(account.Rev, account.RevisionFloor) >= missingRev || hasLeft(account.Account) && !c.hasLostRotation(account.Account) {
+	if account == nil || account.Deleted || max(account.Rev, account.RevisionFloor) >= missingRev || hasLeft(account.Account) && !c.hasUncomparedDeparture(account.Account) {
 		return nil
 	}
 	c.Logger.Error("no relay supplied the account's last commits; it is hidden, and refuses writes, until it is activated",

@@ -279,7 +279,7 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 		return err
 	}
 	// After a move, the relay's head is that of another host. A late relay is also asked for an account whose key is lost.
-	if latest.Deleted || seal == nil && latest.OtherKey != "" && !(c.isLate && latest.OtherHost == c.PublicURL) && !c.hasLostRotation(latest) {
+	if latest.Deleted || seal == nil && latest.OtherKey != "" && !(c.isLate && latest.OtherHost == c.PublicURL) && !c.hasUncomparedDeparture(latest) {
 		return nil
 	}
 	if relayHead.SkippedRev > storedRev {

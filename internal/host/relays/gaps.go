@@ -67,7 +67,7 @@ func (c *comparison) fillGap(ctx context.Context, relay hostapi.Client, did ids.
 	importExport := func(header hostapi.SectionHeader, archive *hostapi.SectionReader) error {
 		// The export of an account that has left is its new host's, unless it precedes the seal.
 		seal := c.seals[did]
-		isForeign := account.OtherKey != "" && !c.hasLostRotation(account) && (seal == nil || header.Rev > getDepartureRev(seal))
+		isForeign := account.OtherKey != "" && !c.hasUncomparedDeparture(account) && (seal == nil || header.Rev > getDepartureRev(seal))
 		if header.Error != "" || isForeign {
 			return nil
 		}
