@@ -76,7 +76,7 @@ Both failures are only the generator's lag. [The purges](full-size-runs.md#the-p
 
 ## Fifth series: e021a00, on a fifth VM
 
-`distant-bulk` leaves processors spare. All six runs passed, without a failed request.
+`distant-bulk` leaves processors spare. This series did not limit the nodes' processors, so it measures the cost, and does not show that small nodes meet the thresholds. All six runs passed, without a failed request.
 
 | | e71e2c6 | e021a00 |
 |---|---|---|
@@ -93,3 +93,8 @@ Hosts take 16% more processor time at the median, and a write takes 0.7 ms longe
 
 One pair of `host-retry-storm` followed, and both commits passed it, with a lag of 2.0 and 2.5 ms, and 0.5 and 1.4 s lost. So on this VM it does not show the fixes' effect.
 Its replicated host took 2.1 cores before the pause in the release, and 2.9 in e021a00. A group has no second fsync, so that is not the only cause of the hosts' cost.
+
+## The cause of the hosts' cost
+
+CPU profiles of one host at e71e2c6 and at 344db16, in `directory-outage`, differ by 0.85 s in the handling of requests over 7 s. Of that, 0.73 s is `HasExecuted`, which
+[looks up each request ID](delayed-duplicate-undoes-later-write.md) in two or three periods of the store: about 70 µs per write in `host-retry-storm`. Writes without a request ID do not pay it.
