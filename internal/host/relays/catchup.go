@@ -59,6 +59,8 @@ type comparison struct {
 type comparisonOptions struct {
 	// startedAt separates the revisions of the lost history from those that the host has issued since its start.
 	startedAt time.Time
+	// unconfirmedSince is the earliest start without one of the compared relays. Later commits may be unaware of its seals.
+	unconfirmedSince time.Time
 	// isRestored makes this state supersede every other generation.
 	isRestored bool
 	// isLate means that the host already serves, and follows the directory.

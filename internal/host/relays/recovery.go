@@ -137,8 +137,12 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 		if unreadable != nil && !hasTimedOut {
 			return unreadable
 		}
-		options := comparisonOptions{startedAt: startedAt, isRestored: recovery.IsRestored, requiresEverySeal: isOld && !hasTimedOut}
-		err := s.newComparison(options).catchUp(ctx, readableURLs)
+		unconfirmedSince, err := s.readEarliestStart(readableURLs, startedAt)
+		if err != nil {
+			return err
+		}
+		options := comparisonOptions{startedAt: startedAt, unconfirmedSince: unconfirmedSince, isRestored: recovery.IsRestored, requiresEverySeal: isOld && !hasTimedOut}
+		err = s.newComparison(options).catchUp(ctx, readableURLs)
 		if err == nil {
 			break
 		}
@@ -170,6 +174,21 @@ func (s *Service) attemptRecovery(ctx context.Context, recovery Recovery, subscr
 		return err
 	}
 	return s.confirmRelays(ctx, readableURLs...)
+}
+
+// readEarliestStart returns the minimum of startedAt and the times at the getUnconfirmedKey of relayURLs.
+func (s *Service) readEarliestStart(relayURLs []string, startedAt time.Time) (time.Time, error) {
+	earliest := startedAt.UnixMicro()
+	for _, relayURL := range relayURLs {
+		row, err := s.Store.ReadRow(getUnconfirmedKey(relayURL))
+		if err != nil {
+			return time.Time{}, err
+		}
+		if row != nil {
+			earliest = min(earliest, int64(binary.BigEndian.Uint64(row)))
+		}
+	}
+	return time.UnixMicro(earliest), nil
 }
 
 // hasCompleteRelay reports whether the events that a relay has refused, if any has, can be at another. That one must have
@@ -285,7 +304,7 @@ func (s *Service) checkUnconfirmedRelay(ctx context.Context, status RelayStatus,
 	if status.Seq < lastStart.Time().UnixMicro() && s.lateSubscriptions.checkDrained(status) != nil {
 		return nil // The next call compares it.
 	}
-	c := s.newComparison(comparisonOptions{startedAt: startedAt, isLate: true})
+	c := s.newComparison(comparisonOptions{startedAt: startedAt, unconfirmedSince: startedAt, isLate: true})
 	if err := c.catchUp(ctx, []string{status.URL}); err != nil {
 		return err
 	}

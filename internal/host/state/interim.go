@@ -126,7 +126,7 @@ func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) er
 		return err
 	}
 	interim, changeTime := before.Interim, s.IssuedAt
-	previousFieldCount, previousLogLength := len(interim.ChangeTimes), len(interim.AccessLog)
+	previousLogLength := len(interim.AccessLog)
 	interim.Branches[startTime], s.IssuedAt = changeTime, previous.IssuedAt+SealTimeStep
 	if len(interim.Branches) == 1 { // Later branches stay below the lost seals that continued this one.
 		s.IssuedAt = previous.IssuedAt + firstInterimStep
@@ -147,11 +147,25 @@ func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) er
 	var err error
 	s.Details, err = json.Marshal(after)
 	// Takedowns, deactivations, sign-outs, password resets and revocations of stored app passwords are never refused.
-	if isLimited && len(interim.ChangeTimes) > previousFieldCount && s.estimateSize() > max(maxInterimSealBytes, previous.estimateSize()) ||
+	if isLimited && s.estimateSize() > max(maxInterimSealBytes, previous.estimateSize()) ||
 		intent.Authority == AuthorityPassword && len(interim.AccessLog) > max(maxAccessLogLength, previousLogLength) {
 		return xrpc.Unavailable("this host has not reached one of its relays since its start, and %s has as many changes as it can merge with that relay's copy", s.Account.DID)
 	}
 	return err
+}
+
+// omitPreferenceTimes returns s.Details without the ChangeTimes of preferences.
+func (s *Seal) omitPreferenceTimes() []byte {
+	details, err := DecodeDetails(s.Details)
+	if err != nil || details.Interim == nil {
+		return s.Details
+	}
+	maps.DeleteFunc(details.Interim.ChangeTimes, func(field Field, _ ids.TID) bool { return field.isItemOf(fieldPreferences) })
+	row, err := json.Marshal(details)
+	if err != nil {
+		return s.Details
+	}
+	return row
 }
 
 // listChangedFields omits the fields of accessState.

@@ -102,6 +102,9 @@ func (s *Seal) DeriveSmallSeal() *Seal {
 	}
 	small := *s
 	small.IssuedAt, small.Extension = s.IssuedAt-1, s.Extension.replacePreferencesByDigest()
+	if small.estimateSize() > firehose.MaxSmallSealSize {
+		small.Details = s.omitPreferenceTimes()
+	}
 	return &small
 }
 
