@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/url"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -50,11 +51,14 @@ func (c *Client) deleteReactions(ctx context.Context, collection, postURI string
 	})
 }
 
+// maxDuplicatePages limits the search for a duplicate that the view has taken down, which every undo makes.
+const maxDuplicatePages = 10
+
 // waitsForWritesKey marks a context whose reads must include the last write despite Options.AllowStaleReads.
 type waitsForWritesKey struct{}
 
 // deleteDuplicates deletes the record that findRecord reads from the view, until that names no other.
-// It then reads the whole collection from the host, because the view can lag, hide the subject or have taken a record down.
+// It then reads the host's newest records, or the whole collection if the view lags, hides the subject or names no record at all.
 func (c *Client) deleteDuplicates(
 	ctx context.Context, collection, subject string, findRecord func(context.Context) (uri string, err error),
 ) (result WriteResult, err error) {
@@ -64,8 +68,11 @@ func (c *Client) deleteDuplicates(
 	viewCtx := context.WithValue(ctx, waitsForWritesKey{}, true)
 	for deletedURI := ""; ; {
 		uri, err := findRecord(viewCtx)
-		if err != nil || uri == "" || uri == deletedURI {
-			return c.deleteListedRecords(ctx, collection, subject, result)
+		if err != nil || uri == deletedURI {
+			return c.deleteListedRecords(ctx, collection, subject, result, math.MaxInt)
+		}
+		if uri == "" {
+			return c.deleteListedRecords(ctx, collection, subject, result, maxDuplicatePages)
 		}
 		if syntax.ATURI(uri).Collection().String() != collection {
 			return result, fmt.Errorf("the view names %.300q, expected a record of %s", uri, collection)
@@ -78,9 +85,9 @@ func (c *Client) deleteDuplicates(
 }
 
 // deleteListedRecords deletes the records about subject, a DID or an AT URI. It returns result if there is none.
-func (c *Client) deleteListedRecords(ctx context.Context, collection, subject string, result WriteResult) (WriteResult, error) {
+func (c *Client) deleteListedRecords(ctx context.Context, collection, subject string, result WriteResult, maxPages int) (WriteResult, error) {
 	params := url.Values{"repo": {c.Session().DID}, "collection": {collection}, "limit": {"100"}}
-	for {
+	for range maxPages {
 		var page struct {
 			Cursor  string
 			Records []struct {
@@ -101,10 +108,11 @@ func (c *Client) deleteListedRecords(ctx context.Context, collection, subject st
 			}
 		}
 		if page.Cursor == "" || page.Cursor == params.Get("cursor") {
-			return result, nil
+			break
 		}
 		params.Set("cursor", page.Cursor)
 	}
+	return result, nil
 }
 
 // readSubject returns "" for a record that names no subject.

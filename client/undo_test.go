@@ -7,6 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestUndoReadsTheRepositoryIfTheViewCannotAnswer(t *testing.T) {
@@ -136,4 +140,58 @@ func TestUnlikeDeletesADuplicateThatTheViewHasTakenDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectRecordCount(t, alice, "app.bsky.feed.like", 0)
+}
+
+// unlikeAfterManyLikes undoes two likes of a post that precede 1,100 others. The view omits the first, to which isDeleted refers.
+func unlikeAfterManyLikes(t *testing.T) (listingCount int, isDeleted bool) {
+	visibleURIs := make(chan string, 1)
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Mumble-Repo-Rev", r.Header.Get("Mumble-Min-Rev"))
+		_, _ = io.WriteString(w, `{"posts":[{"viewer":{"like":"`+<-visibleURIs+`"}}]}`)
+	}))
+	defer view.Close()
+	var counter listingCounter
+	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{ViewURL: view.URL, HTTPClient: &http.Client{Transport: &counter}})
+	posted, postErr := alice.Post(t.Context(), "hello")
+	other, otherErr := alice.Post(t.Context(), "other")
+	hidden, err := alice.Like(t.Context(), posted.Ref)
+	visible, visibleErr := alice.Like(t.Context(), posted.Ref)
+	visibleURIs <- visible.URI
+	close(visibleURIs)
+	write := map[string]any{"$type": "com.atproto.repo.applyWrites#create", "collection": "app.bsky.feed.like",
+		"value": map[string]any{"$type": "app.bsky.feed.like", "createdAt": "2026-01-02T03:04:05Z", "subject": other.Ref}}
+	for range 11 {
+		input := map[string]any{"repo": alice.Session().DID, "writes": slices.Repeat([]any{write}, 100)}
+		err = errors.Join(err, alice.Procedure(t.Context(), "com.atproto.repo.applyWrites", input, nil))
+	}
+	_, undoErr := alice.Unlike(t.Context(), posted.URI)
+	if err := errors.Join(postErr, otherErr, visibleErr, err, undoErr); err != nil {
+		t.Fatal(err)
+	}
+	params := url.Values{"repo": {alice.Session().DID}, "collection": {"app.bsky.feed.like"}, "rkey": {path.Base(hidden.URI)}}
+	return int(counter), client.HasErrorName(alice.Query(t.Context(), "com.atproto.repo.getRecord", params, nil), "RecordNotFound")
+}
+
+// listingCounter counts listRecords requests.
+type listingCounter int
+
+func (c *listingCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, ".listRecords") {
+		*c++
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestUndoLimitsItsListingIfTheViewIsCurrent(t *testing.T) {
+	if listingCount, _ := unlikeAfterManyLikes(t); listingCount != 10 {
+		t.Errorf("listingCount = %d, expected 10", listingCount)
+	}
+}
+
+func TestKnownIssueUndoKeepsAnOldRecordThatTheViewHasTakenDown(t *testing.T) {
+	var violation error
+	if _, isDeleted := unlikeAfterManyLikes(t); !isDeleted {
+		violation = errors.New("isDeleted = false, expected true")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -8,7 +8,7 @@
 
 **Fix.** The Go client always ends an undo with a listing of the host's collection. The browser does so for follows and blocks.
 
-**Cost.** One request for each 100 records of the collection, after the visible record has been deleted.
+**Cost.** One request for each 100 records of the collection, after the visible record has been deleted. That was later [limited](undo-lists-every-record.md).
 
 **Open.** The browser does not list likes and reposts, by choice: with 20,000 likes, each undo would take 200 requests.
 

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createPost, createRecords, listRecords, takeDownRecordInView, viewUrl, waitUntil } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, listRecords, takeDownRecordInView, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
 
 const [LIKES, FOLLOWS] = ['app.bsky.feed.like', 'app.bsky.graph.follow']
 const waitForWrites = (page) => page.locator('button[aria-busy]').waitFor({ state: 'detached' })
@@ -200,4 +200,18 @@ test('an undo removes a duplicate that the view has taken down', async (t) => {
   const page = await openClient(t, { account, route: `#/profile/${author.did}` })
   await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
   await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
+})
+
+test('an undo limits its listing if the view is current', async (t) => {
+  const account = await createAccount('boundedundoer')
+  await waitUntilIndexed(account)
+  const page = await openClient(t, { account })
+  let pageCount = 0
+  await page.route(/listRecords.*graph\.follow/, (route) =>
+    route.fulfill({ json: { records: [], cursor: ++pageCount < 50 ? String(pageCount) : undefined }, headers: { 'Access-Control-Allow-Origin': '*' } }))
+  await page.evaluate(async (did) => {
+    const { deleteDuplicates } = await import(new URL('api/records.js', document.querySelector('script[type=module]').src))
+    await deleteDuplicates(`at://${did}/app.bsky.graph.follow/deleted`, 'following', did)
+  }, account.did)
+  assert.equal(pageCount, 10)
 })

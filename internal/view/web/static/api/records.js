@@ -53,13 +53,18 @@ async function findOwnRecord(relation, subject) {
   return item.viewer?.[relation];
 }
 
-/** Reads the whole collection from the host. @param {string} collection @param {(value: any) => boolean} isMatch */
-export async function deleteMatchingRecords(collection, isMatch) {
+/** Reads up to maxPages of the collection from the host, newest first. @param {string} collection @param {(value: any) => boolean} isMatch */
+export async function deleteMatchingRecords(collection, isMatch, maxPages = Infinity) {
   const repo = requireSession().did;
+  let pageCount = 0;
   for await (const { records } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
     for (const record of records) if (isMatch(record.value)) await deleteRecord(record.uri, collection);
+    if (++pageCount === maxPages) return;
   }
 }
+
+/** Limits the search for a duplicate that the view has taken down. */
+const MAX_DUPLICATE_PAGES = 10;
 
 /**
  * Deletes the records that other devices made for the same subject as the one at deletedUri.
@@ -68,7 +73,7 @@ export async function deleteMatchingRecords(collection, isMatch) {
 export async function deleteDuplicates(deletedUri, relation, subject) {
   const collection = RELATIONS[relation];
   const getTarget = (/** @type {string | StrongRef | undefined} */ value) => (typeof value === 'string' ? value : value?.uri);
-  const deleteListedRecords = () => deleteMatchingRecords(collection, (value) => getTarget(value.subject) === getTarget(subject));
+  const deleteListedRecords = (maxPages = Infinity) => deleteMatchingRecords(collection, (value) => getTarget(value.subject) === getTarget(subject), maxPages);
   for (let uri; (uri = await findOwnRecord(relation, subject).catch(() => deletedUri)); deletedUri = uri) {
     if (uri === deletedUri) return deleteListedRecords(); // The view lags or fails, so only the host knows the others.
     // The view must not be able to have the records of other subjects deleted.
@@ -77,7 +82,7 @@ export async function deleteDuplicates(deletedUri, relation, subject) {
     await deleteRecord(uri, collection);
   }
   // The view omits a record that it has taken down. An account has too many likes and reposts to list them at each undo.
-  if (typeof subject === 'string') await deleteListedRecords();
+  if (typeof subject === 'string') await deleteListedRecords(MAX_DUPLICATE_PAGES);
 }
 
 /** @param {StrongRef} post */
