@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -11,10 +12,10 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
-// copyHandleChange renames the account on the new host if its handle has changed since StepCreate. A refused handle
+// copyHandleChange renames the account on the new host if its handle or Account.Handle has changed since StepCreate. A refused handle
 // only gives a warning, so that the old host cannot stop the move with one.
 func (m *migration) copyHandleChange(ctx context.Context) error {
-	if m.Source == nil || m.state.SourceHandle == "" {
+	if m.state.SourceHandle == "" && m.Account.Handle == "" {
 		return nil
 	}
 	history, err := m.Directory.FetchHistory(ctx, m.DID)
@@ -22,7 +23,13 @@ func (m *migration) copyHandleChange(ctx context.Context) error {
 		return err
 	}
 	head := history.Head().Data
-	if _, err := identity.NormalizeHandle(head.Handle()); err != nil || head.Handle() == m.state.SourceHandle || head.Host() != m.state.SourceHost {
+	if base := findRecoveryBase(m.observation, m.getOwnerKey()); m.Source == nil && base != nil {
+		head = base.Data // A recovery nullifies the later operations.
+	} else if m.Source == nil {
+		return nil
+	}
+	_, err = identity.NormalizeHandle(head.Handle())
+	if isChanged := err == nil && head.Handle() != m.state.SourceHandle && head.Host() == m.state.SourceHost; !isChanged && m.Account.Handle == "" {
 		return nil
 	}
 	server, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).DescribeServer(ctx)
@@ -30,10 +37,13 @@ func (m *migration) copyHandleChange(ctx context.Context) error {
 		err = m.renameExistingAccount(ctx, history, server)
 	}
 	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Status == http.StatusBadRequest || errors.Is(err, ErrHandleTaken) {
-		m.addWarning("the handle changed to %s during the move, but stays %s on the new host: %v", head.Handle(), m.destination.Session().Handle, err)
+		m.addWarning("the handle changed to %s during the move, but stays %s on the new host: %v", cmp.Or(m.Account.Handle, head.Handle()), m.destination.Session().Handle, err)
 	} else if err != nil {
 		return err
 	}
-	m.state.Destination, m.state.SourceHandle, m.recommended = m.destination.Session(), head.Handle(), plc.Data{}
+	if m.state.SourceHandle = ""; m.Account.Handle == "" {
+		m.state.SourceHandle = head.Handle()
+	}
+	m.state.Destination, m.recommended = m.destination.Session(), plc.Data{}
 	return m.fetchCredentials(ctx)
 }

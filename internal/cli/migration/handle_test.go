@@ -37,3 +37,24 @@ func TestMoveKeepsAHandleChangeOnTheOldHost(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryOfAnInterruptedMoveKeepsAHandleChange(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	for _, name := range []string{"renamed", "explicit"} {
+		u := n.createUser(t, name, true)
+		state := n.runUntilFailure(u, handover.MethodFenceAccount)
+		if name == "explicit" {
+			u.config.Account.Handle = name + "2"
+		} else {
+			requireNoError(t, u.session.Procedure(t.Context(), "com.atproto.identity.updateHandle", map[string]string{"handle": n.oldHost.FormatHandle(name + "2")}, nil))
+		}
+		u.config.Source = nil
+		state, err := migration.Run(t.Context(), u.config, state)
+		requireNoError(t, err)
+		u.checkMoved(state)
+		if expected := n.newHost.FormatHandle(name + "2"); state.Destination.Handle != expected {
+			t.Errorf("handle = %q, expected %q", state.Destination.Handle, expected)
+		}
+	}
+}
