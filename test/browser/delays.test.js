@@ -282,3 +282,22 @@ test('concurrent mutes of two tabs all succeed, and the last change of an accoun
   const { preferences } = await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })
   assert.deepEqual(preferences[0].dids.toSorted(), dids.filter((_, index) => index % 8 !== 7))
 })
+
+test('a contended post outlasts a burst of mutes from another device', async (t) => {
+  const account = await createAccount('contendedmuter')
+  const page = await openClient(t, { account })
+  const [letters, token] = [[...'abcdefg'], account.accessJwt]
+  await page.route(/repo\.createRecord/, async (route) => {
+    const version = route.request().headers()['mumble-expected-version']
+    await createRecords(account, 'test.mumble.item', [{}])
+    if (version && letters.length > 0) {
+      const headers = { Authorization: `Bearer ${token}`, 'Content-Type': 'application/json', 'Mumble-Expected-Version': version }
+      await fetch(`${account.hostUrl}/xrpc/app.bsky.graph.muteActor`, { method: 'POST', headers, body: JSON.stringify({ actor: `did:plc:${letters.pop().repeat(24)}` }) })
+    }
+    await route.continue()
+  })
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'hello')
+  assert.deepEqual(letters, [])
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text }) => text), ['hello'])
+})

@@ -3,7 +3,9 @@
 import { callHost, requireSession } from './session.js';
 import { hasErrorCode } from './xrpc.js';
 
-const MAX_ATTEMPTS = 5;
+const MAX_ATTEMPTS = 10;
+/** The upper bound of the random delay grows by this after each conflict. */
+const BACKOFF_STEP_MS = 100;
 /** With these, a host refuses checkAccountStatus to this session, or lacks the method. */
 const REFUSAL_STATUSES = [400, 403, 404, 501];
 /** A host of format 2 or 3 ignores versionOnly, and has no migrationVersion. Only this message identifies its directory error. */
@@ -24,10 +26,10 @@ export function formatVersionHeader(migrationVersion) {
  */
 export async function writeInOrder(write) {
   const { did } = requireSession();
-  const writeAsSameAccount = () => {
+  const writeAsSameAccount = () => writeWithVersion((headers) => {
     if (requireSession().did !== did) throw new Error('Another account has signed in, so this change was not saved.');
-    return writeWithVersion(write);
-  };
+    return write(headers);
+  });
   const writeExclusively = async () => (isSecureContext ? navigator.locks.request('mumble.preferences', writeAsSameAccount) : writeAsSameAccount());
   return (lastWrite = lastWrite.then(writeExclusively, writeExclusively));
 }
@@ -45,5 +47,6 @@ async function writeWithVersion(write) {
     } catch (error) {
       if (!hasErrorCode(error, 'InvalidSwap') || attemptCount === MAX_ATTEMPTS) throw error;
     }
+    await new Promise((resolve) => setTimeout(resolve, Math.random() * attemptCount * BACKOFF_STEP_MS));
   }
 }
