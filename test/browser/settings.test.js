@@ -522,3 +522,12 @@ test('a file that the new host has taken down does not stop a move', async (t) =
   await findButton(page, 'Move my account').click()
   await waitForText(page, 'Your account is now on')
 })
+
+test('a backup does not record the takedown of a standard host as a deactivation', async (t) => {
+  const page = await openClient(t, { account: await createAccount('bannedarchivist'), route: '#/account' })
+  await findButton(page, 'Download backup').waitFor()
+  const headers = { 'Access-Control-Allow-Origin': '*' }
+  await page.route(/getRepoStatus/, (route) => route.fulfill({ headers, json: { active: false, status: 'takendown' } }))
+  await page.route(/checkAccountStatus/, (route) => route.fulfill({ headers, json: { activated: false } }))
+  assert.doesNotMatch(execFileSync('tar', ['-tf', await downloadFile(page, 'Download backup')], { encoding: 'utf8' }), /deactivated/)
+})

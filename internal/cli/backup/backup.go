@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -55,6 +56,8 @@ type Backup struct {
 	CheckUpload func() error
 	// IncludesStatus makes Update record a deactivation. A migration does not, because it deactivates copies itself.
 	IncludesStatus bool
+	// HTTP is required with IncludesStatus, for requests without a session.
+	HTTP *http.Client
 }
 
 // Summary describes a backup.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -37,12 +39,36 @@ func (b Backup) updateStatus(ctx context.Context, host *client.Client) error {
 		return b.SetDeactivated(public.Status != "")
 	}
 	// Another status, such as a takedown, hides a deactivation. Some standard hosts lack getRepoStatus.
-	var account struct{ Activated, LacksCommits bool }
+	var account struct {
+		Activated, LacksCommits bool
+		MigrationVersion        string
+	}
 	err = host.Query(ctx, "com.atproto.server.checkAccountStatus", nil, xrpc.RequireFields(&account, "activated"))
 	if IsRefusedAfterTakedown(err) || account.LacksCommits { // The owner's choice is unknown, so the last one stays.
 		return nil
 	} else if err != nil {
 		return err
 	}
+	if !account.Activated && account.MigrationVersion == "" {
+		if isHidden, err := IsDeactivationHidden(ctx, b.HTTP, host.Session()); isHidden || err != nil {
+			return err
+		}
+	}
 	return b.SetDeactivated(!account.Activated)
+}
+
+// IsDeactivationHidden reports whether a standard host has taken the account down or suspended it.
+// Its checkAccountStatus then has activated=false, whatever the owner chose.
+func IsDeactivationHidden(ctx context.Context, httpClient *http.Client, session client.Session) (bool, error) {
+	host, did := hostapi.NewClient(httpClient, session.Host), ids.DID(session.DID)
+	public, err := host.GetRepoStatus(ctx, did)
+	if hostapi.IsUnsupported(err) || xrpc.HasErrorName(err, "RepoNotFound") {
+		return false, nil
+	} else if err != nil || public.Status != hostapi.StatusTakendown && public.Status != "suspended" {
+		return false, err
+	}
+	if _, err = host.GetHeads(ctx, []ids.DID{did}); hostapi.IsUnsupported(err) {
+		return true, nil
+	}
+	return false, err
 }

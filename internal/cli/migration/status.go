@@ -30,6 +30,9 @@ func (m *migration) fetchSourceStatus(ctx context.Context) (accountStatus, error
 	if backup.IsRefusedAfterTakedown(err) {
 		return accountStatus{Activated: true}, nil
 	}
+	if err == nil && !status.Activated && !status.LacksCommits && status.MigrationVersion == "" && !m.state.IsDeactivated {
+		status.Activated, err = backup.IsDeactivationHidden(ctx, m.HTTP, m.Source.Session())
+	}
 	return status, err
 }
 

@@ -22,7 +22,7 @@ func (m *Manager) Export(ctx context.Context, path string) (repository backup.Re
 // UpdateBackup creates or updates a backup of the repository, its blobs and the preferences.
 func (m *Manager) UpdateBackup(ctx context.Context, directory string) (summary backup.Summary, err error) {
 	err = m.useWithSigningKey(ctx, func(session *client.Client, keys []signing.PublicKey) (err error) {
-		summary, err = backup.Backup{Directory: directory, Keys: keys, ReportProgress: m.ReportProgress, IncludesStatus: true}.Update(ctx, session)
+		summary, err = backup.Backup{Directory: directory, Keys: keys, ReportProgress: m.ReportProgress, IncludesStatus: true, HTTP: m.Network.HTTP()}.Update(ctx, session)
 		return err
 	})
 	return summary, err

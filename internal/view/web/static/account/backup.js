@@ -92,6 +92,8 @@ async function isDeactivated() {
   if (!status || status === 'deactivated') return Boolean(status);
   try { // Another status, such as a takedown, hides a deactivation.
     const { activated, lacksCommits } = await callHost('com.atproto.server.checkAccountStatus');
+    // Only a Mumble host has lacksCommits. A standard one reports every takedown as activated=false.
+    if (lacksCommits === undefined && ['takendown', 'suspended'].includes(status)) return false;
     return !activated && !lacksCommits;
   } catch (error) {
     if (!hasErrorCode(error, 'AccountTakedown', 'InvalidToken')) throw error;
