@@ -1,7 +1,6 @@
 package relays
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +28,8 @@ type comparison struct {
 	comparisonOptions
 	// seals holds the latest seal of each account that does not reflect it.
 	seals map[ids.DID]*state.Seal
+	// concurrentSeals holds those that were merged into seals. None reflects another.
+	concurrentSeals map[ids.DID][]*state.Seal
 	// identityChecks is empty unless isLate.
 	identityChecks map[ids.DID]identityCheck
 	returns        map[returnKey]bool
@@ -76,7 +77,7 @@ func (s *Service) newComparison(options comparisonOptions) *comparison {
 		recoveredDIDs: make(map[ids.DID]struct{}), forkedDIDs: make(map[ids.DID]struct{}), unsignedRevs: make(map[ids.DID]ids.TID),
 		ownKeys: make(map[ids.DID][]signing.PublicKey), directoryKeys: make(map[ids.DID][]signing.PublicKey), ancestry: newAncestry(),
 		storedRevs: make(map[ids.DID]ids.TID), skippedRequests: make(map[commitKey][]state.Row), identityChecks: make(map[ids.DID]identityCheck),
-		returns: make(map[returnKey]bool),
+		returns: make(map[returnKey]bool), concurrentSeals: make(map[ids.DID][]*state.Seal),
 	}
 }
 
@@ -202,7 +203,19 @@ func (c *comparison) noteSeal(ctx context.Context, listed hostapi.ListedSeal, li
 	if err != nil || stored.Reflects(seal) {
 		return err
 	}
-	c.seals[listed.DID], err = state.CombineSeals(seal, cmp.Or(c.seals[listed.DID], seal), c.newReturnCheck(ctx))
+	return c.mergeSeal(ctx, listed.DID, seal)
+}
+
+// mergeSeal repeats the merge without the seals that seal reflects, because the merge of a small seal reflects its full form.
+func (c *comparison) mergeSeal(ctx context.Context, did ids.DID, seal *state.Seal) (err error) {
+	if slices.ContainsFunc(c.concurrentSeals[did], func(other *state.Seal) bool { return other.Reflects(seal) }) {
+		return nil
+	}
+	seals := append(slices.DeleteFunc(c.concurrentSeals[did], seal.Reflects), seal)
+	c.concurrentSeals[did], c.seals[did] = seals, seals[0]
+	for index := 1; index < len(seals) && err == nil; index++ {
+		c.seals[did], err = state.CombineSeals(seals[index], c.seals[did], c.newReturnCheck(ctx))
+	}
 	return err
 }
 
