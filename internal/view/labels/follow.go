@@ -184,49 +184,47 @@ func (l *labeler) startSilenceTimer() (elapsed <-chan struct{}, stop context.Can
 func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreatedAt int64, err error) {
 	next := l.progress.Load().streamState
 	encoded, streamErr := l.decodeFrames(frames, &next)
-	var valid []label
+	var valid, forged []label
 	if len(encoded) > 0 {
-		if valid, err = l.selectValidLabels(ctx, encoded); err != nil {
+		if valid, forged, err = l.selectValidLabels(ctx, encoded); err != nil {
 			return 0, err
 		}
 	}
-	if len(valid) < len(encoded) {
-		l.addRefusal(&next.Refusal, encoded)
-	}
+	l.addRefusal(&next.Refusal, forged)
 	if len(valid) > 0 {
 		lastCreatedAt = valid[len(valid)-1].getTime("cts")
 	}
 	return lastCreatedAt, errors.Join(l.applyLabels(valid, next), streamErr)
 }
 
-// selectValidLabels returns the labels that the labeler's current key has signed.
-func (l *labeler) selectValidLabels(ctx context.Context, encoded []dagcbor.Value) (selected []label, err error) {
+// selectValidLabels returns the labels that the labeler's current key has signed, and the other well-formed ones.
+func (l *labeler) selectValidLabels(ctx context.Context, encoded []dagcbor.Value) (selected, refused []label, err error) {
 	isKeyCurrent := time.Since(l.resolvedAt) > maxKeyAge
 	if isKeyCurrent {
 		if err := l.resolveService(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	// Frames that span a rotation have signatures by the key before it and the key after it.
 	keys := []signing.PublicKey{l.service.LabelKey}
 	for chunk := range slices.Chunk(encoded, labelsPerTurn) {
-		valid, forgedCount, err := l.verifyLabels(ctx, chunk, keys)
+		valid, forged, err := l.verifyLabels(ctx, chunk, keys)
 		// A signature is refused only under a document that was fetched after the label arrived.
-		if err == nil && forgedCount > 0 && !isKeyCurrent {
+		if err == nil && len(forged) > 0 && !isKeyCurrent {
 			if err = l.resolveService(ctx); err == nil {
 				keys, isKeyCurrent = append(keys, l.service.LabelKey), true
-				valid, forgedCount, err = l.verifyLabels(ctx, chunk, keys)
+				valid, forged, err = l.verifyLabels(ctx, chunk, keys)
 			}
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		selected = append(selected, valid...)
+		selected, refused = append(selected, valid...), append(refused, forged...)
 		l.results.WithLabelValues("valid").Add(float64(len(valid)))
-		l.results.WithLabelValues("bad_signature").Add(float64(forgedCount))
-		l.results.WithLabelValues("malformed").Add(float64(len(chunk) - len(valid) - forgedCount))
+		l.results.WithLabelValues("bad_signature").Add(float64(len(forged)))
+		l.results.WithLabelValues("malformed").Add(float64(len(chunk) - len(valid) - len(forged)))
 	}
-	return selected, nil
+	return selected, refused, nil
 }
 
 // decodeFrames returns the labels in frames, and advances state past them. It does both also if it returns the stream's error.
@@ -253,11 +251,11 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 	return labels, nil
 }
 
-// verifyLabels returns the labels that the first or the last of keys signed, and the number of other well-formed ones.
-func (l *labeler) verifyLabels(ctx context.Context, encoded []dagcbor.Value, keys []signing.PublicKey) (valid []label, forgedCount int, err error) {
+// verifyLabels returns the labels that the first or the last of keys signed, and the other well-formed ones.
+func (l *labeler) verifyLabels(ctx context.Context, encoded []dagcbor.Value, keys []signing.PublicKey) (valid, forged []label, err error) {
 	turn, err := l.node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Bulk, Tenant: string(l.did)})
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	defer turn.Release()
 	var parsed []label
@@ -272,7 +270,9 @@ func (l *labeler) verifyLabels(ctx context.Context, encoded []dagcbor.Value, key
 	for index, item := range items {
 		if lastKey := keys[len(keys)-1]; item.Valid || (lastKey != item.Key && lastKey.Verify(item.Digest, item.Signature) == nil) {
 			valid = append(valid, parsed[index])
+		} else {
+			forged = append(forged, parsed[index])
 		}
 	}
-	return valid, len(parsed) - len(valid), nil
+	return valid, forged, nil
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"mumble.social/mumble/internal/atproto/dagcbor"
 )
 
 // maxKeyDelay is how long a DID document, or a cache of it, may lack the key that has signed a label.
@@ -19,11 +17,11 @@ type refusal struct {
 	Time   int64  // Of the last, in Unix microseconds.
 }
 
-// addRefusal takes the labels that follow the stored cursor, of which some were dropped. It ignores those
+// addRefusal takes the labels after the stored cursor that have a bad signature. It ignores those
 // from before maxKeyDelay, which have former keys and would make each rotation repeat the whole stream.
-func (l *labeler) addRefusal(refused *refusal, encoded []dagcbor.Value) {
+func (l *labeler) addRefusal(refused *refusal, forged []label) {
 	now := l.node.Now().UnixMicro()
-	if !slices.ContainsFunc(encoded, func(value dagcbor.Value) bool { return label{value}.getTime("cts") > now-maxKeyDelay.Microseconds() }) {
+	if !slices.ContainsFunc(forged, func(dropped label) bool { return dropped.getTime("cts") > now-maxKeyDelay.Microseconds() }) {
 		return
 	}
 	if refused.Time = now; refused.Key == "" {

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,4 +79,22 @@ func TestLabelThatPrecedesItsKeyIsReadAgain(t *testing.T) {
 	node.Restart()
 	publishKey()
 	waitForLabels(client, post, "earlier", "later")
+}
+
+func TestKeyRotationDoesNotRepeatAnUnsupportedLabel(t *testing.T) {
+	t.Parallel()
+	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+	post := createPost(network.CreateAccount("alice"), "a")
+	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	labeler.Publish(labeler.SignLabel(post, "a"))
+	waitForLabels(client, post, "a")
+	labeler.Publish(labeler.SignLabel("https://example.test/page", "spam"), labeler.SignLabel(post, "b"))
+	waitForLabels(client, post, "a", "b")
+	subscriptionCount := len(labeler.ListCursors())
+	earlier, publishKey := labeler.SignLabel(post, "c"), labeler.RotateKeyWithoutPublishing()
+	labeler.Publish(earlier, labeler.SignLabel(post, "d"))
+	waitForLabels(client, post, "a", "b", "c")
+	publishKey()
+	waitForLabels(client, post, "a", "b", "c", "d")
+	expectEqual(t, "lowest cursor after the rotation", slices.Min(labeler.ListCursors()[subscriptionCount:]), 2)
 }
