@@ -102,6 +102,11 @@ func TestJetstreamEventsKeepTheirTimesAfterMovesAndSplits(t *testing.T) {
 		})
 		members = append(successors, members[1:]...)
 		routeTo(members...)
+		for _, successor := range successors {
+			if result, err := successor.Service.SeekFeed(t.Context(), 1); err != nil || result.IsTrimmed {
+				t.Errorf("after the handover to %v, IsTrimmed = %t and error = %v, expected a complete feed", slotRanges, result.IsTrimmed, err)
+			}
+		}
 		for index, event := range replayEvents() {
 			if event != expected[index] {
 				t.Errorf("after the handover to %v, event %d = %+v, expected %+v", slotRanges, index, event, expected[index])

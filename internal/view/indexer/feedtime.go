@@ -84,6 +84,13 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 	}
 	// The feed of a successor starts with what its source retained.
 	result.IsTrimmed = result.Offset <= x.group.Events().TrimmedSeq() && (result.Offset > 0 || metadata.HasHistory)
+	if result.IsTrimmed && x.group.Events().TrimmedSeq() == 0 {
+		isComplete, err := x.isHistoryComplete(unixMicroseconds)
+		if err != nil {
+			return result, err
+		}
+		result.IsTrimmed = !isComplete
+	}
 	if result.Bursts, err = repostore.LoadBursts(x.group.Reader()); err != nil {
 		return result, err
 	}

@@ -29,6 +29,18 @@ type historyProgress struct {
 	Position viewstate.FeedPosition
 	// Time is that of the last change. The times of the copies do not decrease, even if the source's clock has stepped back.
 	Time int64
+	// CompleteFrom is the time from which the source retained every change, or zero if that is unknown.
+	CompleteFrom int64 `json:",omitempty"`
+}
+
+// isHistoryComplete reports whether a successor has copied every change of its source from unixMicroseconds on.
+func (x *Indexer) isHistoryComplete(unixMicroseconds int64) (bool, error) {
+	var progress historyProgress
+	stored, err := repostore.LoadHistoryProgress(x.group.Reader())
+	if err == nil && stored != nil {
+		err = json.Unmarshal(stored, &progress)
+	}
+	return progress.CompleteFrom > 0 && unixMicroseconds >= progress.CompleteFrom, err
 }
 
 func (c *historyCopier) run(ctx context.Context) error {
@@ -72,7 +84,10 @@ func (c *historyCopier) followSource(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		position = start.FeedPosition
+		position, c.progress.CompleteFrom = start.FeedPosition, 0
+		if c.progress.Time == 0 && start.RecordsReplays && !start.IsTrimmed { // A source before format 6 may not report IsTrimmed.
+			c.progress.CompleteFrom = 1
+		}
 	}
 	return partition.Follow(ctx, position, func(batch viewstate.ChangeBatch) error {
 		if err := c.copyBatch(ctx, batch, source.Slots); err != nil {
@@ -87,11 +102,14 @@ func (c *historyCopier) copyBatch(ctx context.Context, batch viewstate.ChangeBat
 		c.offset.Store(batch.Position.Offset)
 		return nil
 	}
-	history, next := new(repostore.History), historyProgress{batch.Position, c.progress.Time}
+	history, next := new(repostore.History), historyProgress{batch.Position, c.progress.Time, c.progress.CompleteFrom}
 	for _, change := range batch.Changes {
 		if change.Time != 0 {
 			next.Time = max(next.Time, change.Time)
 			change.Time = next.Time
+			if next.CompleteFrom == 0 {
+				next.CompleteFrom = next.Time + 1
+			}
 			if change.SplitOrder == 0 && sourceSlots != c.metadata.Slots {
 				change.SplitOrder = int64(sourceSlots.First)<<48 | change.Offset
 			}
