@@ -34,32 +34,59 @@ type redactedPartition struct {
 func (p redactedPartition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
 	var checkedOffset int64 // The changes after it are younger than checkTime.
 	var checkTime time.Time
-	return p.delayedPartition.Follow(ctx, after, func(batch viewstate.ChangeBatch) error {
-		if len(batch.Changes) == 0 || batch.Changes[0].Offset > checkedOffset && time.Since(checkTime) < maxLiveChangeAge {
-			return apply(batch)
-		}
-		for subjects := range slices.Chunk(listSubjects(batch.Changes), maxSubjectsPerCall) {
-			checkTime = time.Now()
+	requiresCheck := func(batch *viewstate.ChangeBatch) bool {
+		return len(batch.Changes) > 0 && (batch.Changes[0].Offset <= checkedOffset || time.Since(checkTime) >= maxLiveChangeAge)
+	}
+	redactBatches := func(batches []*viewstate.ChangeBatch) error {
+		for subjects := range slices.Chunk(listSubjects(batches), maxSubjectsPerCall) {
+			callTime := time.Now()
 			found, err := p.Partition.(takedownFinder).FindTakedowns(ctx, subjects)
 			if err != nil {
 				return err
 			}
-			checkedOffset = found.Offset
-			p.redactChanges(batch.Changes, &found)
+			// After a redaction, every change up to the takedown needs a check. Otherwise an unexpired checkedOffset
+			// is kept, because advancing it makes the batches that arrived during this call require another.
+			mustAdvance := callTime.Sub(checkTime) >= maxLiveChangeAge || len(found.Subjects) > 0
+			for _, offset := range found.ReversalOffsets {
+				mustAdvance = mustAdvance || offset > checkedOffset
+			}
+			if mustAdvance {
+				checkedOffset, checkTime = found.Offset, callTime
+			}
+			for _, batch := range batches {
+				p.redactChanges(batch.Changes, &found)
+			}
 		}
-		return apply(batch)
+		return nil
+	}
+	return followWithReadAhead(ctx, p.delayedPartition, after, func(batches []*viewstate.ChangeBatch) error {
+		isChecked := false
+		for index, batch := range batches {
+			if !isChecked && requiresCheck(batch) {
+				if err := redactBatches(batches[index:]); err != nil {
+					return err
+				}
+				isChecked = true
+			}
+			if err := apply(*batch); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
-// listSubjects returns the takedowns that would withhold content of changes.
-func listSubjects(changes []viewstate.Change) []repostore.Takedown {
+// listSubjects returns the takedowns that would withhold content of batches.
+func listSubjects(batches []*viewstate.ChangeBatch) []repostore.Takedown {
 	subjects := make(map[repostore.Takedown]bool)
-	for index := range changes {
-		did := changes[index].Account.DID
-		subjects[repostore.Takedown{DID: did}] = true
-		for _, record := range changes[index].Records {
-			if !record.Deleted {
-				subjects[repostore.Takedown{DID: did, Path: record.Path}] = true
+	for _, batch := range batches {
+		for index := range batch.Changes {
+			did := batch.Changes[index].Account.DID
+			subjects[repostore.Takedown{DID: did}] = true
+			for _, record := range batch.Changes[index].Records {
+				if !record.Deleted {
+					subjects[repostore.Takedown{DID: did, Path: record.Path}] = true
+				}
 			}
 		}
 	}
