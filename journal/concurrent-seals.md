@@ -17,8 +17,8 @@ Earlier builds of format 4 ignore a seal with a vector, and as leaders drop its 
 **Left.** A relay of an earlier release still keeps one seal, so the low numbers remain. No numbering suffices: two restores of one backup know nothing of each other, and
 each needs its seal kept. A host's group of format 3 sends no vector. `TestKnownIssueEarlierRelayKeepsOnlyOneOfTwoConcurrentSeals` shows the effect.
 
-The seal of a deletion or a sign-up has no branch, so it supersedes a lost takedown: `TestKnownIssueDeletionSupersedesTheTakedownInALateSeal`. A branch for those is untried.
-Relays would keep a deleted account's seals, and the host would refuse to create it again, for as long as any relay is missing.
+The seal of a sign-up has no branch, so it supersedes a lost takedown: `TestKnownIssueSignUpSupersedesTheTakedownInALateSeal`. A branch for it is untried.
+[Deletions](deletion-supersedes-late-takedown.md) have one.
 
 **Tests.** `TestSecondRestoreWithoutARelayKeepsAChangeAfterTheFirst`, `TestRestoreKeepsAChangeAfterARebootWithoutARelay`, `TestRelayKeepsALostSealAfter128Changes`,
 `TestLateSealIsMergedAfterManyStarts`, `TestRelayKeepsEachSealThatNoOtherSupersedes`.

@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -125,16 +126,54 @@ func TestKnownIssueEarlierRelayKeepsOnlyOneOfTwoConcurrentSeals(t *testing.T) {
 	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
 }
 
-// The seal of a deletion is in no branch, so it supersedes the relay's.
-func TestKnownIssueDeletionSupersedesTheTakedownInALateSeal(t *testing.T) {
+func TestDeletionKeepsTheTakedownInALateSeal(t *testing.T) {
 	f := newMergeFixture(t, 1)
+	f.post(f.alice)
 	f.setAlicesTakedown(true)
 	f.restoreWithLateRelay(func() {
 		f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
 	})
+	f.expectDeletionWithTakedown()
+	f.recoveryTimeout = 0
+	f.restore()
+	f.expectDeletionWithTakedown()
+}
+
+func TestRestoreMergesADeletionWithAConcurrentTakedown(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	f.postAfterLostTakedown()
+	f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
+	f.replaceDisks()
+	f.intercept.Store(nil)
+	f.cluster.Start()
+	f.expectDeletionWithTakedown()
+}
+
+func (f *restoreFixture) expectDeletionWithTakedown() {
+	f.Helper()
+	if account := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID); !account.Deleted || !account.Takendown || account.Commit.Defined() {
+		f.Errorf("deleted = %t, takendown = %t, rev = %s; expected both, and no commit", account.Deleted, account.Takendown, account.Rev)
+	}
+}
+
+// The seal of a sign-up is in no branch, so it supersedes the relay's.
+func TestKnownIssueSignUpSupersedesTheTakedownInALateSeal(t *testing.T) {
+	f := newMergeFixture(t, 1)
+	moved := f.moveAccount(f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL)))
+	f.query(f.alice.Client, getCredentials, nil) // It records the departure.
+	f.saveBackup()
+	f.setAlicesTakedown(true)
+	f.restoreWithLateRelay(func() {
+		f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
+		f.createIncomingAccount(moved, f.host)
+	})
+	account := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID)
+	if account.Deleted {
+		t.Fatal("the new account is deleted")
+	}
 	var violation error
-	if !f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Takendown {
-		violation = fmt.Errorf("%s would be created again without its takedown", f.alice.DID)
+	if !account.Takendown {
+		violation = fmt.Errorf("%s was created again without its takedown", f.alice.DID)
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -39,7 +39,7 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	if err := cmp.Or(err, readErr); err != nil {
 		return nil, err
 	}
-	isInterim := mayLackSeal && change.Current.Version != 0 && !change.Current.Deleted && !change.Account.Deleted
+	isInterim := mayLackSeal && change.Current.Version != 0 && !change.Current.Deleted && !(change.Account.Deleted && change.IsDerived)
 	if isInterim {
 		if change.DeferSeal(); change.IsDerived && !previous.IsInterim() {
 			return nil, nil

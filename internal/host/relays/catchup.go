@@ -203,7 +203,13 @@ func (c *comparison) noteSeal(ctx context.Context, listed hostapi.ListedSeal, li
 	if err != nil || stored.Reflects(seal) {
 		return err
 	}
-	return c.mergeSeal(ctx, listed.DID, seal)
+	// The commits of an account that stays deleted must not be recovered.
+	if account := c.Store.GetRepo(listed.DID); account != nil && account.Deleted && stored.IsInterim() {
+		if stored, err = c.Store.ReadSeal(account.Account); err == nil {
+			err = c.mergeSeal(ctx, listed.DID, stored)
+		}
+	}
+	return errors.Join(err, c.mergeSeal(ctx, listed.DID, seal))
 }
 
 // mergeSeal repeats the merge without the seals that seal reflects, because the merge of a small seal reflects its full form.

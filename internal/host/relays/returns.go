@@ -21,7 +21,7 @@ type returnKey struct {
 }
 
 func buildReturnKey(deletion, arrival *state.Seal) returnKey {
-	return returnKey{deletion.Account.DID, deletion.GetVersion().Base, arrival.GetArrivalTime()}
+	return returnKey{deletion.Account.DID, deletion.GetDeletionTime(), arrival.GetArrivalTime()}
 }
 
 // getCheckedReturn is the state.ReturnCheck for a commit.Change, which must not wait for the network.
@@ -71,7 +71,7 @@ func (c *comparison) fetchReturn(ctx context.Context, deletion, arrival *state.S
 	_, err = c.Directory.VisitOperations(ctx, did, func(operation plc.AcceptedOperation) {
 		hostURL, _ := netclient.NormalizeURL(operation.Data.Host()) // An invalid URL is not this host's.
 		isHosted := hostURL == c.PublicURL
-		hasReturned = hasReturned || isHosted && !wasHosted && operation.CreatedAt.After(deletion.GetVersion().Base.Time())
+		hasReturned = hasReturned || isHosted && !wasHosted && operation.CreatedAt.After(deletion.GetDeletionTime().Time())
 		wasHosted = isHosted
 	})
 	if errors.Is(err, plc.ErrNotFound) {

@@ -41,6 +41,7 @@ const (
 )
 
 const (
+	fieldDeleted     Field = "deleted"
 	fieldHandle      Field = "handle"
 	fieldPassword    Field = "password"
 	fieldHosting     Field = "hosting" // See copyHosting.
@@ -126,6 +127,9 @@ func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) er
 		return err
 	}
 	interim, changeTime := before.Interim, s.IssuedAt
+	if s.Account.Deleted {
+		return s.recordDeletion(after, interim, startTime)
+	}
 	previousLogLength := len(interim.AccessLog)
 	interim.Branches[startTime], s.IssuedAt = changeTime, previous.IssuedAt+SealTimeStep
 	if len(interim.Branches) == 1 { // Later branches stay below the lost seals that continued this one.
@@ -152,6 +156,23 @@ func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) er
 		return xrpc.Unavailable("this host has not reached one of its relays since its start, and %s has as many changes as it can merge with that relay's copy", s.Account.DID)
 	}
 	return err
+}
+
+// recordDeletion keeps only the times of takedowns. IssuedAt stays high, so that a relay of an earlier release keeps s.
+func (s *Seal) recordDeletion(details Details, previous *Interim, startTime ids.TID) (err error) {
+	interim := &Interim{SealVersion: previous.SealVersion, ChangeTimes: previous.ChangeTimes, BaseAccess: newAccessState(s.Account, details)}
+	maps.DeleteFunc(interim.ChangeTimes, func(field Field, _ ids.TID) bool {
+		return field != FieldTakendown && field != fieldTakedowns && !field.isItemOf(fieldTakedowns)
+	})
+	interim.Branches[startTime], interim.ChangeTimes[fieldDeleted] = s.IssuedAt, s.IssuedAt
+	s.Details, err = json.Marshal(Details{Takedowns: details.Takedowns, WasHosted: details.WasHosted, Interim: interim})
+	return err
+}
+
+// GetDeletionTime requires that the account of s is deleted.
+func (s *Seal) GetDeletionTime() ids.TID {
+	details, _ := s.decodeDetails() // The host has encoded them.
+	return max(details.Interim.Base, details.Interim.ChangeTimes[fieldDeleted])
 }
 
 // omitPreferenceTimes returns s.Details without the ChangeTimes of preferences.

@@ -88,11 +88,11 @@ func (h history) clone() history {
 func (m sealMerge) mergeAccounts(hasReturned ReturnCheck) (merged history, err error) {
 	if m.primary.Account.Deleted || m.secondary.Account.Deleted {
 		deletion, other := m.primary, m.secondary
-		if !deletion.Account.Deleted {
+		if !deletion.Account.Deleted || other.Account.Deleted && other.GetDeletionTime() > deletion.GetDeletionTime() {
 			deletion, other = other, deletion
 		}
-		exists := !other.Account.Deleted && other.details.Interim.Base == m.joined.Base
-		if !exists && !other.Account.Deleted && m.getChangeTime(other, FieldArrival) != 0 {
+		exists := !other.Account.Deleted && other.details.Interim.Base == m.joined.Base && m.getChangeTime(deletion, fieldDeleted) == 0
+		if !exists && !other.Account.Deleted && m.getChangeTime(other, FieldArrival) > m.getChangeTime(deletion, fieldDeleted) {
 			exists, err = hasReturned(deletion.Seal, other.Seal)
 		}
 		if !exists {
