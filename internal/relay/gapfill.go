@@ -130,7 +130,8 @@ func (r *Relay) copyExports(ctx context.Context, host hostapi.Client, gaps map[i
 		// A host that has lost commits must not replace an export that may have them.
 		if head := gaps[header.DID].head; header.Rev >= head.Rev {
 			row := recoveryRow{Rev: header.Rev, Host: head.Host, IsFuture: header.Rev.Time().After(r.node.Now().Add(maxExportRevisionLead))}
-			if err := r.storage.recovery.storeExport(header.DID, row, header.Requests, archive); err != nil {
+			log := r.storage.recovery.selectLog(gaps[header.DID].isBackfill)
+			if err := r.storage.recovery.storeExport(log, header.DID, row, header.Requests, archive); err != nil {
 				return err
 			}
 		}
@@ -166,7 +167,7 @@ func (r *Relay) handleGetRecoveryData(w http.ResponseWriter, request *http.Reque
 	case isWithheld:
 		exportHeader.Error, export.Seqs = hostapi.ErrorInactive, nil
 	case export.RequestsSeq != 0:
-		event, err := r.storage.recovery.log.Read(export.RequestsSeq)
+		event, err := r.storage.recovery.readChunk(export.RequestsSeq)
 		if err != nil {
 			return err
 		}

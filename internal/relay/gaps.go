@@ -32,6 +32,7 @@ type gap struct {
 	needsExport bool
 	// isBackfill says that the export follows the host's other gaps, because head only precedes the relay's first listing.
 	isBackfill bool
+	isDequeued bool   // selectBatch has taken it from the backlog.
 	number     uint64 // It differs between any two gaps, and is not zero.
 }
 
@@ -146,7 +147,7 @@ func (q *gapQueue) addGap(did ids.DID, added gap) gap {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if previous := q.gaps[did]; !added.needsExport {
-		added.needsExport, added.isBackfill = previous.needsExport, previous.isBackfill
+		added.needsExport, added.isBackfill, added.isDequeued = previous.needsExport, previous.isBackfill, previous.isDequeued
 	}
 	q.setGap(did, added)
 	return added
@@ -209,7 +210,7 @@ func (q *gapQueue) deferBackfills(batch map[ids.DID]gap) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for did, open := range batch {
-		if host := open.head.Host; open.isBackfill && q.gaps[did] == open {
+		if host := open.head.Host; open.isBackfill && !open.isDequeued && q.gaps[did] == open {
 			delete(batch, did)
 			delete(q.due[host], did)
 			q.backlog[host] = append(q.backlog[host], deferredGap{did, open.number})
@@ -263,7 +264,7 @@ func (q *gapQueue) selectBatch(host reposync.HostID) map[ids.DID]gap {
 	for ; len(q.due[host]) < backfillBatchSize && len(q.backlog[host]) > 0; q.backlog[host] = q.backlog[host][1:] {
 		next := q.backlog[host][0]
 		if open := q.gaps[next.did]; open.number == next.number {
-			open.isBackfill = false
+			open.isDequeued = true
 			q.gaps[next.did], q.due[host][next.did] = open, struct{}{}
 		}
 	}

@@ -34,8 +34,9 @@ const (
 // recoveryStore holds what a restored host needs to pass a gap in the relay's stream: the host's frames that the relay
 // skipped, and exports. Only that host verifies them. It is safe for concurrent use. See journal/host-restore.md.
 type recoveryStore struct {
-	log *eventlog.Log
-	db  *pebble.DB
+	// backfillLog has the exports of backfilled accounts, so that a host's first listing evicts nothing from log.
+	log, backfillLog *eventlog.Log
+	db               *pebble.DB
 
 	appendMutex sync.Mutex
 	lastSeq     int64
@@ -48,10 +49,11 @@ type recoveryStore struct {
 	bufferedBytes int
 }
 
-// recoveryRow locates a frame, or the chunks of an export, in the recovery log.
+// recoveryRow locates a frame, or the chunks of an export, in the recovery log. The seqs of backfillLog are negated,
+// so an earlier release treats such a row as expired.
 type recoveryRow struct {
 	Rev  ids.TID `json:"rev"`
-	Seqs []int64 `json:"seqs"` // Ascending, and not empty.
+	Seqs []int64 `json:"seqs"` // In log order, and not empty.
 	// Host is the source of an export. It is zero in the rows of earlier releases.
 	Host reposync.HostID `json:"host,omitempty"`
 	// IsFuture means that Rev was ahead of the clock, as an import's can be. Its host may continue below it.
@@ -73,15 +75,21 @@ func buildFrameKey(did ids.DID, rev ids.TID) []byte {
 }
 
 func openRecoveryStore(node *daemon.Node, db *pebble.DB, retention Retention) (*recoveryStore, error) {
-	log, err := eventlog.Open(eventlog.Options{
+	options := eventlog.Options{
 		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "recovery"), DisableTail: true,
 		RetentionBytes: retention.Bytes / recoveryRetentionDivisor, RetentionAge: retention.Age,
-	})
+	}
+	log, err := eventlog.Open(options)
 	if err != nil {
 		return nil, err
 	}
+	options.Dir = node.FS.PathJoin(node.DataDir, "recovery-backfill")
+	backfillLog, err := eventlog.Open(options)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	// With the time as its base, no seq names a second event after the loss of the log.
-	return &recoveryStore{log: log, db: db, lastSeq: max(log.LastSeq(), node.Now().UnixMicro())}, nil
+	return &recoveryStore{log: log, backfillLog: backfillLog, db: db, lastSeq: max(log.LastSeq(), backfillLog.LastSeq(), node.Now().UnixMicro())}, nil
 }
 
 // addFrame implements reposync.Config.OnSkippedFrame.
@@ -117,18 +125,18 @@ func (s *recoveryStore) flushFrames() error {
 	s.bufferMutex.Unlock()
 	rows := make(map[string]recoveryRow, len(frames))
 	for _, frame := range frames {
-		seq, err := s.appendChunk(frame.data)
+		seq, err := s.appendChunk(s.log, frame.data)
 		if err != nil {
 			return err
 		}
 		rows[string(buildFrameKey(frame.did, frame.rev))] = recoveryRow{Rev: frame.rev, Seqs: []int64{seq}}
 	}
-	return s.commitRows(rows)
+	return s.commitRows(s.log, rows)
 }
 
 // storeExport replaces the account's export with the current section of archive, unless the retained one is from
 // row.Host and above row.Rev. The export of an inactive account can be above the relay's head.
-func (s *recoveryStore) storeExport(did ids.DID, row recoveryRow, requests []byte, archive *hostapi.SectionReader) error {
+func (s *recoveryStore) storeExport(log *eventlog.Log, did ids.DID, row recoveryRow, requests []byte, archive *hostapi.SectionReader) error {
 	const chunkBytes = 256 << 10
 	later, _, err := s.findData(hostapi.RecoveryRange{DID: did, Since: row.Rev})
 	if err != nil {
@@ -147,31 +155,46 @@ func (s *recoveryStore) storeExport(did ids.DID, row recoveryRow, requests []byt
 			return fmt.Errorf("the export of %s is empty", did)
 		case len(chunk) == 0:
 			if len(requests) > 0 && len(requests) <= hostapi.MaxChunkBytes/2 { // They must fit in a header again.
-				if row.RequestsSeq, err = s.appendChunk(requests); err != nil {
+				if row.RequestsSeq, err = s.appendChunk(log, requests); err != nil {
 					return err
 				}
 			}
-			return s.commitRows(map[string]recoveryRow{string(buildExportKey(did)): row})
+			return s.commitRows(log, map[string]recoveryRow{string(buildExportKey(did)): row})
 		}
-		seq, err := s.appendChunk(chunk)
+		seq, err := s.appendChunk(log, chunk)
 		if row.Seqs = append(row.Seqs, seq); err != nil || !s.isRetained(row) {
 			return err // An export that exceeds the retention has expired already.
 		}
 	}
 }
 
-func (s *recoveryStore) appendChunk(chunk []byte) (seq int64, err error) {
+func (s *recoveryStore) appendChunk(log *eventlog.Log, chunk []byte) (seq int64, err error) {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	s.lastSeq++
-	return s.lastSeq, s.log.Append(eventlog.Event{Seq: s.lastSeq, Payload: chunk})
+	if seq = s.lastSeq; log == s.backfillLog {
+		seq = -seq
+	}
+	return seq, log.Append(eventlog.Event{Seq: s.lastSeq, Payload: chunk})
 }
 
-func (s *recoveryStore) commitRows(rows map[string]recoveryRow) error {
+func (s *recoveryStore) selectLog(isBackfill bool) *eventlog.Log {
+	if isBackfill {
+		return s.backfillLog
+	}
+	return s.log
+}
+
+// readChunk takes a seq that appendChunk has returned.
+func (s *recoveryStore) readChunk(seq int64) (eventlog.Event, error) {
+	return s.selectLog(seq < 0).Read(max(seq, -seq))
+}
+
+func (s *recoveryStore) commitRows(log *eventlog.Log, rows map[string]recoveryRow) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	if err := s.log.Commit(); err != nil {
+	if err := log.Commit(); err != nil {
 		return err
 	}
 	s.rowMutex.RLock()
@@ -187,7 +210,10 @@ func (s *recoveryStore) commitRows(rows map[string]recoveryRow) error {
 	return batch.Commit(pebble.Sync)
 }
 
-func (s *recoveryStore) isRetained(row recoveryRow) bool { return row.Seqs[0] > s.log.TrimmedSeq() }
+func (s *recoveryStore) isRetained(row recoveryRow) bool {
+	seq := row.Seqs[0]
+	return max(seq, -seq) > s.selectLog(seq < 0).TrimmedSeq()
+}
 
 func (s *recoveryStore) scanRows(prefix []byte, visit func(key []byte, row recoveryRow) error) error {
 	return store.Scan(s.db, store.PrefixBounds(prefix), func(key, value []byte) error {
@@ -235,7 +261,7 @@ func (s *recoveryStore) findSkippedRev(did ids.DID, headRev ids.TID) (skippedRev
 func (s *recoveryStore) writeSection(output *hostapi.SectionWriter, header hostapi.SectionHeader, seqs []int64) error {
 	_ = output.BeginSection(header) // A SectionWriter repeats its first error.
 	for _, seq := range seqs {
-		event, err := s.log.Read(seq)
+		event, err := s.readChunk(seq)
 		if err != nil {
 			return err
 		}
@@ -248,17 +274,17 @@ func (s *recoveryStore) writeSection(output *hostapi.SectionWriter, header hosta
 
 // run stores the buffered frames and applies the retention, each second and once ctx is canceled.
 func (s *recoveryStore) run(ctx context.Context) error {
-	var trimmedSeq int64
+	var trimmedSeqs [2]int64
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return s.flushFrames()
 		}
-		err := errors.Join(s.flushFrames(), s.log.Sync())
-		if err == nil && trimmedSeq != s.log.TrimmedSeq() {
-			trimmedSeq = s.log.TrimmedSeq()
-			err = errors.Join(s.log.RemoveSpares(), s.deleteExpiredRows())
+		err := errors.Join(s.flushFrames(), s.log.Sync(), s.backfillLog.Sync())
+		if current := [2]int64{s.log.TrimmedSeq(), s.backfillLog.TrimmedSeq()}; err == nil && trimmedSeqs != current {
+			trimmedSeqs = current
+			err = errors.Join(s.log.RemoveSpares(), s.backfillLog.RemoveSpares(), s.deleteExpiredRows())
 		}
 		if err != nil {
 			return fmt.Errorf("the recovery log: %w", err)

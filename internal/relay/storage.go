@@ -198,7 +198,7 @@ func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventl
 }
 
 func (s *storage) close() error {
-	return errors.Join(s.log.Close(), s.recovery.log.Close(), s.db.Close(), s.witness.Close())
+	return errors.Join(s.log.Close(), s.recovery.log.Close(), s.recovery.backfillLog.Close(), s.db.Close(), s.witness.Close())
 }
 
 // LoadHead implements reposync.Sink.
