@@ -219,6 +219,7 @@ func TestFramesBehindTrimmedOnesAreCopied(t *testing.T) {
 }
 
 // Another member has the same sink, and its own disk.
+// The successors of a split also start with the stored cursors and no spool.
 func TestKnownIssueNewLeaderLacksASpooledBacklog(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {

@@ -24,6 +24,10 @@ const (
 	// Each frame follows a header: a length of headerLengthBytes, and the frame's #announcement.
 	headerLengthBytes = 2
 	maxHeaderBytes    = 256
+
+	// replayTimeout bounds how long restored frames wait for their relay to repeat the frames that precede them.
+	replayTimeout      = 5 * time.Second
+	replayPollInterval = 20 * time.Millisecond
 )
 
 // retainedFile is a file that an earlier engine has left.
@@ -157,6 +161,7 @@ func (s *spool) queueRetainedFrames(frames []retainedFrame, ticket barrierTicket
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	src, barriers := s.restored, make(map[*source]pendingBarrier)
+	lastSeqs := make(map[*source]int64)
 	for _, frame := range frames {
 		summary, relay := &frame.summary, frame.location.file.source
 		if !summary.DID.IsPLC() || !s.config.Slots.Contains(summary.DID.Slot()) || !s.memory.TryAcquire(src.url, deferredOverheadBytes) {
@@ -173,12 +178,33 @@ func (s *spool) queueRetainedFrames(frames []retainedFrame, ticket barrierTicket
 			rev: summary.Rev, commit: summary.Commit, receipt: claim, sizeBytes: frame.sizeBytes, opCount: summary.OpCount, spooled: frame.location.addReference(),
 		}, true)
 		pending.deferred = append(pending.deferred, entry)
-		barriers[relay] = pending
+		barriers[relay], lastSeqs[relay] = pending, max(lastSeqs[relay], summary.Seq)
 	}
-	for _, pending := range barriers {
+	for relay, pending := range barriers {
 		s.finish(receipt{span: pending.span})
-		s.spawn(func(ctx context.Context) error { return s.ingestion.passBarrier(ctx, pending, nil) })
+		s.spawn(func(ctx context.Context) error {
+			if err := s.waitForReplay(ctx, relay, lastSeqs[relay]); err != nil {
+				return err
+			}
+			return s.ingestion.passBarrier(ctx, pending, nil)
+		})
 	}
+}
+
+// waitForReplay returns once relay has delivered lastSeq or lost the cursor, or after replayTimeout. The spool may have
+// only the newest frames of a queue, which would open a gap before that. core.mu is not held.
+func (s *spool) waitForReplay(ctx context.Context, relay *source, lastSeq int64) error {
+	for deadline := time.Now().Add(replayTimeout); time.Now().Before(deadline); {
+		var isDone bool
+		s.withLock(func() { isDone = relay.seq != nil && *relay.seq >= lastSeq || !relay.health.eventsLostAt.IsZero() })
+		if isDone {
+			break
+		}
+		if err := sleep(ctx, replayPollInterval, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *spool) hasRestoredFrames(entry *repoEntry) bool {

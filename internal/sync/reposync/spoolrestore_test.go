@@ -2,12 +2,15 @@ package reposync
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 func (s *overloadSimulation) restartEngine() {
@@ -83,6 +86,29 @@ func TestRestartKeepsASpooledBacklog(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestRestoredFramesWaitForADelayedSubscription(t *testing.T) {
+	t.Parallel()
+	if err := findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) {
+		s.expireFrames(freshnessTarget)
+		s.stop()
+		s.alterSpoolFiles(func(content []byte) []byte { // As after selectOverflow, only the newest frames are spooled.
+			for keptBytes := len(content) / 4; len(content) > keptBytes; {
+				headerBytes := headerLengthBytes + int(binary.BigEndian.Uint16(content))
+				_, sizeBytes, _ := stream.Peek(content[headerLengthBytes:headerBytes])
+				content = content[headerBytes+sizeBytes:]
+			}
+			return content
+		})
+		for _, relay := range s.relays {
+			relay.update(func() { relay.trimmedSeq, relay.expiringSeq, relay.stalledCount = 0, 0, len(relay.cursors)+1 })
+			time.AfterFunc(2*time.Second, func() { relay.update(func() { relay.stalledCount = 0 }) })
+		}
+		s.startEngine(false)
+	}); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -1,0 +1,16 @@
+# A restarted view fetched repositories whose commits its relay retained
+
+**Found by** an independent, model-run test of the fix in [restart-discards-spooled-backlog.md](restart-discards-spooled-backlog.md), which caused it.
+
+**Symptom.** If its subscription took over 300 ms to deliver, a restarted view fetched each backlogged repository from its host.
+
+**Cause.** The spool may have only the newest frames of a queue. They were verified at once, and opened a gap before the relay had repeated the earlier ones.
+
+**Fix.** Restored frames wait until their relay has repeated the last of them or has lost the cursor, for at most 5 s.
+
+**Cost.** If that relay is down, the backlogged accounts resume 5 s later. After a longer outage, a gap before the restored frames is still repaired from the host.
+
+**Test.** `TestRestoredFramesWaitForADelayedSubscription`.
+
+**Open, not attempted.** The same test found that the successors of a split inherit the cursors without the spool, like a new leader
+(`TestKnownIssueNewLeaderLacksASpooledBacklog`).
