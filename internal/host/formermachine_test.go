@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -59,5 +60,63 @@ func TestSingleHostOnItsFormerMachineCatchesUpFromALateRelay(t *testing.T) {
 			f.expectHead(f.alice, last)
 			f.expectHead(bob, interim)
 		})
+	}
+}
+
+// runOnSecondMachine calls write on a copy of the host's disk, stops the relay, and starts the host on its former disk.
+func (f *restoreFixture) runOnSecondMachine(write func()) {
+	member := f.cluster.Members[0]
+	f.check(member.Stop())
+	formerMachine := member.Config
+	member.Config.DataDir, member.Config.WitnessDir = filepath.Join(f.TempDir(), "data"), filepath.Join(f.TempDir(), "witness")
+	f.check(os.CopyFS(member.Config.DataDir, os.DirFS(formerMachine.DataDir)))
+	f.cluster.Start()
+	write()
+	f.waitForRelayCursor()
+	f.check(member.Stop())
+	f.check(f.relayInstance.Stop())
+	member.Config = formerMachine
+	f.cluster.Start()
+}
+
+func TestBusyHostOnItsFormerMachineCatchesUp(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob := f.host.CreateAccount("bob")
+	last := f.post(f.alice)
+	f.runOnSecondMachine(func() { last = f.post(f.alice) })
+	minimumSeq := time.Now().UnixMicro()
+	f.relayInstance.Start()
+	store := f.host.Service.GetBackend().Store
+	daemontest.WaitUntil(t, "the later commit is recovered", func() error {
+		f.post(bob)
+		if rev := store.GetRepo(f.alice.DID).Rev; rev != last.Commit.Rev {
+			return fmt.Errorf("rev = %s, expected %s", rev, last.Commit.Rev)
+		}
+		return nil
+	})
+	if seq := store.Group.GetNextSeq(); seq < minimumSeq {
+		t.Errorf("next seq = %d, expected at least %d", seq, minimumSeq)
+	}
+}
+
+func TestHostOnItsFormerMachineDefersALostRotation(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	initialCount := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).RecordCount
+	last := f.post(f.alice)
+	f.runOnSecondMachine(func() {
+		f.check(f.call(f.alice.Client, "social.mumble.server.rotateSigningKey", nil))
+		last = f.post(f.alice)
+		f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
+	})
+	f.check(f.call(f.host.API.XRPC, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID}))
+	store := f.host.Service.GetBackend().Store
+	if rev := store.GetRepo(f.alice.DID).Rev; rev > last.Commit.Rev {
+		t.Fatalf("rev = %s, which supersedes the relay's %s", rev, last.Commit.Rev)
+	}
+	f.relayInstance.Start()
+	f.waitForMetadataDeletion("seal deferral")
+	daemontest.WaitUntil(t, "the account accepts writes", func() error { return f.tryPost(f.alice) })
+	if recordCount := store.GetRepo(f.alice.DID).RecordCount; recordCount != initialCount+3 {
+		t.Errorf("RecordCount = %d, expected %d", recordCount, initialCount+3)
 	}
 }

@@ -105,7 +105,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	proxy.Register(b, config.ViewURL)
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
 		func() float64 { return float64(store.CountRepos()) })
-	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL), relays: relayService}, nil
+	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL, relayService.FailDiskCheck), relays: relayService}, nil
 }
 
 // Ready implements daemon.Service.

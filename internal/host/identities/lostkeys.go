@@ -43,13 +43,16 @@ func (s *Service) findLostKey(account *state.Repo, resolved identity.Identity) s
 
 // resumeLostRotation makes the result of findLostKey the pending key, and lifts a fence that has no other reason.
 // It does not while a relay that has not been compared may have commits, which a new head would supersede.
-func (s *Service) resumeLostRotation(account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
+func (s *Service) resumeLostRotation(ctx context.Context, account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
 	mustStayFenced := func(account *state.Repo) bool {
 		return account.Fenced && (account.OtherHost != s.PublicURL || needsActivation(account) || s.hasPlaceholderHead(account))
 	}
 	key := s.findLostKey(account, resolved)
 	if !key.Defined() || mustStayFenced(account) {
 		return account, nil
+	}
+	if err := s.failDiskCheck(ctx); err != nil { // The key is evidence of an old disk.
+		return nil, err
 	}
 	if mayLackSeal, err := s.Store.MayLackSeal(account.DID); mayLackSeal || err != nil {
 		return account, err

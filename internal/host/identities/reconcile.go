@@ -38,7 +38,7 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 	account := s.Store.GetRepo(did) // Before the identity, which then has every key that account has finished with.
 	resolved, history, err := s.resolveWithKeyHistory(ctx, account)
 	if err == nil {
-		account, err = s.resumeLostRotation(account, resolved)
+		account, err = s.resumeLostRotation(ctx, account, resolved)
 	}
 	if err != nil {
 		return nil, err

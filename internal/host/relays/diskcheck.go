@@ -49,6 +49,15 @@ func (s *Service) repeatDiskCheck(ctx context.Context) error {
 		return nil
 	}
 	s.Logger.Error("a relay that did not respond at the start has later events than this disk, and will be compared with it")
+	return s.FailDiskCheck(ctx)
+}
+
+// FailDiskCheck ends an incomplete disk check as if a relay were ahead. It does nothing once every relay has responded.
+func (s *Service) FailDiskCheck(ctx context.Context) error {
+	check := s.incompleteDiskCheck.Load()
+	if check == nil {
+		return nil
+	}
 	err := s.beginLateRecovery(ctx, new(state.Command), check.startedAt)
 	if err == nil {
 		s.incompleteDiskCheck.Store(nil)

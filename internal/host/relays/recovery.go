@@ -77,6 +77,7 @@ func (s *Service) beginRecovery(ctx context.Context, startedAt time.Time) error 
 
 // beginLateRecovery executes command, with the rows that make CheckUnconfirmedRelays compare every relay.
 func (s *Service) beginLateRecovery(ctx context.Context, command *state.Command, startedAt time.Time) error {
+	command.MinSeq = s.Committer.Clock.Now().UnixMicro() // As in beginRecovery. checkUnconfirmedRelay relies on it too.
 	command.BeginSealDeferral(startedAt)
 	if err := s.markUnconfirmed(command, startedAt); err != nil {
 		return err
