@@ -86,3 +86,21 @@ func TestLateRelayCompletesOrHidesTheCopyOfAnAccountThatLeftMeanwhile(t *testing
 		})
 	}
 }
+
+func TestSecondRestoreKeepsTheCopyOfADepartedAccountIncomplete(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, rotationKey := f.signUpWithKey("bob")
+	f.saveBackup()
+	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+	f.withholdCommits()
+	for index, otherHost := range []string{"https://first.test", "https://second.test"} {
+		f.publishUpdate(bob, rotationKey, func(data plc.Data) plc.Data { return data.WithHost(otherHost) })
+		f.check(f.call(f.host.API.XRPC, "com.atproto.identity.refreshIdentity", object{"identifier": bob.DID}))
+		f.replaceDisks()
+		f.cluster.Start()
+		store := f.host.Service.GetBackend().Store
+		if lacksCommits, err := store.LacksCommits(store.GetRepo(bob.DID)); !lacksCommits {
+			t.Fatalf("LacksCommits = false, %v after restore %d", err, index+1)
+		}
+	}
+}

@@ -32,6 +32,8 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 		return host.Open(node, config)
 	}))
 	f.alice, _ = f.signUpWithKey("alice")
+	revived, _ := f.signUpWithKey("carol")
+	deleted, _ := f.signUpWithKey("dave")
 	backupDirectory := t.TempDir()
 	f.restartWith(func() {
 		f.check(os.CopyFS(backupDirectory, os.DirFS(f.host.Config.DataDir)))
@@ -40,6 +42,8 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 	relayClient := hostapi.NewClient(f.host.API.XRPC.HTTP, relayURL)
 	bob := f.host.CreateAccount("bob")
 	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
+	f.callAsAdministrator("deleteAccount", object{"did": revived.DID})
+	f.callAsAdministrator("deleteAccount", object{"did": deleted.DID})
 	f.check(f.call(f.alice.Client, changePassword, object{"password": testPassword, "newPassword": newPassword}))
 	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
 	daemontest.WaitUntil(t, "the relay has every seal", func() error {
@@ -54,6 +58,7 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 		f.host.SimulateReboot()
 		f.host.Config.DataDir, isUpgraded = backupDirectory, false
 	})
+	last := f.post(revived)
 	f.restartWith(func() { isUpgraded = true })
 	daemontest.WaitUntil(t, "the password and the sign-up are recovered", func() error {
 		if _, err := f.host.API.GetLatestCommit(t.Context(), bob.DID); err != nil {
@@ -61,4 +66,14 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 		}
 		return f.call(f.host.API.XRPC, "com.atproto.server.createSession", object{"identifier": f.alice.DID, "password": newPassword})
 	})
+	store := f.host.Service.GetBackend().Store
+	daemontest.WaitUntil(t, "a new seal supersedes the deletion", func() error {
+		sealedAt, err := store.ReadSealTime(revived.DID)
+		if err == nil && sealedAt < last.Commit.Rev {
+			return fmt.Errorf("sealedAt = %s, expected at least %s", sealedAt, last.Commit.Rev)
+		}
+		return err
+	})
+	f.expectHead(revived, last)
+	f.expectStatus(deleted.DID, hostapi.StatusDeleted)
 }

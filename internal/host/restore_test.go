@@ -140,14 +140,14 @@ func (f *restoreFixture) restore() {
 	f.cluster.Start()
 }
 
-func (f *restoreFixture) expectHead(account *hosttest.Account, expected hosttest.WriteResult) {
+func (f *fixture) expectHead(account *hosttest.Account, expected hosttest.WriteResult) {
 	f.Helper()
 	if head, _ := f.verifyExport(account); head.CID != expected.Commit.CID {
 		f.Errorf("%s has revision %s, expected %s", account.Handle, head.Commit.Rev, expected.Commit.Rev)
 	}
 }
 
-func (f *restoreFixture) callAsAdministrator(nsid string, input any) {
+func (f *fixture) callAsAdministrator(nsid string, input any) {
 	f.Helper()
 	f.check(f.call(f.newAdminClient(f.host), "com.atproto.admin."+nsid, input))
 }

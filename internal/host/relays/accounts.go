@@ -38,12 +38,22 @@ func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*
 		if change.IsRecovery = true; err != nil || combined == nil {
 			return cmp.Or(err, errUnchanged)
 		}
+		if c.isSupersededDeletion(change.Current, combined) {
+			change.DeferSeal() // It replaces the deletion at the relays.
+			return nil
+		}
 		return modify(change, combined)
 	})
 	if errors.Is(err, errUnchanged) {
 		return nil
 	}
 	return err
+}
+
+// isSupersededDeletion reports whether the account was written after the deletion in seal and before this recovery began,
+// as after the rollback of an upgrade.
+func (c *comparison) isSupersededDeletion(current *state.Repo, seal *state.Seal) bool {
+	return seal.Account.Deleted && seal.Precedes(current.Rev) && c.isLate && current.Rev.Time().Before(c.startedAt)
 }
 
 // combineWithStored returns nil if account reflects seal.
@@ -115,7 +125,7 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	// The fence is atomic with the seal, whose Rev a later pass would not compare.
 	storedRev := max(current.Rev, current.RevisionFloor)
 	lacksCommits := c.provenRevs[change.DID] > storedRev || lacksImport(current, seal) || lacksLaterImport
-	if lacksCommits && !hasLeft(account) || getDepartureRev(seal) > storedRev {
+	if lacksCommits && !hasLeft(account) || seal.Account.IsDesynchronized && lacksImport(current, seal) || getDepartureRev(seal) > storedRev {
 		c.Store.FenceIncomplete(change.Command, current.Commit)
 	}
 	change.PublishHead = current.Status() != "" && account.Status() == "" && current.CommitSeq == 0
