@@ -15,7 +15,7 @@ departure, so it continued from its old head. That change is reverted.
 
 **Fix.** The host reads the same documents in both histories, so it asks the former host. An arrival stores the replaced document's host and key, and the
 imported revision. That document still fences. The fence ends when the document names this host and its key again, no third document was read
-in between, and the former host reports no later revision, or no account.
+in between, and the former host reports no later revision.
 
 **Cost.** One row for each `did:web` account, and a request a minute to the former host while it is fenced in this way. Writes resume at the next periodic check.
 

@@ -68,6 +68,16 @@ func TestCommitOfTheFormerHostKeepsTheFenceOfItsDocument(t *testing.T) {
 	m.expectError(m.tryPost(m.destination), "AccountMigrated")
 }
 
+func TestMissingAccountOnTheFormerHostKeepsTheFenceOfItsDocument(t *testing.T) {
+	m := completeWebMove(t)
+	m.serveToNewHost(m.formerDocument)
+	m.check(m.call(m.source.Client, activateAccount, nil))
+	m.post(m.source.Account)
+	m.callAsAdministrator("deleteAccount", object{"did": m.source.DID})
+	m.serveToNewHost(m.newDocument)
+	m.expectError(m.tryPost(m.destination), "AccountMigrated")
+}
+
 // newHost has the same input as at the end of TestCommitOfTheFormerHostKeepsTheFenceOfItsDocument.
 func TestKnownIssueCachedDocumentFencesAnAccountWhoseFormerHostIsDown(t *testing.T) {
 	m := completeWebMove(t)
@@ -101,6 +111,7 @@ func TestFormerCopyOfAWebAccountIsErased(t *testing.T) {
 	m.serveToNewHost(m.formerDocument)
 	m.expectNotErased(m.newHost, m.source.DID, getTimeAfterWebRetention()) // It has the only copy.
 	m.serveToNewHost(m.newDocument)
+	m.check(m.call(m.destination.Client, activateAccount, nil))
 	m.post(m.destination)
 }
 

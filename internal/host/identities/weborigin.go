@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
@@ -66,7 +65,7 @@ func (s *Service) deleteOutdatedWebOrigin(change *commit.Change) error {
 }
 
 // isWebOriginUnchanged reports whether only the document of the webOrigin has fenced the account, and its host confirms
-// that it has no commit after the imported one.
+// that it has no commit after the imported one. RepoNotFound confirms nothing: it also follows a deletion or a lost disk.
 func (s *Service) isWebOriginUnchanged(ctx context.Context, account *state.Repo) (bool, error) {
 	origin, err := s.findWebOrigin(account.Account)
 	if origin == nil || origin.Host == s.PublicURL {
@@ -75,5 +74,5 @@ func (s *Service) isWebOriginUnchanged(ctx context.Context, account *state.Repo)
 	requestContext, cancel := context.WithTimeout(ctx, webOriginTimeout)
 	defer cancel()
 	rev, err := transfer.FetchRevision(requestContext, s.Backend, account.DID, origin.Host)
-	return err == nil && rev <= origin.ImportedRev || xrpc.HasErrorName(err, "RepoNotFound"), ctx.Err()
+	return err == nil && rev <= origin.ImportedRev, ctx.Err()
 }
