@@ -53,7 +53,7 @@ func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*
 // isSupersededDeletion reports whether the account was written after the deletion in seal and before this recovery began,
 // as after the rollback of an upgrade.
 func (c *comparison) isSupersededDeletion(current *state.Repo, seal *state.Seal) bool {
-	return seal.Account.Deleted && seal.Precedes(current.Rev) && c.isLate && current.Rev.Time().Before(c.startedAt)
+	return seal.Account.Deleted && seal.Precedes(current.Rev) && current.Rev.Time().Before(c.unconfirmedSince)
 }
 
 // combineWithStored returns nil if account reflects seal.
