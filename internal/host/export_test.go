@@ -19,3 +19,8 @@ func (h *Host) GetGroup() *replication.Group { return h.backend.Store.Group }
 
 // GetBackend returns the components below the endpoints.
 func (h *Host) GetBackend() *backend.Backend { return h.backend }
+
+// CheckWebIdentities runs the periodic check of did:web documents.
+func (h *Host) CheckWebIdentities(ctx context.Context) error {
+	return h.identities.CheckWebIdentities(ctx)
+}

@@ -120,6 +120,14 @@ func TestCurrentDocumentEndsTheFenceOfACachedOne(t *testing.T) {
 	}
 }
 
+func TestPeriodicCheckEndsTheFenceOfACachedDocument(t *testing.T) {
+	f := newFixture(t)
+	account := f.createWebAccount()
+	f.refreshIdentityWith(account, account.firstDocument)
+	f.check(f.host.Service.CheckWebIdentities(t.Context()))
+	f.post(account.Account)
+}
+
 // The former document's host may have acknowledged writes while that document was published again.
 func TestReturnToTheFormerDocumentFences(t *testing.T) {
 	f := newFixture(t)

@@ -31,6 +31,13 @@ func (s *overloadSimulation) expireFrames(delay time.Duration) {
 
 func TestBacklogOutlastsTheRetentionOfTheRelays(t *testing.T) {
 	t.Parallel()
+	for _, isReplicated := range []bool{false, true} {
+		t.Run(fmt.Sprint("isReplicated=", isReplicated), func(t *testing.T) { checkExpiringBacklog(t, isReplicated) })
+	}
+}
+
+func checkExpiringBacklog(t *testing.T, isReplicated bool) {
+	t.Parallel()
 	for name, alterFetched := range map[string]func(*testing.T, []byte) []byte{
 		"honest relays": nil,
 		"one relay is silent": func(t *testing.T, _ []byte) []byte {
@@ -42,7 +49,7 @@ func TestBacklogOutlastsTheRetentionOfTheRelays(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s := newOverloadSimulation(t, 1)
+				s := newOverloadSimulation(t, 1, func(s *overloadSimulation) { s.isReplicated = isReplicated })
 				spammers := s.subjects[:4]
 				byteCount, drainTime := s.publishBeyondThePrefetchWindow(spammers)
 				s.write(2 * freshnessTarget)

@@ -44,6 +44,8 @@ type overloadSimulation struct {
 	stop       func()
 	recordCost time.Duration
 	filesystem vfs.FS // That of every engine's node.
+	// isReplicated clears Config.RetainsSpool, as an indexer with --member does.
+	isReplicated bool
 	// users write steadily, and subjects only as a scenario directs.
 	users, subjects []*hostedRepo
 	// relay publishes an event. A scenario replaces it to delay or lose events.
@@ -53,11 +55,14 @@ type overloadSimulation struct {
 	maxDelay time.Duration
 }
 
-func newOverloadSimulation(t *testing.T, seed uint64) *overloadSimulation {
+func newOverloadSimulation(t *testing.T, seed uint64, options ...func(*overloadSimulation)) *overloadSimulation {
 	s := &overloadSimulation{
 		testNetwork: &testNetwork{t: t, sink: newMemorySink(true)}, network: &virtualNetwork{},
 		directory: &virtualDirectory{identities: make(map[ids.DID]identity.Identity)},
 		random:    rand.New(rand.NewPCG(seed, 0)), issuedAt: make(map[cid.CID]time.Time), recordCost: virtualRecordCost, filesystem: vfs.NewMem(),
+	}
+	for _, applyOption := range options {
+		applyOption(s)
 	}
 	s.relay, s.sink.beforeStore = s.publish, s.delayBatch
 	s.network.bytesPerSecond.Store(20 << 20)
@@ -99,7 +104,7 @@ func (s *overloadSimulation) addAccount(h *mockHost) *hostedRepo {
 func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	node := s.network.newNode()
 	config := Config{Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
-	node.FS, config.RetainsSpool = s.filesystem, true
+	node.FS, config.RetainsSpool = s.filesystem, !s.isReplicated
 	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})
 	if err != nil {
 		s.t.Fatal(err)
