@@ -141,3 +141,20 @@ Another independent, model-run review read the changes from d298b1e to b66a00b.
 | `TestInspectionCommandsFindProblems` | As strict. With the directory stopped, a real relay applied none of 100 commits, so the failure was no missing barrier. |
 | The tests of Jetstream bursts, a mirror's lag and a reset without an address | Stricter. The expected failure needs a burst five times as large. |
 | The test of a host on an empty disk | Weaker, because its fix was reverted. It is an expected failure. |
+
+## The changes from 344db16 to 3554ae2
+
+An independent, model-run review read these, and ran the former versions of the tests with changed inputs on the new code. It made no mutations. No workload changed.
+The README's known issues name every expected failure, and no other test. The changelog's upgrade section lacked several changes of protocol and availability, and now has them.
+
+| Test | Verdict |
+|---|---|
+| The overload simulation | **Narrower**: it set `RetainsSpool` everywhere, so it no longer had a replicated indexer's configuration. Its former tests of backlogs and overload pass with that. `TestBacklogOutlastsTheRetentionOfTheRelays` now has both. |
+| `TestCurrentDocumentEndsTheFenceOfACachedOne` | **Weaker** than its expected failure: it adds a second `refreshIdentity`. The former input **still fails** until the periodic check, which took 60 s, as the manual says. Added `TestPeriodicCheckEndsTheFenceOfACachedDocument`. |
+| `TestLateSealEndsTheFenceOfALostRotation` | **Weaker** in timing: it waits for the repeated rotation. The former's immediate write **still fails**, and succeeded after 1 s in 4 of 4 runs. Kept, since no time is promised. |
+| `TestInboundListsAreIncompleteWhileAnAccountWithoutEntriesIsUnknown` | The former fails, because an author feed now has [`Mumble-Incomplete: totals`](counts-omit-unknown-accounts.md). As strict for the new behavior. |
+| The expected failures of an abort without a reported arrival, a seal's time at an earlier relay, a forgotten request ID, a spooled backlog, a Jetstream replay after two rebuilds and a contended draft | Each has a narrower input. The former inputs pass, and have plain tests. |
+| Former expected failures of eight merges and restores with a late relay, earlier preferences, a failed read of an audit log, a distant relay, a corrupt spooled frame and a Jetstream burst | The same inputs, and as strict or stricter |
+| `TestRecoverySavesThePreferencesThatItDoesNotUpload` | It now simulates a host without `preferencesTime`. The former passes, and `TestRecoveryReplacesEarlierPreferencesAfterALaterImport` has its input. |
+| `TestJetstreamResumesAfterABurstOf200000Events`, `TestJetstreamEventsKeepTheirTimesAfterMovesAndSplits`, `TestTokenize`, `mumble audit` and `mumble trace` | Stricter |
+| `gatedPartition`, other mocks, fixtures and changed signatures | No assertion changed. The former `gatedPartition` lacks `FindTakedowns`, which both real partitions have. |
