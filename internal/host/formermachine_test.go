@@ -2,14 +2,21 @@ package host_test
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 func TestSingleHostOnItsFormerMachineCatchesUp(t *testing.T) {
@@ -77,6 +84,32 @@ func (f *restoreFixture) runOnSecondMachine(write func()) {
 	f.check(f.relayInstance.Stop())
 	member.Config = formerMachine
 	f.cluster.Start()
+}
+
+// A relay stores its cursor up to a second after the events, so a stop can leave the state that this test writes.
+func TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor(t *testing.T) {
+	const newPassword = "a later password"
+	f := newRestoreFixture(t, 1)
+	last := f.post(f.alice)
+	earlierSeq := f.waitForRelayCursor()
+	f.runOnSecondMachine(func() {
+		last = f.post(f.alice)
+		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
+	})
+	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.New(slog.DiscardHandler)})
+	f.check(err)
+	cursors, err := reposync.ReadCheckpoint(db, nil, "cs/", "cs0", 2)
+	if err != nil || len(cursors) != 1 {
+		t.Fatalf("%d stored cursors, error = %v; expected 1", len(cursors), err)
+	}
+	f.check(db.Set([]byte(cursors[0].Key), strconv.AppendInt(nil, earlierSeq, 10), pebble.Sync))
+	f.check(db.Close())
+	f.relayInstance.Start()
+	daemontest.WaitUntil(t, "the later password is recovered", func() error {
+		return f.call(f.host.API.XRPC, "com.atproto.server.createSession", object{"identifier": f.alice.DID, "password": newPassword})
+	})
+	f.waitForMetadataDeletion("seal deferral")
+	f.expectHead(f.alice, last)
 }
 
 func TestBusyHostOnItsFormerMachineCatchesUp(t *testing.T) {

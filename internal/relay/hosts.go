@@ -51,6 +51,8 @@ type HostStatus struct {
 	PendingRev ids.TID `json:"pendingRev,omitzero"`
 	// SubscribedSeq, in getHostStatus, is the highest cursor that this process has subscribed with.
 	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
+	// InitialSeq, in getHostStatus, is reposync.SourceStatus.InitialSeq.
+	InitialSeq int64 `json:"initialSeq,omitempty"`
 }
 
 // HostList is one page of listHosts.
@@ -190,7 +192,7 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay does not crawl %s", hostURL)
 	}
 	status := r.describeHost(source)
-	status.PendingRev, status.SubscribedSeq = pendingRev, source.SubscribedSeq
+	status.PendingRev, status.SubscribedSeq, status.InitialSeq = pendingRev, source.SubscribedSeq, source.InitialSeq
 	return xrpc.WriteJSON(w, status)
 }
 

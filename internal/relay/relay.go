@@ -117,7 +117,11 @@ func (r *Relay) Ready() error { return errors.Join(r.identities.CheckDirectory()
 
 // Close implements daemon.Service.
 func (r *Relay) Close() error {
-	return errors.Join(r.identities.Close(), r.storage.seals.flush(), r.storage.recovery.flushFrames(), r.storage.close())
+	var err error
+	if r.engine != nil {
+		err = r.storage.storeCheckpoint(r.engine.BuildFinalCheckpoint())
+	}
+	return errors.Join(err, r.identities.Close(), r.storage.seals.flush(), r.storage.recovery.flushFrames(), r.storage.close())
 }
 
 func (r *Relay) registerEndpoints() {

@@ -238,6 +238,22 @@ func (s *storage) ScanCheckpoint(start, end string, limit int) (reposync.Checkpo
 	return reposync.ReadCheckpoint(s.db, []byte(checkpointPrefix), start, end, limit)
 }
 
+// storeCheckpoint makes entries durable outside a batch of the engine.
+func (s *storage) storeCheckpoint(entries reposync.Checkpoint) error {
+	update := s.db.NewBatch()
+	defer update.Close()
+	if err := addCheckpoint(update, entries); err != nil || update.Empty() {
+		return err
+	}
+	return update.Commit(pebble.Sync)
+}
+
+func addCheckpoint(update *pebble.Batch, entries reposync.Checkpoint) error {
+	return entries.Store([]byte(checkpointPrefix),
+		func(key, value []byte) error { return update.Set(key, value, nil) },
+		func(key []byte) error { return update.Delete(key, nil) })
+}
+
 // Submit implements reposync.Sink. It does not compare Change.Previous,
 // because the lock on the data directory rules out a second writer.
 func (s *storage) Submit(ctx context.Context, batch *reposync.Batch) (wait func(context.Context) error, err error) {
@@ -325,9 +341,7 @@ func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, fram
 		}
 		frameCount += len(change.Frames)
 	}
-	return update, frameCount, batch.Checkpoint.Store([]byte(checkpointPrefix),
-		func(key, value []byte) error { return update.Set(key, value, nil) },
-		func(key []byte) error { return update.Delete(key, nil) })
+	return update, frameCount, addCheckpoint(update, batch.Checkpoint)
 }
 
 func (s *storage) appendFrames(batch *reposync.Batch, lastSeq int64, update []byte) (err error) {

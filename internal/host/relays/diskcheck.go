@@ -31,7 +31,7 @@ func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
 		case !slices.Contains(check.pendingURLs, status.URL):
 		case status.Error != "":
 			remaining.pendingURLs = append(remaining.pendingURLs, status.URL)
-		case max(status.Seq, status.SubscribedSeq) > lastSeq: // FutureCursor resets Seq.
+		case max(status.Seq, status.SubscribedSeq, status.InitialSeq) > lastSeq: // FutureCursor and a restart lower Seq.
 			return true
 		}
 	}

@@ -101,7 +101,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
 		e.spawn(e.audit.auditGateway.Run)
 	}
-	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load(), e.unresolved.load(), e.audit.loadUnlisted()); err != nil {
+	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load(), e.unresolved.load(), e.audit.loadUnlisted(), e.ingestion.loadInitialSeqs()); err != nil {
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {

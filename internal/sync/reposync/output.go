@@ -69,6 +69,7 @@ type writer struct {
 	batchesInFlight                        int
 	dirtyCursors                           []*cursorWindow
 	dirtyQuotas                            []*accountQuota
+	dirtySources                           []*source // Those whose seq is in no batch yet.
 	cursorsWrittenAt                       time.Time
 }
 
@@ -240,6 +241,7 @@ func (out *writer) buildBatch() *pendingBatch {
 	hasQuotas := len(out.dirtyQuotas) > 0 // A cleared throttle is stored with the audit cursor that it reset.
 	if out.policy.subscribesToHosts {
 		out.hosts.addQuotas(&pending.batch)
+		out.addReceivedSeqs(&pending.batch)
 	}
 	if out.directory.cursor.isDirty || sinceCursors >= cursorInterval || hasQuotas {
 		out.addCursors(pending)

@@ -296,3 +296,18 @@ func TestRelayTakesTheSealsOfAFormerHost(t *testing.T) {
 		t.Error("OnSeal was not called with isAdmitted=false")
 	}
 }
+
+func TestRelayStoresTheReceivedSeqWithEachCommit(t *testing.T) {
+	n, account := startWithAccount(t, asRelay, withoutAudit)
+	expected := "#identity #account #commit"
+	for range 3 {
+		n.publish(account.commit(newPost()))
+		expected += " #commit"
+		n.expectRepublished(account, expected)
+		key := receivedPrefix + n.hosts[0].url
+		entries, err := n.sink.ScanCheckpoint(key, key+"\x00", 1)
+		if lastSeq := n.hosts[0].stream.getLastSeq(); err != nil || len(entries) != 1 || string(entries[0].Value) != fmt.Sprint(lastSeq) {
+			t.Fatalf("entries = %q, error = %v; expected seq %d", entries, err, lastSeq)
+		}
+	}
+}

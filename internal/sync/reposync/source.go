@@ -41,6 +41,8 @@ type ingestion struct {
 	firstCopies map[cid.CID]*input
 	verifyQueue verifyQueue
 	webBarriers *scheduler.Budget // did:web barriers in progress, by source.
+	// initialSeqs has SourceStatus.InitialSeq by URL.
+	initialSeqs map[string]int64
 }
 
 // source is a subscription: to a relay for a view, or to a host for a relay.
@@ -56,6 +58,7 @@ type source struct {
 	seq    *int64 // The last event received, or nil to subscribe at the live end.
 	// subscribedSeq is the highest cursor of any subscription, which FutureCursor does not reset.
 	subscribedSeq int64
+	isSeqDirty    bool // The source is in writer.dirtySources.
 	// resumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
 	// initialEndSeq is the source's last event at the start, once that is known.
 	resumedSeq, initialEndSeq      *int64
@@ -300,6 +303,7 @@ func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime 
 	}
 	if batch.lastSeq > 0 {
 		src.seq = new(batch.lastSeq)
+		g.output.noteReceivedSeq(src)
 		// A standard source does not say where its backlog ends, and another may lie.
 		isAfterStart := wallTime.Sub(batch.newestRev.Time()) < now.Sub(g.startedAt)
 		if isAfterStart && (src.initialEndSeq == nil || now.Sub(src.health.connectedAt) > g.config.MaxStreamLag && *src.initialEndSeq > *src.seq) {

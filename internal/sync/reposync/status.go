@@ -67,6 +67,8 @@ type SourceStatus struct {
 	PendingSeq int64 `json:"-"`
 	// SubscribedSeq is the highest cursor that this engine has subscribed with.
 	SubscribedSeq int64 `json:"-"`
+	// InitialSeq is the last seq that earlier engines had received. Events up to it need not be stored.
+	InitialSeq int64 `json:"-"`
 	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
 	ExchangeCount int64 `json:"-"`
 	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
@@ -201,6 +203,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	health, now := &src.health, time.Now()
 	status := SourceStatus{URL: src.url, Connected: health.isConnected, Demoted: health.isDemoted(now)}
 	status.PendingBytes, status.SubscribedSeq = src.inputBytes, src.subscribedSeq
+	status.InitialSeq = e.ingestion.initialSeqs[src.url]
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}

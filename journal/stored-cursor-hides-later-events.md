@@ -1,0 +1,18 @@
+# A restarted relay's cursor hid its later events from a host
+
+**Found by** an independent, model-run test of the fixes of hosts, as one timeout of `TestSingleHostOnItsFormerMachineCatchesUpFromALateRelay` under load.
+
+**Symptom.** A host on its former machine never recovered a password and a commit that its relay had.
+
+**Cause.** The host compared its last seq with the relay's cursor. That is stored up to a second after the events, and stays behind any unfinished one.
+A relay that stopped in between came back with the events and with a cursor from before them.
+
+**Fix.** A relay stores the last seq received from each host with every batch, and when it closes. It reports that as `initialSeq`, which the disk check includes.
+`subscribedSeq` could not carry it, because a host takes the events up to that as stored.
+
+**Cost.** One more key per active host in each batch, and one fsync at a stop. Skipped frames are flushed with each such batch, instead of every 100 ms.
+
+**Limits.** A relay of an earlier release reports only its cursor. A seal is synced just before its batch, so a relay that is killed between the two,
+at a machine's first event, counts as not having received it.
+
+**Tests.** `TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor`, `TestRelayStoresTheReceivedSeqWithEachCommit`.
