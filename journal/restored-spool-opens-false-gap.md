@@ -14,3 +14,7 @@
 
 **Open, not attempted.** The same test found that the successors of a split inherit the cursors without the spool, like a new leader
 (`TestKnownIssueNewLeaderLacksASpooledBacklog`).
+
+`TestKnownIssueRestartDuringARelayOutageFetchesASpooledBacklog` shows the longer outage. An account's later commits also queue behind its restored frames,
+so a forged one whose seq never arrives delays them by the whole wait (`TestKnownIssueForgedFrameInARestoredSpoolDelaysValidCommits`, in simulation only).
+No commit is lost in either case.

@@ -3,14 +3,19 @@ package reposync
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func (s *overloadSimulation) restartEngine() {
@@ -89,9 +94,9 @@ func TestRestartKeepsASpooledBacklog(t *testing.T) {
 	}
 }
 
-func TestRestoredFramesWaitForADelayedSubscription(t *testing.T) {
-	t.Parallel()
-	if err := findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) {
+// findFetchAfterDelayedSubscription restarts an engine with a partly spooled backlog, whose relays deliver nothing for delay.
+func findFetchAfterDelayedSubscription(t *testing.T, delay time.Duration) error {
+	return findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) {
 		s.expireFrames(freshnessTarget)
 		s.stop()
 		s.alterSpoolFiles(func(content []byte) []byte { // As after selectOverflow, only the newest frames are spooled.
@@ -104,12 +109,64 @@ func TestRestoredFramesWaitForADelayedSubscription(t *testing.T) {
 		})
 		for _, relay := range s.relays {
 			relay.update(func() { relay.trimmedSeq, relay.expiringSeq, relay.stalledCount = 0, 0, len(relay.cursors)+1 })
-			time.AfterFunc(2*time.Second, func() { relay.update(func() { relay.stalledCount = 0 }) })
+			time.AfterFunc(delay, func() { relay.update(func() { relay.stalledCount = 0 }) })
 		}
 		s.startEngine(false)
-	}); err != nil {
+	})
+}
+
+func TestRestoredFramesWaitForADelayedSubscription(t *testing.T) {
+	t.Parallel()
+	if err := findFetchAfterDelayedSubscription(t, 2*time.Second); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestKnownIssueRestartDuringARelayOutageFetchesASpooledBacklog(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, findFetchAfterDelayedSubscription(t, 3*replayTimeout))
+}
+
+// measureDelayAfterRestart returns the longest delay of one account's commits after a restart. With hasForgedFrame,
+// the spool has a frame of that account with a seq that its relay never reaches.
+func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		s.stop()
+		s.users = s.users[:1]
+		if account := s.users[0]; hasForgedFrame {
+			frame := []byte("forged")
+			summary := firehose.Summary{Type: firehose.TypeCommit, Seq: 1 << 40, DID: account.DID, Rev: account.Head.Commit.Rev + 1, Commit: cid.SumCBOR(frame)}
+			header := stream.AppendAnnouncement(nil, summary, len(frame))
+			file, err := s.filesystem.Create(fmt.Sprintf(retainedFileFormat, uint64(NewHostID(s.relays[1].url)), 1), vfs.WriteCategoryUnspecified)
+			if err == nil {
+				_, err = file.Write(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header, frame))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.startEngine(true)
+		s.write(freshnessTarget)
+		s.ignoreDelays()
+		s.write(3 * replayTimeout)
+		time.Sleep(replayTimeout)
+		s.expectStored(s.users...)
+		s.sink.update(func() { maxDelay = s.maxDelay })
+	})
+	return maxDelay
+}
+
+func TestKnownIssueForgedFrameInARestoredSpoolDelaysValidCommits(t *testing.T) {
+	t.Parallel()
+	if delay := measureDelayAfterRestart(t, false); delay > freshnessTarget {
+		t.Fatalf("commits took %s without a forged frame, expected at most %s", delay, freshnessTarget)
+	}
+	var violation error
+	if delay := measureDelayAfterRestart(t, true); delay > freshnessTarget {
+		violation = fmt.Errorf("commits took %s, expected at most %s", delay, freshnessTarget)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRestartKeepsValidCopiesBesideCorruptOnes(t *testing.T) {
