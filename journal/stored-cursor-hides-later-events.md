@@ -16,3 +16,4 @@ A relay that stopped in between came back with the events and with a cursor from
 at a machine's first event, counts as not having received it.
 
 **Tests.** `TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor`, `TestRelayStoresTheReceivedSeqWithEachCommit`.
+With separate processes, a busy relay that was killed 25 ms after a password change hid it in 4 of 4 runs without `initialSeq` in the check, and in 0 of 4 with it.
