@@ -94,6 +94,27 @@ Hosts take 16% more processor time at the median, and a write takes 0.7 ms longe
 One pair of `host-retry-storm` followed, and both commits passed it, with a lag of 2.0 and 2.5 ms, and 0.5 and 1.4 s lost. So on this VM it does not show the fixes' effect.
 Its replicated host took 2.1 cores before the pause in the release, and 2.9 in e021a00. A group has no second fsync, so that is not the only cause of the hosts' cost.
 
+## Sixth series: 3554ae2, on a sixth VM
+
+`distant-bulk`, with two processors for each host and four for the view.
+
+| | e71e2c6 | 3554ae2 |
+|---|---|---|
+| Freshness p50, ms | 188, 198, 205 | 169, 170, 170 |
+| Freshness p99, ms | 307, 306, 466 | 361, 288, 333 |
+| Read p99, ms | 27, 29, 154 | 39, 48, 67 |
+| Failed reads | 0, 0, 29 | 0, 0, 0 |
+| Write p50, ms | 5.9, 6.0, 6.0 | 7.1, 7.1, 7.1 |
+| Write p99, ms | 13, 12, 13 | 17, 19, 18 |
+| Cores of the hosts | 2.8, 2.7, 2.8 | 3.6, 3.6, 3.6 |
+| Cores of the relays | 1.9, 1.9, 1.9 | 2.1, 2.1, 2.0 |
+| Cores of the view | 3.6, 3.6, 3.7 | 3.7, 3.7, 3.7 |
+| Generator lag p99, ms | 2.7, 2.3, 2.5 | 2.5, 2.5, 2.5 |
+| Lost, s | 6.1, 3.8, 8.2 | 11, 11, 9.4 |
+| Runs that passed | 2 | 3 |
+
+Hosts take 29% more processor time and relays 10%, and a write takes 1.1 ms longer.
+
 ## The cause of the hosts' cost
 
 CPU profiles of one host at e71e2c6 and at 344db16, in `directory-outage`, differ by 0.85 s in the handling of requests over 7 s. Of that, 0.73 s is `HasExecuted`, which

@@ -224,7 +224,7 @@ That pair of `directory-outage` ran, by mistake, without the limit on the view's
 
 ### Traces of peak and the small nodes
 
-Four VMs with 32 cores ran nothing else. "Small" nodes have `GOMAXPROCS` 2 for a host and 4 for a view, as those workloads require. The runs without it were a mistake, and settle no threshold.
+Five VMs with 32 cores ran nothing else. "Small" nodes have `GOMAXPROCS` 2 for a host and 4 for a view, or one pinned processor, as those workloads require. The runs without it were a mistake, and settle no threshold.
 b66a00b and 344db16 have the same daemons.
 
 | VM | Workload | Commit | Small | Result | Lag | Lost, s |
@@ -232,7 +232,7 @@ b66a00b and 344db16 have the same daemons.
 | 1 | `peak` | b66a00b | | Failed: 1.1% of reads; freshness p99 886 | 24 | 21 |
 | 1 | `directory-outage`, twice | 344db16 | No | Failed: read p99 in the catch-up 56, 88 | 3.4, 7.3 | 7, 73, with the next row |
 | 1 | `host-retry-storm`, twice | 344db16 | No | Passed | 2.4, 2.3 | |
-| 1 | `host-overload`, `host-pool-overload` | b66a00b | | Both passed | 1.7, 1.9 | 1.3 |
+| 1 | `host-overload`, `host-pool-overload` | b66a00b | No | Both passed | 1.7, 1.9 | 1.3 |
 | 2 | `host-retry-storm` | e71e2c6; 344db16 | No | Failed, with a write p99 of 214; passed | 16; 2.8 | 1.4; 9.6 |
 | 2 | `directory-outage` | e71e2c6; 344db16 | No | Failed: read p99 in the catch-up 1,679 with 334 failed reads; 77 with none | 21; 2.9 | 19; 3 |
 | 2 | `peak` | 344db16 | | Failed: 118,731 reads; freshness p99 2,417 | 159 | 88 |
@@ -241,7 +241,9 @@ b66a00b and 344db16 have the same daemons.
 | 3 | `distant-bulk` | c878a95 | Yes | Passed: freshness p99 407 | 3.1 | 146 |
 | 4 | `peak` | e71e2c6 | | Failed: 30,854 reads; freshness p99 1,505, read p99 3,809 | 115 | 550 |
 | 4 | `peak` | 318e529 | | Failed: 1,781 reads; freshness p99 335, read p99 131 | 11 | 7.7 |
+| 5 | `host-overload` | 3554ae2 | Yes | Passed: normal after 13 s, and no write failed | 2.6 | At most 9.4 |
+| 5 | `host-pool-overload` | 3554ae2 | Yes | Passed; 50,911 writes failed, and the median write took 3.5 s | 4.1 | At most 9.4 |
 
-The last pair sampled `/proc` every second. At the median 77 and 76 threads were runnable on the 32 processors, of which 4.3 and 3.7 still counted as idle, and 1.5 as waiting for the disk.
+The pair on VM 4 sampled `/proc` every second. At the median 77 and 76 threads were runnable on the 32 processors, of which 4.3 and 3.7 still counted as idle, and 1.5 as waiting for the disk.
 The release had 42 seconds with a read p99 over 500 ms, several of them while the whole VM stalled. 318e529 had six, five of them at the start of the hot post, and recovered each time.
 Its hosts took 8.3 cores against 6.9, and its views 11.3 against 12.1. So processors are short, but the idle share is unexplained, and the trace does not exclude a defect at the hot post.

@@ -206,3 +206,8 @@ had not verified that account yet and had no revision to report. The checker was
 `TestInspectionCommandsFindProblems` failed once on a loaded machine: the relay had verified a post that followed the directory's SIGSTOP, and the view had not.
 A process runs until one of its threads takes the signal, so we infer that the directory still answered the relay's barrier. That was not reproduced.
 The test now waits for the stopped state before it posts. Its assertions are unchanged.
+
+## TestDamagedSpoolCostsOnlyARepair
+
+It failed a full run with "no repository was fetched". The test cut each relay's spool file in half. A listing of the files in the failing runs showed that
+the two first halves were complementary, so no frame was lost, and the view was right to fetch nothing. The test now keeps a quarter of each file, with the same assertions.

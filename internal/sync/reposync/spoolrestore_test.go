@@ -180,12 +180,13 @@ func TestRestartKeepsValidCopiesBesideCorruptOnes(t *testing.T) {
 	})
 }
 
+// Each of the two relays' files has the frames in its own order, so their first halves together can have every frame.
 func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
 	t.Parallel()
 	for name, alter := range map[string]func(s *overloadSimulation, content []byte) []byte{
-		"truncated": func(_ *overloadSimulation, content []byte) []byte { return content[:len(content)/2+1000] },
+		"truncated": func(_ *overloadSimulation, content []byte) []byte { return content[:len(content)/4+1000] },
 		"zeroed": func(_ *overloadSimulation, content []byte) []byte {
-			clear(content[len(content)/2:])
+			clear(content[len(content)/4:])
 			return content
 		},
 		"altered records": func(_ *overloadSimulation, content []byte) []byte {
