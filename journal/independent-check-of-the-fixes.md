@@ -16,5 +16,15 @@ None of those covered `did:web`, standard peers, feed generators, OAuth scopes, 
 
 A fourth check, of 65ec557, found five bugs and no loss. It added `did:web`, lying standard hosts, OAuth, app passwords, email, a feed generator, six limits, full disks,
 and the minimality of a repair among 50 repositories. At b66a00b its two histories and its search for hidden content had no violation, with no rule ignored. Of its five
-cases, one still fails: `TestKnownIssueCachedDocumentFencesAnAccount`. It restores a host only after both relays have everything, and does not cover peak rates,
+cases, one still failed there: `TestKnownIssueCachedDocumentFencesAnAccount`. It restores a host only after both relays have everything, and does not cover peak rates,
 clients, upgrades, rate limits, forks of the directory or the checking tools.
+
+A fifth check, of 344db16, found eleven bugs. It added moves, restores, labels, a comparison with a new view, and rolling upgrades from e71e2c6. At d0057a3 the scripts of
+its cases and of the fourth check's passed, and so did every history without an upgrade, with no rule ignored. Its upgrades do not judge three known bugs of e71e2c6
+while that release's nodes run. **Two of the four upgrades had a violation, and neither is explained yet:**
+
+- `mumble timeline` lacked the account's last post during a move, while the view and all hosts were still e71e2c6.
+- While two of each partition's three members were still e71e2c6, a view showed a handle of a simulated standard host that a new view found invalid.
+  The later comparisons had no difference.
+
+It does not cover peak rates, most limits, the web client or most checking tools.
