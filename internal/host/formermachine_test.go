@@ -15,8 +15,10 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestSingleHostOnItsFormerMachineCatchesUp(t *testing.T) {
@@ -96,14 +98,7 @@ func TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor(t *testing
 		last = f.post(f.alice)
 		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
 	})
-	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.New(slog.DiscardHandler)})
-	f.check(err)
-	cursors, err := reposync.ReadCheckpoint(db, nil, "cs/", "cs0", 2)
-	if err != nil || len(cursors) != 1 {
-		t.Fatalf("%d stored cursors, error = %v; expected 1", len(cursors), err)
-	}
-	f.check(db.Set([]byte(cursors[0].Key), strconv.AppendInt(nil, earlierSeq, 10), pebble.Sync))
-	f.check(db.Close())
+	f.writeRelayCursor(earlierSeq)
 	f.relayInstance.Start()
 	daemontest.WaitUntil(t, "the later password is recovered", func() error {
 		return f.call(f.host.API.XRPC, "com.atproto.server.createSession", object{"identifier": f.alice.DID, "password": newPassword})
@@ -152,4 +147,39 @@ func TestHostOnItsFormerMachineDefersALostRotation(t *testing.T) {
 	if recordCount := store.GetRepo(f.alice.DID).RecordCount; recordCount != initialCount+3 {
 		t.Errorf("RecordCount = %d, expected %d", recordCount, initialCount+3)
 	}
+}
+
+// writeRelayCursor stores seq as the cursor of the stopped relay.
+func (f *restoreFixture) writeRelayCursor(seq int64) {
+	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.New(slog.DiscardHandler)})
+	f.check(err)
+	cursors, err := reposync.ReadCheckpoint(db, nil, "cs/", "cs0", 2)
+	if err != nil || len(cursors) != 1 {
+		f.Fatalf("%d stored cursors, error = %v; expected 1", len(cursors), err)
+	}
+	f.check(db.Set([]byte(cursors[0].Key), strconv.AppendInt(nil, seq, 10), pebble.Sync))
+	f.check(db.Close())
+}
+
+func TestKnownIssueSeqJumpMakesARelaySkipASeal(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob := f.host.CreateAccount("bob")
+	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
+	f.saveBackup()
+	var relaySeq int64
+	f.runOnSecondMachine(func() {
+		for range 10 {
+			f.post(bob)
+		}
+		relaySeq = f.waitForRelayCursor()
+		f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
+	})
+	f.writeRelayCursor(relaySeq) // The stored cursor can lag by a second.
+	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": "a later password"})
+	f.check(f.cluster.Members[0].Stop())
+	f.relayInstance.Start()
+	f.cluster.Start() // Recovery advances the seq past relaySeq before the relay subscribes.
+	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+	f.restore()
+	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
 }

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
@@ -76,4 +77,64 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 	})
 	f.expectHead(revived, last)
 	f.expectStatus(deleted.DID, hostapi.StatusDeleted)
+}
+
+func TestKnownIssueSupersededDeletionSkipsCommitRecovery(t *testing.T) {
+	t.Parallel()
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
+	relayURL := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
+	}).URL
+	isUpgraded := false
+	f.host = hosttest.Wrap(t, daemontest.Start(t, "host", func(node *daemon.Node) (*host.Host, error) {
+		config := host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, CacheBytes: 16 << 20}
+		if !isUpgraded { // It has no relay, because an earlier release cannot read that relay's seals.
+			return host.OpenInFormat2(node, config)
+		}
+		config.RelayURLs = []string{relayURL}
+		return host.Open(node, config)
+	}))
+	f.alice, _ = f.signUpWithKey("alice")
+	rollbackDirectory, backupDirectory := t.TempDir(), t.TempDir()
+	f.restartWith(func() {
+		f.check(os.CopyFS(rollbackDirectory, os.DirFS(f.host.Config.DataDir)))
+		isUpgraded = true
+	})
+	relayClient := hostapi.NewClient(f.host.API.XRPC.HTTP, relayURL)
+	bob := f.host.CreateAccount("bob")
+	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
+	f.callAsAdministrator("deleteAccount", object{"did": f.alice.DID})
+	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
+	daemontest.WaitUntil(t, "the relay has every seal", func() error {
+		var status relay.HostStatus
+		err := relayClient.XRPC.Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {f.host.URL}}, &status)
+		if status.PendingGaps > 0 {
+			return fmt.Errorf("status = %+v", status)
+		}
+		return err
+	})
+	f.restartWith(func() {
+		f.host.SimulateReboot()
+		f.host.Config.DataDir, isUpgraded = rollbackDirectory, false
+	})
+	f.post(f.alice)
+	f.restartWith(func() { f.check(os.CopyFS(backupDirectory, os.DirFS(f.host.Config.DataDir))) })
+	last := f.post(f.alice)
+	expectedCount := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).RecordCount
+	f.waitForRelay(relayClient, f.alice.DID, last.Commit.CID)
+	f.restartWith(func() {
+		f.host.SimulateReboot()
+		f.host.Config.DataDir, isUpgraded = backupDirectory, true
+	})
+	daemontest.WaitUntil(t, "the sign-up is recovered", func() error {
+		_, err := f.host.API.GetLatestCommit(t.Context(), bob.DID)
+		return err
+	})
+	f.waitForMetadataDeletion("seal deferral")
+	var violation error
+	store := f.host.Service.GetBackend().Store
+	if recordCount := store.GetRepo(f.alice.DID).RecordCount; recordCount < expectedCount && f.tryPost(f.alice) == nil {
+		violation = fmt.Errorf("a write was accepted at RecordCount = %d, expected %d", recordCount, expectedCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
