@@ -8,6 +8,9 @@ The second post is lost, and the host accepts writes on the older head without l
 **Cause.** `compareHead` takes `latest` from the deletion's seal and returns at `latest.Deleted`, so it sets neither `missingRevs` nor
 `provenRevs`. `updateFromSeal` then keeps the account because of `isSupersededDeletion`.
 
-**Fix.** Open and untried. Suggested: `compareHead` treats `seal` as nil if `account != nil && isSupersededDeletion(account, seal)`.
+**Fix.** A comparison decides once, after it has read the seals, which deletions are superseded. It recovers the commits of those accounts without that seal.
+Ignoring the seal only in `compareHead` would not suffice: the signature check and `getRecoveryData` also take the account's key from it, and a deletion has none.
 
-**Test.** `TestKnownIssueSupersededDeletionSkipsCommitRecovery`, whose backup is a copy of the disk.
+**Cost.** None beyond the recovery of those commits.
+
+**Test.** `TestCommitsAfterASupersededDeletionAreRecovered`, whose backup is a copy of the disk.

@@ -13,10 +13,17 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
+	checkSecondUpgrade(t, false)
+}
+
+func TestSecondUpgradeKeepsARevivedAccountThatWritesDuringIt(t *testing.T) {
+	checkSecondUpgrade(t, true)
+}
+
+func checkSecondUpgrade(t *testing.T, writesDuringUpgrade bool) {
 	t.Parallel()
 	const newPassword = "a later password"
 	f := &fixture{TB: t, directory: identitytest.Start(t)}
@@ -62,6 +69,9 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 	last := f.post(revived)
 	f.restartWith(func() { isUpgraded = true })
 	daemontest.WaitUntil(t, "the password and the sign-up are recovered", func() error {
+		if writesDuringUpgrade {
+			last = f.post(revived)
+		}
 		if _, err := f.host.API.GetLatestCommit(t.Context(), bob.DID); err != nil {
 			return err
 		}
@@ -79,7 +89,7 @@ func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 	f.expectStatus(deleted.DID, hostapi.StatusDeleted)
 }
 
-func TestKnownIssueSupersededDeletionSkipsCommitRecovery(t *testing.T) {
+func TestCommitsAfterASupersededDeletionAreRecovered(t *testing.T) {
 	t.Parallel()
 	f := &fixture{TB: t, directory: identitytest.Start(t)}
 	relayURL := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
@@ -131,10 +141,9 @@ func TestKnownIssueSupersededDeletionSkipsCommitRecovery(t *testing.T) {
 		return err
 	})
 	f.waitForMetadataDeletion("seal deferral")
-	var violation error
-	store := f.host.Service.GetBackend().Store
-	if recordCount := store.GetRepo(f.alice.DID).RecordCount; recordCount < expectedCount && f.tryPost(f.alice) == nil {
-		violation = fmt.Errorf("a write was accepted at RecordCount = %d, expected %d", recordCount, expectedCount)
+	f.expectHead(f.alice, last)
+	f.post(f.alice)
+	if recordCount := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).RecordCount; recordCount != expectedCount+1 {
+		t.Errorf("RecordCount = %d, expected %d", recordCount, expectedCount+1)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -38,7 +38,7 @@ func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*
 		if change.IsRecovery = true; err != nil || combined == nil {
 			return cmp.Or(err, errUnchanged)
 		}
-		if c.isSupersededDeletion(change.Current, combined) {
+		if combined.Account.Deleted && !change.Current.Deleted && c.supersededDeletions[did] != nil {
 			change.DeferSeal() // It replaces the deletion at the relays.
 			return nil
 		}
@@ -48,12 +48,6 @@ func (c *comparison) updateFromSeal(did ids.DID, seal *state.Seal, modify func(*
 		return nil
 	}
 	return err
-}
-
-// isSupersededDeletion reports whether the account was written after the deletion in seal and before this recovery began,
-// as after the rollback of an upgrade.
-func (c *comparison) isSupersededDeletion(current *state.Repo, seal *state.Seal) bool {
-	return seal.Account.Deleted && seal.Precedes(current.Rev) && current.Rev.Time().Before(c.unconfirmedSince)
 }
 
 // combineWithStored returns nil if account reflects seal.

@@ -30,6 +30,8 @@ type comparison struct {
 	seals map[ids.DID]*state.Seal
 	// concurrentSeals holds those that were merged into seals. None reflects another.
 	concurrentSeals map[ids.DID][]*state.Seal
+	// supersededDeletions holds those of seals that delete an account with a later commit.
+	supersededDeletions map[ids.DID]*state.Seal
 	// identityChecks is empty unless isLate.
 	identityChecks map[ids.DID]identityCheck
 	returns        map[returnKey]bool
@@ -111,6 +113,9 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 			return err
 		}
 	}
+	if err := c.extractSupersededDeletions(ctx); err != nil {
+		return err
+	}
 	if err := visitRelays(c.readHeads); err != nil {
 		return err
 	}
@@ -140,6 +145,7 @@ func (c *comparison) catchUp(ctx context.Context, relayURLs []string) error {
 			delete(c.provenRevs, did)
 		}
 	}
+	maps.Copy(c.seals, c.supersededDeletions)
 	if c.commitCount == 0 && len(c.seals) == 0 && len(c.provenRevs) == 0 {
 		return nil
 	}

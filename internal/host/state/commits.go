@@ -43,16 +43,9 @@ func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, er
 			return nil, ErrTooManyCommits
 		}
 		seqs = append(seqs, link.previousSeq)
-		found, err := store.View(s.Group.Reader(), buildIntegerKey(tableCommitLink, uint64(link.previousSeq), 0), func(value []byte) error {
-			reader := dagcbor.NewReader(value)
-			link = commitLink{previousSeq: reader.ReadInt(), previousRev: ids.TID(reader.ReadInt())}
-			return reader.Finish()
-		})
-		if err != nil {
+		var err error
+		if link, err = s.readCommitLink(link.previousSeq); err != nil {
 			return nil, err
-		}
-		if !found {
-			return nil, ErrNotRetained
 		}
 	}
 	if len(seqs) > 0 && link.previousRev != since {
@@ -60,6 +53,31 @@ func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, er
 	}
 	slices.Reverse(seqs)
 	return seqs, nil
+}
+
+// FindRevBefore returns the last revision below limit in the history of head, or 0 if the retained commits do not reach one.
+func (s *Store) FindRevBefore(head Head, limit ids.TID) (_ ids.TID, err error) {
+	link := commitLink{previousSeq: head.CommitSeq, previousRev: head.Rev}
+	for link.previousRev >= limit && err == nil {
+		link, err = s.readCommitLink(link.previousSeq)
+	}
+	if err == ErrNotRetained {
+		return 0, nil
+	}
+	return link.previousRev, err
+}
+
+// readCommitLink returns ErrNotRetained if seq has no link.
+func (s *Store) readCommitLink(seq int64) (link commitLink, _ error) {
+	found, err := store.View(s.Group.Reader(), buildIntegerKey(tableCommitLink, uint64(seq), 0), func(value []byte) error {
+		reader := dagcbor.NewReader(value)
+		link = commitLink{previousSeq: reader.ReadInt(), previousRev: ids.TID(reader.ReadInt())}
+		return reader.Finish()
+	})
+	if err == nil && !found {
+		err = ErrNotRetained
+	}
+	return link, err
 }
 
 // ReadEvent returns the event of a state that a reader has seen. The state can precede its publication.
