@@ -12,9 +12,12 @@ A relay that stopped in between came back with the events and with a cursor from
 
 **Cost.** One more key per active host in each batch, and one fsync at a stop. Skipped frames are flushed with each such batch, instead of every 100 ms.
 
-**Limits.** A relay of an earlier release reports only its cursor. A seal is synced just before its batch, so a relay that is killed between the two,
-at a machine's first event, counts as not having received it. Both remain open.
-`TestKnownIssueRelayCursorWithoutInitialSeqHidesALaterSeal` writes the store of the first case; the kill is not simulated.
+**Second fix.** A seal is synced before its batch, and also at each `listSeals`. A relay that was killed in between had the seal without its seq. That fsync now
+includes the seq, under a key of its own, because a batch that was built earlier can be committed later. With separate processes and a kill after `listSeals`,
+a replaced password worked again in 3 of 3 runs before, and in 0 of 3 after. See also [FutureCursor](future-cursor-lowers-stored-seq.md).
 
-**Tests.** `TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor`, `TestRelayStoresTheReceivedSeqWithEachCommit`.
+**Limits.** A relay of an earlier release reports only its cursor: `TestKnownIssueRelayCursorWithoutInitialSeqHidesALaterSeal`.
+
+**Tests.** `TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor`, `TestHostOnItsFormerMachineCatchesUpFromARelayThatStoredOnlyASeal`,
+`TestRelayStoresTheReceivedSeqWithEachCommit`.
 With separate processes, a busy relay that was killed 25 ms after a password change hid it in 4 of 4 runs without `initialSeq` in the check, and in 0 of 4 with it.

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -18,7 +19,6 @@ import (
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/reposync"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestSingleHostOnItsFormerMachineCatchesUp(t *testing.T) {
@@ -149,19 +149,25 @@ func TestHostOnItsFormerMachineDefersALostRotation(t *testing.T) {
 	}
 }
 
-// writeRelayCursor stores seq as the cursor of the stopped relay.
-func (f *restoreFixture) writeRelayCursor(seq int64) {
+// updateRelayStore requires that the relay is stopped.
+func (f *restoreFixture) updateRelayStore(update func(*pebble.DB) error) {
 	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.New(slog.DiscardHandler)})
 	f.check(err)
-	cursors, err := reposync.ReadCheckpoint(db, nil, "cs/", "cs0", 2)
-	if err != nil || len(cursors) != 1 {
-		f.Fatalf("%d stored cursors, error = %v; expected 1", len(cursors), err)
-	}
-	f.check(db.Set([]byte(cursors[0].Key), strconv.AppendInt(nil, seq, 10), pebble.Sync))
-	f.check(db.Close())
+	f.check(errors.Join(update(db), db.Close()))
 }
 
-func TestKnownIssueSeqJumpMakesARelaySkipASeal(t *testing.T) {
+// writeRelayCursor stores seq as the cursor of the stopped relay.
+func (f *restoreFixture) writeRelayCursor(seq int64) {
+	f.updateRelayStore(func(db *pebble.DB) error {
+		cursors, err := reposync.ReadCheckpoint(db, nil, "cs/", "cs0", 2)
+		if err != nil || len(cursors) != 1 {
+			f.Fatalf("%d stored cursors, error = %v; expected 1", len(cursors), err)
+		}
+		return db.Set([]byte(cursors[0].Key), strconv.AppendInt(nil, seq, 10), pebble.Sync)
+	})
+}
+
+func TestRelayCopiesTheSealsBeforeASeqJump(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	bob := f.host.CreateAccount("bob")
 	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
@@ -180,6 +186,48 @@ func TestKnownIssueSeqJumpMakesARelaySkipASeal(t *testing.T) {
 	f.relayInstance.Start()
 	f.cluster.Start() // Recovery advances the seq past relaySeq before the relay subscribes.
 	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
 	f.restore()
-	knownissue.ExpectFailure(t, f.checkPasswordRefusal(testPassword))
+	f.expectPassword("a later password", testPassword)
+}
+
+func TestHostOnItsFormerMachineCatchesUpFromARelayThatRestartsAfterFutureCursor(t *testing.T) {
+	const newPassword = "a later password"
+	f := newRestoreFixture(t, 1)
+	bob := f.host.CreateAccount("bob")
+	f.runOnSecondMachine(func() {
+		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
+	})
+	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
+	for range 2 { // The second process has the later seq only from its store.
+		f.relayInstance.Start()
+		f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+		lowerSeq := f.readLastSeq()
+		f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Seq == lowerSeq })
+		f.check(f.relayInstance.Stop())
+		f.writeRelayCursor(lowerSeq)
+	}
+	f.check(f.cluster.Members[0].Stop())
+	f.relayInstance.Start()
+	f.intercept.Store(nil)
+	f.cluster.Start()
+	f.expectPassword(newPassword, testPassword)
+}
+
+// The relay's store has the seal, and the rows of the previous batch, as after a kill between their fsyncs.
+func TestHostOnItsFormerMachineCatchesUpFromARelayThatStoredOnlyASeal(t *testing.T) {
+	const newPassword = "a later password"
+	f := newRestoreFixture(t, 1)
+	earlierSeq := f.waitForRelayCursor()
+	f.runOnSecondMachine(func() {
+		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
+	})
+	f.check(f.cluster.Members[0].Stop())
+	f.writeRelayCursor(earlierSeq)
+	f.updateRelayStore(func(db *pebble.DB) error {
+		return db.Set([]byte("ch/"+f.cluster.URL), strconv.AppendInt(nil, earlierSeq, 10), pebble.Sync)
+	})
+	f.relayInstance.Start()
+	f.cluster.Start()
+	f.expectPassword(newPassword, testPassword)
 }

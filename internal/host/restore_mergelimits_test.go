@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/hosttest"
@@ -116,6 +117,11 @@ func TestLateSealIsMergedAfterManyStarts(t *testing.T) {
 // The prefix E has the concurrent seals, which an earlier release does not store.
 func TestKnownIssueEarlierRelayKeepsOnlyOneOfTwoConcurrentSeals(t *testing.T) {
 	f := newMergeFixture(t, 1)
+	f.beforeHostRequest.Store(new(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) { // An earlier release copies no seals after a seq jump.
+			xrpc.AbortResponse()
+		}
+	}))
 	f.loseHostAfterInterimChange(testPassword + " later")
 	f.startWithLateRelay(func() {
 		f.setAlicesTakedown(true)

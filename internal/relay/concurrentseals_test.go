@@ -34,7 +34,7 @@ func TestRelayKeepsEachSealThatNoOtherSupersedes(t *testing.T) {
 		{lost, [][]byte{first, merged}},
 		{final, [][]byte{final}},
 	} {
-		seals.addSeal(hostURL, did, step.added, true)
+		seals.addSeal(hostURL, 1, did, step.added, true)
 		if err := seals.flush(); err != nil {
 			t.Fatal(err)
 		}

@@ -19,7 +19,7 @@ import (
 func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	s := openTestStorage(t, filesystem, time.Now())
-	s.addSeal("https://host.test", testDID, []byte("seal"), true)
+	s.addSeal("https://host.test", 1, testDID, []byte("seal"), true)
 	if _, err := s.Submit(t.Context(), &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "marker", Value: []byte{1}}}}); err != nil {
 		t.Fatal(err)
 	}

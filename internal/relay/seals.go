@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -15,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/reposync"
 )
 
 const (
@@ -31,9 +33,10 @@ func buildSealKey(hostURL string, did ids.DID) string {
 type sealStore struct {
 	db *pebble.DB
 
-	writeMutex sync.Mutex // Held from the comparison with a stored seal until its replacement is durable.
-	mutex      sync.Mutex
-	buffered   map[string]receivedSeal // By key.
+	writeMutex   sync.Mutex // Held from the comparison with a stored seal until its replacement is durable.
+	mutex        sync.Mutex
+	buffered     map[string]receivedSeal // By key.
+	bufferedSeqs map[string]int64        // The highest seq of the buffered seals, by host URL.
 }
 
 type receivedSeal struct {
@@ -42,12 +45,13 @@ type receivedSeal struct {
 }
 
 // addSeal implements reposync.Config.OnSeal.
-func (s *sealStore) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted bool) {
+func (s *sealStore) addSeal(hostURL string, seq int64, did ids.DID, seal []byte, isAdmitted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.buffered == nil {
-		s.buffered = make(map[string]receivedSeal)
+		s.buffered, s.bufferedSeqs = make(map[string]receivedSeal), make(map[string]int64)
 	}
+	s.bufferedSeqs[hostURL] = max(s.bufferedSeqs[hostURL], seq)
 	key := buildSealKey(hostURL, did)
 	previous := s.buffered[key]
 	s.buffered[key] = receivedSeal{seals: addUnsupersededSeal(previous.seals, bytes.Clone(seal)), isAdmitted: isAdmitted || previous.isAdmitted}
@@ -62,8 +66,8 @@ func (s *sealStore) storeSeals(copied map[string]receivedSeal) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.mutex.Lock()
-	buffered := s.buffered
-	s.buffered = nil
+	buffered, bufferedSeqs := s.buffered, s.bufferedSeqs
+	s.buffered, s.bufferedSeqs = nil, nil
 	s.mutex.Unlock()
 	update := s.db.NewIndexedBatch()
 	defer update.Close()
@@ -77,7 +81,23 @@ func (s *sealStore) storeSeals(copied map[string]receivedSeal) error {
 	if update.Empty() {
 		return nil
 	}
+	for hostURL, seq := range bufferedSeqs {
+		if err := s.addSealSeq(update, hostURL, seq); err != nil {
+			return err
+		}
+	}
 	return update.Commit(pebble.Sync)
+}
+
+// addSealSeq raises the row at reposync.FormatSealSeqKey to seq.
+func (s *sealStore) addSealSeq(update *pebble.Batch, hostURL string, seq int64) error {
+	key := []byte(checkpointPrefix + reposync.FormatSealSeqKey(hostURL))
+	row, _, err := store.Get(s.db, key)
+	storedSeq, _ := strconv.ParseInt(string(row), 10, 64) // An absent row gives 0.
+	if err != nil || seq <= storedSeq {
+		return err
+	}
+	return update.Set(key, strconv.AppendInt(nil, seq, 10), nil)
 }
 
 func (s *sealStore) addLaterSeal(update *pebble.Batch, key string, seal receivedSeal) error {

@@ -228,8 +228,8 @@ func (s *storage) loadSignedHead(did ids.DID) (head reposync.Head, block []byte,
 }
 
 // addSeal implements reposync.Config.OnSeal.
-func (s *storage) addSeal(hostURL string, did ids.DID, seal []byte, isAdmitted bool) {
-	s.seals.addSeal(hostURL, did, seal, isAdmitted || s.backfills.takeAllowance(hostURL))
+func (s *storage) addSeal(hostURL string, seq int64, did ids.DID, seal []byte, isAdmitted bool) {
+	s.seals.addSeal(hostURL, seq, did, seal, isAdmitted || s.backfills.takeAllowance(hostURL))
 	s.gaps.reopenGap(hostURL, did)
 }
 

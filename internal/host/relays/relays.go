@@ -206,7 +206,7 @@ type RelayStatus struct {
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
 	// SubscribedSeq is the highest cursor that it has subscribed with.
 	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
-	// InitialSeq is the last seq that it had received before its process started.
+	// InitialSeq is the highest seq that it had received before its process started.
 	InitialSeq int64 `json:"initialSeq,omitempty"`
 	// PendingRev is the highest revision that it has fetched and not verified yet.
 	PendingRev ids.TID `json:"pendingRev,omitzero"`

@@ -13,7 +13,7 @@ import (
 const (
 	directoryCursorKey = "directory" // Decimal sequence number of the last identity change applied.
 	sourcePrefix       = "s/"        // + URL: decimal sequence number of the last finished event.
-	receivedPrefix     = "h/"        // + URL: decimal sequence number of the last event that a relay has received from the host.
+	receivedPrefix     = "h/"        // + URL: the highest decimal sequence number that a relay has received from the host.
 	auditPrefix        = "c/"        // + URL: cursor of listChangedRepos, after a complete listing has been compared.
 	webPrefix          = "w/"        // + DID: the identity of a stored did:web account, as JSON.
 	unresolvedPrefix   = "n/"        // + DID: decimal HostID of a host that listed it while its identity was unavailable.

@@ -282,7 +282,7 @@ func (g *ingestion) deliver(in *input, now time.Time) bool {
 	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && g.config.OnSeal != nil {
 		isStored := entry.head.Exists() && entry.head.Host == src.host.id
 		isAdmitted := isKnown && getHostURL(&entry.identity) == src.url && g.hosts.hasAccountCapacity(src.host)
-		g.config.OnSeal(src.url, entry.did, event.Seal, isStored || isAdmitted)
+		g.config.OnSeal(src.url, in.summary.Seq, entry.did, event.Seal, isStored || isAdmitted)
 	}
 	switch {
 	case in.barrierError != nil:

@@ -1,14 +1,26 @@
 package reposync
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // A stored cursor may be behind the stored events, so it does not show a host that its disk lacks them. A relay therefore
-// also stores the last seq that it has received from each host. See journal/stored-cursor-hides-later-events.md.
+// also stores the highest seq that it has received from each host. See journal/stored-cursor-hides-later-events.md.
+
+// sealSeqSuffix separates the key of FormatSealSeqKey from the one that batches write, since a batch can have a lower seq.
+const sealSeqSuffix = " seal"
+
+// FormatSealSeqKey returns the checkpoint key at which a Sink stores, in decimal and atomically with the seals, the highest
+// seq that Config.OnSeal has received from hostURL.
+func FormatSealSeqKey(hostURL string) string { return receivedPrefix + hostURL + sealSeqSuffix }
 
 func (g *ingestion) loadInitialSeqs() error {
 	g.initialSeqs = make(map[string]int64)
-	return g.scanCheckpoint(receivedPrefix, func(sourceURL string, value []byte) (err error) {
-		g.initialSeqs[sourceURL], err = strconv.ParseInt(string(value), 10, 64)
+	return g.scanCheckpoint(receivedPrefix, func(name string, value []byte) error {
+		sourceURL := strings.TrimSuffix(name, sealSeqSuffix)
+		seq, err := strconv.ParseInt(string(value), 10, 64)
+		g.initialSeqs[sourceURL] = max(g.initialSeqs[sourceURL], seq)
 		return err
 	})
 }
@@ -22,16 +34,17 @@ func (out *writer) noteReceivedSeq(src *source) {
 
 func (out *writer) addReceivedSeqs(batch *Batch) {
 	for _, src := range out.dirtySources {
-		src.isSeqDirty, batch.Checkpoint = false, src.appendReceivedSeq(batch.Checkpoint)
+		src.isSeqDirty, batch.Checkpoint = false, out.ingestion.appendReceivedSeq(batch.Checkpoint, src)
 	}
 	out.dirtySources = out.dirtySources[:0]
 }
 
-func (src *source) appendReceivedSeq(checkpoint Checkpoint) Checkpoint {
+func (g *ingestion) appendReceivedSeq(checkpoint Checkpoint, src *source) Checkpoint {
 	if src.host == nil || src.seq == nil || *src.seq == 0 {
 		return checkpoint
 	}
-	return append(checkpoint, CheckpointEntry{receivedPrefix + src.url, strconv.AppendInt(nil, *src.seq, 10)})
+	highestSeq := max(*src.seq, src.subscribedSeq, g.initialSeqs[src.url]) // FutureCursor lowers src.seq.
+	return append(checkpoint, CheckpointEntry{receivedPrefix + src.url, strconv.AppendInt(nil, highestSeq, 10)})
 }
 
 // BuildFinalCheckpoint returns the entries that a Sink stores after Run, together with what Config.OnSeal and
@@ -40,7 +53,7 @@ func (e *Engine) BuildFinalCheckpoint() (checkpoint Checkpoint) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, src := range e.ingestion.sources {
-		checkpoint = src.appendReceivedSeq(checkpoint)
+		checkpoint = e.ingestion.appendReceivedSeq(checkpoint, src)
 	}
 	return checkpoint
 }

@@ -288,7 +288,7 @@ func (n *testNetwork) rotateKey(account *testAccount) *firehose.Commit {
 func TestRelayTakesTheSealsOfAFormerHost(t *testing.T) {
 	admissions := make(chan bool, 1)
 	n, account := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) {
-		n.config.OnSeal = func(_ string, _ ids.DID, _ []byte, isAdmitted bool) { admissions <- isAdmitted }
+		n.config.OnSeal = func(_ string, _ int64, _ ids.DID, _ []byte, isAdmitted bool) { admissions <- isAdmitted }
 	})
 	n.hosts[1].stream.publish(&firehose.Account{Seq: 1, DID: account.DID, Time: time.Now(), Status: hostapi.StatusDeleted, Seal: []byte("seal")})
 	n.waitUntilConsumed()

@@ -67,7 +67,7 @@ type SourceStatus struct {
 	PendingSeq int64 `json:"-"`
 	// SubscribedSeq is the highest cursor that this engine has subscribed with.
 	SubscribedSeq int64 `json:"-"`
-	// InitialSeq is the last seq that earlier engines had received. Events up to it need not be stored.
+	// InitialSeq is the highest seq that earlier engines had received. Events up to it need not be stored.
 	InitialSeq int64 `json:"-"`
 	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
 	ExchangeCount int64 `json:"-"`
