@@ -15,7 +15,7 @@ after a takedown that followed the check. A live subscriber makes two requests a
 
 **Tests.** `TestLiveStreamDelayIsBoundedWithHighIndexerLatency`. `TestNoVisibleChangeFollowsARedactedOne` covers the case in which the offset must advance.
 
-## Open: streams still fall behind at peak load
+## Streams still fell behind at peak load
 
 **Found by** an independent, model-run test of streams. It is the remainder of the same regression.
 
@@ -25,6 +25,18 @@ No loss was seen. The delay was 0.5 s at 4,000 posts a second, and 1.6 s with a 
 **Cause,** from reading the code. A stream that is behind needs a check for every batch. The read-ahead budget is released only after delivery, and
 the requests, of 1,200 subjects each, are serial. Throughput is therefore at most 1 MiB per round trip.
 
-**Fix.** Untried, for lack of time.
+**Fix.** Up to 16 requests of a check are concurrent, and the queue grows with the duration of the fastest, up to 16 MiB. The part above 1 MiB is borrowed from
+128 MiB for the process, for which no stream waits. A check expires after both 1 s and 1 MiB, so a stalled subscriber receives no more after a takedown than before.
 
-**Test.** `TestKnownIssueStreamFallsBehindAtPeakLoadWithHighIndexerLatency` stalls a stream for 3 s in virtual time, and shows that it does not recover.
+One run each on separate processes, with 140 ms, 8,000 padded posts a second, and a pause of the query node for 2 s:
+
+| | 85208ba | With the fix |
+|---|---|---|
+| Delay of both streams after 20 s | 13.6 s | 0.09 s |
+| Replay of the 158,400 posts that remain after a takedown | 49,520 in 25 s | All in 6.8 s |
+| Peak memory of the query node, with three subscribers | 180 MiB | 412 MiB |
+
+**Cost.** That memory, only with distant indexers. Slow subscribers can exhaust the shared part, and the others then have the former throughput.
+
+**Tests.** `TestStreamCatchesUpAtPeakLoadWithHighIndexerLatency`, `TestCheckOfManySubjectsTakesOneRoundTrip`, `TestReadAheadIsBounded`,
+`TestTakedownDuringAStallAppliesToQueuedChanges`.

@@ -3,14 +3,13 @@ package changestream
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -58,11 +57,102 @@ func measureFinalDelay(t *testing.T, latency time.Duration) (delay time.Duration
 	return delay
 }
 
-func TestKnownIssueStreamFallsBehindAtPeakLoadWithHighIndexerLatency(t *testing.T) {
-	// Under any scheduling, a call of 140 ms checks at most 104 batches (maxQueuedBytes), while 140 arrive.
-	var violation error
+func TestStreamCatchesUpAtPeakLoadWithHighIndexerLatency(t *testing.T) {
+	// baseQueuedBytes are 104 batches, and 140 arrive during a call.
 	if delay := measureFinalDelay(t, 140*time.Millisecond); delay > 2*time.Second {
-		violation = fmt.Errorf("delay of the last change = %s, expected at most 2s", delay)
+		t.Errorf("delay of the last change = %s, expected at most 2s", delay)
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+// countingPartition counts the bytes that its streams have read.
+type countingPartition struct {
+	peakLoadPartition
+	byteCount atomic.Int64
+}
+
+func (p *countingPartition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.peakLoadPartition.Follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+		p.byteCount.Add(estimateBatchBytes(&batch))
+		return apply(batch)
+	})
+}
+
+// replayBacklog reads batchCount changes that precede the stream. It stops with a full queue, and checks that sharedBudget is released.
+func replayBacklog(t *testing.T, latency time.Duration, freeSharedBytes int64, visit func(*countingPartition, *viewstate.ChangeBatch)) {
+	if !sharedBudget.TryAcquire(maxSharedBytes - freeSharedBytes) {
+		t.Fatal("sharedBudget is in use before the stream")
+	}
+	defer sharedBudget.Release(maxSharedBytes - freeSharedBytes)
+	synctest.Test(t, func(t *testing.T) {
+		source := &highLatencyPartition{startTime: time.Now().Add(-2 * batchCount * batchInterval), takedownOffset: 100 * batchCount}
+		p := &countingPartition{peakLoadPartition: peakLoadPartition{source, latency - roundTripTime}}
+		barrier := func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil }
+		err := redactedPartition{delayedPartition: delayedPartition{p, barrier}}.Follow(t.Context(), viewstate.FeedPosition{}, func(batch viewstate.ChangeBatch) error {
+			if visit(p, &batch); batch.Changes[0].Offset == batchCount/2 {
+				synctest.Wait()
+				return io.ErrClosedPipe
+			}
+			return nil
+		})
+		if !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("error = %v, expected %v", err, io.ErrClosedPipe)
+		}
+	})
+	if !sharedBudget.TryAcquire(freeSharedBytes) {
+		t.Fatal("sharedBudget is in use after the stream")
+	}
+	sharedBudget.Release(freeSharedBytes)
+}
+
+func TestReadAheadIsBounded(t *testing.T) {
+	for _, testCase := range []struct {
+		latency                     time.Duration
+		freeSharedBytes, limitBytes int64
+	}{
+		{roundTripTime, maxSharedBytes, 3 << 20},
+		{500 * time.Millisecond, maxSharedBytes, maxQueuedBytes},
+		{500 * time.Millisecond, 0, baseQueuedBytes},
+	} {
+		replayBacklog(t, testCase.latency, testCase.freeSharedBytes, func(p *countingPartition, batch *viewstate.ChangeBatch) {
+			if queuedBytes := p.byteCount.Add(-estimateBatchBytes(batch)); queuedBytes > testCase.limitBytes && !t.Failed() {
+				t.Errorf("%+v: queuedBytes = %d", testCase, queuedBytes)
+			}
+		})
+	}
+}
+
+func TestTakedownDuringAStallAppliesToQueuedChanges(t *testing.T) {
+	const stallOffset = 500
+	var visibleBytes int64
+	replayBacklog(t, 500*time.Millisecond, maxSharedBytes, func(p *countingPartition, batch *viewstate.ChangeBatch) {
+		if change := &batch.Changes[0]; change.Offset == stallOffset {
+			synctest.Wait()
+			p.takedownOffset = batchCount + 1
+			time.Sleep(2 * maxLiveChangeAge)
+		} else if change.Offset > stallOffset && !change.HasLaterTakedown {
+			visibleBytes += estimateBatchBytes(batch)
+		}
+	})
+	if visibleBytes > baseQueuedBytes {
+		t.Errorf("visibleBytes after the takedown = %d, expected at most %d", visibleBytes, baseQueuedBytes)
+	}
+}
+
+// takenDownPartition has taken down every subject.
+type takenDownPartition struct{ viewstate.Partition }
+
+func (takenDownPartition) FindTakedowns(_ context.Context, subjects []repostore.Takedown) (repostore.FoundTakedowns, error) {
+	time.Sleep(roundTripTime)
+	return repostore.FoundTakedowns{Offset: int64(len(subjects)), Subjects: subjects}, nil
+}
+
+func TestCheckOfManySubjectsTakesOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, subjects := redactedPartition{delayedPartition: delayedPartition{Partition: takenDownPartition{}}}, make([]repostore.Takedown, 5*maxSubjectsPerCall+1)
+		startTime := time.Now()
+		found, _, err := p.findTakedowns(t.Context(), subjects)
+		if duration := time.Since(startTime); err != nil || duration != roundTripTime || len(found.Subjects) != len(subjects) || found.Offset != maxSubjectsPerCall {
+			t.Errorf("found %d of %d subjects at offset %d in %s, with error %v", len(found.Subjects), len(subjects), found.Offset, duration, err)
+		}
+	})
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -15,6 +18,7 @@ const (
 	maxLiveChangeAge = time.Second
 	// maxSubjectsPerCall fit in a request to an indexer, even with the longest DID and path.
 	maxSubjectsPerCall = 1200
+	maxConcurrentCalls = 16
 )
 
 // takedownFinder is implemented by every partition of a view.
@@ -37,43 +41,69 @@ func (p redactedPartition) Follow(ctx context.Context, after viewstate.FeedPosit
 	requiresCheck := func(batch *viewstate.ChangeBatch) bool {
 		return len(batch.Changes) > 0 && (batch.Changes[0].Offset <= checkedOffset || time.Since(checkTime) >= maxLiveChangeAge)
 	}
+	budget := newReadAheadBudget()
 	redactBatches := func(batches []*viewstate.ChangeBatch) error {
-		for subjects := range slices.Chunk(listSubjects(batches), maxSubjectsPerCall) {
-			callTime := time.Now()
-			found, err := p.Partition.(takedownFinder).FindTakedowns(ctx, subjects)
-			if err != nil {
-				return err
-			}
-			// After a redaction, every change up to the takedown needs a check. Otherwise an unexpired checkedOffset
-			// is kept, because advancing it makes the batches that arrived during this call require another.
-			mustAdvance := callTime.Sub(checkTime) >= maxLiveChangeAge || len(found.Subjects) > 0
-			for _, offset := range found.ReversalOffsets {
-				mustAdvance = mustAdvance || offset > checkedOffset
-			}
-			if mustAdvance {
-				checkedOffset, checkTime = found.Offset, callTime
-			}
-			for _, batch := range batches {
-				p.redactChanges(batch.Changes, &found)
-			}
+		callTime := time.Now()
+		found, roundTripTime, err := p.findTakedowns(ctx, listSubjects(batches))
+		if err != nil {
+			return err
+		}
+		budget.setRoundTripTime(roundTripTime)
+		// After a redaction, every change up to the takedown needs a check. Otherwise an unexpired checkedOffset
+		// is kept, because advancing it makes the batches that arrived during this call require another.
+		mustAdvance := callTime.Sub(checkTime) >= maxLiveChangeAge || len(found.Subjects) > 0
+		for _, offset := range found.ReversalOffsets {
+			mustAdvance = mustAdvance || offset > checkedOffset
+		}
+		if mustAdvance {
+			checkedOffset, checkTime = found.Offset, callTime
+		}
+		for _, batch := range batches {
+			p.redactChanges(batch.Changes, &found)
 		}
 		return nil
 	}
-	return followWithReadAhead(ctx, p.delayedPartition, after, func(batches []*viewstate.ChangeBatch) error {
-		isChecked := false
+	return followWithReadAhead(ctx, p.delayedPartition, after, budget, func(batches []*viewstate.ChangeBatch) error {
+		// A check of batches expires once it is maxLiveChangeAge old and the subscriber has received baseQueuedBytes.
+		var expiryTime time.Time
+		var remainingBytes int64
 		for index, batch := range batches {
-			if !isChecked && requiresCheck(batch) {
+			if remainingBytes <= 0 && time.Now().After(expiryTime) && requiresCheck(batch) {
 				if err := redactBatches(batches[index:]); err != nil {
 					return err
 				}
-				isChecked = true
+				expiryTime, remainingBytes = time.Now().Add(maxLiveChangeAge), baseQueuedBytes
 			}
+			remainingBytes -= estimateBatchBytes(batch)
 			if err := apply(*batch); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// findTakedowns returns the union of concurrent calls with their highest Offset, and the duration of the fastest. subjects must not be empty.
+func (p redactedPartition) findTakedowns(ctx context.Context, subjects []repostore.Takedown) (repostore.FoundTakedowns, time.Duration, error) {
+	chunks := slices.Collect(slices.Chunk(subjects, maxSubjectsPerCall))
+	results, durations := make([]repostore.FoundTakedowns, len(chunks)), make([]time.Duration, len(chunks))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentCalls)
+	for index, chunk := range chunks {
+		calls.Go(func() (err error) {
+			startTime := time.Now()
+			results[index], err = p.Partition.(takedownFinder).FindTakedowns(ctx, chunk)
+			durations[index] = time.Since(startTime)
+			return err
+		})
+	}
+	err := calls.Wait()
+	union := repostore.FoundTakedowns{ReversalOffsets: make(map[ids.DID]int64)}
+	for _, found := range results {
+		union.Offset, union.Subjects = max(union.Offset, found.Offset), append(union.Subjects, found.Subjects...)
+		maps.Copy(union.ReversalOffsets, found.ReversalOffsets)
+	}
+	return union, slices.Min(durations), err
 }
 
 // listSubjects returns the takedowns that would withhold content of batches.
