@@ -117,14 +117,15 @@ func (b *Builder) checkModerationList(uri string, member ids.DID) (hasMember boo
 	if owner := b.findUnconfirmedOwner(uri); owner != nil {
 		return false, owner
 	}
-	list := b.findListWithMember(uri, member)
+	list := b.findListWithMember(uri, member, "")
 	return list != nil && bsky.IsModerationList(list.Value), nil
 }
 
 // findListWithMember returns the record of the list at uri if it has member, and otherwise nil. The list of
 // an account that is withheld after a change of its key or host still applies, as it was last verified.
-func (b *Builder) findListWithMember(uri string, member ids.DID) *cache.Record {
-	list := b.findStoredListWithMember(uri, member)
+// That of an inactive account applies only to its own gates. gateAuthor may be empty.
+func (b *Builder) findListWithMember(uri string, member, gateAuthor ids.DID) *cache.Record {
+	list := b.findStoredListWithMember(uri, member, gateAuthor)
 	if list != nil && b.findUnconfirmedOwner(uri) != nil {
 		return nil
 	}
@@ -141,14 +142,14 @@ func (b *Builder) findUnconfirmedOwner(uri string) *cache.Actor {
 }
 
 // findStoredListWithMember is findListWithMember that also accepts the stored list of an unconfirmed owner.
-func (b *Builder) findStoredListWithMember(uri string, member ids.DID) *cache.Record {
+func (b *Builder) findStoredListWithMember(uri string, member, gateAuthor ids.DID) *cache.Record {
 	ownerDID, _ := bsky.SplitURI(uri)
 	path := b.Reader.Lookup(bsky.IndexListMembers, bsky.GetMemberKey(uri, member), ownerDID)
 	if path == "" {
 		return nil
 	}
 	list, owner := b.Reader.Record(uri), b.Reader.Actor(ownerDID)
-	if list == nil || !list.Found || owner == nil || !owner.Account.Active {
+	if list == nil || !list.Found || owner == nil || !owner.Account.Active && ownerDID != gateAuthor {
 		return nil
 	}
 	if b.Labels != nil && slices.ContainsFunc([]string{string(ownerDID), uri, bsky.FormatURI(ownerDID, path)}, b.Labels.IsRedacted) {

@@ -24,16 +24,20 @@ type Gate struct {
 
 // isUnknown reports whether the gate may allow accounts that isAllowed refuses. The follows of a withheld author are in no index.
 func (g *Gate) isUnknown() bool {
-	return g.record == nil || g.AllowsFollowed && g.author.Account.Withheld
+	return g.record == nil || g.AllowsFollowed && g.author.Account.IsUnknown()
 }
 
+// needsInactiveFollows reports whether the gate allows the follows of an inactive author, which are in no index.
+func (g *Gate) needsInactiveFollows() bool { return g.AllowsFollowed && !g.author.Account.Active }
+
 // findGate returns the record in collection that gates the post at uri, or nil. author may be nil.
-// The gate of an account that is withheld after a change of its key or host still applies, as it was last verified.
+// The gate of an account that is inactive, or withheld after a change of its key or host, still applies, as it was last verified.
 func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
 	if author != nil && author.IsUnconfirmed {
 		return &Gate{Gate: bsky.Gate{IsRestricted: true}, author: author, postURI: uri}
 	}
-	if author == nil || !author.Account.Active || author.GateCount == 0 && !author.Account.Withheld {
+	// GateCount covers only a visible account.
+	if author == nil || !author.Found || author.IsDeleted() || author.GateCount == 0 && author.Visible {
 		return nil
 	}
 	if record := b.Reader.Record(bsky.GetGateURI(collection, uri)); record != nil {
@@ -100,7 +104,7 @@ func (b *Builder) isAllowed(gate *Gate, did ids.DID) bool {
 	}
 	return (gate.AllowsFollowers && b.Reader.Lookup(bsky.IndexFollows, string(gate.record.DID), did) != "") ||
 		(gate.AllowsFollowed && b.Reader.Lookup(bsky.IndexFollows, string(did), gate.record.DID) != "") ||
-		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.findListWithMember(uri, did) != nil })
+		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.findListWithMember(uri, did, gate.record.DID) != nil })
 }
 
 // ViolatesGate reports whether gate, which may be nil, refuses the post at uri.
@@ -112,7 +116,7 @@ func (b *Builder) ViolatesGate(gate *Gate, uri string) bool {
 	if b.isAllowed(gate, author) {
 		return false
 	}
-	if b.OmitsRecords = b.OmitsRecords || gate.isUnknown(); gate.record == nil {
+	if b.OmitsRecords = b.OmitsRecords || gate.isUnknown() || gate.needsInactiveFollows(); gate.record == nil {
 		return true
 	}
 	// A miss counts as allowed, so that the same fill loads what showing the reply needs.
@@ -177,7 +181,7 @@ func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
 	return count, true
 }
 
-// AppendThreadgate appends the member "threadgate", unless gate is nil or its author is withheld.
+// AppendThreadgate appends the member "threadgate", unless gate is nil or its author is not visible.
 func (b *Builder) AppendThreadgate(gate *Gate) {
 	if gate == nil || !gate.author.Visible {
 		return

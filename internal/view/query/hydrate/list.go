@@ -76,7 +76,7 @@ func (b *Builder) findMutingList(actor *cache.Actor) string {
 	}
 	for _, uri := range b.MutedLists {
 		b.OmitsRecords = b.OmitsRecords || b.findUnconfirmedOwner(uri) != nil
-		if list := b.findStoredListWithMember(uri, actor.Account.DID); list != nil && bsky.IsModerationList(list.Value) {
+		if list := b.findStoredListWithMember(uri, actor.Account.DID, ""); list != nil && bsky.IsModerationList(list.Value) {
 			return uri
 		}
 	}

@@ -1,0 +1,79 @@
+package query_test
+
+import (
+	"errors"
+	"testing"
+
+	"mumble.social/mumble/internal/testing/knownissue"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/querytest"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func TestThreadgateOfAnInactiveAuthorApplies(t *testing.T) {
+	for _, status := range []string{"deactivated", "takendown"} {
+		t.Run(status, func(t *testing.T) {
+			t.Parallel()
+			network, client := startNode(t, 1, 0)
+			alice, bob, carol := network.CreateAccount("alice"), network.CreateAccount("bob"), network.CreateAccount("carol")
+			createFollow(carol, alice)
+			root := createPost(alice, "root")
+			member := network.CreateAccount("member")
+			putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followerRule"},
+				object{"$type": bsky.ThreadgateCollection + "#listRule", "list": blockNewList(network.CreateAccount("blocker"), alice, member)})
+			anchor := carol.Create(bsky.PostCollection, newReply(root, root))
+			bob.Create(bsky.PostCollection, newRefusedReply(anchor, root))
+			alice.Active, alice.Status = false, status
+			alice.Publish()
+			allowed := member.Create(bsky.PostCollection, newReply(anchor, root))
+			client.Synchronize()
+			thread, threadV2 := client.As(bob).Get(getPostThread, "uri", anchor), client.Get(threadV2Method, "anchor", anchor)
+			expectAbsent(t, "refused", thread, threadV2, client.As(carol).Get(notificationsMethod))
+			expectAbsent(t, bsky.ThreadgateCollection, thread, threadV2)
+			expectEqual(t, "replies", querytest.CollectTexts(thread.Items("thread.replies"), "post.uri"), []string{allowed})
+			expectEqual(t, "replyCount", thread.Text("thread.post.replyCount"), "1")
+			expectEqual(t, "replyDisabled", thread.Text("thread.post.viewer.replyDisabled"), "true")
+			expectEqual(t, "Mumble-Incomplete", thread.Header.Get("Mumble-Incomplete"), "")
+		})
+	}
+}
+
+func TestThreadIsIncompleteWhileItsGateNeedsTheFollowsOfAnInactiveAuthor(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	createFollow(alice, bob)
+	root := createPost(alice, "root")
+	putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followingRule"})
+	anchor := bob.Create(bsky.PostCollection, newReply(root, root))
+	bob.Create(bsky.PostCollection, newReply(anchor, root))
+	getThread := func(status string) querytest.Response {
+		alice.Active, alice.Status = status == "", status
+		alice.Publish()
+		bob.Commit()
+		client.Synchronize()
+		return client.Get(getPostThread, "uri", anchor)
+	}
+	expectEqual(t, "Mumble-Incomplete", getThread("deactivated").Header.Get("Mumble-Incomplete"), "records")
+	expectEqual(t, "number of replies after the reactivation", len(getThread("").Items("thread.replies")), 1)
+	expectEqual(t, "number of replies after the deletion", len(getThread("deleted").Items("thread.replies")), 1)
+}
+
+func TestKnownIssueThreadgateThatTheViewNeverReceivedDoesNotApply(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("alice")
+	bob, carol := network.CreateAccount("bob"), network.CreateAccount("carol")
+	createFollow(carol, alice)
+	root := createPost(alice, "root")
+	putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followerRule"})
+	network.Partitions[0].Apply(viewstate.Account{DID: alice.DID, Status: "deactivated"})
+	anchor := carol.Create(bsky.PostCollection, newReply(root, root))
+	bob.Create(bsky.PostCollection, newRefusedReply(anchor, root))
+	client.Synchronize()
+	var violation error
+	if len(client.Get(getPostThread, "uri", anchor).Items("thread.replies")) > 0 {
+		violation = errors.New("the thread has the refused reply")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
