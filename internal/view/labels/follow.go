@@ -63,6 +63,8 @@ type labeler struct {
 	// Since silentSince, no subscription has delivered an event after silentCursor.
 	silentSince  time.Time
 	silentCursor int64
+	// isRereading is true from a reset by checkHistory until the stream has caught up.
+	isRereading bool
 }
 
 // isComplete reports whether the node has every label up to its cursor, and can receive more.
@@ -115,6 +117,11 @@ func (l *labeler) followStream(ctx context.Context) error {
 	defer reader.Wait()
 	ctx, cancel := context.WithTimeout(ctx, connectionLifetime)
 	defer cancel()
+	historyErr := l.checkHistory(ctx, probeSilence)
+	isHistoryUnknown := errors.Is(historyErr, errProbeSilent)
+	if historyErr != nil && !isHistoryUnknown && !errors.Is(historyErr, errHistoryChanged) {
+		return historyErr
+	}
 	batches, ended, connectedAt := make(chan [][]byte), make(chan error, 1), l.node.Now().UnixMicro()
 	sendBatch := func(frames [][]byte) error {
 		select {
@@ -142,6 +149,13 @@ func (l *labeler) followStream(ctx context.Context) error {
 			return err
 		case frames := <-batches:
 			l.connected.Set(1)
+			if isHistoryUnknown && slices.ContainsFunc(frames, isLabelsFrame) {
+				// The labeler has passed the cursor. A refused second connection must not stop the stream.
+				if err := l.checkHistory(ctx, backfillSilence); errors.Is(err, errHistoryChanged) {
+					return err
+				}
+				isHistoryUnknown = false
+			}
 			lastCreatedAt, err := l.applyFrames(ctx, frames)
 			if err != nil {
 				return err
@@ -165,7 +179,7 @@ func (l *labeler) followStream(ctx context.Context) error {
 				return err
 			}
 		}
-		silence, hasCaughtUp = nil, true
+		silence, hasCaughtUp, l.isRereading = nil, true, false
 		l.isFull.Store(false)
 		l.isStarting.Store(false)
 	}
@@ -242,6 +256,7 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 			return labels, fmt.Errorf("the labeler sent the error %.100q: %.300q", body.Get("error").Text(), body.Get("message").Text())
 		case header.Get("t").Text() == "#labels":
 			labels, state.Cursor = slices.AppendSeq(labels, body.Get("labels").Items()), max(body.Get("seq").Int(), 0)
+			state.LastEvent = computeEventDigest(body)
 		case body.Get("name").Text() == "OutdatedCursor" && state.Cursor > 0:
 			err := fmt.Errorf("the labeler no longer has cursor=%d, so its stream is read again from the start", state.Cursor)
 			*state = streamState{}

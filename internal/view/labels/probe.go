@@ -53,19 +53,30 @@ func (l *labeler) checkEnd(ctx context.Context) (isAtEnd bool, err error) {
 // probeCursor returns errFutureCursor or errProbeSilent, or any other error if the labeler has sent
 // another frame or is unreachable.
 func (l *labeler) probeCursor(ctx context.Context, cursor int64) error {
+	return l.probeStream(ctx, cursor, probeSilence, func(header, _ dagcbor.Value) error {
+		if header.Get("t").Text() != "#info" {
+			return fmt.Errorf("the stream continues after cursor=%d", cursor)
+		}
+		return nil
+	})
+}
+
+// probeStream visits the frames after cursor until visit fails. It returns errProbeSilent at timeout after the connection, and never nil.
+func (l *labeler) probeStream(ctx context.Context, cursor int64, timeout time.Duration, visit func(header, body dagcbor.Value) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := activetime.NewTimer(func() { cancel(errProbeSilent) })
 	defer timer.Stop()
-	request := stream.Request{URL: l.service.URL, NSID: subscribeMethod, Cursor: &cursor, OnConnect: func(*stream.Window) { timer.Reset(probeSilence) }}
+	request := stream.Request{URL: l.service.URL, NSID: subscribeMethod, Cursor: &cursor, OnConnect: func(*stream.Window) { timer.Reset(timeout) }}
 	return stream.Subscribe(ctx, l.node.Network, request, func(frames [][]byte) error {
 		for _, frame := range frames {
 			reader := dagcbor.NewReader(frame)
-			switch header, body := reader.ReadValue(), reader.ReadValue(); {
-			case body.Get("error").Text() == "FutureCursor":
+			header, body := reader.ReadValue(), reader.ReadValue()
+			if body.Get("error").Text() == "FutureCursor" {
 				return errFutureCursor
-			case header.Get("t").Text() != "#info":
-				return fmt.Errorf("the stream continues after cursor=%d", cursor)
+			}
+			if err := visit(header, body); err != nil {
+				return err
 			}
 		}
 		return nil

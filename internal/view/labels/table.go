@@ -51,6 +51,8 @@ type streamState struct {
 	// HasGap is set only by format 3, where the labeler had discarded events before this node received them.
 	HasGap  bool    `json:",omitempty"`
 	Refusal refusal `json:",omitzero"`
+	// LastEvent is valid only while its Seq equals Cursor.
+	LastEvent eventDigest `json:",omitzero"`
 }
 
 // table holds the latest label of one labeler for each URI and value. It keeps negations and expired

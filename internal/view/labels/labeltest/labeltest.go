@@ -41,6 +41,8 @@ type Labeler struct {
 	isDown               bool
 	isStalled            bool
 	acceptsFutureCursors bool
+	// connectionCursors is nil before WaitForFutureCursors.
+	connectionCursors map[net.Conn]int
 }
 
 // Start returns a labeler without labels.
@@ -67,6 +69,10 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		})
 	} else if connection, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
 		cursor, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
+		if l.connectionCursors != nil && cursor > len(l.frames) {
+			l.connections, l.cursors, l.connectionCursors[connection] = append(l.connections, connection), append(l.cursors, cursor), cursor
+			return
+		}
 
 		frames := [][]byte{l.encode(object{"op": -1}, object{"error": "FutureCursor"})}
 		if l.acceptsFutureCursors {
@@ -126,7 +132,9 @@ func (l *Labeler) Publish(labels ...any) {
 
 func (l *Labeler) broadcastFrame(frame []byte) {
 	for _, connection := range l.connections {
-		_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
+		if cursor, isWaiting := l.connectionCursors[connection]; !isWaiting || cursor < len(l.frames) {
+			_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
+		}
 	}
 }
 
@@ -178,6 +186,13 @@ func (l *Labeler) AcceptFutureCursors() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.acceptsFutureCursors = true
+}
+
+// WaitForFutureCursors makes the labeler accept such a cursor and send only the events after it, against the specification.
+func (l *Labeler) WaitForFutureCursors() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.connectionCursors = make(map[net.Conn]int)
 }
 
 // SetStalled sets whether new subscriptions receive none of the stored events.
