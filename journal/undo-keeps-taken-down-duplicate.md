@@ -10,7 +10,7 @@
 
 **Cost.** One request for each 100 records of the collection, after the visible record has been deleted. That was later [limited](undo-lists-every-record.md).
 
-**Open.** The browser does not list likes and reposts, by choice: with 20,000 likes, each undo would take 200 requests.
+The browser at first omitted likes and reposts, because 20,000 likes took 200 requests. With that limit it lists them too, in up to 10 requests after the button has changed.
 
 **Tests.** `TestUnlikeDeletesADuplicateThatTheViewHasTakenDown`, and in `test/browser`: "an undo removes a duplicate that the view has taken down" and
-`TestKnownIssueUnlikeInTheBrowserKeepsADuplicateThatIsTakenDown`.
+"an unlike removes a duplicate that the view has taken down".

@@ -27,14 +27,6 @@ func runScenario(t *testing.T, fileName string) string {
 	return output.String()
 }
 
-func TestKnownIssueUnlikeInTheBrowserKeepsADuplicateThatIsTakenDown(t *testing.T) {
-	var violation error
-	if strings.Contains(runScenario(t, "hidden-like.js"), "likeCount=1") {
-		violation = errors.New("likeCount = 1, expected 0")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
 func TestKnownIssueContendedDraftThatIsDelayedAndEditedIsPublishedTwice(t *testing.T) {
 	var violation error
 	if strings.Contains(runScenario(t, "contended-draft.js"), "postCount=2") {

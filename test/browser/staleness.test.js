@@ -202,6 +202,21 @@ test('an undo removes a duplicate that the view has taken down', async (t) => {
   await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
 })
 
+test('an unlike removes a duplicate that the view has taken down', async (t) => {
+  const [account, collection] = [await createAccount('moderatedliker'), 'app.bsky.feed.like']
+  const subject = await createPost(account, 'Liked twice')
+  const [hidden, visible] = await createRecords(account, collection, [{ subject }, { subject }])
+  await takeDownRecordInView(hidden)
+  await callXrpc(account.hostUrl, 'com.atproto.repo.deleteRecord', { input: { repo: account.did, collection, rkey: visible.uri.split('/').at(-1) }, token: account.accessJwt })
+  await waitUntilIndexed(account) // A lagging view would make the client list the host's records.
+  const page = await openClient(t, { account })
+  await page.evaluate(async ([uri, subject]) => {
+    const { deleteDuplicates } = await import(new URL('api/records.js', document.querySelector('script[type=module]').src))
+    await deleteDuplicates(uri, 'like', subject)
+  }, [visible.uri, subject])
+  assert.deepEqual(await listRecords(account, collection), [])
+})
+
 test('an undo limits its listing if the view is current', async (t) => {
   const account = await createAccount('boundedundoer')
   await waitUntilIndexed(account)

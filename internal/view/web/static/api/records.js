@@ -81,8 +81,7 @@ export async function deleteDuplicates(deletedUri, relation, subject) {
     if (record && getTarget(record.value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
     await deleteRecord(uri, collection);
   }
-  // The view omits a record that it has taken down. An account has too many likes and reposts to list them at each undo.
-  if (typeof subject === 'string') await deleteListedRecords(MAX_DUPLICATE_PAGES);
+  await deleteListedRecords(MAX_DUPLICATE_PAGES); // The view omits a record that it has taken down.
 }
 
 /** @param {StrongRef} post */
