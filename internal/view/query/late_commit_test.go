@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -210,8 +209,10 @@ func TestTimelineWhoseAuthorUndoesNewRepostsIsServed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTimelineWhoseAuthorReplacesOldRepostsIsNotServed(t *testing.T) {
-	knownissue.ExpectFailure(t, readTimelineDuringReposts(t, func(int) int { return 0 }))
+func TestTimelineWhoseAuthorReplacesOldRepostsIsServed(t *testing.T) {
+	if err := readTimelineDuringReposts(t, func(int) int { return 0 }); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestCountsOfATimelineAreThoseOfItsRevisions(t *testing.T) {

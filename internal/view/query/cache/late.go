@@ -15,7 +15,7 @@ import (
 //
 // If the response shows that repository anywhere else, it is assembled again with the item. From then on
 // the read pins each repository that it shows: it reports that revision, and omits the posts, reposts and likes
-// of later ones. Any other change, except the deletion of those, ends the pin. See journal/late-items.md.
+// of later ones. Any other change, except the deletion of those (and see undone.go), ends the pin. See journal/late-items.md.
 
 // minItemsBeforeLate exempts a list that fits in a page, whose length a client can compare with its count.
 const minItemsBeforeLate = 50
@@ -37,6 +37,7 @@ type lateItems struct {
 	// requiredSources have no late items, unless they are pinned.
 	requiredSources []Key
 	pins            map[Key]pin // Nil before startPinning.
+	restoresUndone  bool        // Set by AddUndoneReposts.
 
 	// The remaining fields are those of the current assembly.
 	batchCount     uint64
@@ -46,6 +47,7 @@ type lateItems struct {
 	// laterRecords has the source of each record, by the hash of its URI, that is newer than its pin.
 	laterRecords  map[Key]Key
 	replayedPosts map[string]*Post
+	undoneEntries []undoneEntry
 	hasConflict   bool
 	// laterCounts has, by the key of a countCell, what the changes after all pins add to it. pinnedPosts lack that.
 	laterCounts map[Key]int64
@@ -81,6 +83,7 @@ func (l *lateItems) beginAssembly(current *generation) {
 		l.startGeneration, l.resetCount, l.startBatchCount, l.firstBatch = current, resetCount, batchCount, latest
 	}
 	l.batchCount, l.omittedSources, l.usedSources, l.hasConflict = batchCount, l.omittedSources[:0], l.usedSources[:0], false
+	l.undoneEntries = nil
 	clear(l.laterRecords)
 	clear(l.replayedPosts)
 	clear(l.pinnedPosts)
@@ -102,11 +105,17 @@ func (c loggedChange) isAddition() bool {
 		!slices.ContainsFunc(c.Entries, func(entry viewstate.EntryChange) bool { return entry.Removed })
 }
 
-// keepsPin takes a function that reports whether the pinned revision lacks the record that c replaces at a path.
-func (c loggedChange) keepsPin(isAbsent func(path string) bool) bool {
+// keepsPin takes functions that report whether the pinned revision lacks the record that c replaces at a path,
+// and whether the read can restore that record.
+func (c loggedChange) keepsPin(isAbsent, canRestore func(path string) bool) bool {
 	return c.HasSameIdentity && c.Account.Visible() && !c.IsRevealed &&
-		!slices.ContainsFunc(c.Entries, func(entry viewstate.EntryChange) bool { return entry.Removed && !isAbsent(entry.Path) }) &&
+		!slices.ContainsFunc(c.Entries, func(entry viewstate.EntryChange) bool {
+			return entry.Removed && !isAbsent(entry.Path) && !canRestore(entry.Path)
+		}) &&
 		!slices.ContainsFunc(c.Records, func(record viewstate.RecordChange) bool {
+			if record.Deleted && !record.IsTakenDown && canRestore(record.Path) {
+				return false
+			}
 			return !slices.Contains(pinnableCollections, record.Collection()) || (record.Deleted || record.IsUpdate) && !isAbsent(record.Path)
 		})
 }
@@ -118,12 +127,19 @@ func (l *lateItems) collectLaterRecords(source Key, pinned pin) bool {
 		isAbsent := func(path string) bool {
 			return isInPin || l.laterRecords[hashRecordURI(change.Account.DID, path)] == source
 		}
-		if change.batchNumber >= pinned.batchCount && !change.keepsPin(isAbsent) {
+		if change.batchNumber >= pinned.batchCount && !change.keepsPin(isAbsent, l.canRestore) {
 			return false
 		}
 		if change.batchNumber >= pinned.batchCount && change.Account.Rev > pinned.rev {
+			for index := range change.Entries {
+				if entry := &change.Entries[index]; entry.Removed && !isAbsent(entry.Path) {
+					l.undoneEntries = append(l.undoneEntries, undoneEntry{&entry.Entry, source, change.Account.Rev})
+				}
+			}
 			for _, record := range change.Records {
-				l.laterRecords[hashRecordURI(record.DID, record.Path)] = source
+				if !record.Deleted {
+					l.laterRecords[hashRecordURI(record.DID, record.Path)] = source
+				}
 			}
 		}
 	}

@@ -15,7 +15,7 @@ func (r *Reader) findCachedActor(source Key) *Actor {
 func (r *Reader) collectLaterCounts() {
 	l := &r.late
 	clear(l.laterCounts)
-	if len(l.laterRecords) == 0 {
+	if len(l.laterRecords) == 0 && len(l.undoneEntries) == 0 {
 		return
 	}
 	for source, pinned := range l.pins {

@@ -20,6 +20,7 @@ func getTimeline(c *Call) error {
 	if err := c.AddTimeline(merger); err != nil {
 		return err
 	}
+	merger.AddUndoneReposts(c.ViewerFollows().HasCachedEdge)
 	c.Append(`{"feed":[`)
 	c.FinishPage(merger, limit, c.AppendFeedItem)
 	return nil
@@ -67,6 +68,7 @@ func getAuthorFeed(c *Call) error {
 		return err
 	}
 	merger.AddList(c.Reader.List(filter.index, string(actor.Account.DID)))
+	merger.AddUndoneReposts(func(source cache.Key) bool { return source == actor.Key && filter.index == bsky.IndexAuthorFeed })
 	c.Append(`{"feed":[`)
 	pinnedURI := ""
 	if includePins && filter.index == bsky.IndexAuthorFeed {
