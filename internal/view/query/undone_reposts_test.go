@@ -66,6 +66,41 @@ func TestFeedHasExactlyTheRepostsOfItsReportedRevision(t *testing.T) {
 	}
 }
 
+// Each seventh post splits the head of the cached feed, until the list has more windows than it may keep.
+func TestDeepReadOfAListThatSplitsDuringEveryFillNeedsFewFills(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	var posts []string
+	for range 40 {
+		posts = append(posts, createPost(alice, "post"))
+	}
+	replacePosts := func() {
+		var writes []querytest.Write
+		for range 7 {
+			write := alice.NewWrite(bsky.PostCollection, object{"text": "post"})
+			_, path := bsky.SplitURI(posts[0])
+			writes, posts = append(writes, write, querytest.Write{Path: path}), append(posts[1:], alice.FormatURI(write.Path))
+		}
+		alice.Commit(writes...)
+	}
+	client.Synchronize()
+	client.Get(getAuthorFeed, "actor", string(alice.DID))
+	for range 200 {
+		replacePosts()
+	}
+	var fillCount atomic.Int64
+	changeDuringFills(t, client, func() {
+		if fillCount.Add(1) <= maxRepostingFills {
+			replacePosts()
+		}
+	})
+	expectEqual(t, "length of the page", len(client.Get(getAuthorFeed, "actor", string(alice.DID)).Items("feed")), 40)
+	if fillCount.Load() > 20 {
+		t.Errorf("fillCount = %d, expected at most 20", fillCount.Load())
+	}
+}
+
 func TestKnownIssueTimelineWhoseAuthorRepostsAndDeletesOldPostsIsNotServed(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)

@@ -18,7 +18,7 @@ const (
 	// windowLength is the number of items loaded for any other window: the largest page, and one
 	// more item to tell whether another page follows.
 	windowLength = 101
-	// maxTails bounds the windows that one list keeps for deep pages. The oldest is dropped.
+	// maxTails bounds the windows that one list keeps for deep pages. The oldest are dropped.
 	maxTails = 128
 	// emptyListTime is the List.newestTime of a list that is known to be empty.
 	emptyListTime = -1
@@ -205,7 +205,11 @@ func (l *List) getTails() []*window {
 
 func (l *List) addTail(tail *window) {
 	tails := l.getTails()
-	tails = append(slices.Clone(tails[max(len(tails)-maxTails+1, 0):]), tail)
+	if len(tails) >= maxTails {
+		// If only one were dropped, the fill of that gap would drop the window before it, and so on.
+		tails = tails[maxTails/4:]
+	}
+	tails = append(slices.Clone(tails), tail)
 	l.tails.Store(&tails)
 }
 
