@@ -110,6 +110,7 @@ func TestKnownIssueTimelineWhoseAuthorRepostsAndDeletesOldPostsIsNotServed(t *te
 	for range maxRepostingFills {
 		ownPosts, otherPosts = append(ownPosts, createPost(alice, "post")), append(otherPosts, createPost(bob, "post"))
 	}
+	client.Synchronize() // Otherwise the read could take the last of otherPosts from the change log.
 	var fillCount atomic.Int64
 	changeDuringFills(t, client, func() {
 		if index := fillCount.Add(1) - 1; index < maxRepostingFills {
