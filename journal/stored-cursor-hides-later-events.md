@@ -16,8 +16,15 @@ A relay that stopped in between came back with the events and with a cursor from
 includes the seq, under a key of its own, because a batch that was built earlier can be committed later. With separate processes and a kill after `listSeals`,
 a replaced password worked again in 3 of 3 runs before, and in 0 of 3 after. See also [FutureCursor](future-cursor-lowers-stored-seq.md).
 
-**Limits.** A relay of an earlier release reports only its cursor: `TestKnownIssueRelayCursorWithoutInitialSeqHidesALaterSeal`.
+**Third fix.** A relay of an earlier release, or one that has just been upgraded, knows only its cursor. A relay now omits `initialSeq` only in that case.
+The disk check then reads its seals and heads, and a later one counts like a later cursor. That can take all of the check's 2 s, and is then repeated while the host serves.
+With a killed relay of e71e2c6, a replaced password worked again in 3 of 3 runs before, and in 0 of 3 after. The first version crashed in those runs,
+because the host loads its secrets only when a term starts.
+
+**Limits.** A standard relay is judged by its cursor alone, since its heads would take a request for each account at each restart.
+If that cursor is behind, the host is [as without the relay](witness-of-former-machine.md#what-remains).
 
 **Tests.** `TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor`, `TestHostOnItsFormerMachineCatchesUpFromARelayThatStoredOnlyASeal`,
+`TestHostOnItsFormerMachineFindsASealAtARelayWithoutInitialSeq`, `TestHostOnItsFormerMachineFindsACommitAtARelayWithoutInitialSeq`,
 `TestRelayStoresTheReceivedSeqWithEachCommit`.
 With separate processes, a busy relay that was killed 25 ms after a password change hid it in 4 of 4 runs without `initialSeq` in the check, and in 0 of 4 with it.

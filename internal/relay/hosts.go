@@ -52,7 +52,7 @@ type HostStatus struct {
 	// SubscribedSeq, in getHostStatus, is the highest cursor that this process has subscribed with.
 	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
 	// InitialSeq, in getHostStatus, is reposync.SourceStatus.InitialSeq.
-	InitialSeq int64 `json:"initialSeq,omitempty"`
+	InitialSeq *int64 `json:"initialSeq,omitempty"`
 }
 
 // HostList is one page of listHosts.

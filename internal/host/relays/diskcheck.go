@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -26,13 +27,26 @@ func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
 	remaining := &diskCheck{startedAt: check.startedAt}
 	statuses := s.fetchStatuses(ctx, nil)
 	lastSeq := max(s.Store.Group.GetNextSeq()-1, s.Store.Group.Events().LastSeq()) // An event is published before GetNextSeq passes it.
+	var inconclusiveURLs []string
 	for _, status := range statuses {
 		switch {
 		case !slices.Contains(check.pendingURLs, status.URL):
 		case status.Error != "":
 			remaining.pendingURLs = append(remaining.pendingURLs, status.URL)
-		case max(status.Seq, status.SubscribedSeq, status.InitialSeq) > lastSeq: // FutureCursor and a restart lower Seq.
+		case max(status.Seq, status.SubscribedSeq) > lastSeq: // FutureCursor lowers Seq.
 			return true
+		case status.Status == statusUnknown:
+		case status.InitialSeq == nil:
+			inconclusiveURLs = append(inconclusiveURLs, status.URL)
+		case *status.InitialSeq > lastSeq:
+			return true
+		}
+	}
+	for _, relayURL := range inconclusiveURLs {
+		if isLater, err := s.hasLaterContents(ctx, relayURL); isLater {
+			return true
+		} else if err != nil && !hostapi.IsUnsupported(err) {
+			remaining.pendingURLs = append(remaining.pendingURLs, relayURL)
 		}
 	}
 	if len(remaining.pendingURLs) == 0 {

@@ -206,8 +206,8 @@ type RelayStatus struct {
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
 	// SubscribedSeq is the highest cursor that it has subscribed with.
 	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
-	// InitialSeq is the highest seq that it had received before its process started.
-	InitialSeq int64 `json:"initialSeq,omitempty"`
+	// InitialSeq is the highest seq that it had received before its process started, or nil if that is unknown.
+	InitialSeq *int64 `json:"initialSeq,omitempty"`
 	// PendingRev is the highest revision that it has fetched and not verified yet.
 	PendingRev ids.TID `json:"pendingRev,omitzero"`
 	Error      string  `json:"error,omitempty"`

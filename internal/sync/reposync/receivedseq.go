@@ -15,8 +15,26 @@ const sealSeqSuffix = " seal"
 // seq that Config.OnSeal has received from hostURL.
 func FormatSealSeqKey(hostURL string) string { return receivedPrefix + hostURL + sealSeqSuffix }
 
+// unknownSeq is the value in initialSeqs for a source that has a stored cursor, and no stored received seq.
+const unknownSeq = -1
+
+// getInitialSeq returns SourceStatus.InitialSeq.
+func (g *ingestion) getInitialSeq(sourceURL string) *int64 {
+	if seq := g.initialSeqs[sourceURL]; seq != unknownSeq {
+		return &seq
+	}
+	return nil
+}
+
 func (g *ingestion) loadInitialSeqs() error {
 	g.initialSeqs = make(map[string]int64)
+	err := g.scanCheckpoint(sourcePrefix, func(sourceURL string, _ []byte) error {
+		g.initialSeqs[sourceURL] = unknownSeq
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	return g.scanCheckpoint(receivedPrefix, func(name string, value []byte) error {
 		sourceURL := strings.TrimSuffix(name, sealSeqSuffix)
 		seq, err := strconv.ParseInt(string(value), 10, 64)

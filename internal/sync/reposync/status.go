@@ -68,7 +68,8 @@ type SourceStatus struct {
 	// SubscribedSeq is the highest cursor that this engine has subscribed with.
 	SubscribedSeq int64 `json:"-"`
 	// InitialSeq is the highest seq that earlier engines had received. Events up to it need not be stored.
-	InitialSeq int64 `json:"-"`
+	// It is nil if an earlier release has stored only a cursor.
+	InitialSeq *int64 `json:"-"`
 	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
 	ExchangeCount int64 `json:"-"`
 	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
@@ -203,7 +204,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	health, now := &src.health, time.Now()
 	status := SourceStatus{URL: src.url, Connected: health.isConnected, Demoted: health.isDemoted(now)}
 	status.PendingBytes, status.SubscribedSeq = src.inputBytes, src.subscribedSeq
-	status.InitialSeq = e.ingestion.initialSeqs[src.url]
+	status.InitialSeq = e.ingestion.getInitialSeq(src.url)
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}
