@@ -145,6 +145,25 @@ func TestSignUpIsRefusedWhileTheDirectoryHasASecondLog(t *testing.T) {
 	f.resolve(f.host.CreateAccount("bob").DID)
 }
 
+func TestSecondLogIsDetectedWithoutACheckpoint(t *testing.T) {
+	f := newFixture(t)
+	gatewayURL := f.startDirectoryGateway(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/checkpoint" {
+			xrpc.WriteError(w, xrpc.Unavailable("injected failure"))
+		}
+		return r.URL.Path == "/checkpoint"
+	})
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = gatewayURL })
+	f.runWithEmptyDirectory(func() {
+		_, err := f.signUp(object{"handle": f.host.FormatHandle("bob")})
+		f.expectError(err, "ServiceUnavailable")
+		f.check(f.host.Stop()) // The gateway must not read f.directory while that restarts.
+	})
+	f.host.Start()
+	f.host.WaitUntilReady()
+	f.resolve(f.host.CreateAccount("carol").DID)
+}
+
 func TestHostWithoutAccountsFollowsANewDirectory(t *testing.T) {
 	f := newFixture(t)
 	f.check(f.call(f.newAdminClient(f.host), "com.atproto.admin.deleteAccount", object{"did": f.alice.DID}))

@@ -2,6 +2,8 @@ package backend
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -35,24 +37,31 @@ func (b *Backend) CheckDirectoryKey(ctx context.Context) error {
 func (b *Backend) compareDirectoryKey(ctx context.Context) error {
 	requestContext, cancel := activetime.WithTimeout(ctx, directoryKeyTimeout)
 	defer cancel()
-	checkpoint, err := b.Directory.FetchCheckpoint(requestContext, tlog.Hash{})
-	if err != nil { // A standard directory has no checkpoints.
-		return ctx.Err()
-	}
+	checkpoint, fetchErr := b.Directory.FetchCheckpoint(requestContext, tlog.Hash{})
 	rowKey := state.MetadataKey("directory key " + b.Directory.BaseURL)
 	knownKey, err := b.Store.ReadRow(rowKey)
-	if err != nil || string(knownKey) == checkpoint.Key {
+	isStandard := knownKey == nil && lacksCheckpoints(fetchErr)
+	if err != nil || isStandard || fetchErr == nil && string(knownKey) == checkpoint.Key {
 		return err
 	}
 	if lacksIdentities, err := b.lacksSampledIdentities(ctx); err != nil {
 		return err
 	} else if lacksIdentities {
-		return xrpc.Unavailable("the directory has started a new log with the key %s, which lacks this host's identities; its operator must restore it, "+
-			"or this host's must delete those accounts", checkpoint.Key)
+		return xrpc.Unavailable("the directory has started a new log, which lacks this host's identities; its operator must restore it, " +
+			"or this host's must delete those accounts")
+	}
+	if fetchErr != nil {
+		return ctx.Err()
 	}
 	var command state.Command
 	command.Set(rowKey, []byte(checkpoint.Key))
 	return b.Store.Execute(ctx, &command)
+}
+
+// lacksCheckpoints reports whether err is how a standard directory answers FetchCheckpoint.
+func lacksCheckpoints(err error) bool {
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	return isResponse && (response.Status < http.StatusInternalServerError && response.Status != http.StatusTooManyRequests || response.Status == http.StatusNotImplemented)
 }
 
 // lacksSampledIdentities reports whether the host has did:plc accounts, and the directory knows none of the first ones.
