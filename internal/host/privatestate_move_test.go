@@ -74,9 +74,10 @@ func TestFormerHostRefusesUpdateSeen(t *testing.T) {
 		f.check(updateSeen(source))
 		signed := f.signMove(source, destination)
 		f.expectError(updateSeen(source), "AccountMigrated")
-		f.check(updateSeen(destination))
+		f.expectError(updateSeen(destination), "AccountMigrated") // The move may still be abandoned.
 		f.check(f.submitMove(destination, signed))
 		f.check(f.call(destination.Client, activateAccount, nil))
+		f.check(updateSeen(destination))
 		f.check(f.call(source.Client, deactivateAccount, object{}))
 		f.expectError(updateSeen(source), "AccountMigrated")
 		source, destination = destination, source

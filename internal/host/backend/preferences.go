@@ -156,9 +156,8 @@ var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
 // assignedFields is commit.Change.AssignedFields.
 func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error, assignedFields ...state.Field) error {
 	return b.storePreferences(r, account, assignedFields, func(preferences *Preferences, current *state.Repo) error {
-		isArriving, err := b.isArriving(current)
-		if err != nil || isArriving || isLeaving(current) { // The last copy from the previous host would replace it.
-			return cmp.Or(err, newMovingError(current))
+		if err := b.CheckNotMoving(current); err != nil {
+			return err
 		}
 		var value Value
 		return cmp.Or(b.requirePrivateState(), preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
@@ -229,10 +228,11 @@ func (b *Backend) isArriving(account *state.Repo) (bool, error) {
 	return !lacksCommits || account.OtherHost != "", err
 }
 
-// CheckNotLeaving refuses a write that the account's next host would not get.
-func (b *Backend) CheckNotLeaving(account *state.Repo) error {
+// CheckNotMoving refuses a write at either end of a move. The source may have been copied already, and the
+// destination's copy may yet be replaced or abandoned.
+func (b *Backend) CheckNotMoving(account *state.Repo) error {
 	isArriving, err := b.isArriving(account)
-	if err == nil && isLeaving(account) && !isArriving {
+	if err == nil && (isLeaving(account) || isArriving) {
 		return newMovingError(account)
 	}
 	return err

@@ -66,7 +66,7 @@ func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *stat
 	seenAt := time.UnixMicro(min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro()))
 	key := state.SeenAtKey(account.DID)
 	_, err := p.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		if err := p.CheckNotLeaving(change.Current); err != nil {
+		if err := p.CheckNotMoving(change.Current); err != nil {
 			return err
 		}
 		stored, err := p.Store.ReadRow(key)

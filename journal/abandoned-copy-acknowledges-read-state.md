@@ -1,0 +1,17 @@
+# The copy of an abandoned move acknowledged `updateSeen`
+
+**Found by** a model-run reading of the code, and then shown on real processes.
+
+**Symptom.** A host that had imported an account, whose move was never published, answered `updateSeen` and `putPreferences` with 200. The account's own host had neither.
+Mutes, drafts and notification settings were refused.
+
+**Cause.** `updateSeen` made the exception for a move's destination that only `putPreferences` needs.
+
+**Fix.** It shares the check of the other private writes. Mumble's clients copy the read state after the activation.
+
+**What remains.** The standard sequence of a move sends `putPreferences` before the directory changes, and has no request that ends an abandoned move. A write by an app has
+the same form, so the destination cannot refuse it. No fix was built.
+
+**Cost.** Another tool must send `updateSeen` after `activateAccount`.
+
+**Tests.** `TestFormerHostRefusesUpdateSeen`, which used to expect the 200. `TestKnownIssueAbandonedCopyAcknowledgesPreferences` is expected to fail.
