@@ -102,11 +102,19 @@ func (x exchange) decodeResponse(ctx context.Context, body io.ReadCloser, output
 		return err
 	}
 	defer release()
-	maxBytes := int64(maxDecodedResponseBytes)
+	maxBytes, largeResponses := int64(maxDecodedResponseBytes), x.largeServiceResponses
 	if x.service == x.view {
-		maxBytes *= maxConcurrentDecodings
+		maxBytes, largeResponses = maxBytes*maxConcurrentDecodings, x.largeViewResponses
 	}
-	encoded, err := io.ReadAll(http.MaxBytesReader(nil, body, maxBytes))
+	body = http.MaxBytesReader(nil, body, maxBytes)
+	encoded, err := io.ReadAll(io.LimitReader(body, largeResponseBytes))
+	if err == nil && len(encoded) == largeResponseBytes {
+		if err := largeResponses.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer largeResponses.Release(1)
+		encoded, err = io.ReadAll(io.MultiReader(bytes.NewReader(encoded), body))
+	}
 	weight := 1 + int64(len(encoded)-1)/maxDecodedResponseBytes
 	if err == nil {
 		err = x.decodings.Acquire(ctx, weight)

@@ -39,6 +39,10 @@ const (
 	maxDecodedResponseBytes = 5 << 20
 	// maxConcurrentDecodings is low, because decoded JSON can take 30 times its size.
 	maxConcurrentDecodings = 4
+	// Of the responses above largeResponseBytes, maxLargeResponses of the default view are buffered at once, and
+	// four times as many of other services, which take the same memory. A slow service thus cannot delay the view.
+	largeResponseBytes = 512 << 10
+	maxLargeResponses  = 8
 
 	// A token for a query is reused for half of its lifetime, which saves a signature here and a verification at the view.
 	tokenLifetime       = 10 * time.Minute
@@ -100,12 +104,15 @@ type proxy struct {
 	tokens    *otter.Cache[tokenKey, string]
 	decodings *semaphore.Weighted
 	services  *otter.Cache[string, target]
+
+	largeViewResponses, largeServiceResponses *semaphore.Weighted
 }
 
 // Register routes unknown methods to the proxy. viewURL, the default target, may be empty.
 func Register(b *backend.Backend, viewURL string) {
 	p := &proxy{
 		Backend: b, decodings: semaphore.NewWeighted(maxConcurrentDecodings),
+		largeViewResponses: semaphore.NewWeighted(maxLargeResponses), largeServiceResponses: semaphore.NewWeighted(maxConcurrentDecodings * maxLargeResponses),
 		tokens: otter.Must(&otter.Options[tokenKey, string]{
 			MaximumSize: maxCachedTokens, ExpiryCalculator: otter.ExpiryWriting[tokenKey, string](tokenLifetime / 2),
 		}),
