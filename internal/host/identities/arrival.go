@@ -200,7 +200,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		} else if lacksCommits && change.Current.Deactivated && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
-				"this host lost the last commits of %s in a restore; import an export, or send skipPreviousHost=true to give them up", account.DID)
+				"this host lost the last commits of %s in a restore; import a later export, or send skipPreviousHost=true to give them up", account.DID)
 		}
 		if err := s.AdvanceMigrationVersion(change); err != nil {
 			return err

@@ -70,7 +70,7 @@ func (s *Service) recordMove(r *http.Request, o handover.Observation, move hando
 			return err
 		} else if lacksCommits && !change.Current.Takendown {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
-				"this host lost the last commits of %s in a restore; import an export, or give them up with activateAccount, before the move", change.DID)
+				"this host lost the last commits of %s in a restore; import a later export, or give them up with activateAccount, before the move", change.DID)
 		}
 		if err := s.CheckMigrationVersion(r, change); err != nil {
 			return err
