@@ -21,10 +21,12 @@ clients, upgrades, rate limits, forks of the directory or the checking tools.
 
 A fifth check, of 344db16, found eleven bugs. It added moves, restores, labels, a comparison with a new view, and rolling upgrades from e71e2c6. At d0057a3 the scripts of
 its cases and of the fourth check's passed, and so did every history without an upgrade, with no rule ignored. Its upgrades do not judge three known bugs of e71e2c6
-while that release's nodes run. **Two of the four upgrades had a violation, and neither is explained yet:**
+while that release's nodes run. **Two of the four upgrades had a violation, whose logs are gone:**
 
-- `mumble timeline` lacked the account's last post during a move, while the view and all hosts were still e71e2c6.
+- `mumble timeline` lacked the account's last post during a move, while the view and all hosts were still e71e2c6. **It is not explained.** Four later runs
+  posted and read during 420 moves, with delayed requests and paused nodes; two added partitions, kills and 5,000 posts. No timeline lacked the last post: 4,814 on servers
+  of e71e2c6, and 4,855 on those of 85208ba. Reads after an abort, in a move that stopped before the activation, and from a second device were right or refused too.
 - While two of each partition's three members were still e71e2c6, a view showed a handle of a simulated standard host that a new view found invalid.
-  The later comparisons had no difference.
+  The later comparisons had no difference. Both releases [keep a withdrawn handle for 27 s](identity-event-during-a-lookup.md), which is the probable cause.
 
 It does not cover peak rates, most limits, the web client or most checking tools.

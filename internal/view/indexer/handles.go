@@ -36,10 +36,19 @@ type handleVerifier struct {
 	// earliestScheduled is the earliest due time that was scheduled since the last scan began.
 	earliestScheduled int64
 	inProgress        map[repostore.HandleTask]struct{}
+	lookups           map[*handleLookup]struct{}
+}
+
+// handleLookup is a call of verifyHandles whose results have not been proposed yet.
+type handleLookup struct {
+	// isOutdated has a key for each account. It is set by a request for a check, which the result would otherwise cancel.
+	isOutdated map[ids.DID]bool
 }
 
 func newHandleVerifier(s *session) *handleVerifier {
-	return &handleVerifier{session: s, wakeup: make(chan struct{}, 1), inProgress: make(map[repostore.HandleTask]struct{})}
+	return &handleVerifier{
+		session: s, wakeup: make(chan struct{}, 1), inProgress: make(map[repostore.HandleTask]struct{}), lookups: make(map[*handleLookup]struct{}),
+	}
 }
 
 func (v *handleVerifier) noteScheduled(dueTime int64) {
@@ -123,9 +132,13 @@ func (v *handleVerifier) claimTasks(tasks []repostore.HandleTask) map[string][]r
 
 func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.HandleTask) error {
 	identities := make([]identity.Identity, len(tasks))
+	lookup := &handleLookup{isOutdated: make(map[ids.DID]bool, len(tasks))}
 	for index, task := range tasks {
-		identities[index] = task.Identity
+		identities[index], lookup.isOutdated[task.Identity.DID] = task.Identity, false
 	}
+	v.mutex.Lock()
+	v.lookups[lookup] = struct{}{}
+	v.mutex.Unlock()
 	timeoutCtx, cancel := context.WithTimeout(ctx, handleTimeout)
 	defer cancel()
 	var results []repostore.HandleResult
@@ -142,7 +155,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	_, err := v.session.propose(&repostore.Command{Handles: &repostore.HandleResults{Results: results}})(ctx)
+	_, err := v.proposeResults(lookup, results)(ctx)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, task := range tasks {
@@ -152,8 +165,35 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	return err
 }
 
+// proposeResults repeats, after results, the requests that arrived during lookup. It holds the mutex so that any
+// later request follows the command.
+func (v *handleVerifier) proposeResults(lookup *handleLookup, results []repostore.HandleResult) waitFunc {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	delete(v.lookups, lookup)
+	for did, isOutdated := range lookup.isOutdated {
+		if isOutdated {
+			results = append(results, repostore.HandleResult{DID: did, IsRequest: true})
+		}
+	}
+	return v.session.propose(&repostore.Command{Handles: &repostore.HandleResults{Results: results}})
+}
+
+func (v *handleVerifier) markLookupsOutdated(dids []ids.DID) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for lookup := range v.lookups {
+		for _, did := range dids {
+			if _, isIncluded := lookup.isOutdated[did]; isIncluded {
+				lookup.isOutdated[did] = true
+			}
+		}
+	}
+}
+
 // requestHandleChecks schedules a lookup of the handles that dids claim. It requires hasFormat3.
 func (s *session) requestHandleChecks(dids ...ids.DID) waitFunc {
+	s.handles.markLookupsOutdated(dids)
 	requests := make([]repostore.HandleResult, len(dids))
 	for index, did := range dids {
 		requests[index] = repostore.HandleResult{DID: did, IsRequest: true}

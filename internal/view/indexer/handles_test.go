@@ -2,14 +2,21 @@ package indexer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -47,4 +54,56 @@ func TestHandleBehindHangingOnesIsLookedUpInTheNextBatch(t *testing.T) {
 	if dueTime := verifier.takeEarliestScheduled(); dueTime != last.DueTime {
 		t.Errorf("the scan resumes at dueTime=%d, expected %d of the handle that was not looked up", dueTime, last.DueTime)
 	}
+}
+
+// scriptedResolver answers each TXT query with the DID that it receives after it has announced the query.
+type scriptedResolver struct {
+	hangingResolver
+	queries chan struct{}
+	answers chan ids.DID
+}
+
+func (r scriptedResolver) LookupTXT(ctx context.Context, _ string) ([]string, error) {
+	signal(r.queries)
+	select {
+	case did := <-r.answers:
+		return []string{"did=" + string(did)}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestIdentityEventDuringALookupCausesAnotherLookup(t *testing.T) {
+	view := newTestView(t)
+	member, resolver := view.startGroup(ids.AllSlots, 1, true).Members[0], scriptedResolver{queries: make(chan struct{}, 1), answers: make(chan ids.DID)}
+	requireNoError(t, member.Stop())
+	member.Config.Resolver = resolver
+	member.Start()
+	daemontest.WaitUntil(t, "the partition has the latest format", func() error {
+		if !member.Service.hasFormat3() {
+			return errors.New("it has format 2")
+		}
+		return nil
+	})
+	session := waitForSession(t, member)
+	ctx, cancel := context.WithCancel(t.Context())
+	var verifier sync.WaitGroup
+	verifier.Go(func() { _ = session.handles.run(ctx) })
+	defer verifier.Wait()
+	defer cancel()
+	account := identity.Identity{DID: "did:web:alice.test", Handle: "alice.example.com", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
+	wait, _ := newSink(session).Submit(ctx, &reposync.Batch{Changes: []reposync.Change{{DID: account.DID, Head: reposync.Head{Rev: 1, Epoch: cid.SumCBOR(nil)}, Identity: &account}}})
+	requireNoError(t, wait(ctx))
+	waitForQuery := func(description string) {
+		select {
+		case <-resolver.queries:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("no lookup followed %s", description)
+		}
+	}
+	waitForQuery("the change of the handle")
+	_, err := session.requestHandleChecks(account.DID)(t.Context())
+	requireNoError(t, err)
+	resolver.answers <- account.DID
+	waitForQuery("the request that arrived during a lookup")
 }
