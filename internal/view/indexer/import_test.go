@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -195,4 +196,12 @@ func TestSourceDoesNotRetireBeforeItsSuccessorHasReadTheDirectory(t *testing.T) 
 	}
 	openDirectory()
 	movePartition(t, source, target.URL)
+}
+
+func TestStandbyNamesTheWayToARebuild(t *testing.T) {
+	member := newTestView(t).startGroup(ids.AllSlots, 1, true).Members[0]
+	waitForSession(t, member)
+	if _, err := member.Service.checkServing(); err == nil || !strings.Contains(err.Error(), "without --standby and with empty data directories") {
+		t.Errorf("error = %v, expected the remedy", err)
+	}
 }

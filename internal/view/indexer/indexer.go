@@ -270,6 +270,9 @@ func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*rep
 	switch {
 	case metadata.ID == 0:
 		reason = "is starting"
+	case metadata.Phase == repostore.PhaseStandby:
+		reason = "is in phase standby, and waits for `mumble partition split` or `move`; to build it from the hosts instead, " +
+			"start its members without --standby and with empty data directories"
 	case metadata.Phase != repostore.PhaseActive:
 		reason = "is in phase " + string(metadata.Phase)
 	case !x.hasOwnCatalog(metadata):
