@@ -73,7 +73,7 @@ var (
 	heldBytesGauge       = newGaugeDescription("held_bytes", "Commits in reorder buffers.")
 	deferredGauge        = newGaugeDescription("deferred_frames", "Copies of commits that are waiting for their turn.")
 	stalenessGauge       = newGaugeDescription("staleness_seconds", "How far the stored state may be behind the hosts.", "cause")
-	hostStalenessGauge   = newGaugeDescription("host_staleness_seconds", "Time since a host that is now failing was last listed or delivered a commit.", "host")
+	hostStalenessGauge   = newGaugeDescription("host_staleness_seconds", "How far this node may be behind a host that is now failing.", "host")
 	sourceLagGauge       = newGaugeDescription("source_lag_seconds", "Age on arrival of a source's newest recent commit.", "source")
 	sourceConnectedGauge = newGaugeDescription("source_connected", "Whether the subscription is open.", "source")
 	sourceDemotedGauge   = newGaugeDescription("source_demoted", "Whether the source is demoted.", "source")

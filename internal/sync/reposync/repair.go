@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"fmt"
@@ -80,6 +81,7 @@ type scheduleEntry struct {
 	queue     *repairQueue // Set while its next step waits.
 	index     int
 	dueAt     time.Time
+	startedAt time.Time // When the repair was first scheduled.
 	isUntried bool
 }
 
@@ -123,7 +125,7 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 		entry.isPrioritized = false
 		return nil, false
 	}
-	previousDueAt := schedule.dueAt
+	previousDueAt, startedAt := schedule.dueAt, cmp.Or(schedule.startedAt, now)
 	unschedule(entry)
 	if !entry.repair.isActive() {
 		return nil, false
@@ -139,7 +141,7 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 		return nil, false
 	}
 	isUntried := entry.repair.attempts == 0 || !entry.head.Exists() && entry.repair.attempts < minBackfillAttempts
-	schedule.host, schedule.isUntried = h, entry.repair.required && isUntried
+	schedule.host, schedule.startedAt, schedule.isUntried = h, startedAt, entry.repair.required && isUntried
 	h.repairCount++
 	if schedule.isUntried {
 		h.untriedCount++

@@ -83,28 +83,55 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 // maxReportedHosts bounds the labels of a metric.
 const maxReportedHosts = 100
 
-// measureFailingHosts returns how far the sink may be behind the largest hosts that it can neither list nor follow in a stream.
-// That is not part of Staleness, because only somebody who reaches such a host can tell that it is not simply down.
+// measureFailingHosts returns how far the sink may be behind the largest hosts that it can neither list nor follow in a stream,
+// or that fail its repairs. That is not part of Staleness, because only somebody who reaches such a host can tell that it is not simply down.
 func (e *core) measureFailingHosts() map[string]time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var failing []*host
+	now := time.Now()
 	for _, h := range e.hosts.byURL {
-		isStreaming := h.source != nil && h.source.health.isConnected
-		if h.audit.isFailing(time.Now()) && !h.isUnused && !h.policy.Banned && !isStreaming {
+		if (h.isOutOfContact(now) || h.failsRepairs()) && !h.isUnused && !h.policy.Banned {
 			failing = append(failing, h)
 		}
 	}
 	slices.SortFunc(failing, func(a, b *host) int { return cmp.Compare(b.accountCount, a.accountCount) })
 	ages := make(map[string]time.Duration)
 	for _, h := range failing[:min(len(failing), maxReportedHosts)] {
-		contactAt := selectLatest(e.startedAt, h.audit.completedAt)
-		for src := range e.audit.listStreams(h) {
-			if position := src.watermarks[h.id]; position != nil {
-				contactAt = selectLatest(contactAt, position.advancedAt)
+		if h.isOutOfContact(now) {
+			contactAt := selectLatest(e.startedAt, h.audit.completedAt)
+			for src := range e.audit.listStreams(h) {
+				if position := src.watermarks[h.id]; position != nil {
+					contactAt = selectLatest(contactAt, position.advancedAt.Add(-max(0, position.age)))
+				}
 			}
+			ages[h.url] = now.Sub(contactAt)
 		}
-		ages[h.url] = time.Since(contactAt)
+		if h.failsRepairs() {
+			ages[h.url] = max(ages[h.url], h.measureFailedRepairs(now))
+		}
 	}
 	return ages
+}
+
+// GetHostStaleness returns the values of sync_host_staleness_seconds by host URL.
+func (e *Engine) GetHostStaleness() map[string]time.Duration { return e.measureFailingHosts() }
+
+func (h *host) isOutOfContact(now time.Time) bool {
+	return h.audit.isFailing(now) && (h.source == nil || !h.source.health.isConnected)
+}
+
+// failsRepairs ignores the failures of single accounts, which can last for good.
+func (h *host) failsRepairs() bool { return h.failureCount > 0 && len(h.failedRepairs) > 0 }
+
+// measureFailedRepairs returns the highest age in a sample of failedRepairs.
+func (h *host) measureFailedRepairs(now time.Time) (age time.Duration) {
+	remainingCount := 16
+	for entry := range h.failedRepairs {
+		age = max(age, now.Sub(entry.schedule.startedAt))
+		if remainingCount--; remainingCount == 0 {
+			break
+		}
+	}
+	return age
 }

@@ -136,7 +136,7 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 		description.NotReady = strings.TrimPrefix(err.Error(), viewstate.ErrUnavailable.Error()+": ")
 	}
 	if engine := s.getEngine(); engine != nil {
-		description.Staleness = new(engine.GetStaleness())
+		description.Staleness, description.HostStaleness = new(engine.GetStaleness()), engine.GetHostStaleness()
 	}
 	if session := s.session.Load(); session != nil && metadata.Phase == repostore.PhaseImporting {
 		description.Import = session.describeImport()

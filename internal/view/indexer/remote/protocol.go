@@ -78,6 +78,8 @@ type Description struct {
 
 	// Staleness is set on the leader of an active partition.
 	Staleness *reposync.Staleness `json:"staleness,omitempty"`
+	// HostStaleness is that leader's reposync.Engine.GetHostStaleness.
+	HostStaleness map[string]time.Duration `json:"hostStaleness,omitempty"`
 	// Import is set on the leader of an importing partition.
 	Import *ImportStatus `json:"import,omitempty"`
 	// Successors and FinalOffset are set for a retired partition.

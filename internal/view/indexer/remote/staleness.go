@@ -12,6 +12,23 @@ import (
 // stalenessGauge has the name of an indexer's own gauge, so that one alert covers both tiers.
 var stalenessGauge = prometheus.NewDesc("sync_staleness_seconds", "How far the stalest partition is behind, and why.", []string{"cause"}, nil)
 
+var hostStalenessGauge = prometheus.NewDesc("sync_host_staleness_seconds", "How far the stalest partition may be behind a failing host.", []string{"host"}, nil)
+
+// getHostStaleness returns, by host URL, the highest value that a leader reports.
+func (d *Discovery) getHostStaleness() map[string]time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	highest := make(map[string]time.Duration)
+	for _, member := range d.members {
+		if member.isReachable && d.published[member.description.ID] != nil {
+			for hostURL, age := range member.description.HostStaleness {
+				highest[hostURL] = max(highest[hostURL], age)
+			}
+		}
+	}
+	return highest
+}
+
 // getStaleness returns that of the stalest partition. Its cause is "partition" if no leader answers, and
 // "feed" if this node is behind the leader.
 func (d *Discovery) getStaleness() reposync.Staleness {
@@ -41,10 +58,16 @@ func (d *Discovery) getStaleness() reposync.Staleness {
 }
 
 // Describe implements prometheus.Collector.
-func (d *Discovery) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- stalenessGauge }
+func (d *Discovery) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- stalenessGauge
+	descriptions <- hostStalenessGauge
+}
 
 // Collect implements prometheus.Collector.
 func (d *Discovery) Collect(metrics chan<- prometheus.Metric) {
 	staleness := d.getStaleness()
 	metrics <- prometheus.MustNewConstMetric(stalenessGauge, prometheus.GaugeValue, staleness.Age.Seconds(), string(staleness.Cause))
+	for hostURL, age := range d.getHostStaleness() {
+		metrics <- prometheus.MustNewConstMetric(hostStalenessGauge, prometheus.GaugeValue, age.Seconds(), hostURL)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
@@ -37,4 +39,18 @@ func TestStalenessIncludesTheLagOfTheFeed(t *testing.T) {
 		reportOffset(5) // The partition was restored.
 		expectStaleness(5, current)
 	})
+}
+
+func TestQueryNodeExportsTheHostStalenessOfItsPartitions(t *testing.T) {
+	discovery, registry := NewDiscovery(Connector{}, nil, slog.New(slog.DiscardHandler)), prometheus.NewRegistry()
+	registry.MustRegister(discovery)
+	discovery.published = map[uint64]*Partition{1: new(Partition), 2: new(Partition)}
+	for id, age := range map[uint64]time.Duration{1: 35 * time.Second, 2: time.Second} {
+		description := Description{ID: id, HostStaleness: map[string]time.Duration{"https://host.test": age}}
+		discovery.members[age.String()] = &probedMember{description: description, isReachable: true}
+	}
+	families, err := registry.Gather()
+	if err != nil || families[0].GetName() != "sync_host_staleness_seconds" || families[0].Metric[0].Gauge.GetValue() != 35 {
+		t.Errorf("metrics = %v, error = %v, expected a host staleness of 35 s", families, err)
+	}
 }

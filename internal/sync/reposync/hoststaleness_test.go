@@ -1,0 +1,50 @@
+package reposync
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+func TestHostThatIsListedButFailsRepairsIsStale(t *testing.T) {
+	n, account := startWithAccount(t)
+	n.waitUntilIdle()
+	e, h := n.engine(), account.host
+	waitForStaleness := func(isExpected bool) {
+		n.waitUntil(fmt.Sprintf("the host is stale: %t", isExpected), func() error {
+			if age := e.measureFailingHosts()[h.url]; age > 0 != isExpected {
+				return fmt.Errorf("its staleness is %v", age)
+			}
+			return nil
+		})
+	}
+	h.update(func() {
+		h.refusalStatus, h.refuseRequest = http.StatusBadGateway, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "getHeads") }
+	})
+	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
+	waitForStaleness(true)
+	h.update(func() { h.refuseRequest = func(*http.Request) bool { return false } })
+	waitForStaleness(false)
+}
+
+func TestStalenessOfAFailingHostIncludesTheLagOfItsStream(t *testing.T) {
+	n, account := startWithAccount(t, withoutAudit)
+	n.waitUntilIdle()
+	e := n.engine()
+	e.withLock(func() {
+		h, now := e.hosts.byURL[account.host.url], time.Now()
+		e.startedAt, h.audit.completedAt, h.audit.lastError = now.Add(-time.Hour), now.Add(-time.Hour), errors.New("injected failure")
+		for src := range e.audit.listStreams(h) {
+			delete(src.watermarks, h.id)
+			e.ingestion.notePosition(src, h.id, ids.NewTID(now.Add(-time.Minute), 0), now, now)
+		}
+	})
+	if age := e.measureFailingHosts()[account.host.url]; age < time.Minute || age >= time.Hour {
+		t.Errorf("staleness = %v, expected the age of the last commit, one minute", age)
+	}
+}
