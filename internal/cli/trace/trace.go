@@ -135,7 +135,7 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 		}
 		hop.Problem = symptom + ": " + cause
 	} else if node.Role == cluster.RoleView && host.Active {
-		hop.Problem = describeRead(ctx, consumer.XRPC, host.DID, path)
+		hop.inspectRead(ctx, consumer.XRPC, host, path)
 	} else {
 		hop.Problem = describeRefusal(ctx, consumer.XRPC, node.Role, host.DID)
 	}
@@ -157,11 +157,20 @@ func describeRefusal(ctx context.Context, node xrpc.Client, role string, did ids
 	return ""
 }
 
-// describeRead says why a reader does not see the account or post in a view that has its revision, or returns "".
-func describeRead(ctx context.Context, view xrpc.Client, did ids.DID, path string) string {
-	if err := view.Query(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {string(did)}}, nil); err != nil {
-		return fmt.Sprintf("it has the revision, but does not serve the account: %v", err)
+// inspectRead records why a reader does not see the account or post in a view whose partition has the host's revision.
+func (hop *Hop) inspectRead(ctx context.Context, view xrpc.Client, host hostapi.RepoStatus, path string) {
+	var profile struct{ RepoRev ids.TID }
+	if err := view.Query(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {string(host.DID)}}, &profile); err != nil {
+		hop.Problem = fmt.Sprintf("it has the revision, but does not serve the account: %v", err)
+	} else if profile.RepoRev != 0 && profile.RepoRev < host.Rev {
+		hop.Rev, hop.Problem = profile.RepoRev, "it is behind its partition, which has the revision: the change feed lags"
+	} else {
+		hop.Problem = describePostRead(ctx, view, host.DID, path)
 	}
+}
+
+// describePostRead says why a view that serves the account's revision does not show the post at path, or returns "".
+func describePostRead(ctx context.Context, view xrpc.Client, did ids.DID, path string) string {
 	if !strings.HasPrefix(path, "app.bsky.feed.post/") {
 		return ""
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/sync/identity"
@@ -65,5 +66,22 @@ func TestNodeIsNotUpToDateWhileTheHostIsUnreachable(t *testing.T) {
 	report := Run(t.Context(), relay.Client(), account, "", []cluster.Node{{Role: cluster.RoleRelay, URL: relay.URL}})
 	if problem := report.Hops[1].Problem; !strings.Contains(problem, "may be behind") {
 		t.Errorf("Problem = %q, expected that the relay may be behind", problem)
+	}
+}
+
+func TestQueryNodeBehindItsPartitionIsNotUpToDate(t *testing.T) {
+	router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+	router.Query(inspection.MethodTraceRepo, func(w http.ResponseWriter, _ *http.Request) error {
+		return xrpc.WriteJSON(w, inspection.RepoState{Found: true, Rev: 2, Active: true})
+	})
+	router.Query("app.bsky.actor.getProfile", func(w http.ResponseWriter, _ *http.Request) error {
+		return xrpc.WriteJSON(w, map[string]any{"repoRev": ids.TID(1)})
+	})
+	server := httptest.NewServer(router)
+	defer server.Close()
+	host := hostapi.RepoStatus{DID: "did:web:alice.test", Rev: 2, Active: true}
+	hop := inspectConsumer(t.Context(), server.Client(), cluster.Node{Role: cluster.RoleView, URL: server.URL}, "", host, "")
+	if hop.Rev != 1 || !strings.Contains(hop.Problem, "the change feed lags") {
+		t.Errorf("hop = %+v, expected revision 1 and a lagging feed", hop)
 	}
 }
