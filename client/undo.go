@@ -69,7 +69,11 @@ func (c *Client) deleteDuplicates(
 	for deletedURI := ""; ; {
 		uri, err := findRecord(viewCtx)
 		if err != nil || uri == deletedURI {
-			return c.deleteListedRecords(ctx, collection, subject, result, math.MaxInt)
+			deleted, listingErr := c.deleteListedRecords(ctx, collection, subject, result, math.MaxInt)
+			if listingErr == nil && err != nil && deleted.Commit.Rev == "" && c.isAtFormerHost(ctx, err) {
+				return deleted, fmt.Errorf("the account has left %s, whose copy may lack the record; sign in at its current host: %w", c.Session().Host, err)
+			}
+			return deleted, listingErr
 		}
 		if uri == "" {
 			return c.deleteListedRecords(ctx, collection, subject, result, maxDuplicatePages)
@@ -82,6 +86,19 @@ func (c *Client) deleteDuplicates(
 		}
 		deletedURI = uri
 	}
+}
+
+// isAtFormerHost reports whether viewErr or a Mumble host says that the identity has another key or host.
+// The reference PDS also denies validDid for other reasons.
+func (c *Client) isAtFormerHost(ctx context.Context, viewErr error) bool {
+	var status struct {
+		ValidDID         bool
+		MigrationVersion string
+	}
+	if c.Query(ctx, "com.atproto.server.checkAccountStatus", nil, &status) == nil && (status.ValidDID || status.MigrationVersion != "") {
+		return !status.ValidDID
+	}
+	return HasErrorName(viewErr, "BadJwtSignature")
 }
 
 // deleteListedRecords deletes the records about subject, a DID or an AT URI. It returns result if there is none.

@@ -195,3 +195,35 @@ func TestKnownIssueUndoKeepsAnOldRecordThatTheViewHasTakenDown(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestUndoFailsAtAFormerHost(t *testing.T) {
+	const did = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
+	supersededKey := xrpc.NewError(http.StatusUnauthorized, "BadJwtSignature", "the key is superseded")
+	for name, test := range map[string]struct {
+		accountStatus string
+		viewErr       error
+		isFormerHost  bool
+	}{
+		"Mumble host without a view": {`{"validDid":false,"migrationVersion":"1"}`, xrpc.InvalidRequest("injected failure"), true},
+		"standard host":              {`{"validDid":false}`, supersededKey, true},
+		"current host":               {`{"validDid":true}`, supersededKey, false},
+		"foreign rotation keys":      {`{"validDid":false}`, xrpc.InvalidRequest("injected failure"), false},
+	} {
+		responses := map[string]string{".getLatestCommit": `{"rev":"3jzfcijpj2z2a"}`, ".listRecords": `{"records":[]}`, ".checkAccountStatus": test.accountStatus}
+		host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if response, isLocal := responses[path.Ext(r.URL.Path)]; isLocal {
+				_, _ = io.WriteString(w, response)
+			} else {
+				xrpc.WriteError(w, test.viewErr)
+			}
+		}))
+		defer host.Close()
+		alice, err := client.Resume(client.Session{Host: host.URL, DID: did, AccessToken: "token"}, client.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := alice.Unfollow(t.Context(), did); err != nil != test.isFormerHost || err != nil && !strings.Contains(err.Error(), "has left") {
+			t.Errorf("%s: error = %v, expected one about a former host: %t", name, err, test.isFormerHost)
+		}
+	}
+}
