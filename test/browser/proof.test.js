@@ -5,9 +5,9 @@ import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { decodeCbor, matchesJson } from '../../internal/view/web/static/proof/cbor.js'
 import { K256, decompressPoint } from '../../internal/view/web/static/proof/curves.js'
-import { decodeInteger, encodeInteger } from '../../internal/view/web/static/proof/encoding.js'
+import { computeSha256, decodeInteger, encodeInteger } from '../../internal/view/web/static/proof/encoding.js'
 import { parsePublicKey, verifySignature } from '../../internal/view/web/static/proof/signature.js'
-import { verifyPost } from '../../internal/view/web/static/proof/verify.js'
+import { FormerHostError, verifyPost } from '../../internal/view/web/static/proof/verify.js'
 import { callXrpc, createAccount, createRecords, directoryUrl, viewUrl } from './network.js'
 
 const readVectors = (name) => JSON.parse(readFileSync(new URL(`../../testdata/interop/${name}`, import.meta.url)))
@@ -88,5 +88,22 @@ test('verifies proofs from a host, and rejects every damaged one', async () => {
   for (let offset = 0; offset < proof.length; offset++) {
     await assert.rejects(verifyPost(post, identity, proof.with(offset, proof[offset] ^ (1 << (offset % 8)))), `bit flip at ${offset}`)
     if (offset % 8 === 0) await assert.rejects(verifyPost(post, identity, proof.slice(0, offset)), `truncation at ${offset}`)
+  }
+})
+
+test('images from a former host are neither verified nor a forgery', async () => {
+  const [did, formerHostUrl] = ['did:web:alice.test', 'https://former.test']
+  const post = { uri: `at://${did}/app.bsky.feed.post/1`, author: { did, handle: 'handle.invalid' }, embed: { images: [{ fullsize: `${formerHostUrl}/1`, thumb: `${formerHostUrl}/1` }] } }
+  const identity = { did, handles: [], hostUrl: 'https://current.test' }
+  await assert.rejects(verifyPost(post, { ...identity, formerHostUrls: [formerHostUrl] }), FormerHostError)
+  await assert.rejects(verifyPost(post, identity), /loads the images from/)
+})
+
+test('computes SHA-256 without WebCrypto', async (t) => {
+  t.mock.getter(crypto, 'subtle', () => undefined)
+  const bytes = Uint8Array.from({ length: 1 << 20 }, (_, index) => index * index >> 3)
+  for (const length of [...Array(200).keys(), bytes.length]) {
+    const input = bytes.subarray(1, 1 + length)
+    assert.deepEqual(Buffer.from(await computeSha256(input)), createHash('sha256').update(input).digest(), `length ${length}`)
   }
 })

@@ -76,6 +76,27 @@ test('follows, blocks and unblocks', async (t) => {
   await waitUntil(async () => assert.deepEqual(await listRecords(account, 'app.bsky.graph.block'), []))
 })
 
+test('an unblock beside a blocked list deletes only the block record', async (t) => {
+  const [account, other] = await Promise.all([createAccount('lister'), createAccount('listed')])
+  const [list] = await createRecords(account, 'app.bsky.graph.list', [{ name: 'Spam', purpose: 'app.bsky.graph.defs#modlist' }])
+  await createRecords(account, 'app.bsky.graph.listitem', [{ list: list.uri, subject: other.did }])
+  await createRecords(account, 'app.bsky.graph.listblock', [{ subject: list.uri }])
+  await createRecords(account, 'app.bsky.graph.block', [{ subject: other.did }])
+  const page = await openClient(t, { account, route: `#/profile/${other.did}` })
+  await findButton(page, `Unblock @${other.handle}`).click()
+  await waitForText(page, 'Blocked by a list')
+  assert.deepEqual(await listRecords(account, 'app.bsky.graph.block'), [])
+})
+
+test('a dash or a comma ends the domain of a link', async (t) => {
+  const page = await openClient(t, { account: await createAccount('dasher') })
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'https://a.test—really https://b-c.test,too')
+  const links = findPost(page, 'really').locator('.text a')
+  await links.first().waitFor()
+  assert.deepEqual(await links.allTextContents(), ['https://a.test', 'https://b-c.test'])
+})
+
 test('a mute in the browser also applies to the reference client', async (t) => {
   const [account, other, third] = await Promise.all(['muter', 'loud', 'louder'].map((name) => createAccount(name)))
   await createRecords(account, 'app.bsky.graph.follow', [{ subject: other.did }])

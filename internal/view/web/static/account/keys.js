@@ -22,6 +22,7 @@ export async function fetchRotationKeys() {
 
 /** Returns a P-256 key as a did:key, and in the form of `mumble account export-key`. */
 export async function generateRecoveryKey() {
+  if (!isSecureContext) throw new Error('A page without HTTPS cannot generate a key. Use `mumble account rotate-key --rotation-key`.');
   const { x, y, d } = await crypto.subtle.exportKey('jwk', (await crypto.subtle.generateKey(ES256, true, ['sign'])).privateKey);
   const [xBytes, yBytes, scalar] = [x, y, d].map((text = '') => decodeBase64Url(text));
   return {

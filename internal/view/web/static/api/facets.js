@@ -4,8 +4,8 @@ import { resolveHandle } from './identity.js';
 import { parseWebUrl } from './syntax.js';
 import { XrpcError } from './xrpc.js';
 
-/** A facet starts anywhere outside a word, a path or a character reference. An emoji or full-width punctuation ends a domain. */
-const FACET_PATTERN = /(?<![\p{L}\p{N}_/.&#@])(?:(?:https?:\/\/|www\.)[^\s<>"/?#\p{Extended_Pictographic}\p{Regional_Indicator}\u3000-\u303f\uff00-\uff65]+(?:[/?#][^\s<>"]*)?|@[a-z0-9-]+(?:\.[a-z0-9-]+)+|#[a-z]#\B|#(?!\d+(?![\p{L}\p{N}_])|[\p{M}+.-])(?:[\p{L}\p{M}\p{N}_+]|[-.](?=[\p{L}\p{N}_])){1,64})/giu;
+/** A facet starts anywhere outside a word, a path or a character reference. An emoji, a comma, a dash or full-width punctuation ends a domain. */
+const FACET_PATTERN = /(?<![\p{L}\p{N}_/.&#@])(?:(?:https?:\/\/|www\.)[^\s<>"/?#,\u2012-\u2027\p{Extended_Pictographic}\p{Regional_Indicator}\u3000-\u303f\uff00-\uff65]+(?:[/?#][^\s<>"]*)?|@[a-z0-9-]+(?:\.[a-z0-9-]+)+|#[a-z]#\B|#(?!\d+(?![\p{L}\p{N}_])|[\p{M}+.-])(?:[\p{L}\p{M}\p{N}_+]|[-.](?=[\p{L}\p{N}_])){1,64})/giu;
 const OPENING_BRACKETS = new Map([[')', '('], [']', '['], ['}', '{']]);
 
 /** @param {string} text */

@@ -2,7 +2,7 @@
 
 import { verifyOperations } from '../proof/operations.js';
 import { config } from './config.js';
-import { normalizeServerUrl } from './syntax.js';
+import { normalizeServerUrl, parseWebUrl } from './syntax.js';
 import { callXrpc, sendRequest } from './xrpc.js';
 
 /** @param {string} did */
@@ -34,17 +34,18 @@ export async function resolveDid(did) {
 }
 
 /**
- * Is resolveDid without trust in the directory. It also returns every handle that a did:plc has claimed.
- * @param {string} did @returns {Promise<Identity & {formerHandles: string[]}>}
+ * Is resolveDid without trust in the directory. It also returns every handle and host that a did:plc has named.
+ * @param {string} did @returns {Promise<Identity & {formerHandles: string[], formerHostUrls: string[]}>}
  */
 export async function resolveVerifiedDid(did) {
-  if (!did.startsWith('did:plc:')) return { ...(await resolveDid(did)), formerHandles: [] };
+  if (!did.startsWith('did:plc:')) return { ...(await resolveDid(did)), formerHandles: [], formerHostUrls: [] };
   const documentUrl = locateDocument(did);
   const history = await verifyOperations(did, await (await sendRequest(`${documentUrl}/log`)).json());
   const head = history[history.length - 1];
   if (!head.endpoint || !head.signingKey) throw new Error(`${did} lacks a host or a signing key.`);
   const [hostUrl, signingKey] = [normalizeServerUrl(head.endpoint), head.signingKey.replace('did:key:', '')];
-  return { did, documentUrl, hostUrl, signingKey, handles: listHandles(head), formerHandles: history.flatMap(listHandles) };
+  const formerHostUrls = history.flatMap(({ endpoint }) => parseWebUrl(endpoint ?? '')?.origin ?? []);
+  return { did, documentUrl, hostUrl, signingKey, handles: listHandles(head), formerHandles: history.flatMap(listHandles), formerHostUrls };
 }
 
 /** Returns the DID that the view reports for handle. @param {string} handle @returns {Promise<string>} */

@@ -50,7 +50,13 @@ async function findOwnRecord(relation, subject) {
   const output = await queryView(nsid, parameters, undefined, { allowsStaleRead: false });
   const [item] = output.profiles ?? output.posts;
   if (!item) throw new Error(`${nsid} omitted the subject.`);
-  return item.viewer?.[relation];
+  const uri = item.viewer?.[relation];
+  return namesList(uri) ? undefined : uri;
+}
+
+/** Without a block record, viewer.blocking can name a blocked list. @param {string | undefined} uri */
+export function namesList(uri) {
+  return !!uri?.includes('/app.bsky.graph.list/');
 }
 
 /** Reads up to maxPages of the collection from the host, newest first. @param {string} collection @param {(value: any) => boolean} isMatch */

@@ -52,7 +52,7 @@ export function formatCid(bytes) {
 
 /** @param {Bytes} bytes */
 export async function computeSha256(bytes) {
-  return new Uint8Array(await crypto.subtle.digest('SHA-256', bytes));
+  return crypto.subtle ? new Uint8Array(await crypto.subtle.digest('SHA-256', bytes)) : (await import('./sha256.js')).computeSha256InScript(bytes);
 }
 
 /** A position in a byte array that cannot pass its end. */

@@ -23,14 +23,20 @@ async function verifyCommit(block, { did, signingKey }) {
   return { rev: commit.rev, data: commit.data, curveName: key.curve.name };
 }
 
-/** Checks what the view supplies in addition to the record. @param {Post} post @param {Identity} identity */
-function verifyAttribution(post, { did, handles, hostUrl }) {
+/** The page may be older than its author's move, so this is no evidence of forgery. */
+export class FormerHostError extends Error {}
+
+/** Checks what the view supplies in addition to the record. @param {Post} post @param {Identity & {formerHostUrls?: string[]}} identity */
+function verifyAttribution(post, { did, handles, hostUrl, formerHostUrls = [] }) {
   const { author } = post;
   if (author.did !== did || parseAtUri(post.uri).did !== did) throw new Error(`The view attributes ${post.uri} to ${author.did}.`);
   if (author.handle !== 'handle.invalid' && !handles.includes(author.handle)) {
     throw new Error(`The view shows the handle ${author.handle}, which the DID document does not claim.`);
   }
   const imageOrigin = getImageOrigin(post) ?? hostUrl;
+  if (imageOrigin !== hostUrl && formerHostUrls.includes(imageOrigin)) {
+    throw new FormerHostError(`The images are from ${imageOrigin}, which the author has left. Reload the page, and verify the post again.`);
+  }
   if (imageOrigin !== hostUrl) throw new Error(`The view loads the images from ${imageOrigin}, expected ${hostUrl}.`);
 }
 

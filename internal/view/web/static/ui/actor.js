@@ -1,6 +1,7 @@
 // Avatars, names and rows of accounts.
 
 import { setMuted } from '../api/mutes.js';
+import { namesList } from '../api/records.js';
 import { getSession } from '../api/session.js';
 import { profiles } from '../api/store.js';
 import { parseWebUrl } from '../api/syntax.js';
@@ -81,6 +82,7 @@ export function renderFollowButton(profile) {
 
 /** @param {Entity<Profile>} profile */
 export function renderBlockButton(profile) {
+  if (namesList(profile.value.viewer?.blocking)) return createElement('button', { type: 'button', disabled: true }, 'Blocked by a list');
   return renderRelationButton(profile, 'blocking', ['Block', 'Unblock']);
 }
 

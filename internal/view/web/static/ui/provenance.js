@@ -4,7 +4,7 @@ import { resolveVerifiedDid } from '../api/identity.js';
 import { parseAtUri } from '../api/syntax.js';
 import { sendXrpc } from '../api/xrpc.js';
 import { InvalidLogError } from '../proof/operations.js';
-import { AbsentRecordError, verifyPost } from '../proof/verify.js';
+import { AbsentRecordError, FormerHostError, verifyPost } from '../proof/verify.js';
 import { createElement, setChildren } from './dom.js';
 import { describeError } from './feedback.js';
 import { renderFacts } from './format.js';
@@ -73,7 +73,8 @@ async function checkProvenance(post) {
   } catch (error) {
     if (error instanceof AbsentRecordError) return { outcome: '', heading: 'Not in the account now', details: [createElement('p', {}, error.message)] };
     // A server that does not respond is no evidence of forgery.
-    const verdict = evidence || error instanceof InvalidLogError ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
+    const isForged = (evidence && !(error instanceof FormerHostError)) || error instanceof InvalidLogError;
+    const verdict = isForged ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
     return { ...verdict, details: [createElement('p', {}, describeError(error))] };
   }
 }
