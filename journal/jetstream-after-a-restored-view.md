@@ -11,7 +11,9 @@ repaired from an export, which had neither event, and the resumed subscriber kep
 `OutdatedCursor`. A partition cannot tell an old disk from a reboot, so there the cursor must also have the form of an event's time, and follow every retained event before the start.
 
 **Open.** Any other cursor is the same after an old disk as after a plain reboot. Refusing both would stop standard clients for a day after ordinary reboots.
-A backup of an earlier format can start before its migration, and then reports nothing.
+
+**Refuted.** A backup of an earlier format was thought to start before its migration, and so to report nothing. A leader waits for every possible migration
+(`TestBackupIsMigratedBeforeLeadAndLaterVersionIsRefused`), and 13 of 13 restores of a backup of e71e2c6 on separate processes gave `OutdatedCursor`.
 
 **Cost.** After a plain reboot, an even cursor from a client's microsecond clock is refused if it lies between the view's last event and its start.
 

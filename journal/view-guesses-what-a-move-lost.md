@@ -16,7 +16,10 @@ Otherwise the inference still applies too, so a complete move cannot hide the lo
 bytes after "post, backup, move" as after "post, backup, lost post, move", and after "post, delete, backup, move" as after "backup, post, move".
 Refusing every revision that the view has not seen would fail the last writes before most complete moves.
 
-**Open, and not attempted.** The report covers one move, is in no seal, and has no start of an epoch for a `did:web`.
+**Open, after a failed attempt.** The report covers one move, is in no seal, and has no start of an epoch for a `did:web`. Without a report or a signed link that
+covers them, a view was made to refuse all revisions between its head and the new one. On separate processes, with two moves while the view and its relay were down,
+a lost post's revision then gave 412 instead of 200. But so did the last acknowledged post before two complete moves, and a lost range is never cleared. The change was undone.
+A chain of reports from host to host was not tried: it extends the protocol, and ends at a host that is gone.
 
 **Cost.** One row for each imported account, and one point read for each active account in `getHeads`. No format changes.
 
