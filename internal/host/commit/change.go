@@ -173,7 +173,10 @@ func (c *Committer) signHead(change *Change) error {
 		}
 		change.Account.RevisionFloor = 0
 	}
-	rev := c.Clock.NewRevision(base.Rev)
+	rev, err := c.store.MarkRevision(c.Clock.NewRevision(base.Rev))
+	if err != nil {
+		return err
+	}
 	if isFirst && change.IsRecovery {
 		base.Rev, rev = 0, max(state.PlaceholderRev, base.Rev) // The commits of a deleted account must not return.
 	}

@@ -108,7 +108,7 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 		// No relay has the repository's start. Views must not take an empty one in its place.
 		account.Deactivated, change.SignHead = true, !current.Commit.Defined()
 		c.Logger.Error("no relay supplied the account's repository; it is deactivated until its owner imports one", "did", change.DID)
-	case seal.Precedes(current.Rev) && current.Rev.Time().Before(c.unconfirmedSince):
+	case seal.Precedes(current.Rev) && current.Rev.Time().Before(c.unconfirmedSince) && !state.IsInterimRevision(current.Rev):
 		// Later commits show that the relays lack, or withhold, the seal of an activation.
 		account.Deactivated, account.Takendown = current.Deactivated, current.Takendown
 	}

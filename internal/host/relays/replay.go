@@ -172,8 +172,11 @@ func (c *comparison) noteRecovered(did ids.DID, rev ids.TID) {
 // staysInactive reports whether an account that is not active yet has a seal that makes it inactive after the commit of rev.
 func (c *comparison) staysInactive(current *state.Repo, rev ids.TID) bool {
 	seal := c.seals[current.DID]
+	if seal == nil { // The stored one is the latest, if any relay keeps seals.
+		return state.IsInterimRevision(rev) && len(c.listedSeals) > 0
+	}
 	return (current.Deactivated || current.Takendown || !current.Commit.Defined()) &&
-		seal != nil && !seal.Precedes(rev) && (seal.Account.Deactivated || seal.Account.Takendown)
+		(!seal.Precedes(rev) || state.IsInterimRevision(rev)) && (seal.Account.Deactivated || seal.Account.Takendown)
 }
 
 // acceptCommit accepts this host's commits, and those of a previous host that precede one.
