@@ -18,11 +18,14 @@ client's retry then created the post again.
 **Third fix.** A request that changed nothing has no event. Its repetition can only undo a later commit, so the host stores its digest, and the account's next commit carries it.
 That adds a row read to each write, whose effect on throughput was not measured.
 
-**Left.** That commit carries the last 100 such digests, because each rewrites their row; see `TestKnownIssueRestoreForgetsARequestIDBefore100WritesThatChangedNothing`.
-The field is unsigned, so a relay that can
+**Fourth fix.** That row held only the last 100 digests, because each request rewrites it. A request that would exceed it now makes an empty commit, which carries
+them all. Its response still has no commit, so the head changes as after another client's write. A larger field was rejected: it would also raise
+the number of rows that a relay's frame can make a recovery store.
+
+**Left.** The field is unsigned, so a relay that can
 predict a request's ID and content could mark it as executed in a recovery. Mumble's clients choose random IDs.
 
 **Cost.** 26 bytes in a commit whose request has an ID, and 16 for each further delete that shares it. The index adds a key of 33 bytes for each
 such request; its effect on throughput was not measured.
 
-**Tests.** `TestRestoreKeepsTheRequestIDOfAWriteThatChangedNothing`, `TestRestoreFromAnExportRemembersRequestIDs`, `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.
+**Tests.** `TestRestoreKeepsARequestIDBeforeManyWritesThatChangedNothing`, `TestRestoreKeepsTheRequestIDOfAWriteThatChangedNothing`, `TestRestoreFromAnExportRemembersRequestIDs`, `TestRestoredHostRemembersTheRequestsOfRecoveredCommits`, `TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced`.

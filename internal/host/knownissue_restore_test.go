@@ -89,8 +89,14 @@ func TestRestoreKeepsTheRequestIDOfAWriteThatChangedNothing(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreForgetsARequestIDBefore100WritesThatChangedNothing(t *testing.T) {
-	knownissue.ExpectFailure(t, repeatUnchangedWriteAfterRestore(t, 100))
+func TestRestoreKeepsARequestIDBeforeManyWritesThatChangedNothing(t *testing.T) {
+	for _, laterCount := range []int{100, 250} {
+		t.Run(fmt.Sprint(laterCount), func(t *testing.T) {
+			if err := repeatUnchangedWriteAfterRestore(t, laterCount); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 // repeatUnchangedWriteAfterRestore sends laterCount more such writes before the next commit.

@@ -107,7 +107,7 @@ type Result struct {
 	ops []repo.Op // Of the new commit, in path order.
 }
 
-// Commit applies request atomically to an account that exists. Writes that change nothing make no commit, but a request
+// Commit applies request atomically to an account that exists. Writes that change nothing have no commit of their own, but a request
 // without writes does. ctx ends only the wait for a processor.
 func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (_ Result, err error) {
 	p := c.cache.acquire(did)
@@ -218,6 +218,10 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	if rejection == nil {
 		rejection = p.unpublished.loadRow(c.store, p.did)
 	}
+	isUnchanged := built == nil
+	if rejection == nil && isUnchanged && !p.unpublished.hasCapacity(parts) {
+		built, rejection = c.build(p.tree, base, Request{}, buffers) // An empty commit publishes the digests.
+	}
 	if rejection != nil {
 		return c.store.Propose(command), unchanged, rejection
 	}
@@ -235,7 +239,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	c.markExecuted(command, parts)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, appendDigests(p.unpublished.takeDigests(command), parts))}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
-	return p.trackRequests(p.propose(c.store, base, command), parts), Result{Head: command.Head, ops: built.Ops}, nil
+	return p.trackRequests(p.propose(c.store, base, command), parts), Result{Head: command.Head, IsUnchanged: isUnchanged, ops: built.Ops}, nil
 }
 
 // build returns nil and no error if the writes are already in effect.

@@ -26,10 +26,15 @@ func (u *unpublishedRequests) loadRow(store *state.Store, did ids.DID) (err erro
 	return err
 }
 
-// addParts makes command store the IDs of parts, in place of the oldest beyond maxUnpublishedRequests.
+// hasCapacity reports whether the row stays within maxUnpublishedRequests with the IDs of parts.
+func (u *unpublishedRequests) hasCapacity(parts []Request) bool {
+	return len(u.digests)+len(appendDigests(nil, parts)) <= maxUnpublishedRequests*len(state.RequestDigest{})
+}
+
+// addParts makes command store the IDs of parts. It requires hasCapacity.
 func (u *unpublishedRequests) addParts(command *state.Command, parts []Request) {
 	if digests := appendDigests(slices.Clip(u.digests), parts); len(digests) > len(u.digests) {
-		u.digests = digests[max(0, len(digests)-maxUnpublishedRequests*len(state.RequestDigest{})):]
+		u.digests = digests
 		command.Set(state.BuildUnpublishedRequestsKey(command.DID), u.digests)
 	}
 }
