@@ -17,8 +17,7 @@ Earlier builds of format 4 ignore a seal with a vector, and as leaders drop its 
 **Left.** A relay of an earlier release still keeps one seal, so the low numbers remain. No numbering suffices: two restores of one backup know nothing of each other, and
 each needs its seal kept. A host's group of format 3 sends no vector. `TestKnownIssueEarlierRelayKeepsOnlyOneOfTwoConcurrentSeals` shows the effect.
 
-The seal of a sign-up has no branch, so it supersedes a lost takedown: `TestKnownIssueSignUpSupersedesTheTakedownInALateSeal`. A branch for it is untried.
-[Deletions](deletion-supersedes-late-takedown.md) have one.
+[Deletions](deletion-supersedes-late-takedown.md) and [sign-ups](sign-up-supersedes-late-takedown.md) got their branches later.
 
 **Tests.** `TestSecondRestoreWithoutARelayKeepsAChangeAfterTheFirst`, `TestRestoreKeepsAChangeAfterARebootWithoutARelay`, `TestRelayKeepsALostSealAfter128Changes`,
 `TestLateSealIsMergedAfterManyStarts`, `TestRelayKeepsEachSealThatNoOtherSupersedes`.

@@ -10,7 +10,10 @@
 
 **Cost.** Until the owner removes the excess, such an account cannot move, or write back all of its preferences. A view applies 50 muted lists.
 
-**Left.** Relays keep no seal above 320 KiB, so a restore from a backup before such a merge loses those changes, and logs the account.
-Splitting a seal is untried. `TestKnownIssueRestoreLosesMergedPreferencesThatExceedASeal` shows it.
+**Second fix.** Relays kept no seal above 320 KiB, so a restore from a backup before such a merge lost those changes. They now keep 640 KiB,
+which holds the merge of any two seals that requests can produce. A host can thus take twice as much of a relay's disk for an account's latest seal.
 
-**Tests.** `TestMergeKeepsPreferencesAboveTheirLimit`, `TestMergedMutesApplyAboveTheirLimit`.
+**Left.** The merge of three or more histories can exceed that too; the restore then logs the account. No constant suffices, and with a higher one
+the 100 seals of a `GetSeals` call could exceed its 64 MiB. Splitting a seal is untried. `TestKnownIssueRestoreLosesMergedPreferencesThatExceedASeal` shows it.
+
+**Tests.** `TestMergeKeepsPreferencesAboveTheirLimit`, `TestMergedMutesApplyAboveTheirLimit`, `TestRestoreKeepsTheMergeOfTwoLargePreferences`.

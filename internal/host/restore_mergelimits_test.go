@@ -11,7 +11,6 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -46,13 +45,31 @@ func TestMergeKeepsPreferencesAboveTheirLimit(t *testing.T) {
 	f.check(f.checkPreferenceCount(2))
 }
 
-func TestKnownIssueRestoreLosesMergedPreferencesThatExceedASeal(t *testing.T) {
+func TestRestoreKeepsTheMergeOfTwoLargePreferences(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	f.mergeLargePreferences(200 << 10)
 	f.check(f.checkPreferenceCount(2))
 	f.recoveryTimeout = 0
 	f.restore()
-	knownissue.ExpectFailure(t, f.checkPreferenceCount(2))
+	f.check(f.checkPreferenceCount(2))
+}
+
+func TestKnownIssueRestoreLosesMergedPreferencesThatExceedASeal(t *testing.T) {
+	const historyCount = 3
+	f := newMergeFixture(t, 1)
+	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
+	f.recoveryTimeout = time.Millisecond
+	for index := range historyCount {
+		f.restore()
+		f.check(f.putAlicesPreferences(object{"$type": fmt.Sprint("app.bsky.example", index), "text": strings.Repeat("x", 250<<10)}))
+	}
+	f.replaceDisks()
+	f.intercept.Store(nil)
+	f.recoveryTimeout = 0
+	f.cluster.Start()
+	f.check(f.checkPreferenceCount(historyCount))
+	f.restore()
+	knownissue.ExpectFailure(t, f.checkPreferenceCount(historyCount))
 }
 
 func TestMergedMutesApplyAboveTheirLimit(t *testing.T) {
@@ -160,26 +177,4 @@ func (f *restoreFixture) expectDeletionWithTakedown() {
 	if account := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID); !account.Deleted || !account.Takendown || account.Commit.Defined() {
 		f.Errorf("deleted = %t, takendown = %t, rev = %s; expected both, and no commit", account.Deleted, account.Takendown, account.Rev)
 	}
-}
-
-// The seal of a sign-up is in no branch, so it supersedes the relay's.
-func TestKnownIssueSignUpSupersedesTheTakedownInALateSeal(t *testing.T) {
-	f := newMergeFixture(t, 1)
-	moved := f.moveAccount(f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL)))
-	f.query(f.alice.Client, getCredentials, nil) // It records the departure.
-	f.saveBackup()
-	f.setAlicesTakedown(true)
-	f.restoreWithLateRelay(func() {
-		f.check(f.call(f.alice.Client, deleteAccount, object{"did": f.alice.DID, "password": testPassword}))
-		f.createIncomingAccount(moved, f.host)
-	})
-	account := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID)
-	if account.Deleted {
-		t.Fatal("the new account is deleted")
-	}
-	var violation error
-	if !account.Takendown {
-		violation = fmt.Errorf("%s was created again without its takedown", f.alice.DID)
-	}
-	knownissue.ExpectFailure(t, violation)
 }

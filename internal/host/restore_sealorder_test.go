@@ -3,6 +3,7 @@ package host_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/testing/knownissue"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 // issueConcurrentSeals restores the host twice without its relay, and adds a preference each time. It returns the first
@@ -58,15 +59,19 @@ func TestRestoreMergesFullAndSmallSealsInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFullSealIsIgnoredAfterTheMergeOfItsSmallForm(t *testing.T) {
+// The second relay is missing throughout, so no ordinary seal supersedes the three.
+func TestFullSealAppliesAfterTheMergeOfItsSmallForm(t *testing.T) {
 	f := newMergeFixture(t, 1)
 	seals := f.issueConcurrentSeals()
+	missingRelay := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { xrpc.AbortResponse() }))
+	t.Cleanup(missingRelay.Close)
+	f.otherRelayURLs, f.recoveryTimeout = []string{missingRelay.URL}, time.Millisecond
 	f.overrideSealList(seals[1:]...)
 	f.cluster.Start()
-	f.check(f.checkPreferenceCount(1))
+	daemontest.WaitUntil(t, "the small seal is merged", func() error { return f.checkPreferenceCount(1) })
 	f.check(f.host.Stop())
 	f.host.SimulateReboot()
 	f.overrideSealList(seals...)
 	f.cluster.Start()
-	knownissue.ExpectFailure(t, f.checkPreferenceCount(2))
+	daemontest.WaitUntil(t, "the full seal is merged", func() error { return f.checkPreferenceCount(2) })
 }

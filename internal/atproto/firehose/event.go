@@ -19,8 +19,8 @@ const (
 )
 
 // MaxSealSize is the length of the longest Account.Seal. Decode ignores a longer one, like any unknown field.
-// It leaves 64 KiB beside an account's largest preferences.
-const MaxSealSize = 320 << 10
+// It holds the merge of two seals, each with 64 KiB beside an account's largest preferences.
+const MaxSealSize = 640 << 10
 
 // MaxSmallSealSize is MaxSealSize in the releases of format 3.
 const MaxSmallSealSize = 32 << 10

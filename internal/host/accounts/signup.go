@@ -85,7 +85,7 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 			return newAccountExists(account.DID)
 		}
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
-		change.Account, change.SignHead = account, true
+		change.Account, change.SignHead, change.IsCreation = account, true, existing.DID != ""
 		invite.consume(change.Command)
 		return nil
 	})

@@ -39,7 +39,8 @@ func (c *Committer) issueSeal(change *Change) (*state.Seal, error) {
 	if err := cmp.Or(err, readErr); err != nil {
 		return nil, err
 	}
-	isInterim := mayLackSeal && change.Current.Version != 0 && !change.Current.Deleted && !(change.Account.Deleted && change.IsDerived)
+	exists := change.Current.Version != 0 && !change.Current.Deleted
+	isInterim := mayLackSeal && (exists || change.IsCreation) && !(change.Account.Deleted && change.IsDerived)
 	if isInterim {
 		if change.DeferSeal(); change.IsDerived && !previous.IsInterim() {
 			return nil, nil

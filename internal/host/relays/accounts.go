@@ -28,7 +28,7 @@ func (c *comparison) restoreAccounts() error {
 			return err
 		}
 	}
-	return nil
+	return c.reportLostPreferences()
 }
 
 // updateFromSeal does nothing if a later seal of the account supersedes seal.
@@ -100,9 +100,7 @@ func (c *comparison) applySeal(change *commit.Change, seal *state.Seal) error {
 	}
 	change.Account, account.RevisionFloor = account, current.RevisionFloor // An import is in no event.
 	change.Rows = append(change.Rows, state.Row{Key: state.DetailsKey(change.DID), Value: seal.Details})
-	if err := c.restorePreferences(change, seal.Extension); err != nil {
-		return err
-	}
+	c.restorePreferences(change, seal)
 	switch {
 	case current.Rev <= state.PlaceholderRev:
 		// No relay has the repository's start. Views must not take an empty one in its place.
@@ -145,20 +143,31 @@ func (c *comparison) lacksLaterImport(current *state.Repo, seal *state.Seal) (bo
 	return head != "" && head != stored.PendingImport.Commit && head != current.Commit.String(), errors.Join(readErr, err)
 }
 
-func (c *comparison) restorePreferences(change *commit.Change, extension *state.SealExtension) error {
-	switch {
-	case extension == nil:
-	case len(extension.PreferencesDigest) == 0:
-		// An earlier format has accepted preferences that this one would refuse, and they must not stop the recovery.
-		if err := backend.RestorePreferences(change.Command, extension.Preferences); err != nil {
-			c.Logger.Error("the account's recovered mutes and bookmarks are invalid, and do not apply", "did", change.DID, "error", err)
+func (c *comparison) restorePreferences(change *commit.Change, seal *state.Seal) {
+	if seal.Extension == nil || seal.LacksPreferences() {
+		return
+	}
+	// An earlier format has accepted preferences that this one would refuse, and they must not stop the recovery.
+	if err := backend.RestorePreferences(change.Command, seal.Extension.Preferences); err != nil {
+		c.Logger.Error("the account's recovered mutes and bookmarks are invalid, and do not apply", "did", change.DID, "error", err)
+	}
+}
+
+// reportLostPreferences names the accounts whose preferences differ from the digest in an applied seal.
+func (c *comparison) reportLostPreferences() error {
+	for did := range c.seals {
+		for _, seal := range c.concurrentSeals[did] {
+			if account := c.Store.GetRepo(did); !seal.LacksPreferences() || account == nil || account.Deleted {
+				continue
+			}
+			stored, err := c.Store.ReadRow(state.PreferencesKey(did))
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(state.DigestPreferences(stored), seal.Extension.PreferencesDigest) {
+				c.Logger.Error("the account's preferences, mutes, bookmarks and drafts exceed a seal, and have lost their last changes", "did", did)
+			}
 		}
-	default:
-		stored, err := c.Store.ReadRow(state.PreferencesKey(change.DID))
-		if err == nil && !bytes.Equal(state.DigestPreferences(stored), extension.PreferencesDigest) {
-			c.Logger.Error("the account's preferences, mutes, bookmarks and drafts exceed a seal, and have lost their last changes", "did", change.DID)
-		}
-		return err
 	}
 	return nil
 }

@@ -209,8 +209,9 @@ func (c *comparison) noteSeal(ctx context.Context, listed hostapi.ListedSeal, li
 	if err != nil || stored.Reflects(seal) {
 		return err
 	}
-	// The commits of an account that stays deleted must not be recovered.
-	if account := c.Store.GetRepo(listed.DID); account != nil && account.Deleted && stored.IsInterim() {
+	// The commits of an account that stays deleted must not be recovered. The merge of a small seal could reflect the stored
+	// one without its preferences.
+	if account := c.Store.GetRepo(listed.DID); account != nil && (account.Deleted || seal.LacksPreferences()) && stored.IsInterim() {
 		if stored, err = c.Store.ReadSeal(account.Account); err == nil {
 			err = c.mergeSeal(ctx, listed.DID, stored)
 		}
@@ -298,6 +299,15 @@ func (c *comparison) compareHead(ctx context.Context, relayURL string, relayHead
 	if account != nil {
 		// An owner who imports an older export gives up the commits up to RevisionFloor on purpose.
 		latest, storedRev = account.Account, max(account.Rev, account.RevisionFloor)
+	}
+	if seal != nil && account != nil {
+		stored, err := c.Store.ReadSeal(account.Account)
+		if err != nil {
+			return err
+		}
+		if stored.WasCreatedAfter(seal) { // The commits of the replaced account must not be recovered.
+			seal = nil
+		}
 	}
 	if seal != nil {
 		latest, expectedRev = seal.Account, max(expectedRev, seal.Rev)

@@ -31,7 +31,11 @@ func (s *Store) MayLackSeal(did ids.DID) (bool, error) {
 		return false, err
 	}
 	sealedAt, err := s.ReadSealTime(did)
-	return sealedAt < startTime, err
+	if sealedAt < startTime {
+		return true, err
+	}
+	details, err := s.ReadDetails(did) // An interim sign-up or deletion has a later time.
+	return details.Interim != nil, err
 }
 
 // ReadDeferralStart returns the time at SealDeferralKey, or 0.

@@ -41,6 +41,7 @@ const (
 )
 
 const (
+	fieldCreated     Field = "created"
 	fieldDeleted     Field = "deleted"
 	fieldHandle      Field = "handle"
 	fieldPassword    Field = "password"
@@ -49,8 +50,8 @@ const (
 	fieldTakedowns   Field = "item"
 	fieldPreferences Field = "pref"
 
-	// maxInterimSealBytes leaves room for the changes that RecordChange never refuses.
-	maxInterimSealBytes = firehose.MaxSealSize - 20<<10
+	// maxInterimSealBytes leaves room for the changes that RecordChange never refuses, and for the other seal of a merge.
+	maxInterimSealBytes = firehose.MaxSealSize/2 - 20<<10
 	maxAccessLogLength  = 128
 	// firstInterimStep is a quarter of a microsecond. See RecordChange.
 	firstInterimStep = 128 * SealTimeStep
@@ -66,6 +67,8 @@ type Intent struct {
 	IsDerived bool
 	// IsDeactivation overtakes an earlier activation, even if the status stays the same.
 	IsDeactivation bool
+	// IsCreation marks the sign-up of an existing identity, of which a missing seal can have takedowns.
+	IsCreation bool
 }
 
 // decodeDetails returns the Details of s, with an Interim even if s has no change since its Base.
@@ -130,6 +133,9 @@ func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) er
 	if s.Account.Deleted {
 		return s.recordDeletion(after, interim, startTime)
 	}
+	if intent.IsCreation {
+		return s.recordCreation(after, interim, startTime)
+	}
 	previousLogLength := len(interim.AccessLog)
 	interim.Branches[startTime], s.IssuedAt = changeTime, previous.IssuedAt+SealTimeStep
 	if len(interim.Branches) == 1 { // Later branches stay below the lost seals that continued this one.
@@ -169,19 +175,49 @@ func (s *Seal) recordDeletion(details Details, previous *Interim, startTime ids.
 	return err
 }
 
+// recordCreation assigns every field except the takedowns. IssuedAt stays high, as in recordDeletion.
+func (s *Seal) recordCreation(details Details, interim *Interim, startTime ids.TID) (err error) {
+	interim.Branches[startTime] = s.IssuedAt
+	for _, field := range []Field{fieldCreated, fieldHandle, fieldHosting, fieldPreferences, FieldAppPasswords, FieldDeactivated} {
+		interim.ChangeTimes[field] = s.IssuedAt
+	}
+	interim.AccessLog = append(interim.AccessLog,
+		accessChange{Time: s.IssuedAt, Field: FieldEmail, Value: s.Account.Email},
+		accessChange{Time: s.IssuedAt, Field: fieldPassword, Value: computeShortDigest(s.Account.PasswordHash)})
+	details.Interim, details.LegacyInterim = interim, nil
+	s.Details, err = json.Marshal(details)
+	return err
+}
+
+// WasCreatedAfter reports whether the account in s exists, and is from an interim sign-up after the last change or the
+// deletion of that in other.
+func (s *Seal) WasCreatedAfter(other *Seal) bool {
+	details, _ := s.decodeDetails() // The host has encoded them.
+	otherTime := other.GetTime()
+	if other.Account.Deleted {
+		otherTime = other.GetDeletionTime()
+	}
+	return !s.Account.Deleted && details.Interim.ChangeTimes[fieldCreated] > otherTime
+}
+
 // GetDeletionTime requires that the account of s is deleted.
 func (s *Seal) GetDeletionTime() ids.TID {
 	details, _ := s.decodeDetails() // The host has encoded them.
 	return max(details.Interim.Base, details.Interim.ChangeTimes[fieldDeleted])
 }
 
-// omitPreferenceTimes returns s.Details without the ChangeTimes of preferences.
-func (s *Seal) omitPreferenceTimes() []byte {
+// deriveSmallDetails returns s.Details without the ChangeTimes of preferences, and with a version that directly precedes
+// that of s. No merge of the small seal then supersedes a seal that has those preferences.
+func (s *Seal) deriveSmallDetails() []byte {
 	details, err := DecodeDetails(s.Details)
 	if err != nil || details.Interim == nil {
 		return s.Details
 	}
 	maps.DeleteFunc(details.Interim.ChangeTimes, func(field Field, _ ids.TID) bool { return field.isItemOf(fieldPreferences) })
+	details.Interim.Base = max(details.Interim.Base, 1) - 1
+	for branch := range details.Interim.Branches {
+		details.Interim.Branches[branch]--
+	}
 	row, err := json.Marshal(details)
 	if err != nil {
 		return s.Details

@@ -75,11 +75,14 @@ func joinPreferences(parts []preferencePart) ([]byte, error) {
 	return xrpc.MarshalUnescaped(map[string]any{"preferences": items})
 }
 
-// mergeExtensions returns that of m.secondary if either seal lacks the preferences. The result can exceed MaxPreferencesBytes.
+// mergeExtensions returns that of the other seal if one has only a digest of its preferences. The result can exceed MaxPreferencesBytes.
 func (m sealMerge) mergeExtensions() *SealExtension {
 	primary, secondary := m.primary.Extension, m.secondary.Extension
-	if primary == nil || secondary == nil || len(primary.PreferencesDigest)+len(secondary.PreferencesDigest) > 0 {
+	if primary == nil || secondary == nil || len(primary.PreferencesDigest) > 0 {
 		return secondary
+	}
+	if len(secondary.PreferencesDigest) > 0 {
+		return primary
 	}
 	parts := mergeItems(m, fieldPreferences, splitPreferences(primary), splitPreferences(secondary), preferencePart.getKey)
 	// The pages of bookmarks and drafts require this order.

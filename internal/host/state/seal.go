@@ -94,6 +94,11 @@ func (e *SealExtension) replacePreferencesByDigest() *SealExtension {
 	return &SealExtension{Generation: e.Generation, PreferencesDigest: DigestPreferences(e.Preferences)}
 }
 
+// LacksPreferences reports whether s has only their digest.
+func (s *Seal) LacksPreferences() bool {
+	return s.Extension != nil && len(s.Extension.PreferencesDigest) > 0
+}
+
 // DeriveSmallSeal returns the seal that a relay of format 3 keeps in the place of s, or nil if s will do. Its time directly
 // precedes that of s, so that any other relay keeps s.
 func (s *Seal) DeriveSmallSeal() *Seal {
@@ -101,10 +106,7 @@ func (s *Seal) DeriveSmallSeal() *Seal {
 		return nil
 	}
 	small := *s
-	small.IssuedAt, small.Extension = s.IssuedAt-1, s.Extension.replacePreferencesByDigest()
-	if small.estimateSize() > firehose.MaxSmallSealSize {
-		small.Details = s.omitPreferenceTimes()
-	}
+	small.IssuedAt, small.Details, small.Extension = s.IssuedAt-1, s.deriveSmallDetails(), s.Extension.replacePreferencesByDigest()
 	return &small
 }
 

@@ -15,6 +15,7 @@ import (
 //   - A password, email address, app password or activation applies only if its credential was valid at that time.
 //   - Any other field has its last assigned value.
 //   - A deleted account stays deleted, unless its identity has since moved to this host.
+//   - A sign-up replaces an earlier account or its deletion, and keeps only its takedowns.
 
 // ReturnCheck reports whether the identity has moved to this host since deletion. arrival has a step of such a move.
 type ReturnCheck func(deletion, arrival *Seal) (bool, error)
@@ -86,6 +87,12 @@ func (h history) clone() history {
 
 // mergeAccounts leaves out the takedowns, which outlast a deletion.
 func (m sealMerge) mergeAccounts(hasReturned ReturnCheck) (merged history, err error) {
+	if m.primary.WasCreatedAfter(m.secondary.Seal) {
+		return m.primary.clone(), nil
+	}
+	if m.secondary.WasCreatedAfter(m.primary.Seal) {
+		return m.secondary.clone(), nil
+	}
 	if m.primary.Account.Deleted || m.secondary.Account.Deleted {
 		deletion, other := m.primary, m.secondary
 		if !deletion.Account.Deleted || other.Account.Deleted && other.GetDeletionTime() > deletion.GetDeletionTime() {

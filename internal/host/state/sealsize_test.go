@@ -3,10 +3,12 @@ package state
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -50,5 +52,37 @@ func TestGrowthOfAChangedPreferenceIsLimited(t *testing.T) {
 	}
 	if _, err := recordPreferences(seal, itemCount, 100<<10); err != nil {
 		t.Error(err)
+	}
+}
+
+// The full seal has one preference from its Base, which can be that of the other history, and one from its branch.
+func TestMergeOfASmallSealDoesNotSupersedeItsFullForm(t *testing.T) {
+	addPreference := func(baseTime, changeTime ids.TID, textBytes int) *Seal {
+		baseItem := fmt.Sprintf(`{"$type":"base%d"}`, baseTime)
+		previous := &Seal{IssuedAt: baseTime, Account: &Account{}, Extension: &SealExtension{Preferences: fmt.Appendf(nil, `{"preferences":[%s]}`, baseItem)}}
+		row := fmt.Appendf(nil, `{"preferences":[%s,{"$type":"branch%d","text":%q}]}`, baseItem, changeTime, strings.Repeat("x", textBytes))
+		seal := &Seal{IssuedAt: changeTime, Account: &Account{}, Extension: &SealExtension{Preferences: row}}
+		if err := seal.RecordChange(previous, changeTime-100, Intent{}); err != nil {
+			t.Fatal(err)
+		}
+		return seal
+	}
+	full := addPreference(200, 2000, firehose.MaxSmallSealSize)
+	for _, other := range []*Seal{addPreference(100, 1000, 1), addPreference(100, 3000, 1), addPreference(200, 1000, 1), addPreference(200, 3000, 1)} {
+		merged, err := CombineSeals(other, full.DeriveSmallSeal(), nil)
+		if err == nil {
+			merged, err = CombineSeals(merged, full, nil)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		var itemTypes []string
+		for _, part := range splitPreferences(merged.Extension) {
+			itemTypes = append(itemTypes, part.itemType)
+		}
+		expected := []string{"base200", "branch2000", fmt.Sprintf("branch%d", other.GetTime())}
+		if slices.Sort(expected); !slices.Equal(slices.Sorted(slices.Values(itemTypes)), expected) {
+			t.Errorf("with version %v, the preferences are %v, expected %v", other.GetVersion(), itemTypes, expected)
+		}
 	}
 }
