@@ -6,8 +6,10 @@
 
 **Cause.** A move reads that state through the view, which refuses an inactive viewer. No seal has it.
 
-**Fix.** The host itself answers `includeSeenSet=stored` for a deactivated or taken-down account. The restore is not fixed, and no fix
-was built: a seal travels in a public `#account` event, so one for each `updateSeen` would publish when every user reads notifications.
+**Fix.** The host itself answers `includeSeenSet=stored` for a deactivated or taken-down account. The restore is not fixed.
+
+**Failed attempt.** A prototype kept the read state in the account's seal, and a restore recovered it. It was dropped: a seal travels in a public
+`#account` event, so each `updateSeen` published when its user read notifications. With 200 KiB of preferences, it also sent 205 kB to every subscriber.
 
 **Cost.** None.
 

@@ -11,7 +11,9 @@
 
 **Still open.** Blobs and reports exist only on the host's disks and in its backups. No procedure can recover
 bytes that have no copy, and a relay that stored them would be a new service. A group of three and frequent backups bound the loss.
-Putting a report in its author's seal was considered, and not built: the time of that public event would identify the reporter.
+
+**Failed attempt.** A prototype kept each report in its author's seal, and a restore recovered it. It was dropped: the time of that public event, and
+the seal's growth from 276 to 718 bytes, identify the reporter. A resolved report would also need a second seal, or it would return.
 
 **Cost.** Each change of a preference, mute, bookmark or draft is an `#account` event of their size. Its content is encrypted, but its
 time and size are public.
