@@ -83,6 +83,9 @@ func (p *Plan) assignAddresses() error {
 	if err := saved.checkGroups(p); err != nil {
 		return err
 	}
+	if err := saved.recordMachines(p); err != nil {
+		return err
+	}
 	usedPorts := make(map[int]bool)
 	for _, port := range saved.Ports {
 		usedPorts[port] = true

@@ -180,3 +180,20 @@ func planOnMachines(t *testing.T, fileName string, machineCount int) (*cluster.P
 	}
 	return plan, sitesByURL
 }
+
+func TestPlanKeepsStatefulNodesOnTheirMachines(t *testing.T) {
+	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef")}
+	for _, test := range []struct {
+		topology, machines string
+		isRefused          bool
+	}{{"hosts: 2", "a b", false}, {"hosts: 2", "a b c", true}, {"hosts: 3", "a b", true}, {"hosts: 2", "b a", true}, {"hosts: 2\nviews: 3", "a b", false}} {
+		options.Machines = strings.Fields(test.machines)
+		plan, err := planText(t, test.topology, options)
+		if err == nil {
+			plan.Release()
+		}
+		if err != nil != test.isRefused || err != nil && !strings.Contains(err.Error(), "has its data on") {
+			t.Errorf("topology %q on %s: error = %v, expected a refusal: %t", test.topology, test.machines, err, test.isRefused)
+		}
+	}
+}

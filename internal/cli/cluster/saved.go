@@ -21,6 +21,8 @@ type savedNetwork struct {
 	FormatVersion int            `yaml:"formatVersion"`
 	Topology      Topology       `yaml:"topology"`
 	Ports         map[string]int `yaml:"ports"` // By node name.
+	// Machines has the machine of each stateful node of a network that spans machines.
+	Machines map[string]string `yaml:"machines,omitempty"`
 }
 
 // ReadSavedTopology returns the topology that last ran in dataDir, or
@@ -73,6 +75,24 @@ func (s savedNetwork) checkGroups(plan *Plan) error {
 		if len(before) > 0 && !slices.Equal(before, after) {
 			return fmt.Errorf("%s holds %s as %v, but this topology runs it as %v; keep its replicas and partitions, or use another --data-dir",
 				plan.DataDir, service, before, after)
+		}
+	}
+	return nil
+}
+
+// recordMachines refuses a plan that starts a stateful node on a machine that lacks its data.
+func (s *savedNetwork) recordMachines(plan *Plan) error {
+	if s.Machines == nil {
+		s.Machines = make(map[string]string)
+	}
+	for _, name := range listStatefulNodes(plan.Nodes) {
+		previous, machine := s.Machines[name], plan.FindNode(name).Machine
+		if previous != "" && previous != machine {
+			return fmt.Errorf("%s has its data on machine %s, but this plan runs it on %s; keep --machines and the topology, or give new nodes a pool of their own in placement",
+				name, previous, machine)
+		}
+		if len(plan.options.Machines) > 0 {
+			s.Machines[name] = machine
 		}
 	}
 	return nil
