@@ -48,3 +48,26 @@ func TestStalenessOfAFailingHostIncludesTheLagOfItsStream(t *testing.T) {
 		t.Errorf("staleness = %v, expected the age of the last commit, one minute", age)
 	}
 }
+
+func TestStalenessIncludesRepairsThatWaitForAWorkingHost(t *testing.T) {
+	n, account := startWithAccount(t, withoutAudit)
+	n.waitUntilIdle()
+	e := n.engine()
+	for state, isStale := range map[SyncState]bool{Synchronized: true, AwaitingHost: false} {
+		entry := &repoEntry{schedule: scheduleEntry{startedAt: time.Now().Add(-time.Minute), dueAt: time.Now().Add(time.Hour), isUntried: true}}
+		entry.head.State, entry.repair.target = state, new(signedCommit)
+		var h *host
+		e.withLock(func() {
+			h = e.hosts.byURL[account.host.url]
+			h.untriedCount++
+			h.queues[0][laneDownload].Push(entry)
+		})
+		if age := e.measureFailingHosts()[h.url]; age >= time.Minute != isStale {
+			t.Errorf("staleness = %v in state %v, expected the repair's age: %t", age, state, isStale)
+		}
+		e.withLock(func() {
+			h.untriedCount--
+			h.queues[0][laneDownload].Pop()
+		})
+	}
+}

@@ -84,14 +84,14 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 const maxReportedHosts = 100
 
 // measureFailingHosts returns how far the sink may be behind the largest hosts that it can neither list nor follow in a stream,
-// or that fail its repairs. That is not part of Staleness, because only somebody who reaches such a host can tell that it is not simply down.
+// or that fail or delay its repairs. That is not part of Staleness, because only somebody who reaches such a host can tell that it is not simply down.
 func (e *core) measureFailingHosts() map[string]time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var failing []*host
 	now := time.Now()
 	for _, h := range e.hosts.byURL {
-		if (h.isOutOfContact(now) || h.failsRepairs()) && !h.isUnused && !h.policy.Banned {
+		if (h.isOutOfContact(now) || h.failsRepairs() || h.measurePendingRepairs(now) > freshnessTarget) && !h.isUnused && !h.policy.Banned {
 			failing = append(failing, h)
 		}
 	}
@@ -107,6 +107,7 @@ func (e *core) measureFailingHosts() map[string]time.Duration {
 			}
 			ages[h.url] = now.Sub(contactAt)
 		}
+		ages[h.url] = max(ages[h.url], h.measurePendingRepairs(now))
 		if h.failsRepairs() {
 			ages[h.url] = max(ages[h.url], h.measureFailedRepairs(now))
 		}
@@ -132,6 +133,29 @@ func (h *host) measureFailedRepairs(now time.Time) (age time.Duration) {
 		if remainingCount--; remainingCount == 0 {
 			break
 		}
+	}
+	return age
+}
+
+// measurePendingRepairs returns the highest age of the repairs toward a signed head that are first in a queue, or last in a request.
+func (h *host) measurePendingRepairs(now time.Time) (age time.Duration) {
+	if h.untriedCount == 0 {
+		return 0
+	}
+	addEntry := func(entry *repoEntry) {
+		if entry.schedule.isUntried && entry.repair.target != nil && entry.head.State != AwaitingHost {
+			age = max(age, now.Sub(entry.schedule.startedAt))
+		}
+	}
+	for _, queues := range h.queues {
+		for _, queue := range queues {
+			if queue.Len() > 0 {
+				addEntry(queue.entries[0])
+			}
+		}
+	}
+	for request := range h.requests {
+		addEntry(request.jobs[len(request.jobs)-1].entry)
 	}
 	return age
 }
