@@ -45,6 +45,18 @@ reports a false cursor makes a host's restart wait for every relay, as a reboot 
 While its relays are down, a returning node has the same disk, witness and answers as one that merely restarted. Refusing both
 would make each restart of a process depend on every relay. An account that is changed in that time loses what only the relay had. A view has no check, since no other node stores its position.
 
+Three changes were tried for a host that restarts while a relay is silent. None was kept.
+
+| Attempt | Result |
+|---|---|
+| Wait for the relay, as after a reboot | The host never became ready while the relay was down. Eight tests that start it so timed out. |
+| Begin a late recovery at once | A password from the second machine survived a change on the first. But the recovery's seq jump hid the relay's lead from the next restart, which served the old password and head although the relay was up. Four tests failed. |
+| Only defer seals until the relay responds | That password survived, and the tests of former machines passed. |
+
+The third was judged riskier than the bug, from reading the code. It saves no commit of an account that writes meanwhile, and it applies to every restart with one relay down.
+Until that relay returned, a current host would erase no departed account, withhold the seals of moves from its working relays,
+and [limit](../docs/limits.md) each account's changes.
+
 ## Tests
 
 `TestWitnessOfAFormerMachineProvesNothing`, `TestSingleHostOnItsFormerMachineCatchesUp`,
