@@ -15,3 +15,5 @@
 state. Nothing is recovered if no relay responds at the upgrade, or if the upgraded host had itself been restored.
 
 **Test.** `TestSecondUpgradeAppliesTheSealsThatARollbackIgnored`.
+It sometimes failed, because its stand-in for the earlier release had no relay. That took the relay's cursor for a loss and signed every head again, which
+superseded a deletion. Neither release does so. The stand-in now has the relay, without its seals.

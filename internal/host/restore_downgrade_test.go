@@ -2,11 +2,15 @@ package host_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -14,6 +18,31 @@ import (
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
+
+// startProxyWithoutSeals returns the URL of a relay as an earlier release sees it: with its cursor, and without readable seals.
+// A host without that cursor would sign every head again once the relay subscribes.
+func (f *fixture) startProxyWithoutSeals(relayURL string) string {
+	target, err := url.Parse(relayURL)
+	f.check(err)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	routes.Handle(xrpc.PathPrefix+hostapi.MethodListSeals, http.NotFoundHandler())
+	proxy := httptest.NewServer(routes)
+	f.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func (f *fixture) waitForRelayCopies(relayClient hostapi.Client) {
+	f.Helper()
+	daemontest.WaitUntil(f, "the relay has every seal and export", func() error {
+		var status relay.HostStatus
+		err := relayClient.XRPC.Query(f.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {f.host.URL}}, &status)
+		if status.PendingGaps > 0 {
+			return fmt.Errorf("status = %+v", status)
+		}
+		return err
+	})
+}
 
 func TestSecondUpgradeAppliesTheSealsThatARollbackIgnored(t *testing.T) {
 	checkSecondUpgrade(t, false)
@@ -31,9 +60,11 @@ func checkSecondUpgrade(t *testing.T, writesDuringUpgrade bool) {
 		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
 	}).URL
 	isUpgraded := false
+	var rollbackRelayURLs []string
 	f.host = hosttest.Wrap(t, daemontest.Start(t, "host", func(node *daemon.Node) (*host.Host, error) {
 		config := host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, CacheBytes: 16 << 20}
-		if !isUpgraded { // It has no relay, because an earlier release cannot read that relay's seals.
+		if !isUpgraded {
+			config.RelayURLs = rollbackRelayURLs
 			return host.OpenInFormat2(node, config)
 		}
 		config.RelayURLs = []string{relayURL}
@@ -54,17 +85,11 @@ func checkSecondUpgrade(t *testing.T, writesDuringUpgrade bool) {
 	f.callAsAdministrator("deleteAccount", object{"did": deleted.DID})
 	f.check(f.call(f.alice.Client, changePassword, object{"password": testPassword, "newPassword": newPassword}))
 	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
-	daemontest.WaitUntil(t, "the relay has every seal", func() error {
-		var status relay.HostStatus
-		err := relayClient.XRPC.Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {f.host.URL}}, &status)
-		if status.PendingGaps > 0 {
-			return fmt.Errorf("status = %+v", status)
-		}
-		return err
-	})
+	f.waitForRelayCopies(relayClient)
 	f.restartWith(func() {
 		f.host.SimulateReboot()
 		f.host.Config.DataDir, isUpgraded = backupDirectory, false
+		rollbackRelayURLs = []string{f.startProxyWithoutSeals(relayURL)}
 	})
 	last := f.post(revived)
 	f.restartWith(func() { isUpgraded = true })
@@ -96,9 +121,11 @@ func TestCommitsAfterASupersededDeletionAreRecovered(t *testing.T) {
 		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
 	}).URL
 	isUpgraded := false
+	var rollbackRelayURLs []string
 	f.host = hosttest.Wrap(t, daemontest.Start(t, "host", func(node *daemon.Node) (*host.Host, error) {
 		config := host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, CacheBytes: 16 << 20}
-		if !isUpgraded { // It has no relay, because an earlier release cannot read that relay's seals.
+		if !isUpgraded {
+			config.RelayURLs = rollbackRelayURLs
 			return host.OpenInFormat2(node, config)
 		}
 		config.RelayURLs = []string{relayURL}
@@ -115,23 +142,18 @@ func TestCommitsAfterASupersededDeletionAreRecovered(t *testing.T) {
 	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
 	f.callAsAdministrator("deleteAccount", object{"did": f.alice.DID})
 	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
-	daemontest.WaitUntil(t, "the relay has every seal", func() error {
-		var status relay.HostStatus
-		err := relayClient.XRPC.Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {f.host.URL}}, &status)
-		if status.PendingGaps > 0 {
-			return fmt.Errorf("status = %+v", status)
-		}
-		return err
-	})
+	f.waitForRelayCopies(relayClient)
 	f.restartWith(func() {
 		f.host.SimulateReboot()
 		f.host.Config.DataDir, isUpgraded = rollbackDirectory, false
+		rollbackRelayURLs = []string{f.startProxyWithoutSeals(relayURL)}
 	})
 	f.post(f.alice)
 	f.restartWith(func() { f.check(os.CopyFS(backupDirectory, os.DirFS(f.host.Config.DataDir))) })
 	last := f.post(f.alice)
 	expectedCount := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).RecordCount
 	f.waitForRelay(relayClient, f.alice.DID, last.Commit.CID)
+	f.waitForRelayCopies(relayClient)
 	f.restartWith(func() {
 		f.host.SimulateReboot()
 		f.host.Config.DataDir, isUpgraded = backupDirectory, true
