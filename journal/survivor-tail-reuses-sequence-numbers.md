@@ -10,6 +10,9 @@ A leader appended a write while both followers were down, and failed. They ackno
 When the former leader restored them, its write was published under the other's sequence number. If both were of one account, the
 relay's commit no longer extended the host's head, and was not recovered.
 
+An independent, model-run check of recorded requests found the same with no disk lost: all three members started on copies from a crash,
+and the former leader's copy had an entry that its successor had discarded. That repeated in 2 of 2 runs.
+
 ## Cause
 
 A new leader commits its whole log before its role can advance the numbers or read the relays.
