@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/cli/credentials"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -46,11 +47,23 @@ func (m *Manager) confirmStoredAccount(name string) (*credentials.Account, error
 	if len(candidates) == 0 { // name may be the new handle of any account.
 		candidates = file.Accounts
 	}
-	for _, account := range candidates {
-		resolutions.Go(func() error { return m.refreshHandle(ctx, account) })
+	failures := make([]error, len(candidates))
+	for index, account := range candidates {
+		resolutions.Go(func() error {
+			failures[index] = m.refreshHandle(ctx, account)
+			return failures[index]
+		})
 	}
 	if err := resolutions.Wait(); err != nil {
-		return selectOnlyAccount(file.ListMatches(name)), fmt.Errorf("%w: %w", errUnconfirmedName, err)
+		// An account of a deleted network does not count beside an existing one with the same whole handle.
+		getFailure := func(account *credentials.Account) error { return failures[slices.Index(candidates, account)] }
+		matches := slices.DeleteFunc(slices.Clone(file.ListMatches(name)), func(account *credentials.Account) bool {
+			return slices.Contains(candidates, account) && errors.Is(getFailure(account), plc.ErrNotFound) &&
+				slices.ContainsFunc(candidates, func(other *credentials.Account) bool {
+					return other.Handle == account.Handle && getFailure(other) == nil
+				})
+		})
+		return selectOnlyAccount(matches), fmt.Errorf("%w: %w", errUnconfirmedName, err)
 	}
 	return selectOnlyAccount(file.ListMatches(name)), nil
 }
