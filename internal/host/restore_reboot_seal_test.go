@@ -1,12 +1,17 @@
 package host_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/relay"
 )
 
 // postAfterLostTakedown leaves a running host that was restored without its relay, which alone has alice's takedown.
@@ -46,12 +51,14 @@ func TestLateTakedownAppliesDuringARestoreOfALaterBackup(t *testing.T) {
 	f.expectStatus(f.alice.DID, hostapi.StatusTakendown)
 }
 
+var statusChanges = map[string]func(*restoreFixture){
+	hostapi.StatusTakendown:   func(f *restoreFixture) { f.setAlicesTakedown(true) },
+	hostapi.StatusDeactivated: func(f *restoreFixture) { f.check(f.call(f.alice.Client, deactivateAccount, object{})) },
+	hostapi.StatusDeleted:     func(f *restoreFixture) { f.callAsAdministrator("deleteAccount", object{"did": f.alice.DID}) },
+}
+
 func TestSecondRestoreKeepsALateStatus(t *testing.T) {
-	for status, changeStatus := range map[string]func(*restoreFixture){
-		hostapi.StatusTakendown:   func(f *restoreFixture) { f.setAlicesTakedown(true) },
-		hostapi.StatusDeactivated: func(f *restoreFixture) { f.check(f.call(f.alice.Client, deactivateAccount, object{})) },
-		hostapi.StatusDeleted:     func(f *restoreFixture) { f.callAsAdministrator("deleteAccount", object{"did": f.alice.DID}) },
-	} {
+	for status, changeStatus := range statusChanges {
 		for source, isInBackup := range map[string]bool{"relay": false, "second backup": true} {
 			t.Run(status+" in the "+source, func(t *testing.T) {
 				f := newMergeFixture(t, 1)
@@ -92,4 +99,36 @@ func TestSecondRestoreKeepsAnActivationWithoutARelay(t *testing.T) {
 	f.cluster.Start()
 	f.expectHead(f.alice, last)
 	f.post(f.alice)
+}
+
+func TestLateStatusAppliesAfterTwoRestoresWithoutItsRelay(t *testing.T) {
+	for status, changeStatus := range statusChanges {
+		t.Run(status, func(t *testing.T) {
+			f := newMergeFixture(t, 1)
+			daemontest.WaitUntil(t, "the host has checked its accounts' format", func() error {
+				if row, err := f.host.Service.GetBackend().Store.ReadRow(state.MetadataKey("accounts of format 4")); row == nil {
+					return fmt.Errorf("the row is absent; error = %v", err)
+				}
+				return nil
+			})
+			f.saveBackup()
+			changeStatus(f)
+			otherRelayURL := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+				return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
+			}).URL
+			f.otherRelayURLs = []string{otherRelayURL}
+			f.postAfterRestoreWithoutRelay()
+			head := f.getStoredRepo(f.alice).Commit
+			f.waitForRelay(hostapi.NewClient(&http.Client{}, otherRelayURL), f.alice.DID, head)
+			f.restoreWithLateRelay(func() {
+				daemontest.WaitUntil(t, "the post is recovered", func() error {
+					if actual := f.getStoredRepo(f.alice).Commit; actual != head {
+						return fmt.Errorf("head = %s, expected %s", actual, head)
+					}
+					return nil
+				})
+			})
+			f.expectStatus(f.alice.DID, status)
+		})
+	}
 }

@@ -30,7 +30,12 @@ func (c *comparison) isSupersededDeletion(ctx context.Context, stored *state.Rep
 	if stored == nil || !seal.Account.Deleted {
 		return false, nil
 	}
-	rev, err := c.Store.FindRevBefore(stored.Head, ids.NewTID(c.unconfirmedSince, 0))
+	// A revision of an earlier release can look interim by chance, and an erasure is final.
+	upgraded, err := c.Store.ReadRow(upgradedKey)
+	if err != nil {
+		return false, err
+	}
+	rev, err := c.Store.FindRevBefore(stored.Head, ids.NewTID(c.unconfirmedSince, 0), upgraded != nil)
 	if err != nil || !seal.Precedes(rev) {
 		return false, err
 	}
