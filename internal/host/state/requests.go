@@ -73,14 +73,24 @@ func ListExecuted(snapshot pebble.Reader, did ids.DID, now time.Time) (digests [
 
 // HasExecuted reports whether a command with MarkExecuted has been applied.
 func (s *Store) HasExecuted(digest RequestDigest, now time.Time) (bool, error) {
+	return hasExecuted(s.Group.Reader(), digest, now)
+}
+
+func hasExecuted(reader store.Iterable, digest RequestDigest, now time.Time) (isExecuted bool, _ error) {
 	const maxClockSkew = 10 * time.Minute // Of the previous leader.
+	// Nearly every digest is absent. Get ignores the bloom filters of the last level, and would read a random block for each.
+	iterator, err := reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return false, err
+	}
 	last := now.Add(maxClockSkew).Truncate(RequestRetention)
 	for period := now.Add(-RequestRetention).Truncate(RequestRetention); !period.After(last); period = period.Add(RequestRetention) {
-		if row, err := s.ReadRow(append(buildRequestPrefix(period), digest[:]...)); row != nil || err != nil {
-			return row != nil, err
+		// The next seek would clear an error.
+		if isExecuted = iterator.SeekPrefixGE(append(buildRequestPrefix(period), digest[:]...)); isExecuted || iterator.Error() != nil {
+			break
 		}
 	}
-	return false, nil
+	return isExecuted, iterator.Close()
 }
 
 // TrimExecutedRequests must run on the leader.
