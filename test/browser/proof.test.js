@@ -107,3 +107,10 @@ test('computes SHA-256 without WebCrypto', async (t) => {
     assert.deepEqual(Buffer.from(await computeSha256(input)), createHash('sha256').update(input).digest(), `length ${length}`)
   }
 })
+
+test('a record matches with the mark of an invalid legacy blob, and with no other addition', () => {
+  const blob = { cid: 'part1', mimeType: 'image/png' }
+  assert.ok(matchesJson({ blob }, { blob: { ...blob, $invalid: true } }))
+  assert.ok(!matchesJson({ blob }, { blob, $invalid: true }))
+  assert.ok(!matchesJson(blob, { ...blob, cid: 'other', $invalid: true }))
+})

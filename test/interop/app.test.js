@@ -218,3 +218,34 @@ test('threads, bookmarks and search follow a deletion and a takedown', async () 
     await waitUntil(() => expectResults(applied ? [root.uri] : [nested.uri, root.uri]))
   }
 })
+
+test('a malformed record fails no response', async (t) => {
+  const stranger = await signUp(hosts[0], 'stranger')
+  const [actor, rkey, file] = [stranger.did, '3jzfcijpj2z2a', { cid: 'part1', mimeType: 'image/png' }]
+  const reads = {
+    'feed.post': ({ feed }) => feed.getAuthorFeed({ actor }),
+    'actor.profile': (methods) => methods.actor.getProfile({ actor }),
+    'graph.list': ({ graph }) => graph.getList({ list: `at://${actor}/app.bsky.graph.list/${rkey}` }),
+    'labeler.service': ({ labeler }) => labeler.getServices({ dids: [actor], detailed: true }),
+  }
+  const buildList = (feature) => ({ name: 'a', purpose: 'a', descriptionFacets: [{ index: { byteStart: 0, byteEnd: 1 }, features: [feature] }] })
+  const buildLabeler = (locale) => ({
+    policies: { labelValueDefinitions: [{ identifier: 'a', severity: 'none', blurs: 'none', locales: [{ name: 'a', description: 'a', ...locale }] }] },
+  })
+  for (const [name, collection, record] of [
+    ['legacy blob in a post', 'feed.post', { text: 'a', file }],
+    ['legacy blob in a facet', 'graph.list', buildList({ $type: 'a', file })],
+    ['legacy blob in a label definition', 'labeler.service', buildLabeler({ lang: 'en', file })],
+    ['language', 'labeler.service', buildLabeler({ lang: 'en-1' })],
+    ['datetime', 'actor.profile', { createdAt: '2024-01-01T00:00:00+24:00' }],
+    ['graphemes', 'actor.profile', { displayName: '\r\n\u0301'.repeat(64) }],
+    ...['a#b#c', '#a', 'lex:app.bsky.richtext.facet#link'].map(($type) => [`feature ${$type}`, 'graph.list', buildList({ $type })]),
+  ]) {
+    await t.test(name, async () => {
+      await stranger.com.atproto.repo.putRecord({
+        repo: actor, collection: `app.bsky.${collection}`, rkey: /profile|service/.test(collection) ? 'self' : rkey, record, validate: false,
+      })
+      await reads[collection]((await readAfterWrites(alice, view, [stranger])).app.bsky)
+    })
+  }
+})

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/plc"
 )
 
@@ -71,4 +72,16 @@ func TestAuditVerifiesEvidenceOffline(t *testing.T) {
 		}
 		shell.expect(test.expectedStatus, test.expectedText, "audit", "--evidence", path, "--directory-key", test.key)
 	}
+}
+
+func TestAuditAcceptsTheMarkOfAnInvalidLegacyBlob(t *testing.T) {
+	host, _ := startUserNetwork(t)
+	alice, err := client.SignUp(t.Context(), host.URL, client.SignUpInput{Handle: host.FormatHandle("alice")}, client.Options{})
+	if err == nil {
+		_, err = alice.CreateRecord(t.Context(), "app.bsky.feed.post", json.RawMessage(`{"text":"a","createdAt":"2026-01-01T00:00:00Z","file":{"cid":"a","mimeType":"a/b"}}`))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	userShell{t, t.TempDir()}.waitForOutput("matches", "audit", alice.Session().DID)
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"iter"
@@ -51,7 +52,7 @@ func (a *auditor) compareAuthorFeed(ctx context.Context) error {
 	a.result.FeedItemCount = len(items)
 	uriPrefix, shown := "at://"+a.result.DID+"/", make(map[string]bool)
 	for _, item := range items {
-		if computed, _ := independent.HashRecord(item.Post.Record); computed != item.Post.CID {
+		if !matchesCID(item.Post.Record, item.Post.CID) {
 			a.addDifference("the feed shows %q with a record that does not hash to its CID", item.Post.URI)
 		}
 		if !strings.HasPrefix(item.Post.URI, "at://"+item.Post.Author.DID+"/") {
@@ -108,4 +109,13 @@ func (a *auditor) compareFollows(ctx context.Context) error {
 		a.addDifference("the view lacks the follow of %s", did)
 	}
 	return nil
+}
+
+// matchesCID reports whether record hashes to expectedCID, as it is or without a view's marks of invalid legacy blobs.
+func matchesCID(record []byte, expectedCID string) bool {
+	computed, _ := independent.HashRecord(record)
+	if computed != expectedCID {
+		computed, _ = independent.HashRecord(bytes.ReplaceAll(record, []byte(`,"$invalid":true,"mimeType":`), []byte(`,"mimeType":`)))
+	}
+	return computed == expectedCID
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/rivo/uniseg"
@@ -33,9 +34,15 @@ func IsDatetime(text string) bool {
 		_, err := time.Parse(time.RFC3339, text)
 		return err == nil
 	}
-	_, err := syntax.ParseDatetimeTime(text)
-	return err == nil
+	parsed, err := syntax.ParseDatetimeTime(text)
+	_, offsetSeconds := parsed.Zone()
+	// The reference client accepts a time beyond these years, such as the expiry of a permanent label, only in a usual form.
+	year, isUsualZone := parsed.UTC().Year(), offsetSeconds%3600 == 0 && max(offsetSeconds, -offsetSeconds) <= 12*3600
+	return err == nil && datetimeEndPattern.MatchString(text) && (0 <= year && year <= 9999 || isUsualZone && len(text) <= len(time.RFC3339Nano))
 }
+
+// datetimeEndPattern excludes what only the Go parsers accept: a decimal comma, and offsets of 24 hours or 60 minutes.
+var datetimeEndPattern = regexp.MustCompile(`:\d\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
 
 // uriPattern is what every version of the reference client accepts: it fails a whole response for any
 // other URI. Unlike syntax.ParseURI, it allows upper case and text that is not ASCII.
@@ -52,14 +59,34 @@ func TruncateText(text string, maxBytes, maxGraphemes int) string {
 		return text
 	}
 	length, graphemes := 0, uniseg.NewGraphemes(text)
-	for count := 0; count < maxGraphemes && graphemes.Next(); count++ {
+	for count := 0; count < maxGraphemes && graphemes.Next(); {
 		_, end := graphemes.Positions()
 		if end > maxBytes {
+			break
+		}
+		if count += getMaxGraphemeCount(graphemes.Str()); count > maxGraphemes {
 			break
 		}
 		length = end
 	}
 	return text[:length]
+}
+
+// formerPictographs covers the characters that lost Extended_Pictographic in Unicode 17, and no part of an emoji's ZWJ sequence.
+const formerPictographs = `[\x{2388}\x{2605}-\x{261f}\x{2621}-\x{263f}\x{2641}\x{2643}-\x{2691}\x{2698}-\x{26a6}\x{26a8}-\x{26d2}\x{26d5}-\x{26f6}` +
+	`\x{26fb}-\x{2704}\x{270e}-\x{2711}\x{2765}-\x{2767}\x{1f000}-\x{1f2ff}\x{1f322}\x{1f323}\x{1f394}-\x{1f39d}\x{1f3f1}\x{1f3f2}\x{1f3f6}\x{1f4fe}` +
+	`\x{1f546}-\x{1f572}\x{1f57b}-\x{1f5e7}\x{1f5e9}-\x{1f5f9}\x{1f6c6}-\x{1f7d9}\x{1f800}-\x{1f8ff}\x{1fa00}-\x{1fa6d}\x{1fb00}-\x{1fbff}]`
+
+// ambiguousClusterPattern matches the clusters that a client may divide: uniseg has Unicode 15, and joins marks to CR LF.
+var ambiguousClusterPattern = regexp.MustCompile(`\r\n.|[\x{1171e}\x{11720}\x{11721}\x{11a3a}]|\x{200d}` + formerPictographs + `|` + formerPictographs + `.*\x{200d}`)
+
+// getMaxGraphemeCount returns an upper bound of the graphemes that a client counts in one cluster of uniseg.
+// It segments cluster again, because uniseg also joins marks to a control character that follows another character.
+func getMaxGraphemeCount(cluster string) int {
+	if runeCount := utf8.RuneCountInString(cluster); runeCount > 1 && (ambiguousClusterPattern.MatchString(cluster) || uniseg.GraphemeClusterCount(cluster) > 1) {
+		return runeCount
+	}
+	return 1
 }
 
 // appendTextMember appends `,"name":"text"` unless text is empty. It drops invalid UTF-8.

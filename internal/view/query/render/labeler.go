@@ -2,6 +2,7 @@ package render
 
 import (
 	"encoding/json"
+	"regexp"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
@@ -28,7 +29,7 @@ func selectItems(array dagcbor.Value, isValid func(dagcbor.Value) bool) []dagcbo
 	items := []dagcbor.Value{}
 	for item := range array.Items() {
 		if isValid(item) {
-			items = append(items, item)
+			items = append(items, markInvalidBlobs(item))
 		}
 	}
 	return items
@@ -39,6 +40,15 @@ func isNSID(value dagcbor.Value) bool {
 	return err == nil
 }
 
+// languagePattern is the production langtag of BCP 47. syntax.ParseLanguage checks only the first subtag.
+var languagePattern = regexp.MustCompile(`(?i)^[a-z]{2,3}(-[a-z]{3}){0,3}(-[a-z]{4})?(-[a-z]{2}|-\d{3})?(-[a-z\d]{5,8}|-\d[a-z\d]{3})*` +
+	`(-[a-wyz\d](-[a-z\d]{2,8})+)*(-x(-[a-z\d]{1,8})+)?$`)
+
+func isLanguage(text string) bool {
+	_, err := syntax.ParseLanguage(text)
+	return err == nil && languagePattern.MatchString(text)
+}
+
 func isTextWithin(value dagcbor.Value, maxBytes, maxGraphemes int) bool {
 	text := value.Text()
 	return value.Kind() == dagcbor.KindText && TruncateText(text, maxBytes, maxGraphemes) == text
@@ -47,8 +57,7 @@ func isTextWithin(value dagcbor.Value, maxBytes, maxGraphemes int) bool {
 func isValidDefinition(definition dagcbor.Value) bool {
 	hasKind := func(name string, kind dagcbor.Kind) bool { return definition.Get(name).Kind() == kind }
 	for locale := range definition.Get("locales").Items() {
-		_, err := syntax.ParseLanguage(locale.Get("lang").Text())
-		if err != nil || !isTextWithin(locale.Get("name"), 640, 64) || !isTextWithin(locale.Get("description"), 100_000, 10_000) {
+		if !isLanguage(locale.Get("lang").Text()) || !isTextWithin(locale.Get("name"), 640, 64) || !isTextWithin(locale.Get("description"), 100_000, 10_000) {
 			return false
 		}
 	}

@@ -30,7 +30,7 @@ func NewPost(uri string, record *viewstate.Record, parsed *bsky.Post) (Post, boo
 	var buffer [2048]byte
 	fields := AppendSelfLabels(appendRecordIdentity(buffer[:0], uri, record), record)
 	recordOffset := len(fields)
-	fields, err := dagcbor.AppendJSON(append(fields, recordName...), record.Value)
+	fields, err := dagcbor.AppendJSON(append(fields, recordName...), markInvalidBlobs(record.Value))
 	if err != nil {
 		return Post{}, false
 	}

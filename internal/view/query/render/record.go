@@ -2,6 +2,7 @@ package render
 
 import (
 	"cmp"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -45,7 +46,7 @@ func appendRecordIdentity(dst []byte, uri string, record *viewstate.Record) []by
 // AppendRecordValue appends the JSON form of record, or an empty object if it has none.
 func AppendRecordValue(dst []byte, record dagcbor.Value) []byte {
 	if bsky.IsPresentable(record) {
-		if extended, err := dagcbor.AppendJSON(dst, record); err == nil {
+		if extended, err := dagcbor.AppendJSON(dst, markInvalidBlobs(record)); err == nil {
 			return extended
 		}
 	}
@@ -90,5 +91,7 @@ func isValidFeature(feature dagcbor.Value) bool {
 		tag := feature.Get("tag").Text()
 		return tag != "" && TruncateText(tag, 640, 64) == tag
 	}
-	return feature.Get("$type").Text() != ""
+	// The reference client fails on a leading or second "#", and takes "lex:TYPE" for TYPE.
+	featureType := feature.Get("$type").Text()
+	return featureType != "" && featureType[0] != '#' && strings.Count(featureType, "#") <= 1 && !strings.HasPrefix(featureType, "lex:")
 }

@@ -113,6 +113,8 @@ export function matchesJson(value, json) {
   if (value instanceof Uint8Array) return matchesJson({ $bytes: btoa(formatBinaryString(value.slice())).replace(/=+$/, '') }, json);
   if (value === null || json === null || typeof value !== 'object' || typeof json !== 'object') return value === json;
   const keys = Object.keys(value);
+  // A view marks a legacy blob whose cid is no CID.
+  if (json.$invalid === true && keys.join() === 'cid,mimeType') return matchesJson({ ...value, $invalid: true }, json);
   return Array.isArray(value) === Array.isArray(json)
     && keys.length === Object.keys(json).length
     && keys.every((key) => Object.hasOwn(json, key) && matchesJson(value[key], json[key]));
