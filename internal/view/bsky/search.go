@@ -159,6 +159,18 @@ func ListTags(post dagcbor.Value) (tags []string) {
 	return tags
 }
 
+// plainWordPattern matches a link or an @handle, without the punctuation that follows it.
+var plainWordPattern = regexp.MustCompile(`(?i)\bhttps?://[^\s<>"]*[^\s<>".,;:!?')]|\B@[a-z\d-]+(?:\.[a-z\d-]+)+`)
+
+// HasPlainWord reports whether the text of post has word, a link or an @handle, outside its facets.
+func HasPlainWord(post dagcbor.Value, word string) bool {
+	const maxTextBytes = 3000 // The lexicon's limit.
+	text, expected := post.Get("text").TextBytes(), plainWordPattern.Find([]byte(word))
+	return slices.ContainsFunc(plainWordPattern.FindAllIndex(text[:min(len(text), maxTextBytes)], -1), func(match []int) bool {
+		return bytes.EqualFold(text[match[0]:match[1]], expected) && !isInFacet(post, match[0])
+	})
+}
+
 // isInFacet reports whether a facet of post covers the byte of its text at offset.
 func isInFacet(post dagcbor.Value, offset int) bool {
 	for facet := range post.Get("facets").Items() {

@@ -150,3 +150,19 @@ func TestFlatThreadListsEveryReplyToADeletedReply(t *testing.T) {
 	client.Synchronize()
 	expectEqual(t, "items", querytest.CollectTexts(client.Get(threadV2Method, "anchor", root).Items("thread"), "uri"), expected)
 }
+
+func TestSearchFindsLinksAndHandlesOutsideFacets(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	facet := object{"index": object{"byteStart": 0, "byteEnd": 19}, "features": []any{object{"$type": "app.bsky.richtext.facet#link", "uri": "https://other.test"}}}
+	withFacet := alice.Create(bsky.PostCollection, object{"text": "https://shop.test/a", "facets": []any{facet}})
+	plain := createPost(alice, "See (https://shop.test/a), @Bob.test.")
+	similar := createPost(alice, "See https://shop.test/a/b, me@bob.test and @bob.test.test")
+	client.Synchronize()
+	for query, expected := range map[string]string{
+		"https://shop.test/a": plain, "@bob.test": plain, "@bob.test OR tea": plain, "see -https://shop.test/a": similar, "https://other.test": withFacet,
+	} {
+		expectEqual(t, query, querytest.CollectTexts(client.Get("app.bsky.feed.searchPosts", "q", query).Items("posts"), "uri"), []string{expected})
+	}
+}

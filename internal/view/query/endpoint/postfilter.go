@@ -29,6 +29,18 @@ const (
 type condition struct {
 	phrase []string
 	term   string
+	// plainWord, if set, is the link or @handle of term. A post also matches if its text has that outside its facets.
+	plainWord string
+}
+
+// listPlainTerms returns up to limit terms that every post with plainWord has.
+func (c condition) listPlainTerms(limit int) []string {
+	tokens := fulltext.Tokenize(c.plainWord)
+	if len(tokens) > 1 && c.plainWord[0] != '@' {
+		tokens = tokens[1:] // Every link has a scheme.
+	}
+	terms := condition{phrase: tokens}.listTerms()
+	return terms[:min(len(terms), limit)]
 }
 
 // listTerms returns terms that every matching post has, the longest first.
@@ -100,11 +112,11 @@ func (f *postFilter) parseWord(word fulltext.Word) condition {
 		f.limitTime(operator, value)
 		return condition{}
 	case strings.HasPrefix(value, "//") && (operator == "http" || operator == "https"):
-		return f.newCondition("url", bsky.AttributeURL, word.Text)
+		return condition{term: f.newCondition("url", bsky.AttributeURL, word.Text).term, plainWord: word.Text}
 	case len(word.Text) > 1 && word.Text[0] == '#':
 		return f.newCondition("tag", bsky.AttributeTag, word.Text)
 	case word.Text[0] == '@' && handleErr == nil:
-		return f.newCondition("mentions", bsky.AttributeMention, word.Text)
+		return condition{term: f.newCondition("mentions", bsky.AttributeMention, word.Text).term, plainWord: word.Text}
 	}
 	return condition{phrase: fulltext.Tokenize(word.Text)}
 }
@@ -174,12 +186,16 @@ func (f *postFilter) planSearch() viewstate.Search {
 	for _, clause := range f.clauses {
 		switch {
 		case clause.isNegated:
+		case len(clause.conditions) == 1 && clause.conditions[0].plainWord != "":
+			for _, term := range clause.conditions[0].listPlainTerms(maxTermsPerPhrase / 2) {
+				search.Clauses = append(search.Clauses, []string{clause.conditions[0].term, term})
+			}
 		case len(clause.conditions) == 1:
 			search.Clauses = slices.AppendSeq(search.Clauses, slices.Chunk(clause.conditions[0].listTerms(), 1))
 		default:
 			var terms []string
 			for _, alternative := range clause.conditions {
-				terms = append(terms, alternative.listTerms()[0])
+				terms = append(append(terms, alternative.listTerms()[0]), alternative.listPlainTerms(1)...)
 			}
 			search.Clauses = append(search.Clauses, terms)
 		}
@@ -200,7 +216,7 @@ func (f *postFilter) matchesPost(record viewstate.Record) bool {
 	}
 	isMet := func(c condition) bool {
 		if c.term != "" {
-			return slices.Contains(terms, c.term)
+			return slices.Contains(terms, c.term) || c.plainWord != "" && bsky.HasPlainWord(record.Value, c.plainWord)
 		}
 		return slices.ContainsFunc(texts, func(tokens []string) bool { return fulltext.ContainsPhrase(tokens, c.phrase) })
 	}
