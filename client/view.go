@@ -81,6 +81,7 @@ func (c *Client) addMinimumState(header http.Header) {
 
 func (c *Client) sendToView(ctx context.Context, request Request) (*http.Response, error) {
 	if c.options.ViewURL == "" {
+		request.Header.Set("Mumble-Proxy", "view")
 		return c.Send(ctx, request)
 	}
 	c.mutex.Lock()

@@ -57,7 +57,7 @@ var (
 	responseHeaders = []string{"Atproto-Repo-Rev", "Atproto-Content-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "Content-Length", "Retry-After", "Vary"}
 )
 
-// viewNamespaces are the methods that go to the default view without an Atproto-Proxy header.
+// viewNamespaces are the methods that go to the default view without an Atproto-Proxy or Mumble-Proxy header.
 var viewNamespaces = []string{"app.bsky.", "social.mumble.view."}
 
 // A view stores nothing private, so the host serves these methods itself.
@@ -137,7 +137,7 @@ func Register(b *backend.Backend, viewURL string) {
 // serve lets a request without a session reach only the default view, so the host is no open proxy.
 func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	method, reference := strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix), r.Header.Get("Atproto-Proxy")
-	isViewMethod := slices.ContainsFunc(viewNamespaces, func(prefix string) bool { return strings.HasPrefix(method, prefix) })
+	isViewMethod := r.Header.Get("Mumble-Proxy") == "view" || slices.ContainsFunc(viewNamespaces, func(prefix string) bool { return strings.HasPrefix(method, prefix) })
 	if _, err := syntax.ParseNSID(method); err != nil || reference == "" && (p.view.url == "" || !isViewMethod) {
 		return xrpc.NotImplemented(method)
 	}
