@@ -232,3 +232,23 @@ func TestOperatorActsOnAReport(t *testing.T) {
 	shell.expect(0, "No open reports", append(admin, "reports")...)
 	shell.waitForOutput("matches", "audit", "alice")
 }
+
+func TestLoginReplacesTheRevisionOfAWriteThatARecoveryHasLost(t *testing.T) {
+	first, second := startUserNetwork(t)
+	owner, otherDevice, backupDirectory := userShell{t, t.TempDir()}, userShell{t, t.TempDir()}, filepath.Join(t.TempDir(), "backup")
+	did := decodeOutput[useraccount.Description](t, owner.expect(0, "", "account", "create", "alice", "--host", first.URL, "--json")).DID
+	owner.expect(0, "at://", "post", "kept")
+	owner.expect(0, "verified", "account", "backup", backupDirectory)
+	otherDevice.expect(0, "Signed in", "account", "login", did)
+	otherDevice.expect(0, "at://", "post", "lost")
+	otherDevice.waitForOutput("lost", "timeline")
+	if err := first.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	owner.expect(0, second.FormatHandle("alice"), "account", "migrate", "--to", second.URL, "--from-backup", backupDirectory)
+	first.Restart()
+	owner.expect(0, first.FormatHandle("alice"), "account", "migrate", "--to", first.URL)
+	owner.waitForOutput("kept", "timeline")
+	otherDevice.expect(0, "Signed in", "account", "login", did)
+	otherDevice.expect(0, "kept", "timeline")
+}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 
 	"mumble.social/mumble/client"
@@ -102,7 +103,12 @@ func (m *Manager) Login(ctx context.Context, hostURL, name string) (Description,
 	if err != nil {
 		return Description{}, err
 	}
-	return m.selectSession(session.Session())
+	// The head includes this device's writes, except one that a move has lost, for which no view would ever answer.
+	started, head := session.Session(), client.Commit{}
+	if session.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {started.DID}}, &head) == nil {
+		started.Rev = head.Rev
+	}
+	return m.selectSession(started)
 }
 
 // locateAccount verifies a handle in both directions. A .test handle has no
@@ -138,8 +144,10 @@ func (m *Manager) selectSession(session client.Session) (description Description
 	var selected *credentials.Account
 	err = m.Store.Update(func(file *credentials.File) {
 		account := file.EnsureAccount(session.DID)
-		if account.Host == session.Host {
-			session.Rev = account.Rev
+		if account.Host == session.Host && account.Rev != "" {
+			session.Rev = max(session.Rev, account.Rev)
+		} else {
+			session.Rev = ""
 		}
 		if account.Migration != nil && account.Migration.Destination.Host == session.Host {
 			account.Migration.Destination = session // The old host's session is still needed.
@@ -303,7 +311,7 @@ func AddAdvice(err error) error {
 	case errors.Is(err, client.ErrUnconfirmedRevision):
 		advice = "pass --view URL or --allow-stale"
 	case client.HasErrorName(err, "NotYet"):
-		advice = "the view lacks your last write, so try again, or pass --allow-stale"
+		advice = "the view lacks your last write, so try again, or pass --allow-stale; if a recovery from a backup has lost that write, run `mumble account login HANDLE`"
 	default:
 		return err
 	}
