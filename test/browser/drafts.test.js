@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
+import { createImageFile } from './chromium.js'
 import { findButton, findPost, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, listRecords, viewUrl, waitUntil } from './network.js'
 
@@ -141,4 +142,24 @@ test('a draft that another tab has published and deleted gets a new URI for anot
   await waitForText(first, 'Post deleted')
   await submitDraft(second, 'Another text')
   assert.notEqual((await listUris())[0], uri)
+})
+
+test('an image stays in the draft of the tab that added it', async (t) => {
+  const account = await createAccount('tabimages')
+  const first = await openClient(t, { account })
+  const second = await openSecondTab(first)
+  for (const tab of [first, second]) await findButton(tab, 'New post').click()
+  await second.locator('input[type=file]').setInputFiles(await createImageFile(second, 'image.png'))
+  await second.getByLabel('Alt text for image.png').waitFor()
+  for (const [tab, observer, text] of [[first, second, 'Without an image'], [second, first, 'With an image']]) {
+    await findText(tab).fill(text)
+    await waitUntil(async () => assert.ok((await observer.evaluate(() => JSON.stringify(localStorage))).includes(text)))
+  }
+  await first.reload()
+  for (let index = 0; index < 2; index++) {
+    await findButton(first, 'New post').click()
+    await submitDraft(first, await findText(first).inputValue())
+  }
+  const posts = (await listRecords(account, POSTS)).map(({ text, embed }) => [text, embed?.images.length ?? 0])
+  assert.deepEqual(posts.sort(), [['With an image', 1], ['Without an image', 0]])
 })

@@ -12,7 +12,7 @@ const REPETITION_TIMEOUT_MS = 60 * 60_000;
 
 /**
  * The last three fields are set once a request may have reached the host. formerKeys are the record keys of its other unconfirmed versions.
- * @typedef {{text: string, pollText?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[]}} DraftFields
+ * @typedef {{text: string, pollText?: string, mediaSummary?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[]}} DraftFields
  */
 
 /** Adds the record keys of edited to fields.formerKeys, if it is another version of that draft. Returns whether it is. @param {DraftFields} fields @param {DraftFields} edited */
@@ -20,6 +20,11 @@ function mergeVersionKeys(fields, { rkey = '', formerKeys = [] }) {
   if (!formerKeys.some((key) => key === fields.rkey || fields.formerKeys?.includes(key))) return false;
   fields.formerKeys = [...new Set([...(fields.formerKeys ?? []), ...formerKeys, rkey])].filter((key) => key !== fields.rkey);
   return true;
+}
+
+/** @param {Attachment[]} attachments */
+function summarizeAttachments(attachments) {
+  return attachments.map(({ name, alt, blob }) => [name, alt, blob.size]);
 }
 
 export class StoredDraft {
@@ -42,12 +47,12 @@ export class StoredDraft {
     this.fields = JSON.parse(this.#storedText ?? '{"text": ""}');
   }
 
-  /** Whether another tab has stored a different text in place of this draft. */
+  /** Whether another tab has stored a different text or media in place of this draft. */
   #isReplaced() {
     const storedText = localStorage.getItem(this.#storageKey);
     if (storedText === null) return false;
     const [stored, known] = [JSON.parse(storedText), JSON.parse(this.#storedText ?? '{"text": ""}')];
-    return stored.text !== known.text || stored.pollText !== known.pollText;
+    return stored.text !== known.text || stored.pollText !== known.pollText || stored.mediaSummary !== known.mediaSummary;
   }
 
   /** Follows what another tab does with this draft. @param {StorageEvent} event */
@@ -90,13 +95,17 @@ export class StoredDraft {
 
   /** @param {Attachment[]} attachments */
   saveAttachments(attachments) {
-    return writeValue(this.#storageKey, (this.#attachments = attachments));
+    this.#attachments = attachments;
+    // Other tabs observe only localStorage.
+    const mediaSummary = attachments.length > 0 ? JSON.stringify(summarizeAttachments(attachments)) : undefined;
+    if (mediaSummary !== this.fields.mediaSummary) this.saveFields({ mediaSummary });
+    return writeValue(this.#storageKey, attachments);
   }
 
   /** Returns the post's URI. @param {Draft} draft */
   async publish(draft) {
     if (requireSession().did !== this.#did) throw new Error('This draft belongs to another account. Sign in to that one to post it.');
-    const sentContent = JSON.stringify([draft.text, draft.pollOptions, draft.attachments.map(({ name, alt, blob }) => [name, alt, blob.size])]);
+    const sentContent = JSON.stringify([draft.text, draft.pollOptions, summarizeAttachments(draft.attachments)]);
     // Another content must not take the URI of a deleted post, with its likes and replies.
     const isEdited = this.fields.sentContent && this.fields.sentContent !== sentContent;
     const { rkey: sentKey = '', formerKeys: earlierKeys = [] } = this.fields;
