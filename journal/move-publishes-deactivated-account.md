@@ -25,6 +25,8 @@ Leaving the new copy unactivated was the first idea. Its head would keep the old
 refuses writes while the account is deactivated. After a reactivation, views hide the account until its next write. The only
 alternative is to make it public for a moment, so the command warns instead
 (`TestKnownIssueReactivatedAccountIsUnsignedAfterAMoveToAStandardHost`).
+The web client's reactivation now sends such a host the empty `applyWrites` that `account migrate` sends after its own activation. The test
+"a reactivation makes a standard host sign the repository" checks that request against a simulated host. Another app's reactivation runs no code of Mumble.
 
 ## Cost
 

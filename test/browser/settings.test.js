@@ -531,3 +531,17 @@ test('a backup does not record the takedown of a standard host as a deactivation
   await page.route(/checkAccountStatus/, (route) => route.fulfill({ headers, json: { activated: false } }))
   assert.doesNotMatch(execFileSync('tar', ['-tf', await downloadFile(page, 'Download backup')], { encoding: 'utf8' }), /deactivated/)
 })
+
+test('a reactivation makes a standard host sign the repository', async (t) => {
+  const account = await createAccount('unsignedmover')
+  const page = await openClient(t, { account, route: '#/account' })
+  await findLink(page, 'Deactivate or reactivate').waitFor()
+  await deactivateAccount(account)
+  await page.route(/checkAccountStatus/, (route) => route.fulfill({ headers: { 'Access-Control-Allow-Origin': '*' }, json: { activated: false } }))
+  const inputs = []
+  page.on('request', (request) => request.url().includes('applyWrites') && inputs.push(request.postDataJSON()))
+  await findLink(page, 'Deactivate or reactivate').click()
+  await findButton(page, 'Reactivate').click()
+  await waitForText(page, 'Your account is active again')
+  assert.deepEqual(inputs, [{ repo: account.did, writes: [] }])
+})

@@ -67,14 +67,20 @@ export async function loadRecoveryKeyPage() {
 /** @returns {Promise<Page>} */
 export async function loadDeactivationPage() {
   const { active = true, status } = await callHost('com.atproto.server.getSession');
+  let mayBeUnsigned = false;
   const changeStatus = async () => {
     await requireCurrentHost();
     await (active ? callHost('com.atproto.server.deactivateAccount', { input: {} }) : callHost('com.atproto.server.activateAccount', { method: 'POST' }));
+    // After a move, a standard host signs the repository only with a commit. If this one fails, the next write does that.
+    if (mayBeUnsigned) await callHost('com.atproto.repo.applyWrites', { input: { repo: requireSession().did, writes: [] } }).catch(() => undefined);
     await returnToAccount(active ? 'Your account is deactivated.' : 'Your account is active again.');
   };
   const warningRegion = createElement('div', { class: 'stack', 'aria-live': 'polite' });
   const changeStatusUnlessLossy = async () => {
-    if (active || !(await callHost('com.atproto.server.checkAccountStatus')).lacksCommits) return changeStatus();
+    if (active) return changeStatus();
+    const { lacksCommits } = await callHost('com.atproto.server.checkAccountStatus');
+    mayBeUnsigned = lacksCommits === undefined;
+    if (!lacksCommits) return changeStatus();
     const warning = 'Your host lost your last changes in a restore. Reactivating gives them up, and views then remove them. To keep them, import a newer export or recover from a backup first.';
     warningRegion.replaceChildren(createElement('p', { class: 'notice' }, warning), renderButton('Give up the lost changes', changeStatus));
   };
