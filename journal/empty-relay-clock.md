@@ -11,6 +11,7 @@ provisional, and repeats the request before it publishes anything. That delays n
 
 **Still open.** The directory may share the wrong clock, or the relay's previous clock may have been ahead. No other party keeps a
 relay's sequence numbers, so it has the same inputs as at a first start.
+A subscriber's cursor is no evidence: it is unsigned, and can arrive after the first event.
 `TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers` shows that.
 
 **Cost.** The first start waits up to 5 s for a directory that accepts connections and does not answer.

@@ -21,7 +21,7 @@ the move's own copy, and the command fails until the owner passes `--late-writes
 more, and a write found there is saved and reported with exit status 1.
 
 **Not fixed:** a write that the old host commits after the command has ended. Its check of the status can precede its commit by
-any time, and the standard methods offer nothing that waits for it.
+any time, and the standard methods offer nothing that waits for it. `TestKnownIssueWriteThatOutlastsAMoveIsLost` shows it.
 
 ## Attempts and wrong guesses
 

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"mumble.social/mumble/internal/testing/knownissue"
@@ -74,6 +75,24 @@ func TestKnownIssueThreadgateThatTheViewNeverReceivedDoesNotApply(t *testing.T) 
 	var violation error
 	if len(client.Get(getPostThread, "uri", anchor).Items("thread.replies")) > 0 {
 		violation = errors.New("the thread has the refused reply")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueReplyToAParentThatTheViewNeverReceivedCanNameAnotherRoot(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	carol := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("carol")
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	createFollow(alice, carol)
+	root := createPost(alice, "root")
+	putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followingRule"})
+	network.Partitions[0].Apply(viewstate.Account{DID: carol.DID, Status: "deactivated"})
+	bob.Create(bsky.PostCollection, newRefusedReply(carol.Create(bsky.PostCollection, newReply(root, root)), createPost(alice, "other")))
+	client.Synchronize()
+	var violation error
+	if parents := querytest.CollectTexts(client.Get("app.bsky.feed.getAuthorFeed", "actor", string(bob.DID)).Items("feed"), "reply.parent.uri"); slices.ContainsFunc(parents, bsky.IsPostURI) {
+		violation = errors.New("the feed shows the refused reply with its parent")
 	}
 	knownissue.ExpectFailure(t, violation)
 }
