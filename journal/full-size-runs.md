@@ -247,3 +247,27 @@ b66a00b and 344db16 have the same daemons.
 The pair on VM 4 sampled `/proc` every second. At the median 77 and 76 threads were runnable on the 32 processors, of which 4.3 and 3.7 still counted as idle, and 1.5 as waiting for the disk.
 The release had 42 seconds with a read p99 over 500 ms, several of them while the whole VM stalled. 318e529 had six, five of them at the start of the hot post, and recovered each time.
 Its hosts took 8.3 cores against 6.9, and its views 11.3 against 12.1. So processors are short, but the idle share is unexplained, and the trace does not exclude a defect at the hot post.
+
+### After the fix of the request-ID lookup
+
+Five more VMs with 32 cores ran nothing else. VMs 1 to 4 had 85208ba with [that fix](request-lookup-ignores-filters.md), and VM 5 had f0df73a. No report had a wrong answer.
+VMs 1 and 2 also ran [the retry storm](writes-behind-a-pool.md#attempts-to-pass-the-retry-storm). Read p99 and lag are those of the catch-up or the purge, if there is one.
+
+| VM | Workload | Result | Lag | Lost, s |
+|---|---|---|---|---|
+| 1; 2 | `directory-outage` | Failed: read p99 78; 53 | 36; 16 | 4.0; 4.7 |
+| 3 | The same, traced, with 8 processors reserved for the generator | Failed: 142 | 50 | 90 |
+| 4 | The same, and with the generator's `gcPercent` set to -1 | Failed: 220, and 11,775 reads failed in the first 13 s, with 35% of the time stolen | 5.4 | 828 |
+| 4; 5 | The same, not traced | Passed: 22; 29 | 4.8; 3.2 | 11; 0.9 |
+| 1; 5 | `purge-contiguous` | Failed: deletes p99 17,039; 901. Read p99 456 after 20; 129 after 8. No read failed. | 41; 22 | 114; 1.3 |
+| 2; 5 | `purge-random` | Failed: deletes p50 35,717; 25,067. Freshness p99 15,237; 3,256. Failed reads 17,526; 105. | 161; 25 | 375; 20 |
+| 2 | `peak` | Ended after 700 s, without a report | | 3,620 |
+| 5 | `peak` | Failed: 369,780 reads and 2,535 writes; freshness p50 175, p99 6,922 | 321 | 121 |
+| 5 | `host-overload` | Failed: never normal again, and 8,775 writes failed. Write p99 reached 440 before the pause. | 6.6 | 12 |
+| 5 | `host-pool-overload` | Passed; 78,489 writes were refused | 4.3 | 0.4 |
+| 5 | `view-overload` | Failed: read p99 376 and 252 against 250, freshness p99 2,017 against 2,000. It answered about 2,000 reads/s, and is sized for 3,000. | 5.4 | 7.4 |
+
+In `directory-outage` the generator was late at the directory's return and in its own garbage collection. The view's slowest reads coincide with its collections, which mark for 220 to 490 ms.
+In a trace of one, reads waited in `Admit`. Of four processors the collector had 1.0, a flush 0.6 and the streams' readers 0.4, all without turns, and the deferred commits' workers 0.3. No fix was attempted.
+
+In `peak` and the purges, 60 to 104 threads were runnable at the median of each sixth under full load, and 5 to 19% of the processors' time was idle, spread over all of them. That share remains unexplained.

@@ -18,3 +18,6 @@
 `TestKnownIssueRestartDuringARelayOutageFetchesASpooledBacklog` shows the longer outage. An account's later commits also queue behind its restored frames,
 so a forged one whose seq never arrives delays them by the whole wait (`TestKnownIssueForgedFrameInARestoredSpoolDelaysValidCommits`, in simulation only).
 No commit is lost in either case.
+
+**Failed attempt.** Starting the 5 s at the relay's first commit passes the test of the longer outage. But repairs wait for deferred frames, so with relays that stayed silent
+the backlogged accounts were still stale after five simulated minutes. The present code fetches them from their hosts, which is the lesser cost.

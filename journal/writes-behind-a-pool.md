@@ -63,3 +63,19 @@ Refusing the former would refuse the latter, whose writes all succeed within the
 
 **Tests.** `TestWritesBehindAConnectionPoolAreRefused`, `TestBacklogOfAShortOverloadIsCommitted`, `TestRefusalsEndIfTheirWritesReturn`,
 `TestQuietAccountsAreNotRefusedBesideManyBusyOnes`, `TestRefusalsEndWithTheOverload`.
+
+## Attempts to pass the retry storm
+
+One run each of `host-retry-storm`, on two otherwise idle VMs with 32 cores. "Disrupted" is `write.recovery_ms`, which includes the pause of 8 s, so the limit is 18.
+
+| VM | Build | Disrupted, s | Failed writes | Lag p99, ms | Lost, s |
+|---|---|---|---|---|---|
+| 1 | e71e2c6 | 19 | 9 | 18 | 0.4 |
+| 1 | 85208ba, profiled for 6 s | 28 | 476 | 3.3 | 0.7 |
+| 1 | With [the fixed lookup](request-lookup-ignores-filters.md), profiled likewise | 28 | 46 | 3.2 | 6.8 |
+| 1 | Without any lookup of request IDs, as a bound | 24 | 202 | 3.5 | 12 |
+| 2 | Refusing right after a pause, and without `retryPenalty` | Over 50 | 58,238 | 488 | 86 |
+| 2 | The same with status 429 | 16: passed | 40,457 | 3.0 | 0.7 |
+
+The backlog is committed because a pause counts as only 100 ms of excess, and each refused write that returns suspends further refusals. Without both rules the host did not recover,
+though that VM was slow before the pause too. Status 429 passes only because neither the load generator nor the Go client retries it: 40,000 writes fail that now succeed late. Neither change was kept.
