@@ -39,5 +39,11 @@ A standard directory, or one of an earlier release, does not wait. A write that 
 **Tests.** `TestOldHostRefusesWritesOnceTheDirectoryHasAcknowledgedAMove`, `TestWritesContinueWhileTheDirectoryHangs`.
 
 **A mistake**, found by an independent, model-run test of this fix. After any failed read, writes skipped the check until the next success, and so missed a move
-just after a restart of the directory. Only a timeout does that now; another failure lasts as long as a lease. A move in the first second after a partition heals can
-still be missed. Test: `TestFailedReadOfTheDirectoryDoesNotHideALaterMove`.
+just after a restart of the directory. Only a timeout does that now; another failure lasts as long as a lease.
+Test: `TestFailedReadOfTheDirectoryDoesNotHideALaterMove`.
+
+**The second after a partition.** After a timeout, writes still skipped the check, and so missed a move right after the partition had healed. Now every write needs a
+read that began within the lease, but after a timeout the next reads get only 200 ms. On real processes, with a proxy that dropped the host's requests until
+the move was submitted, the next write got 200 before the change, and was refused in two of two runs after it.
+During the partition, writes 50 ms apart still took 3 ms, and writes 1 s apart took 207 ms instead of 3. A directory that needs over 200 ms to respond counts as unreachable until the
+periodic poll succeeds. Test: `TestUpdateRightAfterAPartitionFromTheDirectoryIsChecked`.

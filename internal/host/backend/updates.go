@@ -17,8 +17,11 @@ const (
 	leaseDuration = plc.MoveDelay * 19 / 20
 	// leaseRenewalInterval is the minimum time between the reads that writes cause.
 	leaseRenewalInterval = plc.MoveDelay * 2 / 5
-	// leaseRenewalTimeout is how long writes wait for the directory. They then continue without it, until it responds again.
+	// leaseRenewalTimeout is how long writes wait for the directory. They then continue without it.
 	leaseRenewalTimeout = time.Second
+	// unreachableTimeout replaces leaseRenewalTimeout until the directory responds again. Two such reads fit in
+	// leaseDuration, so frequent writes do not wait.
+	unreachableTimeout = leaseRenewalInterval
 )
 
 // updateLease holds what this member has read of the directory's updates. The zero value is ready for concurrent use.
@@ -92,10 +95,14 @@ func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, er
 	l, arrival := &b.lease, time.Now()
 	for {
 		l.mutex.Lock()
-		mustWait := arrival.Sub(l.startedAt) >= leaseDuration && !l.isUnreachable && !l.isStandardDirectory
+		mustWait := arrival.Sub(l.startedAt) >= leaseDuration && !l.isStandardDirectory
 		if !l.isRenewing && !l.isStandardDirectory && (mustWait || min(arrival.Sub(l.startedAt), arrival.Sub(l.renewedAt)) >= leaseRenewalInterval) {
 			l.isRenewing, l.renewedAt = true, time.Now()
-			go b.renewLease(l.cursor, l.hasCursor, l.getChangedChannel())
+			timeout := leaseRenewalTimeout
+			if l.isUnreachable {
+				timeout = unreachableTimeout
+			}
+			go b.renewLease(l.cursor, l.hasCursor, timeout, l.getChangedChannel())
 		}
 		if !mustWait {
 			defer l.mutex.Unlock()
@@ -112,9 +119,9 @@ func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, er
 	}
 }
 
-// renewLease ends within leaseRenewalTimeout. Without a cursor, it waits for the leader's first poll.
-func (b *Backend) renewLease(cursor int64, hasCursor bool, changed <-chan struct{}) {
-	ctx, cancel := activetime.WithTimeout(context.Background(), leaseRenewalTimeout)
+// renewLease ends within timeout. Without a cursor, it waits for the leader's first poll.
+func (b *Backend) renewLease(cursor int64, hasCursor bool, timeout time.Duration, changed <-chan struct{}) {
+	ctx, cancel := activetime.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var err error
 	if hasCursor {
