@@ -29,6 +29,8 @@ type Options struct {
 	// Machines lists the addresses of a network that spans machines. If it is
 	// empty, every node runs here and listens on loopback.
 	Machines []string
+	// Machine, if set, is this machine among Machines.
+	Machine string
 	// SecretFile holds the secret from which the administration token and the
 	// groups' secrets are derived. It must have the same content on every
 	// machine. Default: a random secret in DataDir.

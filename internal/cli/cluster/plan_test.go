@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -195,5 +196,36 @@ func TestPlanKeepsStatefulNodesOnTheirMachines(t *testing.T) {
 		if err != nil != test.isRefused || err != nil && !strings.Contains(err.Error(), "has its data on") {
 			t.Errorf("topology %q on %s: error = %v, expected a refusal: %t", test.topology, test.machines, err, test.isRefused)
 		}
+	}
+}
+
+func TestPlanWithoutRecordedMachinesMustAgreeWithTheLocalData(t *testing.T) {
+	for _, machine := range []string{"a", "b"} {
+		options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef"), Machines: []string{"a", "b"}, Machine: machine}
+		plan, err := planText(t, "hosts: 2", options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan.Release()
+		path := filepath.Join(options.DataDir, "network.yaml")
+		content, err := os.ReadFile(path)
+		earlierContent, _, _ := strings.Cut(string(content), "\nmachines:")
+		for _, node := range plan.Nodes {
+			if node.Machine == machine {
+				err = errors.Join(err, os.Mkdir(node.DataDir, 0o700))
+			}
+		}
+		if err := errors.Join(err, os.WriteFile(path, []byte(earlierContent), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		options.Machines = []string{"b", "a"}
+		if _, err := planText(t, "hosts: 2", options); err == nil || !strings.Contains(err.Error(), "keep --machines") {
+			t.Fatalf("machine %s: error = %v, expected a refusal", machine, err)
+		}
+		options.Machines = []string{"a", "b"}
+		if plan, err = planText(t, "hosts: 2\nviews: 3", options); err != nil {
+			t.Fatal(err)
+		}
+		plan.Release()
 	}
 }

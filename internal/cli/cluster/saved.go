@@ -87,6 +87,15 @@ func (s *savedNetwork) recordMachines(plan *Plan) error {
 	}
 	for _, name := range listStatefulNodes(plan.Nodes) {
 		previous, machine := s.Machines[name], plan.FindNode(name).Machine
+		// An earlier release has recorded no machine, so only the node's data directory shows where it ran.
+		if local := plan.options.Machine; previous == "" && s.Ports[name] != 0 && slices.Contains(plan.options.Machines, local) {
+			if _, err := os.Stat(plan.FindNode(name).DataDir); err == nil {
+				previous = local
+			} else if machine == local {
+				return fmt.Errorf("%s has run before, but has no data on machine %s: %w; keep --machines and the topology, or create that directory to start the node empty",
+					name, local, err)
+			}
+		}
 		if previous != "" && previous != machine {
 			return fmt.Errorf("%s has its data on machine %s, but this plan runs it on %s; keep --machines and the topology, or give new nodes a pool of their own in placement",
 				name, previous, machine)

@@ -90,7 +90,7 @@ func getClusterOptions(command *cli.Command) (cluster.Options, error) {
 	if machine := command.String("machine"); machine != "" && !slices.Contains(machines, machine) {
 		return cluster.Options{}, newUsageError("--machine %q is not in --machines", machine)
 	}
-	return cluster.Options{DataDir: command.String("data-dir"), Machines: machines, SecretFile: command.String("secret-file")}, nil
+	return cluster.Options{DataDir: command.String("data-dir"), Machines: machines, Machine: command.String("machine"), SecretFile: command.String("secret-file")}, nil
 }
 
 func runUp(ctx context.Context, command *cli.Command) error {
