@@ -10,7 +10,11 @@ Mutes, drafts and notification settings were refused.
 **Fix.** It shares the check of the other private writes. Mumble's clients copy the read state after the activation.
 
 **What remains.** The standard sequence of a move sends `putPreferences` before the directory changes, and has no request that ends an abandoned move. A write by an app has
-the same form, so the destination cannot refuse it. No fix was built.
+the same form, so the destination cannot refuse it.
+
+**A failed attempt.** The destination refused a `putPreferences` without the version header, which Mumble's own moves send. The known issue's test passed, but the standard
+sequence got `AccountMigrated` (`TestOnlyTheDestinationOfAMoveAcceptsPreferences`), so no other tool could have moved preferences to a Mumble host. It was discarded.
+The destination cannot forward the write or compare it with the old host's preferences either, because it has no credentials there.
 
 **Cost.** Another tool must send `updateSeen` after `activateAccount`.
 

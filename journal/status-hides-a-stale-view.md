@@ -12,7 +12,7 @@
 A paused relay, directory or indexer, and a slow link alone, were reported correctly.
 
 **What remains.** A repair's age counts from its start, so the second case is understated by about 10 s, and one poll said "ready" at a lag of 9 s. A failure of
-a single account is not counted, because it can last for good; `mumble trace` shows it.
+a single account is not counted, because it can last for good; `mumble trace` shows it. No fix was built. `TestKnownIssueStalenessUnderstatesFailingFetches` shows both.
 
 **Cost.** A leader's description names up to 100 failing hosts.
 

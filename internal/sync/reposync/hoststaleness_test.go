@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestHostThatIsListedButFailsRepairsIsStale(t *testing.T) {
@@ -68,6 +69,31 @@ func TestStalenessIncludesRepairsThatWaitForAWorkingHost(t *testing.T) {
 		e.withLock(func() {
 			h.untriedCount--
 			h.queues[0][laneDownload].Pop()
+		})
+	}
+}
+
+// The stream omits a commit, and its fetch fails: with status 500 for one account, or with 502 for the whole host.
+func TestKnownIssueStalenessUnderstatesFailingFetches(t *testing.T) {
+	for _, status := range []int{http.StatusInternalServerError, http.StatusBadGateway} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			n, account := startWithAccount(t, withoutAudit)
+			n.waitUntilIdle()
+			e, h := n.engine(), account.host
+			h.update(func() {
+				h.isStandard, h.refusalStatus = true, status
+				h.refuseRequest = func(r *http.Request) bool { return r.FormValue("did") == string(account.DID) }
+			})
+			account.commit(newPost())
+			committedAt := time.Now()
+			time.Sleep(time.Second) // Until a listing reveals the commit.
+			_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
+			n.waitForRejections(reasonHostFailure, 3)
+			var violation error
+			if age, lag := e.measureFailingHosts()[h.url], time.Since(committedAt); age < lag-time.Second/2 {
+				violation = fmt.Errorf("staleness = %v, expected about %v", age, lag)
+			}
+			knownissue.ExpectFailure(t, violation)
 		})
 	}
 }
