@@ -17,7 +17,7 @@ The host refused the delayed request. The command sent it again, and the later p
 
 `checkUploadIsCurrent` runs between each read of the version and the upload. It refuses if the directory names another host than at the start of the step,
 if the account has arrived, or if the new host has a later revision and the download is outdated. An import or activation after the check advances the version.
-A later revision alone is no reason to refuse: an earlier stay can leave one, which the old host's current head must replace.
+A later revision from an earlier stay was at first always replaced. That [lost posts](move-from-restored-host-replaces-former-copy.md), so the first step now refuses it.
 
 ## Cost
 

@@ -545,3 +545,10 @@ test('a reactivation makes a standard host sign the repository', async (t) => {
   await waitForText(page, 'Your account is active again')
   assert.deepEqual(inputs, [{ repo: account.did, writes: [] }])
 })
+
+test('a move does not replace a later copy on the new host', async (t) => {
+  const page = await beginMove(t, await createAccount('behind'))
+  await page.route(`${hostUrls[1]}/xrpc/com.atproto.server.checkAccountStatus`, (route) => route.fulfill({ json: { indexedRecords: 1, repoRev: 'jzzzzzzzzzzzz' } }))
+  await findButton(page, 'Copy my data').click()
+  await waitForText(page, 'has a later copy of your account')
+})

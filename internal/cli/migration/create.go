@@ -52,7 +52,9 @@ func (m *migration) createAccount(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := m.downloadData(ctx); err != nil { // Finds an oversized blob before anything changes.
+	if _, err := m.downloadData(ctx); errors.Is(err, ErrSourceIncomplete) {
+		return errors.Join(err, m.saveCopyAboveIncompleteSource(ctx))
+	} else if err != nil { // Finds an oversized blob before anything changes.
 		return err
 	}
 	m.ReportProgress("Creating the account on " + hostURL)

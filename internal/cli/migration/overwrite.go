@@ -41,7 +41,7 @@ func (m *migration) checkUploadIsCurrent(ctx context.Context, head repo.Head) er
 	if !isHost(published.Data, m.Source.Session().Host) {
 		return nil
 	}
-	// The old host's current head replaces even a later revision, which remains of an earlier stay.
+	// The old host's current head replaces a later revision that checkRetainedCopy has accepted.
 	latest, err := backup.FetchLatestCommit(ctx, m.Source)
 	if err != nil || latest.CID == head.CID {
 		return err

@@ -14,14 +14,11 @@ import (
 	"mumble.social/mumble/internal/cli/backup"
 )
 
-// ErrNewerCopy means that a recovery would replace a newer repository on the new host, which may be the only copy.
-var ErrNewerCopy = errors.New("the new host has a newer copy of the account than the backup")
+// ErrNewerCopy means that a move or a recovery would replace a newer repository on the new host, which may be the only copy.
+var ErrNewerCopy = errors.New("the new host has a newer copy of the account than the one being moved")
 
-// checkRetainedCopy keeps a recovery from overwriting what the new host has kept from an earlier stay.
+// checkRetainedCopy keeps an older repository from overwriting what the new host has kept from an earlier stay.
 func (m *migration) checkRetainedCopy(ctx context.Context) error {
-	if m.Source != nil {
-		return nil
-	}
 	head, err := backup.ReadHead(m.BackupDirectory)
 	if err != nil {
 		return err
@@ -29,6 +26,9 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 	status, err := fetchStatus(ctx, m.destination)
 	if err != nil {
 		return err
+	}
+	if m.Source != nil {
+		return m.checkSourceIsNotBehind(ctx, head, status)
 	}
 	if hasCopy, err := m.hasDestinationCopy(ctx, status); !hasCopy {
 		return err
@@ -50,6 +50,42 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 		return nil
 	}
 	return m.saveNewerCopy(ctx, head)
+}
+
+// checkSourceIsNotBehind detects a restore of the old host whose loss that host does not report. status is the new host's.
+func (m *migration) checkSourceIsNotBehind(ctx context.Context, head repo.Head, status accountStatus) error {
+	if status.IndexedRecords == 0 || status.RepoCommit == head.CID.String() {
+		return nil
+	}
+	latest, err := backup.FetchLatestCommit(ctx, m.Source) // Another device may have copied a later head.
+	if err != nil || status.RepoRev <= latest.Rev.String() {
+		return err
+	}
+	return m.saveNewerCopy(ctx, head)
+}
+
+// saveCopyAboveIncompleteSource returns ErrNewerCopy if the new host has kept a later revision than the restored old host has.
+func (m *migration) saveCopyAboveIncompleteSource(ctx context.Context) (err error) {
+	if m.destination, err = m.signInToExistingAccount(ctx); m.destination == nil || err != nil {
+		return err
+	}
+	source, sourceErr := fetchStatus(ctx, m.Source)
+	if noImport := ids.TID(0).String(); source.IndexedRecords == 0 && source.MigrationVersion == noImport {
+		source.RepoRev = noImport // The empty head of a new account can have any revision.
+	}
+	retained, err := fetchStatus(ctx, m.destination)
+	if err := errors.Join(sourceErr, err); err != nil || retained.IndexedRecords == 0 || retained.RepoRev <= source.RepoRev {
+		return err
+	}
+	var head repo.Head
+	if head.Commit.Rev, err = ids.ParseTID(source.RepoRev); err != nil {
+		return err
+	}
+	if err = m.saveNewerCopy(ctx, head); !errors.Is(err, ErrNewerCopy) {
+		return err
+	}
+	// The restore has also lost whether the owner had deactivated the account.
+	return errors.Join(err, backup.Backup{Directory: m.OtherCopyDirectory}.SetDeactivated(true))
 }
 
 // saveNewerCopy downloads the new host's copy, and returns ErrNewerCopy if its revision is above that of head.

@@ -27,7 +27,7 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 		return fmt.Errorf("%w; %s has that copy\nthe account is inactive until you run the same command with --late-writes keep, if the writes are yours, or --late-writes discard",
 			err, config.OtherCopyDirectory)
 	case errors.Is(err, migration.ErrNewerCopy):
-		return fmt.Errorf("%w\nto keep it, use --from-backup %s, where it is saved now; to use your backup, first run `mumble account delete %s --host %s`",
+		return fmt.Errorf("%w\nto keep it, use --from-backup %s, where it is saved now; to give it up, first run `mumble account delete %s --host %s`",
 			err, config.OtherCopyDirectory, config.DID, state.Destination.Host)
 	case errors.Is(err, migration.ErrHandleRefused), client.HasErrorName(err, "InvalidHandle", "UnsupportedDomain", "HandleNotAvailable"):
 		return fmt.Errorf("%w\nrun the same command with --handle to choose another", err)

@@ -285,7 +285,7 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
-		lacksCommits, err := s.Store.LacksCommits(repo)
+		lacksCommits, err := s.lacksCommits(repo, o)
 		if err != nil {
 			return err
 		}

@@ -62,11 +62,24 @@ func (s *Service) applyTransition(change *commit.Change, transition func(handove
 	return change.SetDetails(details)
 }
 
+// lacksCommits is Store.LacksCommits, and also true if the directory has a move to this host and nothing has been imported
+// for it. A restore from before the move leaves that state if no relay has a later seal.
+func (s *Service) lacksCommits(account *state.Repo, o handover.Observation) (bool, error) {
+	isWithoutImport := account.Fenced && account.RevisionFloor == 0 && account.OtherHost != "" && account.OtherHost != s.PublicURL
+	if isWithoutImport && o.IsNamed && account.DID.IsPLC() {
+		key := findKey(account.Account, o.History.Head().Data.SigningKey())
+		if isRecovery := account.PendingSigningKey.Defined() && key != account.PendingSigningKey; !isRecovery {
+			return true, nil
+		}
+	}
+	return s.Store.LacksCommits(account)
+}
+
 // recordMove durably refuses writes for as long as move can take effect.
 func (s *Service) recordMove(r *http.Request, o handover.Observation, move handover.Move) error {
 	_, err := s.UpdateAccount(o.History.DID, func(change *commit.Change) error {
 		// The new host would take this head for the last one. An account that is taken down can do nothing about that.
-		if lacksCommits, err := s.Store.LacksCommits(change.Current); err != nil {
+		if lacksCommits, err := s.lacksCommits(change.Current, o); err != nil {
 			return err
 		} else if lacksCommits && !change.Current.Takendown {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,

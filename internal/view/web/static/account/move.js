@@ -167,10 +167,19 @@ async function isPublished() {
   return false;
 }
 
+/** Throws if the move would replace a later copy from an earlier stay, as it can after a restore of the old host. */
+async function checkSourceIsNotBehind() {
+  const { indexedRecords, repoRev } = await fetchStatus(destinationHost);
+  if (indexedRecords > 0 && repoRev > (await checkSource()).repoRev) {
+    throw new Error('The new host has a later copy of your account than your current host, so a move would replace it. The command "mumble account migrate" saves that copy, and lets you choose.');
+  }
+}
+
 /** Copies the data while the old host still accepts writes. @param {ProgressListener} reportProgress */
 export async function prepareMove(reportProgress) {
   if (await isPublished()) return adoptDestination(); // Another device has moved the account, so this copy would be outdated.
   await destinationHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } });
+  await checkSourceIsNotBehind();
   await copyData(reportProgress, isPublished);
 }
 
