@@ -250,7 +250,7 @@ Its hosts took 8.3 cores against 6.9, and its views 11.3 against 12.1. So proces
 
 ### After the fix of the request-ID lookup
 
-Five more VMs with 32 cores ran nothing else. VMs 1 to 4 had 85208ba with [that fix](request-lookup-ignores-filters.md), and VM 5 had f0df73a. No report had a wrong answer.
+Six more VMs with 32 cores ran nothing else. VMs 1 to 4 had 85208ba with [that fix](request-lookup-ignores-filters.md), and VMs 5 and 6 had f0df73a. No report had a wrong answer.
 VMs 1 and 2 also ran [the retry storm](writes-behind-a-pool.md#attempts-to-pass-the-retry-storm). Read p99 and lag are those of the catch-up or the purge, if there is one.
 
 | VM | Workload | Result | Lag | Lost, s |
@@ -266,6 +266,7 @@ VMs 1 and 2 also ran [the retry storm](writes-behind-a-pool.md#attempts-to-pass-
 | 5 | `host-overload` | Failed: never normal again, and 8,775 writes failed. Write p99 reached 440 before the pause. | 6.6 | 12 |
 | 5 | `host-pool-overload` | Passed; 78,489 writes were refused | 4.3 | 0.4 |
 | 5 | `view-overload` | Failed: read p99 376 and 252 against 250, freshness p99 2,017 against 2,000. It answered about 2,000 reads/s, and is sized for 3,000. | 5.4 | 7.4 |
+| 6 | `host-overload` at 85208ba; at f0df73a | Both passed, without a failed write: disrupted for 19 s; 13 s | 3.0; 2.0 | 0.3; 0.2 |
 
 In `directory-outage` the generator was late at the directory's return and in its own garbage collection. The view's slowest reads coincide with its collections, which mark for 220 to 490 ms.
 In a trace of one, reads waited in `Admit`. Of four processors the collector had 1.0, a flush 0.6 and the streams' readers 0.4, all without turns, and the deferred commits' workers 0.3. No fix was attempted.
