@@ -31,6 +31,9 @@ type Config struct {
 	LocalMailbox bool
 	// DisableRateLimits suits a private network, whose load comes from few addresses.
 	DisableRateLimits bool
+	// UsesWeakPasswordHash saves about 20 ms per sign-in. It is only for the simulation, and has no flag, because such a
+	// hash protects nothing. See journal/whole-system-simulation.md.
+	UsesWeakPasswordHash bool
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64
 	// RecoveryTimeout is how long a host whose state may be old waits for relays that do not respond. Zero is no limit.

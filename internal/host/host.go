@@ -85,7 +85,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
 		Auth:        auth.New(store, committer.Clock.Now),
 		Submissions: semaphore.NewWeighted(backend.MaxConcurrentSubmissions),
-		Passwords:   password.NewHasher(),
+		Passwords:   password.NewHasher(config.UsesWeakPasswordHash),
 		Resolver:    identity.NewResolver(node.Network, config.DirectoryURL),
 		Directory:   plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
 	}

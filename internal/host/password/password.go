@@ -29,6 +29,8 @@ const (
 	keyBytes      = 32
 	iterations    = 2
 	memoryKiB     = 19 << 10
+	// weakMemoryKiB is the minimum of Argon2.
+	weakMemoryKiB = 8
 
 	// maxPendingPerWorker bounds the queue at a few seconds of work.
 	maxPendingPerWorker = 128
@@ -38,11 +40,16 @@ const (
 type Hasher struct {
 	workers      chan struct{}
 	pendingCount atomic.Int64
+	memoryKiB    uint32
 }
 
-// NewHasher returns a Hasher sized for this process.
-func NewHasher() *Hasher {
-	return &Hasher{workers: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 16))}
+// NewHasher returns a Hasher sized for this process. With isWeak, its hashes cost almost nothing, and match no other Hasher's.
+func NewHasher(isWeak bool) *Hasher {
+	hasher := &Hasher{workers: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 16)), memoryKiB: memoryKiB}
+	if isWeak {
+		hasher.memoryKiB = weakMemoryKiB
+	}
+	return hasher
 }
 
 // Hash returns the stored form of a new password.
@@ -75,7 +82,7 @@ func (h *Hasher) deriveKey(ctx context.Context, password string, salt []byte) ([
 	select {
 	case h.workers <- struct{}{}:
 		defer func() { <-h.workers }()
-		return argon2.IDKey([]byte(password), salt, iterations, memoryKiB, 1, keyBytes), nil
+		return argon2.IDKey([]byte(password), salt, iterations, h.memoryKiB, 1, keyBytes), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

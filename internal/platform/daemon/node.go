@@ -41,7 +41,7 @@ type Config struct {
 	// GroupSecret, if set, determines that default token, so that all nodes of a group have the same.
 	GroupSecret string
 	// WitnessDir holds the files with which a restarted process proves that its disk is current; see package witness.
-	// If it is empty, or FS is set, every start is like one after a reboot.
+	// If it is empty, or FS is set without IsSimulated, every start is like one after a reboot.
 	WitnessDir string
 	LogLevel   slog.Level
 	// BufferBytes is the capacity of Node.Memory, and also limits the accepted connections. Default: DefaultBufferBytes.
@@ -54,6 +54,9 @@ type Config struct {
 	Now       func() time.Time
 	Resolver  netclient.Resolver
 	Dial      netclient.DialFunc
+	// IsSimulated means that the node runs in virtual time, which a wait for the network poller would stop, and that FS
+	// outlives the process as a disk does.
+	IsSimulated bool
 }
 
 // Node is the environment of one running role.

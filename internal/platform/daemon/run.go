@@ -87,6 +87,9 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	defer tasks.Wait()
 	defer stopScheduler()
 	tasks.Go(func() {
+		if config.IsSimulated {
+			return
+		}
 		if err := node.Scheduler.Run(schedulerCtx); err != nil {
 			node.Logger.Error("the scheduler continues without measuring the network poller's delay", "error", err)
 		}
@@ -136,9 +139,9 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 	}
 	network := netclient.Config{AllowPrivateNetwork: config.AllowPrivateNetwork, Resolver: config.Resolver, Dial: sockets.limitDial(config.Dial, traffic)}
 	network.HonorsRetryAfter, network.MaxIdleConnections = true, cap(sockets.all)/8
-	if config.FS == nil {
+	if config.FS == nil || config.IsSimulated {
 		node.witnessDir = config.WitnessDir
-		network.MembersFile = filepath.Join(config.DataDir, "known-members.json")
+		network.MembersFile, network.MembersFS = filepath.Join(config.DataDir, "known-members.json"), config.FS
 	}
 	node.Network = netclient.New(network)
 	return node, nil

@@ -13,7 +13,7 @@ import (
 func (n *Node) OpenWitness(part string, position uint64) (*witness.Witness, error) {
 	tokenPath := filepath.Join(n.DataDir, part+".witness-token")
 	if n.witnessDir != "" {
-		opened, err := witness.Open(witness.Options{Directory: n.witnessDir, TokenPath: tokenPath, Identity: n.identity + " " + part}, position)
+		opened, err := witness.Open(witness.Options{Directory: n.witnessDir, TokenPath: tokenPath, DiskFS: n.FS, Identity: n.identity + " " + part}, position)
 		if err == nil {
 			return opened, nil
 		}

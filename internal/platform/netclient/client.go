@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
 	"mumble.social/mumble/internal/platform/activetime"
@@ -47,6 +48,8 @@ type Config struct {
 	// so that a service stays reachable after a restart of this node while the
 	// member at its public URL is down.
 	MembersFile string
+	// MembersFS, if set, holds MembersFile, which only one Client may then use.
+	MembersFS vfs.FS
 	// HonorsRetryAfter makes HTTP and SpreadHTTP send a service no anonymous read during the Retry-After of a 429 response.
 	HonorsRetryAfter bool
 	// MaxIdleConnections, if positive, lowers the default limit.
@@ -76,7 +79,7 @@ func New(config Config) *Client {
 		resolver:            config.Resolver,
 		dial:                config.Dial,
 		unreachable:         make(chan string, unreachableQueueLength),
-		members:             loadMemberTable(config.MembersFile),
+		members:             loadMemberTable(config.MembersFS, config.MembersFile),
 	}
 	if c.resolver == nil {
 		c.resolver = net.DefaultResolver

@@ -1,13 +1,16 @@
 package netclient
 
 import (
+	"cmp"
 	"encoding/json"
-	"os"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/platform/durable"
 )
 
 // A service can change its member list in every response, so changes beyond a burst are written together, later.
@@ -18,10 +21,10 @@ const (
 
 // loadMemberTable reads the file at path, which maps each service to its members and, after a newline, its names.
 // The table is a cache that the next response of each service refills, so a missing or damaged file is empty.
-func loadMemberTable(path string) *memberTable {
-	table := &memberTable{path: path, services: make(map[string]*replicatedService), saveLimiter: rate.NewLimiter(rate.Every(saveInterval), saveBurst)}
+func loadMemberTable(fs vfs.FS, path string) *memberTable {
+	table := &memberTable{fs: fs, path: path, services: make(map[string]*replicatedService), saveLimiter: rate.NewLimiter(rate.Every(saveInterval), saveBurst)}
 	var entries map[string]string
-	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &entries) == nil {
+	if content, err := durable.ReadFile(cmp.Or(fs, vfs.Default), path); err == nil && json.Unmarshal(content, &entries) == nil {
 		for service, entry := range entries {
 			if members, names, _ := strings.Cut(entry, "\n"); isWithinLimits(service, members, names) {
 				table.setMembers(service, members).names = names
@@ -71,5 +74,9 @@ func (t *memberTable) save() {
 	}
 	t.mutex.Unlock()
 	content, _ := json.Marshal(entries)
-	_ = renameio.WriteFile(t.path, content, 0o600) // See loadMemberTable.
+	if t.fs != nil {
+		_ = durable.WriteFile(t.fs, t.path, content) // See loadMemberTable.
+		return
+	}
+	_ = renameio.WriteFile(t.path, content, 0o600) // Several commands may write it at once.
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
 
@@ -48,6 +49,7 @@ type replicatedService struct {
 }
 
 type memberTable struct {
+	fs          vfs.FS // Nil for the real file system.
 	path        string
 	saveLimiter *rate.Limiter
 	saveMutex   sync.Mutex // Orders the writes of the file. It is taken before mutex.

@@ -9,6 +9,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -38,6 +39,7 @@ const (
 type Options struct {
 	Directory string // Shared by one user's processes. It must not be restored together with the disk.
 	TokenPath string // A file on the disk.
+	DiskFS    vfs.FS // Holds TokenPath. Default: vfs.Default.
 	// Identity is what others know the state by. A start invalidates the witness of any other disk with this identity.
 	Identity string
 }
@@ -62,23 +64,24 @@ func GetDefaultDirectory() string {
 // Open compares position, which the caller has recovered from its disk, with the last recorded one, and starts a new
 // witness. It removes the witness files that no disk can match any longer.
 func Open(options Options, position uint64) (*Witness, error) {
+	options.DiskFS = cmp.Or(options.DiskFS, vfs.Default)
 	tokenPath, pathErr := filepath.Abs(options.TokenPath)
 	bootID, bootErr := os.ReadFile(bootIDPath)
 	if err := errors.Join(pathErr, bootErr, createPrivateDirectory(options.Directory)); err != nil {
 		return nil, err
 	}
 	own := subject{TokenPath: tokenPath, Identity: options.Identity, BootID: string(bytes.TrimSpace(bootID))}
-	recordedPosition, recorded, err := readWitness(findWitnessPath(options.Directory, tokenPath))
+	recordedPosition, recorded, err := readWitness(findWitnessPath(options, tokenPath))
 	opened := new(Witness)
 	opened.isDiskCurrent.Store(err == nil && recorded.BootID == own.BootID && position >= recordedPosition)
 	if !opened.IsDiskCurrent() {
 		position = unknownPosition
 	}
 	token := rand.Text()
-	if err := durable.WriteFile(vfs.Default, tokenPath, []byte(token)); err != nil {
+	if err := durable.WriteFile(options.DiskFS, tokenPath, []byte(token)); err != nil {
 		return nil, err
 	}
-	if err := removeObsoleteWitnesses(options.Directory, own.Identity); err != nil {
+	if err := removeObsoleteWitnesses(options); err != nil {
 		return nil, err
 	}
 	encoded, _ := json.Marshal(own) // Strings always encode.
@@ -136,12 +139,12 @@ func createPrivateDirectory(path string) error {
 }
 
 // findWitnessPath returns the witness file that the token at tokenPath names, or "" if there is no readable token.
-func findWitnessPath(directory, tokenPath string) string {
-	token, err := os.ReadFile(tokenPath)
+func findWitnessPath(options Options, tokenPath string) string {
+	token, err := durable.ReadFile(options.DiskFS, tokenPath)
 	if err != nil {
 		return ""
 	}
-	return filepath.Join(directory, string(token)+fileSuffix)
+	return filepath.Join(options.Directory, string(token)+fileSuffix)
 }
 
 func readWitness(path string) (position uint64, recorded subject, err error) {
@@ -155,16 +158,16 @@ func readWitness(path string) (position uint64, recorded subject, err error) {
 	return position, recorded, err
 }
 
-// removeObsoleteWitnesses removes the witnesses of identity, and those whose disk is gone or has a new token.
-func removeObsoleteWitnesses(directory, identity string) error {
-	entries, err := os.ReadDir(directory)
+// removeObsoleteWitnesses removes the witnesses of options.Identity, and those whose disk is gone or has a new token.
+func removeObsoleteWitnesses(options Options) error {
+	entries, err := os.ReadDir(options.Directory)
 	for _, entry := range entries {
-		path := filepath.Join(directory, entry.Name())
+		path := filepath.Join(options.Directory, entry.Name())
 		if filepath.Ext(path) != fileSuffix {
 			continue
 		}
 		_, recorded, readErr := readWitness(path)
-		if readErr != nil || recorded.Identity == identity || findWitnessPath(directory, recorded.TokenPath) != path {
+		if readErr != nil || recorded.Identity == options.Identity || findWitnessPath(options, recorded.TokenPath) != path {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
