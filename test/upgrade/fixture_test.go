@@ -51,6 +51,8 @@ type fixtureManifest struct {
 	// PrivateResponses holds what it answered to the account Handle, by NSID. Format 2 has none, and no AppPassword.
 	PrivateResponses map[string]any
 	AppPassword      string
+	// OtherAppPasswords are valid for Handle too, and RevokedPasswords are not. OtherHandles have the same password as Handle.
+	OtherAppPasswords, RevokedPasswords, OtherHandles []string `json:",omitempty"`
 }
 
 // lockFixturePorts serializes the test processes that use fixtureBasePort.
@@ -112,18 +114,27 @@ func checkNetwork(n *network, manifest fixtureManifest) {
 			n.t.Errorf("%s returned\n%v\nexpected at least\n%v", url, actual, expected)
 		}
 	}
-	account := &hosttest.Account{Client: n.newClient(n.Manifest().SelectRole(cluster.RoleHost)[0].URL)}
-	input := map[string]any{"identifier": manifest.Handle, "password": password}
-	requireNoError(n.t, account.Client.Procedure(n.t.Context(), "com.atproto.server.createSession", input, account))
-	account.Client.Token = account.AccessToken
+	account, err := n.signIn(manifest.Handle, password)
+	requireNoError(n.t, err)
 	for nsid, expected := range manifest.PrivateResponses {
 		var actual any
 		if err := account.Client.Query(n.t.Context(), nsid, nil, &actual); err != nil || !containsJSON(actual, expected) {
 			n.t.Errorf("%s returned %v, error %v, expected at least %v", nsid, actual, err, expected)
 		}
 	}
-	if input["password"] = manifest.AppPassword; manifest.AppPassword != "" {
-		requireNoError(n.t, account.Client.Procedure(n.t.Context(), "com.atproto.server.createSession", input, nil))
+	for _, appPassword := range append(manifest.OtherAppPasswords, manifest.AppPassword) {
+		if _, err := n.signIn(manifest.Handle, appPassword); appPassword != "" && err != nil {
+			n.t.Errorf("signing in with the app password %s: %v", appPassword, err)
+		}
+	}
+	for _, revoked := range manifest.RevokedPasswords {
+		if _, err := n.signIn(manifest.Handle, revoked); !xrpc.HasErrorName(err, "AuthenticationRequired") {
+			n.t.Errorf("signing in with the revoked password %s: error = %v, expected AuthenticationRequired", revoked, err)
+		}
+	}
+	for _, handle := range manifest.OtherHandles {
+		_, err := n.signIn(handle, password)
+		requireNoError(n.t, err)
 	}
 	n.createRecord(account, postCollection, map[string]any{"text": "after the upgrade"})
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"image"
 	"image/png"
@@ -20,6 +21,8 @@ import (
 	"mumble.social/mumble/internal/host/hosttest"
 )
 
+var leavesUnmergedSeals = flag.Bool("unmerged-seals", false, "with -write-fixture and 68e91c97: restore the host while its relay is down")
+
 func TestWriteFixture(t *testing.T) {
 	if *fixtureOutput == "" {
 		t.Skip("requires -write-fixture")
@@ -31,6 +34,9 @@ func TestWriteFixture(t *testing.T) {
 		Services: map[string]cluster.ServiceOverride{"view-1": {QueryNodes: 1}}, BasePort: fixtureBasePort,
 	})
 	manifest := populateNetwork(n)
+	if *leavesUnmergedSeals {
+		manifest = leaveUnmergedSeals(n, manifest)
+	}
 	for _, node := range n.Manifest().Nodes {
 		if node.Role == cluster.RoleDirectory || node.Role == cluster.RoleHost || node.Role == cluster.RoleIndexer || node.Service == "view-0" {
 			runCommand(t, *previousBinary, "backup", "--node", node.URL, "--admin-token-file", n.plan.AdminTokenFile, filepath.Join(dataDir, node.Name+".backup"))
@@ -78,18 +84,65 @@ func populateNetwork(n *network) fixtureManifest {
 	replacer := strings.NewReplacer("ALICE", string(alice.DID), "CAROL", string(carol.DID), "POST", fmt.Sprint(post["uri"]),
 		"BLOB", fmt.Sprint(upload.Blob["ref"].(map[string]any)["$link"]))
 	manifest := fixtureManifest{Handle: alice.Handle, Responses: recordResponses(n, replacer)}
+	requireNoError(t, alice.Client.Procedure(t.Context(), "app.bsky.graph.muteActor", map[string]any{"actor": bob.DID}, nil))
+	requireNoError(t, alice.Client.Procedure(t.Context(), "app.bsky.bookmark.createBookmark", post, nil))
 	recordPrivateState(n, alice, &manifest)
 	return manifest
 }
 
-func recordPrivateState(n *network, account *hosttest.Account, manifest *fixtureManifest) {
-	ctx, draft := n.t.Context(), map[string]any{"draft": map[string]any{"posts": []any{map[string]any{"text": "a draft"}}}}
+// leaveUnmergedSeals makes the host lose changes that only its relay has, and then accept others while that relay is down.
+// It returns what the host must answer once it has merged both.
+func leaveUnmergedSeals(n *network, populated fixtureManifest) fixtureManifest {
+	t, host, relay := n.t, n.Manifest().SelectRole(cluster.RoleHost)[0], n.Manifest().SelectRole(cluster.RoleRelay)[0]
+	manifest := fixtureManifest{Handle: populated.Handle, RevokedPasswords: []string{populated.AppPassword}, Responses: make(map[string]any)}
+	backupPath := filepath.Join(t.TempDir(), "host.backup")
+	runCommand(t, *previousBinary, "backup", "--node", host.URL, "--admin-token-file", n.plan.AdminTokenFile, backupPath)
+	alice, err := n.signIn(manifest.Handle, password)
+	requireNoError(t, err)
+	requireNoError(t, alice.Client.Procedure(t.Context(), "com.atproto.server.revokeAppPassword", map[string]any{"name": "bot"}, nil))
+	manifest.AppPassword = addPrivateState(n, alice, "lost")
+	dave := n.createAccount(host.URL, "dave")
+	manifest.OtherHandles = []string{dave.Handle}
+	for _, account := range []*hosttest.Account{alice, dave} {
+		n.createRecord(account, postCollection, map[string]any{"text": "lost"})
+		url := host.URL + "/xrpc/com.atproto.repo.listRecords?collection=" + postCollection + "&repo=" + string(account.DID)
+		manifest.Responses[url], err = n.fetchResponse(url)
+		requireNoError(t, err)
+	}
+	var lost, interim struct{ Drafts []any }
+	requireNoError(t, alice.Client.Query(t.Context(), getDrafts, nil, &lost))
+
+	requireNoError(t, errors.Join(n.Stop(relay.Name), n.Stop(host.Name), os.RemoveAll(host.DataDir)))
+	runCommand(t, *previousBinary, "restore", "--data-dir", host.DataDir, backupPath)
+	spec := n.plan.FindNode(host.Name)
+	spec.Args = append(spec.Args, "--recovery-timeout", "1s")
+	requireNoError(t, n.Start(host.Name))
+	n.waitUntilReady(host.Name)
+	alice, err = n.signIn(manifest.Handle, password)
+	requireNoError(t, err)
+	manifest.OtherAppPasswords = []string{addPrivateState(n, alice, "interim")}
+	requireNoError(t, alice.Client.Query(t.Context(), getDrafts, nil, &interim))
+	drafts := append(interim.Drafts[:1:1], lost.Drafts...) // The newest is first.
+	manifest.PrivateResponses = map[string]any{getDrafts: map[string]any{"drafts": drafts}}
+	return manifest
+}
+
+const getDrafts = "app.bsky.draft.getDrafts"
+
+// addPrivateState creates a draft and an app password with name, and returns the latter.
+func addPrivateState(n *network, account *hosttest.Account, name string) string {
+	ctx, draft := n.t.Context(), map[string]any{"draft": map[string]any{"posts": []any{map[string]any{"text": name}}}}
 	var created struct{ Password string }
 	requireNoError(n.t, errors.Join(
 		account.Client.Procedure(ctx, "app.bsky.draft.createDraft", draft, nil),
-		account.Client.Procedure(ctx, "com.atproto.server.createAppPassword", map[string]any{"name": "bot"}, &created)))
-	manifest.AppPassword, manifest.PrivateResponses = created.Password, make(map[string]any)
-	for _, nsid := range []string{"app.bsky.draft.getDrafts", "app.bsky.actor.getPreferences", "com.atproto.server.listAppPasswords"} {
+		account.Client.Procedure(ctx, "com.atproto.server.createAppPassword", map[string]any{"name": name}, &created)))
+	return created.Password
+}
+
+func recordPrivateState(n *network, account *hosttest.Account, manifest *fixtureManifest) {
+	ctx := n.t.Context()
+	manifest.AppPassword, manifest.PrivateResponses = addPrivateState(n, account, "bot"), make(map[string]any)
+	for _, nsid := range []string{getDrafts, "app.bsky.actor.getPreferences", "com.atproto.server.listAppPasswords"} {
 		var response any
 		requireNoError(n.t, account.Client.Query(ctx, nsid, nil, &response))
 		manifest.PrivateResponses[nsid] = response

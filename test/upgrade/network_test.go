@@ -107,6 +107,14 @@ func (n *network) createAccount(hostURL, name string) *hosttest.Account {
 	return account
 }
 
+// signIn opens a session at the first host.
+func (n *network) signIn(handle, secret string) (*hosttest.Account, error) {
+	account := &hosttest.Account{Client: n.newClient(n.Manifest().SelectRole(cluster.RoleHost)[0].URL)}
+	err := account.Client.Procedure(n.t.Context(), "com.atproto.server.createSession", map[string]any{"identifier": handle, "password": secret}, account)
+	account.Client.Token = account.AccessToken
+	return account, err
+}
+
 // readFeed returns the URIs of the account's posts in a view, at minRev or later.
 func (n *network) readFeed(viewURL string, account *hosttest.Account, minRev any) (uris []string, err error) {
 	client := n.newClient(viewURL)

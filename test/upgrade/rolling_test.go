@@ -3,7 +3,6 @@ package upgrade_test
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -22,7 +21,12 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
-var previousFormat = flag.Int("previous-format", 3, "format version of the indexers of -previous-binary")
+// upgradeOrders lists orders of roles. Hosts precede relays, because a host of 68e91c97 restores itself from their seals.
+var upgradeOrders = map[string][]string{
+	"directory first":             {cluster.RoleDirectory, cluster.RoleHost, cluster.RoleRelay, cluster.RoleMirror, cluster.RoleIndexer, cluster.RoleView},
+	"views first":                 {cluster.RoleIndexer, cluster.RoleView, cluster.RoleMirror, cluster.RoleHost, cluster.RoleRelay, cluster.RoleDirectory},
+	"query nodes before indexers": {cluster.RoleHost, cluster.RoleRelay, cluster.RoleMirror, cluster.RoleDirectory, cluster.RoleView, cluster.RoleIndexer},
+}
 
 // TestRollingUpgradeUnderLoad replaces the processes of a replicated network one at a time. No write may fail, and
 // after each write every view must come to show exactly the account's posts.
@@ -30,12 +34,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("requires -previous-binary")
 	}
-	for _, order := range []string{"directory first", "views first", "query nodes before indexers"} {
+	for order, roles := range upgradeOrders {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
-			if order == "query nodes before indexers" && *previousFormat == 2 {
-				t.Skip("from format 2, one member of each partition must precede the query nodes")
-			}
 			newBinary, link := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "mumble")
 			requireNoError(t, os.Symlink(*previousBinary, link))
 			n := startNetwork(t, link, t.TempDir(), cluster.Topology{
@@ -43,41 +44,13 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 				Views: 1, ViewPartitions: 2, ViewReplicas: 3, ViewQueryNodes: 2,
 			})
 			requireNoError(t, errors.Join(os.Remove(link), os.Symlink(newBinary, link)))
-			stages := listUpgradeStages(n.Manifest())
-			switch order {
-			case "views first":
-				slices.Reverse(stages)
-			case "query nodes before indexers":
-				stages = listQueryFirstStages(n.Manifest())
+			var nodes []cluster.Node
+			for _, role := range roles {
+				nodes = append(nodes, n.Manifest().SelectRole(role)...)
 			}
-			upgradeUnderLoad(n, slices.Concat(stages...))
+			upgradeUnderLoad(n, nodes)
 		})
 	}
-}
-
-// listQueryFirstStages returns the order for partitions of one member, in which every query node precedes the first indexer.
-func listQueryFirstStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
-	for _, role := range []string{cluster.RoleRelay, cluster.RoleMirror, cluster.RoleDirectory, cluster.RoleView, cluster.RoleIndexer, cluster.RoleHost} {
-		stages = append(stages, manifest.SelectRole(role))
-	}
-	return stages
-}
-
-// listUpgradeStages returns groups of nodes that can be upgraded in any order. An upgraded query node cannot read an
-// indexer of format 2, so the query nodes follow the first member of each partition.
-func listUpgradeStages(manifest cluster.Manifest) (stages [][]cluster.Node) {
-	for _, role := range []string{cluster.RoleDirectory, cluster.RoleHost, cluster.RoleRelay, cluster.RoleMirror} {
-		stages = append(stages, manifest.SelectRole(role))
-	}
-	var firstMembers, otherMembers []cluster.Node
-	for _, member := range manifest.SelectRole(cluster.RoleIndexer) {
-		if *member.Partition == len(firstMembers) {
-			firstMembers = append(firstMembers, member)
-		} else {
-			otherMembers = append(otherMembers, member)
-		}
-	}
-	return append(stages, slices.Concat(firstMembers, manifest.SelectRole(cluster.RoleView), otherMembers))
 }
 
 // upgradeUnderLoad adds one writing account before each restart.
