@@ -95,6 +95,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	if err := registerAccountServices(b, config); err != nil {
 		return nil, errors.Join(err, store.Group.Close())
 	}
+	proxy.Register(b, config.ViewURL)
 	records.Register(b)
 	blobs.Register(b)
 	relayService := relays.Register(b, config.RelayURLs)
@@ -102,7 +103,6 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
 	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)
-	proxy.Register(b, config.ViewURL)
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
 		func() float64 { return float64(store.CountRepos()) })
 	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL, relayService.FailDiskCheck), relays: relayService}, nil

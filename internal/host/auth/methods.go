@@ -51,13 +51,8 @@ var repositoryMethods = []string{
 	"com.atproto.sync.getBlob", "com.atproto.sync.getLatestCommit", "com.atproto.sync.getRepo", "com.atproto.sync.listBlobs",
 }
 
-// localViewMethods are the lowercase prefixes of the methods that the host serves on behalf of its view,
-// whichever service the request names.
-var localViewMethods = []string{
-	"app.bsky.actor.getpreferences", "app.bsky.actor.putpreferences", "app.bsky.bookmark.", "app.bsky.draft.",
-	"app.bsky.graph.mute", "app.bsky.graph.unmute", "app.bsky.graph.getmutes", "app.bsky.graph.getlistmutes",
-	"app.bsky.notification.updateseen", "app.bsky.notification.getpreferences", "app.bsky.notification.putpreferencesv2",
-}
+// localViewMethods are the lowercase names of the methods that the host serves on behalf of its view, whichever service the request names.
+var localViewMethods = []string{"app.bsky.actor.getpreferences", "app.bsky.actor.putpreferences"}
 
 // GetMethod returns the NSID of an XRPC request.
 func GetMethod(r *http.Request) string { return strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix) }
@@ -188,13 +183,14 @@ func (a *Authenticator) authorizeIfOAuth(r *http.Request, accesses ...permission
 }
 
 // AuthorizeProxiedCall returns an error unless an authenticated request may make the host call the service in its
-// Atproto-Proxy header. Authenticate checks a method that the host serves itself only against the default view.
+// Atproto-Proxy header. Authenticate checks localViewMethods only against the default view.
 func (a *Authenticator) AuthorizeProxiedCall(r *http.Request) error {
 	audience := cmp.Or(r.Header.Get("Atproto-Proxy"), a.DefaultAudience)
 	return a.authorizeIfOAuth(r, permission.Access{Resource: permission.ResourceRPC, Subject: GetMethod(r), Qualifier: audience})
 }
 
-// AuthorizeLocalMethods returns an error unless an authenticated request may also call each of methods, which are localViewMethods.
+// AuthorizeLocalMethods returns an error unless an authenticated request may also call each of methods at the default view,
+// on whose behalf the host keeps private state.
 func (a *Authenticator) AuthorizeLocalMethods(r *http.Request, methods []string) error {
 	accesses := make([]permission.Access, len(methods))
 	for index, method := range methods {

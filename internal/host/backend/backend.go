@@ -50,6 +50,8 @@ type Backend struct {
 	Mailer    email.Mailer // Nil if the host sends no email.
 	// Proxy forwards a request to the service that it names.
 	Proxy xrpc.HandlerFunc
+	// ProxyIfHostedElsewhere wraps a handler, so that Proxy gets the requests whose repo parameter names another host's account.
+	ProxyIfHostedElsewhere func(xrpc.HandlerFunc) xrpc.HandlerFunc
 	// Submissions has MaxConcurrentSubmissions units.
 	Submissions *semaphore.Weighted
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.

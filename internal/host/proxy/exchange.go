@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -18,6 +19,9 @@ const (
 	postCollection = "app.bsky.feed.post"
 	// maxViewsPerRequest is the limit of getProfiles and getPosts.
 	maxViewsPerRequest = 25
+
+	minRevHeader        = "Mumble-Min-Rev"
+	minRevTimeoutHeader = "Mumble-Min-Rev-Timeout-Ms"
 )
 
 // exchange is a request for a service. An anonymous one has no account, and is only forwarded.
@@ -34,14 +38,14 @@ type exchange struct {
 // sendAsAccount sends request with the token of the account, if any, and again if a rotation has superseded that token's key meanwhile.
 func (x exchange) sendAsAccount(ctx context.Context, request *http.Request, body []byte, method string) (*http.Response, error) {
 	if x.account == nil {
-		return x.sendRequest(ctx, request, body, "")
+		return x.sendRequest(ctx, request, body, nil)
 	}
 	for {
 		token, err := x.authorizeCall(ctx, method, request.Method == http.MethodGet)
 		if err != nil {
 			return nil, err
 		}
-		response, err := x.sendRequest(ctx, request, body, token)
+		response, err := x.sendAfterOwnWrite(ctx, request, body, token)
 		if err != nil || response.StatusCode != http.StatusUnauthorized {
 			return response, err
 		}
@@ -57,6 +61,29 @@ func (x exchange) sendAsAccount(ctx context.Context, request *http.Request, body
 		}
 		x.account = current
 	}
+}
+
+// ownWriteWindow is how long after an account's commit its reads wait for a view to have it. A healthy network needs less.
+const ownWriteWindow = 2 * time.Second
+
+// sendAfterOwnWrite lets a client that sets no minimum revision read its latest commit. If the view lacks that commit at
+// the end of ownWriteWindow, the response is from the older state.
+func (x exchange) sendAfterOwnWrite(ctx context.Context, request *http.Request, body []byte, token string) (*http.Response, error) {
+	authorization := []string{"Bearer " + token}
+	timeout := min(ownWriteWindow, x.account.Rev.Time().Add(ownWriteWindow).Sub(x.Committer.Clock.Now()))
+	hasOwnMinimum := request.Header[minRevHeader] != nil || request.Header[minRevTimeoutHeader] != nil
+	if timeout > 0 && request.Method == http.MethodGet && x.service.isMumbleView && !hasOwnMinimum && x.account.CheckReadable() == nil {
+		response, err := x.sendRequest(ctx, request, body, http.Header{
+			"Authorization": authorization, minRevHeader: {string(x.account.DID) + "=" + x.account.Rev.String()},
+			minRevTimeoutHeader: {strconv.FormatInt(timeout.Milliseconds(), 10)},
+		})
+		// A view that has too many waiting reads responds with 503.
+		if err != nil || response.StatusCode != http.StatusPreconditionFailed && response.StatusCode != http.StatusServiceUnavailable {
+			return response, err
+		}
+		xrpc.DiscardBody(response)
+	}
+	return x.sendRequest(ctx, request, body, http.Header{"Authorization": authorization})
 }
 
 // waitForRotation returns the account's current state, once no rotation of its key is in progress.
@@ -130,7 +157,7 @@ func (x exchange) decodeResponse(ctx context.Context, body io.ReadCloser, output
 
 // confirmMinimumState asks the service for the minimum revisions and position of a read whose result needs nothing else from it.
 func (x exchange) confirmMinimumState(ctx context.Context) error {
-	if x.r.Header.Get("Mumble-Min-Rev") == "" && x.r.Header.Get("Mumble-Min-Position") == "" {
+	if x.r.Header.Get(minRevHeader) == "" && x.r.Header.Get("Mumble-Min-Position") == "" {
 		return nil
 	}
 	return x.queryService(ctx, "app.bsky.actor.getProfiles", url.Values{"actors": {string(x.account.DID)}}, new(object))

@@ -41,7 +41,7 @@ func (x exchange) findGenerator(ctx context.Context) (ids.DID, error) {
 	}
 	var record struct{ Value struct{ DID any } }
 	params := url.Values{"repo": {feed.Authority().String()}, "collection": {feed.Collection().String()}, "rkey": {feed.RecordKey().String()}}
-	err = x.queryService(ctx, "com.atproto.repo.getRecord", params, &record)
+	err = x.queryService(ctx, getRecordMethod, params, &record)
 	if refusal, isRefusal := errors.AsType[*xrpc.Error](err); isRefusal && (refusal.Status == http.StatusBadRequest || refusal.Status == http.StatusNotImplemented) {
 		return "", nil
 	}

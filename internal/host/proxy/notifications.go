@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	listNotificationsMethod    = "app.bsky.notification.listNotifications"
 	groupedNotificationsMethod = "app.bsky.notification.getGroupedNotifications"
 	getUnreadCountMethod       = "app.bsky.notification.getUnreadCount"
+	updateSeenMethod           = "app.bsky.notification.updateSeen"
 )
 
 var (
@@ -41,6 +43,19 @@ const (
 
 // updateSeen never moves the stored time backward. It also stores a view's seenSet, by which that view recognizes a delayed notification.
 func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	ctx, cancel := context.WithTimeout(r.Context(), Timeout)
+	defer cancel()
+	service, err := p.selectService(ctx, r, account, updateSeenMethod)
+	if err != nil {
+		return err
+	}
+	x := exchange{proxy: p, w: w, r: r, account: account, service: service, mutes: &emptyViewerState.Mutes}
+	if service.url != "" && !service.isMumbleView {
+		return x.forward(ctx, updateSeenMethod)
+	}
+	if err := p.Auth.AuthorizeLocalMethods(r, []string{updateSeenMethod}); err != nil {
+		return err
+	}
 	var input struct {
 		SeenAt  time.Time
 		SeenSet string
@@ -60,12 +75,12 @@ func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *stat
 	if !p.Store.HasFormat(state.Format4) {
 		input.SeenSet = ""
 	} else if input.SeenSet == "" {
-		input.SeenSet = p.fetchSeenSet(w, r, account)
+		input.SeenSet = x.fetchSeenSet(ctx)
 	}
 	// A time in the future would hide notifications that have not arrived yet.
 	seenAt := time.UnixMicro(min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro()))
 	key := state.SeenAtKey(account.DID)
-	_, err := p.UpdateAsOwner(r, account, func(change *commit.Change) error {
+	_, err = p.UpdateAsOwner(r, account, func(change *commit.Change) error {
 		if err := p.CheckNotMoving(change.Current); err != nil {
 			return err
 		}
@@ -91,17 +106,12 @@ func mergeReadState(stored string, seenAt time.Time, seenSet string) string {
 	return row + " " + merged.String()
 }
 
-// fetchSeenSet returns the current seenSet of the service that r names. It returns "" if there is none, and the time alone then applies.
-func (p *proxy) fetchSeenSet(w http.ResponseWriter, r *http.Request, account *state.Repo) string {
-	ctx, cancel := context.WithTimeout(r.Context(), seenSetTimeout)
+// fetchSeenSet returns the current seenSet of the service. It returns "" if there is none, and the time alone then applies.
+func (x exchange) fetchSeenSet(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, seenSetTimeout)
 	defer cancel()
-	service, err := p.selectService(ctx, r, account, listNotificationsMethod)
-	if err != nil || service.url == "" {
-		return ""
-	}
 	var page struct{ SeenSet string }
-	x := exchange{proxy: p, w: w, r: r, account: account, service: service, mutes: &emptyViewerState.Mutes}
-	if x.queryService(ctx, listNotificationsMethod, url.Values{"limit": {"1"}, "includeSeenSet": {"true"}}, &page) != nil || len(page.SeenSet) > maxSeenSetBytes {
+	if x.service.url == "" || x.queryService(ctx, listNotificationsMethod, url.Values{"limit": {"1"}, "includeSeenSet": {"true"}}, &page) != nil || len(page.SeenSet) > maxSeenSetBytes {
 		return ""
 	}
 	return page.SeenSet
@@ -136,16 +146,51 @@ func (p *proxy) addSeenAt(r *http.Request, did ids.DID, method string) error {
 	return err
 }
 
-// countUnread counts within the latest page, because the view's own count includes muted notifications.
+// The bounds of countUnread, which are those of a view.
+const (
+	maxUnreadCount       = 1000
+	maxUnreadPageCount   = 20
+	notificationPageSize = 100
+)
+
+// countUnread pages through the notifications that the view counts as unread, because that count includes muted ones.
 func (x exchange) countUnread(ctx context.Context) error {
-	var page object
+	if len(x.mutes.DIDs)+len(x.mutes.Lists)+len(x.mutes.Threads)+len(x.mutes.Notifications) == 0 {
+		return x.forward(ctx, getUnreadCountMethod)
+	}
+	var unfiltered struct{ Count int }
 	params := x.r.URL.Query()
-	params.Set("limit", "100")
-	if err := x.queryService(ctx, listNotificationsMethod, params, &page); err != nil {
+	if err := x.queryService(ctx, getUnreadCountMethod, params, &unfiltered); err != nil {
 		return err
 	}
-	count := removeItems(page, "notifications", func(item any) bool { return getField(item, "isRead") == true || x.isListedNotificationMuted(item) })
-	return xrpc.WriteJSON(x.w, object{"count": count})
+	unreadCount, remainingCount := 0, unfiltered.Count
+	params.Set("limit", strconv.Itoa(min(remainingCount+1, notificationPageSize)))
+	for pageCount, hasMore := 0, remainingCount > 0; hasMore; pageCount++ {
+		if pageCount == maxUnreadPageCount || unreadCount >= maxUnreadCount {
+			x.w.Header().Add("Mumble-Incomplete", "totals")
+			break
+		}
+		var page struct {
+			Cursor        string
+			Notifications []any
+		}
+		if err := x.queryService(ctx, listNotificationsMethod, params, &page); err != nil {
+			return err
+		}
+		isLastRead := false
+		for _, item := range page.Notifications {
+			if isLastRead = getField(item, "isRead") == true; !isLastRead {
+				if remainingCount--; !x.isListedNotificationMuted(item) {
+					unreadCount++
+				}
+			}
+		}
+		// A delayed notification can be unread below read ones, and a new one can arrive after the view's count.
+		hasMore = page.Cursor != "" && (remainingCount > 0 || !isLastRead)
+		params.Set("cursor", page.Cursor)
+		params.Set("limit", strconv.Itoa(notificationPageSize))
+	}
+	return xrpc.WriteJSON(x.w, object{"count": min(unreadCount, maxUnreadCount)})
 }
 
 func (x exchange) getNotificationPreferences(context.Context) error {

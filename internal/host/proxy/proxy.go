@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,11 +21,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Limits of proxied requests.
@@ -45,22 +44,20 @@ const (
 	maxLargeResponses  = 8
 
 	// A token for a query is reused for half of its lifetime, which saves a signature here and a verification at the view.
-	tokenLifetime       = 10 * time.Minute
-	maxCachedTokens     = 100_000
-	serviceCacheTimeout = 5 * time.Minute
-	maxCachedServices   = 10_000
+	tokenLifetime   = 10 * time.Minute
+	maxCachedTokens = 100_000
 )
 
-// Headers that are forwarded, besides those that start with Mumble-.
+// Headers that are forwarded, besides those that start with Mumble- or X-Atproto-.
 var (
-	requestHeaders  = []string{"Accept", "Accept-Encoding", "Accept-Language", "Atproto-Accept-Labelers", "Content-Type", "Content-Encoding"}
+	requestHeaders  = []string{"Accept", "Accept-Encoding", "Accept-Language", "Atproto-Accept-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "X-Bsky-Topics"}
 	responseHeaders = []string{"Atproto-Repo-Rev", "Atproto-Content-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "Content-Length", "Retry-After", "Vary"}
 )
 
 // viewNamespaces are the methods that go to the default view without an Atproto-Proxy or Mumble-Proxy header.
 var viewNamespaces = []string{"app.bsky.", "social.mumble.view."}
 
-// A view stores nothing private, so the host serves these methods itself.
+// A Mumble view stores nothing private, so the host serves these methods in its place.
 var (
 	localProcedures = map[string]func(exchange, context.Context) error{
 		"app.bsky.graph.muteActor":               exchange.muteActor,
@@ -88,9 +85,6 @@ var (
 // emptyViewerState is never modified.
 var emptyViewerState backend.ViewerState
 
-// target is a service that requests are forwarded to.
-type target struct{ did, url string }
-
 // tokenKey includes the account's version, so that no token outlives a change of its key.
 type tokenKey struct {
 	issuer           ids.DID
@@ -100,10 +94,11 @@ type tokenKey struct {
 
 type proxy struct {
 	*backend.Backend
-	view      target // Zero if there is no default view.
-	tokens    *otter.Cache[tokenKey, string]
-	decodings *semaphore.Weighted
-	services  *otter.Cache[string, target]
+	view         target // Zero if there is no default view.
+	tokens       *otter.Cache[tokenKey, string]
+	decodings    *semaphore.Weighted
+	services     *otter.Cache[string, target] // By the value of Atproto-Proxy.
+	isMumbleView *otter.Cache[string, bool]   // By URL.
 
 	largeViewResponses, largeServiceResponses *semaphore.Weighted
 }
@@ -119,12 +114,15 @@ func Register(b *backend.Backend, viewURL string) {
 		services: otter.Must(&otter.Options[string, target]{
 			MaximumSize: maxCachedServices, ExpiryCalculator: otter.ExpiryWriting[string, target](serviceCacheTimeout),
 		}),
+		isMumbleView: otter.Must(&otter.Options[string, bool]{
+			MaximumSize: maxCachedServices, ExpiryCalculator: otter.ExpiryWriting[string, bool](probeCacheTimeout),
+		}),
 	}
 	if viewURL != "" {
-		p.view = target{did: netclient.WebDID(viewURL), url: viewURL}
+		p.view = target{did: netclient.WebDID(viewURL), url: viewURL, isMumbleView: true}
 		b.Auth.DefaultAudience = p.view.did + "#bsky_appview"
 	}
-	b.Router.Procedure("app.bsky.notification.updateSeen", b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
+	b.Router.Procedure(updateSeenMethod, b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
 	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(func(w http.ResponseWriter, r *http.Request) error {
 		return b.ReleaseProofForRetry(r, p.serve(w, r))
 	})
@@ -132,13 +130,14 @@ func Register(b *backend.Backend, viewURL string) {
 		b.Router.Procedure(method, b.Store.ServeWrite(b.Proxy))
 	}
 	b.Router.Fallback(b.Proxy)
+	b.ProxyIfHostedElsewhere = p.proxyIfHostedElsewhere
 }
 
 // serve lets a request without a session reach only the default view, so the host is no open proxy.
 func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	method, reference := strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix), r.Header.Get("Atproto-Proxy")
-	isViewMethod := r.Header.Get("Mumble-Proxy") == "view" || slices.ContainsFunc(viewNamespaces, func(prefix string) bool { return strings.HasPrefix(method, prefix) })
-	if _, err := syntax.ParseNSID(method); err != nil || reference == "" && (p.view.url == "" || !isViewMethod) {
+	isForView := r.Header.Get("Mumble-Proxy") == "view" || isViewMethod(method) || method == getRecordMethod
+	if _, err := syntax.ParseNSID(method); err != nil || reference == "" && (p.view.url == "" || !isForView) {
 		return xrpc.NotImplemented(method)
 	}
 	if r.Method != http.MethodGet && r.Method != http.MethodPost {
@@ -167,6 +166,12 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if method == getRecordMethod { // A record is public, so the service gets no token.
+		return exchange{proxy: p, w: w, r: r, service: service}.forward(ctx, method)
+	}
+	if !service.isMumbleView {
+		return exchange{proxy: p, w: w, r: r, account: account, service: service, mutes: &emptyViewerState.Mutes}.forward(ctx, method)
+	}
 	if err := p.addSeenAt(r, account.DID, method); err != nil {
 		return err
 	}
@@ -178,49 +183,44 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	return exchange{p, w, r, account, service, &viewer.Mutes, viewer.BookmarkURIs}.serveMethod(ctx, method, stored != nil)
 }
 
-func (p *proxy) namesDefaultView(r *http.Request) bool {
-	reference := r.Header.Get("Atproto-Proxy")
-	return reference == "" || reference == p.Auth.DefaultAudience
-}
-
-// selectService returns the service that r names, if account may call method there.
-func (p *proxy) selectService(ctx context.Context, r *http.Request, account *state.Repo, method string) (target, error) {
-	if err := auth.AuthorizeDelegation(account, method); err != nil || p.namesDefaultView(r) {
-		return p.view, err
+// proxyIfHostedElsewhere wraps the handler of getRecord, so that SDKs can read any record through their own host.
+func (p *proxy) proxyIfHostedElsewhere(serveLocally xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if p.view.url == "" && r.Header.Get("Atproto-Proxy") == "" {
+			return serveLocally(w, r)
+		}
+		account, err := p.Store.FindRepo(r.URL.Query().Get("repo"))
+		isElsewhere := xrpc.HasErrorName(err, "RepoNotFound")
+		// A caller without a session asks about this host's copy, and its owner can still read that.
+		if account != nil && !account.Takendown && (account.Deleted || backend.HasDeparted(account.Account)) {
+			claims := p.Auth.FindClaims(r)
+			isElsewhere = claims != nil && claims.Subject != account.DID
+		}
+		if isElsewhere {
+			return p.Proxy(w, r)
+		}
+		return serveLocally(w, r)
 	}
-	return p.services.Get(ctx, r.Header.Get("Atproto-Proxy"), otter.LoaderFunc[string, target](p.resolveService))
 }
 
+// serveMethod applies the account's private state to a method of a Mumble view.
 func (x exchange) serveMethod(ctx context.Context, method string, hasViewerState bool) error {
-	isQuery := x.r.Method == http.MethodGet
+	isQuery, serveLocally := x.r.Method == http.MethodGet, localProcedures[method]
+	if isQuery && serveLocally == nil {
+		serveLocally = localQueries[method]
+	}
 	switch isModified := isQuery && hasViewerState; {
-	case localProcedures[method] != nil:
-		return localProcedures[method](x, ctx)
-	case isQuery && localQueries[method] != nil:
-		return localQueries[method](x, ctx)
+	case serveLocally != nil:
+		if err := x.Auth.AuthorizeLocalMethods(x.r, []string{method}); err != nil {
+			return err
+		}
+		return serveLocally(x, ctx)
 	case isModified && method == getUnreadCountMethod:
 		return x.countUnread(ctx)
 	case isModified && strings.HasPrefix(method, "app.bsky."):
 		return x.forwardWithMutes(ctx, method)
 	}
 	return x.forward(ctx, method)
-}
-
-func (p *proxy) resolveService(ctx context.Context, reference string) (target, error) {
-	didText, serviceID, _ := strings.Cut(reference, "#")
-	did, err := ids.ParseDID(didText)
-	if err != nil || serviceID == "" {
-		return target{}, xrpc.InvalidRequest("the Atproto-Proxy header %.200q is not of the form DID#service", reference)
-	}
-	encoded, err := p.FetchDocument(ctx, did)
-	if err != nil {
-		return target{}, err
-	}
-	service, err := identity.ParseService(encoded, did, serviceID)
-	if err != nil {
-		return target{}, xrpc.InvalidRequest("%v", err)
-	}
-	return target{did: didText, url: service.URL}, nil
 }
 
 func (p *proxy) issueToken(account *state.Repo, audience, method string, reusable bool) (string, error) {
@@ -238,16 +238,14 @@ func (p *proxy) issueToken(account *state.Repo, audience, method string, reusabl
 	return token, err
 }
 
-// sendRequest sends the service a request like r.
-func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte, token string) (*http.Response, error) {
+// sendRequest sends the service a request like r, with extraHeader.
+func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte, extraHeader http.Header) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, r.Method, x.service.url+r.URL.RequestURI(), bytes.NewReader(body))
 	if err != nil {
 		return nil, xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
 	}
 	copyHeaders(request.Header, r.Header, requestHeaders)
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
+	maps.Copy(request.Header, extraHeader)
 	// An account can name any service, which must not direct the host to another one, by a redirect or a list of members.
 	client := netclient.WithoutRedirects(x.Network.DirectHTTP())
 	if x.service == x.view {
@@ -300,7 +298,7 @@ func (x exchange) forward(ctx context.Context, method string) error {
 func copyHeaders(destination, source http.Header, allowed []string) {
 	for name, values := range source {
 		isExtension := strings.HasPrefix(name, "Mumble-") && name != netclient.MembersHeader && name != netclient.LeaderHeader && name != netclient.ServiceHeader
-		if isExtension || slices.Contains(allowed, name) {
+		if isExtension || strings.HasPrefix(name, "X-Atproto-") || slices.Contains(allowed, name) {
 			destination[name] = values
 		}
 	}

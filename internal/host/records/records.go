@@ -49,7 +49,7 @@ func Register(b *backend.Backend) {
 	} {
 		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(s.confirmRejection(b.Authenticate(s.budgets.reserveMemory(handler)))))
 	}
-	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(backend.BufferResponse(s.getRecord)))
+	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(b.ProxyIfHostedElsewhere(backend.BufferResponse(s.getRecord))))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))
 	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRead(s.describeRepo))
 }
