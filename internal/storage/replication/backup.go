@@ -16,11 +16,11 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/storage/replication/archive"
+	"mumble.social/mumble/internal/storage/replication/statefile"
 	"mumble.social/mumble/internal/storage/store"
 )
 
-type archiveHeader struct {
+type stateFileHeader struct {
 	Format    string                `json:"format"`
 	Role      string                `json:"role"`
 	State     storedState           `json:"state"`
@@ -28,26 +28,26 @@ type archiveHeader struct {
 	Origin    string                `json:"origin,omitempty"` // From Config.GetBackupOrigin.
 }
 
-// getArchiveFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
-func getArchiveFormat(state storedState) string {
+// getStateFileFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
+func getStateFileFormat(state storedState) string {
 	if state.Position.MigrationCount == 0 {
 		return "mumble-archive-1"
 	}
 	return "mumble-archive-2"
 }
 
-type archiveReader struct {
-	*archive.Reader
-	header archiveHeader
+type stateFileReader struct {
+	*statefile.Reader
+	header stateFileHeader
 }
 
-func newArchiveReader(input io.Reader) (reader *archiveReader, err error) {
-	reader = new(archiveReader)
-	if reader.Reader, err = archive.NewReader(input, &reader.header); err != nil {
+func newStateFileReader(input io.Reader) (reader *stateFileReader, err error) {
+	reader = new(stateFileReader)
+	if reader.Reader, err = statefile.NewReader(input, &reader.header); err != nil {
 		return nil, err
 	}
-	if expected := getArchiveFormat(reader.header.State); reader.header.Format != expected {
-		return nil, fmt.Errorf("%w: format is %q, expected %q", archive.ErrInvalid, reader.header.Format, expected)
+	if expected := getStateFileFormat(reader.header.State); reader.header.Format != expected {
+		return nil, fmt.Errorf("%w: format is %q, expected %q", statefile.ErrInvalid, reader.header.Format, expected)
 	}
 	return reader, nil
 }
@@ -72,8 +72,8 @@ func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOpti
 	if err != nil {
 		return err
 	}
-	header := archiveHeader{Format: getArchiveFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges(), Origin: options.origin}
-	writer, err := archive.NewWriter(output, header)
+	header := stateFileHeader{Format: getStateFileFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges(), Origin: options.origin}
+	writer, err := statefile.NewWriter(output, header)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
 
 // ReadBackupOrigin returns the result of Config.GetBackupOrigin from a backup's header. Earlier releases wrote none.
 func ReadBackupOrigin(input io.Reader) (string, error) {
-	reader, err := newArchiveReader(input)
+	reader, err := newStateFileReader(input)
 	if err != nil {
 		return "", err
 	}
@@ -126,8 +126,8 @@ func ReadBackupOrigin(input io.Reader) (string, error) {
 
 // VerifyBackup reads a whole backup and returns an error if it is truncated or damaged.
 func VerifyBackup(input io.Reader) error {
-	reader, err := newArchiveReader(input)
-	for err == nil && reader.Kind != archive.RecordEnd {
+	reader, err := newStateFileReader(input)
+	for err == nil && reader.Kind != statefile.RecordEnd {
 		err = reader.ReadRecord()
 	}
 	return err
@@ -137,7 +137,7 @@ func VerifyBackup(input io.Reader) error {
 // wrote the backup. dataDir must hold no such state. The result belongs to no group: it runs standalone, or forms a new
 // group with members whose data directories are empty. Its Continuity is StateRestored.
 func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (role string, err error) {
-	source, err := newArchiveReader(input)
+	source, err := newStateFileReader(input)
 	if err != nil {
 		return "", err
 	}
@@ -161,7 +161,7 @@ func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (r
 	return source.header.Role, durable.SyncDirectory(fs, dataDir)
 }
 
-func restoreReplica(ctx context.Context, fs vfs.FS, directory string, source *archiveReader) error {
+func restoreReplica(ctx context.Context, fs vfs.FS, directory string, source *stateFileReader) error {
 	if err := fs.RemoveAll(directory); err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func restoreReplica(ctx context.Context, fs vfs.FS, directory string, source *ar
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(restored.installArchive(ctx, source), restored.closeFiles()); err != nil {
+	if err := errors.Join(restored.installStateFile(ctx, source), restored.closeFiles()); err != nil {
 		return err
 	}
 	return writeRollbacks(fs, directory, rollbackRecord{LastSuspected: 1, LastRestored: 1})

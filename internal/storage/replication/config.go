@@ -54,6 +54,13 @@ type Config struct {
 	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.
 	Migrations []Migration
 
+	// ArchivesLog keeps the log and snapshots in the node's archive, if it has one. The service registers there once it has
+	// the latest format version, so a role that turns this on also adds a Migration.
+	ArchivesLog bool
+	// CanArchive, if set, delays the registration and the first snapshot of an existing service until it returns true.
+	// The leader calls it repeatedly, also while its Lead function runs.
+	CanArchive func() bool
+
 	// GetBackupOrigin returns a public name that the state keeps through restarts and restores, and that a start from
 	// empty disks changes. It fails while the state is incomplete. It is called after a read barrier.
 	GetBackupOrigin func() (string, error)

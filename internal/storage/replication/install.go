@@ -10,15 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"mumble.social/mumble/internal/storage/replication/archive"
+	"mumble.social/mumble/internal/storage/replication/statefile"
 	"mumble.social/mumble/internal/storage/store"
 )
 
 const stagingDirectoryName = "staging"
 
-// installArchive extends the event log and atomically replaces the store with the content of an archive. Both are
+// installStateFile extends the event log and atomically replaces the store with the content of a state file. Both are
 // durable on return. A failure leaves the old store and perhaps more events, which is a valid state.
-func (r *replica) installArchive(ctx context.Context, source *archiveReader) error {
+func (r *replica) installStateFile(ctx context.Context, source *stateFileReader) error {
 	tables := &tableStager{replica: r, directory: r.fs.PathJoin(r.directory, stagingDirectoryName), maxTableBytes: 2 * int(store.NewPebbleOptions(r.storeOptions).MemTableSize)}
 	defer tables.discard()
 	if err := r.stageRecords(source, tables); err != nil {
@@ -26,9 +26,9 @@ func (r *replica) installArchive(ctx context.Context, source *archiveReader) err
 	}
 	state := source.header.State
 	if r.events.AppendedSeq() < state.Position.EmittedSeq {
-		return fmt.Errorf("%w: its events end before seq=%d", archive.ErrInvalid, state.Position.EmittedSeq)
+		return fmt.Errorf("%w: its events end before seq=%d", statefile.ErrInvalid, state.Position.EmittedSeq)
 	}
-	// The archive may lack what the replaced tables, and the Raft log, still hold.
+	// The state file may lack what the replaced tables, and the Raft log, still hold.
 	if r.log.GetLastID().Index > 0 {
 		if err := tables.Set(makeReclaimKey(state.Position.Index, []byte{0}), []byte{ReservedPrefix}, nil); err != nil {
 			return err
@@ -50,23 +50,23 @@ func (r *replica) installArchive(ctx context.Context, source *archiveReader) err
 	return r.db.Ingest(ctx, tables.paths)
 }
 
-func (r *replica) stageRecords(source *archiveReader, tables *tableStager) error {
+func (r *replica) stageRecords(source *stateFileReader, tables *tableStager) error {
 	ages, startedAt := source.header.EventAges, time.Now()
 	for {
 		err := source.ReadRecord()
-		isEvent := source.Kind == archive.RecordEvent || source.Kind == archive.RecordTrimmed
+		isEvent := source.Kind == statefile.RecordEvent || source.Kind == statefile.RecordTrimmed
 		for ; err == nil && len(ages) > 0 && (!isEvent || source.GetEvent().Seq > ages[0].LastSeq); ages = ages[1:] {
 			err = r.events.Backdate(ages[0].LastSeq, startedAt.Add(-ages[0].Age))
 		}
 		switch {
-		case err != nil || source.Kind == archive.RecordEnd:
+		case err != nil || source.Kind == statefile.RecordEnd:
 			return err
-		case source.Kind == archive.RecordKey && source.Name[0] == ReservedPrefix:
-			err = fmt.Errorf("%w: key %.32q is reserved", archive.ErrInvalid, source.Name)
-		case source.Kind == archive.RecordKey:
+		case source.Kind == statefile.RecordKey && source.Name[0] == ReservedPrefix:
+			err = fmt.Errorf("%w: key %.32q is reserved", statefile.ErrInvalid, source.Name)
+		case source.Kind == statefile.RecordKey:
 			err = tables.Set(source.Name, source.Value, nil)
 		case source.GetEvent().Seq <= r.events.AppendedSeq():
-		case source.Kind == archive.RecordTrimmed:
+		case source.Kind == statefile.RecordTrimmed:
 			err = r.events.Reset(source.GetEvent().Seq)
 		default:
 			err = r.events.Append(source.GetEvent())

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/storage/replication/archive"
+	"mumble.social/mumble/internal/storage/replication/statefile"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -44,7 +44,7 @@ func (g *Group) installSnapshot(ctx context.Context, sourceURL string, offer *ra
 	if state.Position.Index < offer.GetSnapshot().GetMetadata().GetIndex() {
 		var err error
 		state, err = g.downloadSnapshot(ctx, sourceURL)
-		if errors.Is(err, archive.ErrInvalid) {
+		if errors.Is(err, statefile.ErrInvalid) {
 			g.logger.Warn("snapshot download failed", "member", sourceURL, "error", err)
 			return nil
 		}
@@ -72,21 +72,21 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 	defer cancel()
 	conn, err := g.dialPeer(ctx, sourceURL, snapshotPath)
 	if err != nil {
-		return storedState{}, errors.Join(archive.ErrInvalid, err)
+		return storedState{}, errors.Join(statefile.ErrInvalid, err)
 	}
 	reader, writer := transport.BufferConn(conn)
 	request := snapshotRequest{URL: g.config.MemberURL, AfterSeq: g.events.AppendedSeq(), SupportedMigrations: len(g.config.Migrations)}
 	if err := transport.SendJSON(writer, request); err != nil {
-		return storedState{}, errors.Join(archive.ErrInvalid, err)
+		return storedState{}, errors.Join(statefile.ErrInvalid, err)
 	}
-	source, err := newArchiveReader(reader)
+	source, err := newStateFileReader(reader)
 	if err != nil {
 		return storedState{}, err
 	}
 	state := source.header.State
 	if state.Membership.GroupID != g.groupID || state.Position.Index <= g.applied.Index {
 		return storedState{}, fmt.Errorf("%w: its index %d is not ahead of this member's, or it is from another group",
-			archive.ErrInvalid, state.Position.Index)
+			statefile.ErrInvalid, state.Position.Index)
 	}
 	g.mutex.Lock()
 	err = g.checkHistory(sourceURL, state.Membership.Boundaries) // The snapshot would not replace this member's events.
@@ -97,7 +97,7 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 	if err := g.checkMigrationCount(state.Position.MigrationCount); err != nil {
 		return storedState{}, err
 	}
-	return state, g.installArchive(ctx, source)
+	return state, g.installStateFile(ctx, source)
 }
 
 func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {

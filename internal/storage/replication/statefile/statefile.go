@@ -1,7 +1,7 @@
-// Package archive encodes a member's state at one log index, as sent to another member or written to a backup.
-// An archive is an S2 stream, whose blocks have checksums, of frames: a JSON header, and then records. A record is a
+// Package statefile encodes a member's state at one log index, as sent to another member or written to a backup.
+// A state file is an S2 stream, whose blocks have checksums, of frames: a JSON header, and then records. A record is a
 // frame that starts with its kind, followed by a frame with its value. Keys are in ascending order.
-package archive
+package statefile
 
 import (
 	"bufio"
@@ -27,7 +27,7 @@ const (
 
 const blockBytes = 256 << 10
 
-// Writer writes one archive.
+// Writer writes one state file.
 type Writer struct {
 	compressor *s2.Writer
 	frames     *bufio.Writer
@@ -46,7 +46,7 @@ func (w *Writer) WriteKey(key, value []byte) error {
 	return w.writeRecord(RecordKey, key, value)
 }
 
-// Finish completes the archive.
+// Finish completes the state file.
 func (w *Writer) Finish() error {
 	return errors.Join(w.writeRecord(RecordEnd, nil, nil), w.frames.Flush(), w.compressor.Close())
 }
@@ -93,10 +93,10 @@ func (w *Writer) WriteEvents(ctx context.Context, log *eventlog.Log, afterSeq, l
 	return nil
 }
 
-// ErrInvalid marks a failure to read an archive, as opposed to a failure of the local disk.
-var ErrInvalid = errors.New("the archive is incomplete or damaged")
+// ErrInvalid marks a failure to read a state file, as opposed to a failure of the local disk.
+var ErrInvalid = errors.New("the backup or snapshot is incomplete or damaged")
 
-// Reader reads an archive and checks its structure.
+// Reader reads a state file and checks its structure.
 type Reader struct {
 	frames *bufio.Reader
 
@@ -106,7 +106,7 @@ type Reader struct {
 	buffer      []byte
 }
 
-// NewReader decodes the archive's header into header.
+// NewReader decodes the state file's header into header.
 func NewReader(input io.Reader, header any) (*Reader, error) {
 	reader := &Reader{frames: bufio.NewReader(s2.NewReader(input, s2.ReaderMaxBlockSize(blockBytes)))}
 	if err := transport.ReceiveJSON(reader.frames, header); err != nil {
