@@ -30,9 +30,9 @@ const (
 
 const (
 	maxAdminInputBytes = 16 << 10
-	// adminTimeout covers an election in a partition.
-	adminTimeout        = 10 * time.Second
-	maxTakedownPageSize = 1000
+	// partitionCallTimeout covers an election in a partition.
+	partitionCallTimeout = 10 * time.Second
+	maxTakedownPageSize  = 1000
 )
 
 // registerAdminEndpoints serves the operator's methods. Their effect is stored in the partitions, so
@@ -40,7 +40,7 @@ const (
 func (v *View) registerAdminEndpoints(node *daemon.Node) {
 	newHandler := func(handle func(context.Context, *http.Request) (any, error)) xrpc.HandlerFunc {
 		return node.RequireAdmin(func(w http.ResponseWriter, r *http.Request) error {
-			ctx, cancel := context.WithTimeout(r.Context(), adminTimeout)
+			ctx, cancel := context.WithTimeout(r.Context(), partitionCallTimeout)
 			defer cancel()
 			switch output, err := handle(ctx, r); {
 			case err == nil:

@@ -115,6 +115,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	changestream.Register(node, view.routing, server.WaitForFeed)
 	inspection.RegisterEndpoints(node, view)
 	view.registerAdminEndpoints(node)
+	registerExportEndpoints(node, view.routing)
 	return view, nil
 }
 

@@ -10,6 +10,8 @@ import (
 type Builder struct {
 	// EmitNode, if set, receives each node after its subtrees. block is valid only during the call.
 	EmitNode func(id cid.CID, block []byte) error
+	// EmittedHeight is the layer of the node that EmitNode is receiving.
+	EmittedHeight int
 
 	layers  []builderLayer // Indexed by height.
 	lastKey string
@@ -63,6 +65,7 @@ func (b *Builder) closeLayers(height int) (id cid.CID, err error) {
 		if layer.node.isEmpty() {
 			continue
 		}
+		b.EmittedHeight = index
 		if id, err = b.emit(&layer.node); err != nil {
 			return cid.CID{}, err
 		}

@@ -104,6 +104,13 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 	return policy, e.waitUntil(ctx, func() bool { return isStored })
 }
 
+// GetHostPolicy returns a view's policy for the host at a normalized URL.
+func (e *Engine) GetHostPolicy(hostURL string) HostPolicy {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.hosts.getPolicy(hostURL)
+}
+
 // getPolicy returns a view's policy. One that was set by a bare name before the host was known is stored under https.
 func (t *hostTable) getPolicy(hostURL string) HostPolicy {
 	if policy, isSet := t.hostPolicies[hostURL]; isSet {

@@ -66,7 +66,7 @@ type transition struct {
 	Change
 	cause  cause
 	commit *provenCommit // Set for causeCommit.
-	block  []byte        // The signed head, for causeAdoption.
+	block  []byte        // The signed head, unless commit is set.
 }
 
 // Reasons of the findings that the machine reports.

@@ -259,9 +259,11 @@ func (m *repoMachine) observeActiveHead(ticket repairTicket, target *signedCommi
 	}
 	if m.head.State != AwaitingHost {
 		if m.head.Commit.Defined() {
-			next := m.head
-			next.Status = StatusActive
-			m.emit(transition{}, next)
+			next, step := m.head, transition{}
+			if next.Status = StatusActive; m.storesRecords && target.cid == next.Commit {
+				step.block = target.block
+			}
+			m.emit(step, next)
 		}
 		if target.rev < ticket.head.Rev {
 			// Revisions never decrease within an epoch. The host's next commit ends the divergence.
@@ -389,7 +391,7 @@ func (m *repoMachine) observeSnapshot(ticket repairTicket, commit *signedCommit,
 	} else {
 		change := Change{Snapshot: prepared, IsDescendant: m.repair.linkedTarget == ticket.target}
 		m.repair.target = commit // The export is the host's latest word.
-		m.advance(transition{Change: change, cause: causeSnapshot}, commit)
+		m.advance(transition{Change: change, cause: causeSnapshot, block: commit.block}, commit)
 	}
 	m.settle(now)
 	return true

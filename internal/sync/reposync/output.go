@@ -123,10 +123,12 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 			item.weight = statusChangeWeight
 		}
 	}
+	if item.change.Block = step.block; step.commit != nil {
+		item.change.Block = step.commit.block
+	}
 	if !out.policy.storesRecords {
 		item.change.Frames, item.change.SkipsCommits = buildFrames(step, out.wallClock), step.cause == causeAdoption
-		if item.change.Block = step.block; step.commit != nil {
-			item.change.Block = step.commit.block
+		if step.commit != nil {
 			item.change.SkipsCommits = item.change.SkipsCommits || step.Previous.Rev == 0 && step.commit.since != 0
 		}
 		h := out.hosts.byID[step.Head.Host]

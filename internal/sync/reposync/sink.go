@@ -94,7 +94,7 @@ type Change struct {
 	// SkipsCommits says that Frames announce Head without the commits that lead to it: with a #sync, or with a first
 	// commit that has a predecessor.
 	SkipsCommits bool
-	// Block is the signed commit of Head, for a plain Sink, if the change has moved to that commit.
+	// Block is the signed commit of Head, if the change has moved to that commit, or has reactivated it in a RecordSink.
 	Block []byte
 	// IsBackfill says, for a plain Sink, that the first listing of the account's host is not stored completely yet.
 	IsBackfill bool

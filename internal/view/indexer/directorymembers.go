@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -20,11 +19,11 @@ const (
 )
 
 func (x *Indexer) loadDirectoryMembers() (string, error) {
-	entries, err := repostore.ScanCheckpoint(x.group.Reader(), directoryMembersKey, directoryMembersKey+"\x00", 1)
-	if err != nil || len(entries) == 0 {
+	value, err := repostore.LoadCheckpointValue(x.group.Reader(), directoryMembersKey)
+	if err != nil {
 		return "", err
 	}
-	if header, isOfDirectory := strings.CutPrefix(string(entries[0].Value), x.config.DirectoryURL+" "); isOfDirectory {
+	if header, isOfDirectory := strings.CutPrefix(string(value), x.config.DirectoryURL+" "); isOfDirectory {
 		return header, nil
 	}
 	return "", nil
@@ -35,10 +34,7 @@ func (s *session) storeDirectoryMembers(ctx context.Context) error {
 	for x := s.indexer; ; {
 		stored, err := x.loadDirectoryMembers()
 		if known := x.node.Network.GetMembersHeader(x.config.DirectoryURL); err == nil && known != "" && known != stored {
-			s.submitMutex.Lock()
-			wait := s.proposeBatch(&repostore.Batch{Checkpoint: reposync.Checkpoint{{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)}}})
-			s.submitMutex.Unlock()
-			_, err = wait(ctx)
+			err = s.storeCheckpointValue(ctx, directoryMembersKey, []byte(x.config.DirectoryURL+" "+known))
 		}
 		if err := cmp.Or(err, sleep(ctx, directoryMembersInterval)); err != nil {
 			return err

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -113,14 +115,50 @@ func (i *importer) followSource(ctx context.Context) error {
 	}
 	partition := connector.NewPartition(source.Slots, i.metadata.Source)
 	return scan.Run(ctx, partition, scan.Scope{Slots: i.metadata.Slots}, i.cursor, func(steps []scan.Step) error {
-		if err := i.applySteps(ctx, steps); err != nil {
+		signatures, err := i.fetchSignatures(ctx, partition, steps)
+		if err != nil {
+			return err
+		}
+		if err := i.applySteps(ctx, steps, signatures); err != nil {
 			return localError{err}
 		}
 		return nil
 	})
 }
 
-func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
+// fetchSignatures returns the signatures of the source's current heads of the accounts in steps, by commit. The feed has none.
+// A head that the source has replaced since is the subject of a later step.
+func (i *importer) fetchSignatures(ctx context.Context, source *remote.Partition, steps []scan.Step) (map[cid.CID]repostore.Signature, error) {
+	var dids []ids.DID
+	for _, step := range steps {
+		if account := getStepAccount(step); account != nil && i.indexer.hasFormat7() {
+			dids = append(dids, account.DID)
+		}
+	}
+	signatures := make(map[cid.CID]repostore.Signature)
+	for batch := range slices.Chunk(slices.Compact(dids), hostapi.MaxBatchSize) {
+		blocks, err := source.GetCommitBlocks(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			signatures[cid.SumCBOR(block)] = repostore.NewSignature(block)
+		}
+	}
+	return signatures, nil
+}
+
+// getStepAccount returns nil for a step that only advances the cursor.
+func getStepAccount(step scan.Step) *viewstate.Account {
+	if step.Page != nil {
+		return &step.Page.Account
+	} else if step.Change != nil {
+		return &step.Change.Account
+	}
+	return nil
+}
+
+func (i *importer) applySteps(ctx context.Context, steps []scan.Step, signatures map[cid.CID]repostore.Signature) error {
 	if err := i.awaitClaimedHandles(ctx, steps); err != nil {
 		return err
 	}
@@ -129,6 +167,7 @@ func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
 	for index, step := range steps {
 		if step.Page != nil || step.Change != nil {
 			update := i.convertStep(step)
+			update.Signature = signatures[update.Head.Commit]
 			updates = append(updates, update)
 			cost += repostore.MeasureWrites(update.Writes)
 			i.status.RecordCount += int64(len(update.Writes))
@@ -159,10 +198,8 @@ func (i *importer) applySteps(ctx context.Context, steps []scan.Step) error {
 func (i *importer) awaitClaimedHandles(ctx context.Context, steps []scan.Step) error {
 	var dids []ids.DID
 	for _, step := range steps {
-		if step.Page != nil && step.Page.Account.Handle == "" {
-			dids = append(dids, step.Page.Account.DID)
-		} else if step.Change != nil && step.Change.Account.Handle == "" {
-			dids = append(dids, step.Change.Account.DID)
+		if account := getStepAccount(step); account != nil && account.Handle == "" {
+			dids = append(dids, account.DID)
 		}
 	}
 	if len(dids) == 0 {

@@ -167,7 +167,7 @@ func TestImportWaitsForTheClaimOfAnUnverifiedHandle(t *testing.T) {
 	target.Start()
 	copier := importer{session: waitForSession(t, target), history: new(historyCopier), cursor: scan.Cursor{IsCopying: true}}
 	page := &scan.Page{Account: viewstate.Account{DID: view.Accounts[0].DID, Active: true, Host: view.Host.URL}}
-	if err := copier.applySteps(t.Context(), []scan.Step{{Page: page, Cursor: copier.cursor}}); err != nil {
+	if err := copier.applySteps(t.Context(), []scan.Step{{Page: page, Cursor: copier.cursor}}, nil); err != nil {
 		t.Fatal(err)
 	}
 	if tasks, err := repostore.ListHandleTasks(target.Service.group.Reader(), 0, "", math.MaxInt64-1, 10); err != nil || len(tasks) != 1 {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -29,6 +30,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
+	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -78,6 +80,7 @@ type Indexer struct {
 	workers       parallel.Workers
 	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
+	exports       *semaphore.Weighted
 	// newSnapshot is group.NewSnapshot, which a test wraps.
 	newSnapshot     func() (replication.Snapshot, error)
 	unfetchedClaims unfetchedClaims
@@ -103,6 +106,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	indexer := &Indexer{
 		node: node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: metrics, engineMetrics: reposync.NewMetrics(node),
+		exports:      semaphore.NewWeighted(remote.MaxExports),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
 	indexer.workers.AcquireTurn = indexer.acquireWorkerTurn
@@ -137,6 +141,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		},
 		nil, // Format 5 only sets viewstate.Change.HasSpacedTimes.
 		nil, // Format 6 only stores bursts, replays and reversed takedowns, for streams.
+		nil, // Format 7 adds commands and stores the signatures of heads.
 	}
 	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
 	if err := node.MigrateFormat("indexes", nil); err != nil {
@@ -250,6 +255,8 @@ func (x *Indexer) hasFormat3() bool { return x.group.FormatVersion() >= 3 }
 func (x *Indexer) hasFormat4() bool { return x.group.FormatVersion() >= 4 }
 
 func (x *Indexer) hasFormat6() bool { return x.group.FormatVersion() >= 6 }
+
+func (x *Indexer) hasFormat7() bool { return x.group.FormatVersion() >= 7 }
 
 // openSnapshot returns the current state, and whether the member had caught up before it.
 func (x *Indexer) openSnapshot() (snapshot replication.Snapshot, isCurrent bool, err error) {

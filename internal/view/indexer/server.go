@@ -67,6 +67,9 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
 	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
+	router.Query(remote.ExportNSID, s.authenticate(s.serveExport))
+	router.Procedure(remote.GetHeadsNSID, s.authenticate(convertErrors(serveProcedure(x.GetHeads))))
+	router.Procedure(remote.GetCommitBlocksNSID, s.authenticate(convertErrors(serveProcedure(x.GetCommitBlocks))))
 	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
 	router.Procedure(remote.RequestRepairNSID, onLeader(serveCommand(func(ctx context.Context, input remote.RepairInput) error {
 		return x.RequestRepair(ctx, input.DID)

@@ -139,6 +139,7 @@ func (s *session) runActive(ctx context.Context) error {
 		if err := s.publishWhenCaughtUp(ctx, engine); err != nil {
 			return err
 		}
+		tasks.Go(func() error { return s.completeSignatures(ctx) })
 		return s.revealConfirmed(ctx)
 	})
 	return tasks.Wait()
@@ -278,6 +279,15 @@ func (s *session) proposeBatch(batch *repostore.Batch) waitFunc {
 	s.batchNumber++
 	batch.Number = s.batchNumber
 	return s.propose(&repostore.Command{Batch: batch})
+}
+
+// storeCheckpointValue sets a key of the checkpoint that the engine does not use.
+func (s *session) storeCheckpointValue(ctx context.Context, key string, value []byte) error {
+	s.submitMutex.Lock()
+	wait := s.proposeBatch(&repostore.Batch{Checkpoint: reposync.Checkpoint{{Key: key, Value: value}}})
+	s.submitMutex.Unlock()
+	_, err := wait(ctx)
+	return err
 }
 
 func (s *session) executeControl(ctx context.Context, control repostore.Control) error {

@@ -171,6 +171,9 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	if identity := change.Identity; identity != nil {
 		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
 	}
+	if s.indexer.hasFormat7() {
+		update.Signature = repostore.NewSignature(change.Block)
+	}
 	if (change.Previous.State == reposync.AwaitingHost || change.LastImport != nil) && change.Head.Active() && s.indexer.hasFormat4() {
 		update.LostRevs = findLostRevs(change)
 	}

@@ -113,6 +113,7 @@ func TestSplitAndMoveFetchNothingFromHosts(t *testing.T) {
 	view.SetActive(view.Accounts[1], true)
 	view.WaitUntilConverged(routing, lowSlots, highSlots)
 	view.WaitUntilConverged(view.discover(source), lowSlots, highSlots)
+	view.waitForExports(routing)
 	for _, member := range append(low.Members, high.Members[0], moved.Members[0]) {
 		if recordCount := sumCounter(t, member.Node, "sync_fetched_records_total"); recordCount != 0 {
 			t.Errorf("%s fetched %v records from the host, expected none", member.URL, recordCount)

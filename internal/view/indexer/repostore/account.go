@@ -28,6 +28,7 @@ type account struct {
 	head       reposync.Head
 	host       string
 	signingKey signing.PublicKey
+	signature  Signature // Of head.Commit, or empty.
 	alias      aliasKind
 
 	isTakenDown        bool // By the operator of this view.
@@ -144,8 +145,11 @@ func (a *account) encode(dst []byte) []byte {
 	}
 	encoder.PutInt(a.duplicateCount)
 	encoder.PutBytes(a.drainFrom)
-	if !a.lostRevs.IsEmpty() {
+	if !a.lostRevs.IsEmpty() || len(a.signature) > 0 {
 		encoder.PutRevSet(a.lostRevs)
+	}
+	if len(a.signature) > 0 {
+		encoder.PutBytes(a.signature)
 	}
 	return encoder.Buffer
 }
@@ -164,6 +168,9 @@ func (a *account) decode(value []byte) error {
 	a.duplicateCount, a.drainFrom = decoder.ReadInt(), decoder.ReadBytes()
 	if !decoder.IsAtEnd() {
 		a.lostRevs = decoder.ReadRevSet()
+	}
+	if !decoder.IsAtEnd() {
+		a.signature = decoder.ReadBytes()
 	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("stored account %s: %w", a.did, err)

@@ -53,6 +53,8 @@ type Update struct {
 	UsesStaged bool
 	// LostRevs is added to that of the account. Unless it is empty, it needs format 4 on every member.
 	LostRevs viewstate.RevSet
+	// Signature is that of Head.Commit, if it is known. Unless it is empty, it needs format 7 on every member.
+	Signature Signature
 }
 
 // Identity is the part of an account's identity that a view serves.
@@ -117,10 +119,13 @@ type Control struct {
 
 	// ReplayedGapEnd is added to viewstate.SeekResult.ReplayedGapEnds. It needs format 6 on every member.
 	ReplayedGapEnd int64 `json:",omitempty"`
+
+	// CommitBlocks are signed commits of stored heads. They need format 7 on every member.
+	CommitBlocks [][]byte `json:",omitempty"`
 }
 
 func (c *Control) changesAccounts() bool {
-	return c.Takedown != nil || c.Withholding != nil || c.Correction != nil || c.Unannounced != nil
+	return c.Takedown != nil || c.Withholding != nil || c.Correction != nil || c.Unannounced != nil || c.CommitBlocks != nil
 }
 
 // BeginTerm starts the command's session, and initializes a new partition.
@@ -153,7 +158,7 @@ func (b *Batch) estimateBytes() (sizeBytes int) {
 	const updateBytes, identityBytes, writeBytes = 32 + reposync.MaxHeadBytes, 128, 16
 	for index := range b.Updates {
 		update := &b.Updates[index]
-		if sizeBytes += updateBytes; update.Identity != nil {
+		if sizeBytes += updateBytes + len(update.Signature); update.Identity != nil {
 			sizeBytes += identityBytes
 		}
 		for index := range update.Writes {
@@ -235,7 +240,10 @@ func putUpdate(e *wire.Encoder, update *Update) {
 	e.PutUint64(update.PreviousHash)
 	e.Buffer = update.Head.Append(e.Buffer)
 	identity := update.Identity
-	e.PutFlags(update.UsesStaged, identity != nil, !update.LostRevs.IsEmpty())
+	e.PutFlags(update.UsesStaged, identity != nil, !update.LostRevs.IsEmpty(), len(update.Signature) > 0)
+	if len(update.Signature) > 0 {
+		e.PutBytes(update.Signature)
+	}
 	if !update.LostRevs.IsEmpty() {
 		e.PutRevSet(update.LostRevs)
 	}
@@ -250,8 +258,11 @@ func putUpdate(e *wire.Encoder, update *Update) {
 
 func readUpdate(d *wire.Decoder, update *Update) {
 	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, reposync.DecodeHead)
-	var hasIdentity, hasLostRevs bool
-	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs); hasLostRevs {
+	var hasIdentity, hasLostRevs, hasSignature bool
+	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs, &hasSignature); hasSignature {
+		update.Signature = d.ViewBytes()
+	}
+	if hasLostRevs {
 		update.LostRevs = d.ReadRevSet()
 	}
 	if hasIdentity {

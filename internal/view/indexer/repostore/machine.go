@@ -241,6 +241,8 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 		err = m.addWriter(tx, command.Time).applyWithholding(command.Control.Withholding)
 	case command.Control != nil && command.Control.Unannounced != nil:
 		err = m.addWriter(tx, command.Time).markUnannounced(command.Control.Unannounced)
+	case command.Control != nil && command.Control.CommitBlocks != nil:
+		err = m.addWriter(tx, command.Time).applyCommitBlocks(command.Control.CommitBlocks)
 	case command.Control != nil && command.Control.Correction != nil:
 		err = m.addWriter(tx, command.Time).applyCorrection(command.Control.Correction)
 	case command.Control != nil:

@@ -98,6 +98,12 @@ func ScanCheckpoint(reader pebble.Reader, start, end string, limit int) (reposyn
 	return reposync.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
 }
 
+// LoadCheckpointValue returns the value of one key of the checkpoint, or nil.
+func LoadCheckpointValue(reader store.Getter, key string) ([]byte, error) {
+	value, _, err := store.Get(reader, slices.Concat(checkpointPrefix, []byte(key)))
+	return value, err
+}
+
 var unconfirmedKey = slices.Concat(checkpointPrefix, []byte(reposync.UnconfirmedKey))
 
 // LoadUnconfirmed returns the accounts that the state must not answer for.

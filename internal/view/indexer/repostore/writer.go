@@ -128,6 +128,9 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 		w.hasErasedRecords = true
 		w.erasedEntryCount++
 	}
+	if update.Head.Commit != account.head.Commit || len(update.Signature) > 0 {
+		account.signature = update.Signature
+	}
 	account.head = update.Head
 	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head)
 	account.lostRevs = account.lostRevs.Union(update.LostRevs)

@@ -1,0 +1,108 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// exportServer serves the repositories that the view has verified, so that they outlive their hosts.
+type exportServer struct {
+	routing *viewstate.Routing
+	// requests divides remote.MaxExports among the clients. One can have half.
+	requests *scheduler.Budget
+}
+
+func registerExportEndpoints(node *daemon.Node, routing *viewstate.Routing) {
+	s := &exportServer{routing: routing, requests: scheduler.NewBudget(remote.MaxExports)}
+	node.Router.Query("com.atproto.sync.getRepo", s.admit(s.serveRepo))
+	node.Router.Procedure(hostapi.MethodGetHeads, s.admit(s.serveHeads))
+}
+
+func (s *exportServer) admit(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		client := ratelimit.GetClientKey(r)
+		if !s.requests.TryAcquire(client, 1) {
+			return xrpc.Unavailable("this node has %d of %d exports in progress, and a client may have no more than remain", s.requests.Used(), remote.MaxExports)
+		}
+		defer s.requests.Release(client, 1)
+		err := handler(w, r)
+		if errors.Is(err, viewstate.ErrUnavailable) {
+			return xrpc.Unavailable("%v", err)
+		}
+		return err
+	}
+}
+
+// serveRepo answers "since" with the whole repository, which includes every diff.
+func (s *exportServer) serveRepo(w http.ResponseWriter, r *http.Request) error {
+	did, err := ids.ParseDID(r.URL.Query().Get("did"))
+	if err != nil {
+		return xrpc.InvalidRequest("did: %v", err)
+	}
+	if since := r.URL.Query().Get("since"); since != "" {
+		if _, err := ids.ParseTID(since); err != nil {
+			return xrpc.InvalidRequest("since: %v", err)
+		}
+	}
+	partition, err := s.routing.Table().FindPartition(did)
+	if err != nil {
+		return err
+	}
+	return remote.ServeExport(w, r, partition.(remote.Exporter), did)
+}
+
+func (s *exportServer) serveHeads(w http.ResponseWriter, r *http.Request) error {
+	var input hostapi.DIDBatch
+	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
+		return err
+	}
+	if len(input.DIDs) > hostapi.MaxBatchSize {
+		return xrpc.InvalidRequest("the request names %d repositories; the limit is %d", len(input.DIDs), hostapi.MaxBatchSize)
+	}
+	table, indexesByPartition := s.routing.Table(), make(map[viewstate.Partition][]int)
+	for index, did := range input.DIDs {
+		if _, err := ids.ParseDID(string(did)); err != nil {
+			return xrpc.InvalidRequest("dids: %v", err)
+		}
+		partition, err := table.FindPartition(did)
+		if err != nil {
+			return err
+		}
+		indexesByPartition[partition] = append(indexesByPartition[partition], index)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), partitionCallTimeout)
+	defer cancel()
+	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
+	var calls errgroup.Group
+	for partition, indexes := range indexesByPartition {
+		calls.Go(func() error {
+			dids := make([]ids.DID, 0, len(indexes))
+			for _, index := range indexes {
+				dids = append(dids, input.DIDs[index])
+			}
+			heads, err := partition.(remote.Exporter).GetHeads(ctx, dids)
+			for position := range min(len(heads), len(indexes)) {
+				output.Heads[indexes[position]] = heads[position]
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil && ctx.Err() != nil {
+		return xrpc.Unavailable("a partition did not answer within %s", partitionCallTimeout)
+	} else if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, output)
+}

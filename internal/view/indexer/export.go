@@ -1,0 +1,185 @@
+package indexer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// GetHeads implements remote.Exporter.
+func (x *Indexer) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.SignedHead, error) {
+	snapshot, err := x.openFillSnapshot(ctx, viewstate.FeedPosition{})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	unconfirmed, err := repostore.LoadUnconfirmed(snapshot)
+	heads := make([]hostapi.SignedHead, len(dids))
+	for index := 0; index < len(dids) && err == nil; index++ {
+		heads[index], err = x.loadExportedHead(snapshot, unconfirmed, dids[index])
+	}
+	return heads, err
+}
+
+// loadExportedHead returns a head that is Active only if the account is confirmed and visible, and has a Block only then.
+func (x *Indexer) loadExportedHead(reader pebble.Reader, unconfirmed reposync.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
+	head := hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}
+	account, err := repostore.LoadSignedAccount(reader, did)
+	if account == nil {
+		if !unconfirmed.IsEmpty() && x.isUnfetched(unconfirmed, did) {
+			head.Status = hostapi.StatusDesynchronized
+		}
+		return head, err
+	}
+	if account.Commit.Defined() {
+		head.Rev, head.Commit = account.Rev, account.Commit
+	}
+	switch {
+	case account.Status == hostapi.StatusTakendown:
+		head.Status = account.Status
+	case unconfirmed.Contains(did, reposync.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
+		head.Status = hostapi.StatusDesynchronized
+	case !account.Active:
+		head.Status = account.Status
+	default:
+		head.Active, head.Status, head.Block = true, "", account.Block
+	}
+	return head, nil
+}
+
+// checkExportable returns the error of com.atproto.sync.getRepo for a result of loadExportedHead, if it has one.
+func checkExportable(head hostapi.SignedHead) error {
+	name := "RepoNotFound"
+	switch head.Status {
+	case hostapi.StatusDesynchronized:
+		return xrpc.Unavailable("the host of %s has not confirmed this view's copy of it", head.DID)
+	case hostapi.StatusDeactivated:
+		name = "RepoDeactivated"
+	case hostapi.StatusTakendown:
+		name = "RepoTakendown"
+	case reposync.StatusSuspended.String():
+		name = "RepoSuspended"
+	}
+	if !head.Active {
+		return xrpc.NewError(http.StatusBadRequest, name, "this view has no active repository for %s: its status is %s", head.DID, cmp.Or(head.Status, "inactive"))
+	}
+	if head.Block == nil {
+		return xrpc.NewError(http.StatusBadRequest, "ExportUnavailable", "an earlier release stored rev=%s of %s without its signature", head.Rev, head.DID)
+	}
+	return nil
+}
+
+// WriteExport implements remote.Exporter.
+func (x *Indexer) WriteExport(ctx context.Context, did ids.DID, output io.Writer) error {
+	if !x.exports.TryAcquire(1) {
+		x.metrics.refusals.WithLabelValues("overload").Inc()
+		return x.newUnavailableError(fmt.Sprintf("already has %d exports in progress on this member", remote.MaxExports))
+	}
+	defer x.exports.Release(1)
+	snapshot, err := x.openFillSnapshot(ctx, viewstate.FeedPosition{})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	unconfirmed, err := repostore.LoadUnconfirmed(snapshot)
+	if err != nil {
+		return err
+	}
+	exported, err := x.loadExportedHead(snapshot, unconfirmed, did)
+	if err := cmp.Or(err, checkExportable(exported)); err != nil {
+		return err
+	}
+	head, err := repo.DecodeHead(exported.Block)
+	if err != nil {
+		return err
+	}
+	export := &repoExport{ctx: ctx, scheduler: x.node.Scheduler, reader: snapshot, head: head, output: output}
+	return errors.Join(export.run(), export.nodes.Close())
+}
+
+// repoExport reads one repository twice: for its tree, which is not stored, and then for the records between the nodes.
+// It is bulk work, and holds no processor while it waits for its client.
+type repoExport struct {
+	ctx       context.Context
+	scheduler *scheduler.Scheduler
+	ticket    scheduler.Ticket
+	reader    pebble.Reader
+	head      repo.Head
+	nodes     nodeSpool
+	output    io.Writer
+}
+
+func (e *repoExport) run() error {
+	defer e.ticket.Release()
+	if err := e.acquireTicket(); err != nil {
+		return err
+	}
+	if err := e.buildTree(); err != nil {
+		return err
+	}
+	return repo.WriteExport(e, e.head, &e.nodes, func(path string, _ cid.CID) ([]byte, error) {
+		return repostore.LoadRecordValue(e.reader, e.head.Commit.DID, path)
+	})
+}
+
+// buildTree fails unless the stored records give the signed root, and none is taken down.
+func (e *repoExport) buildTree() error {
+	commit := &e.head.Commit
+	var builder mst.Builder
+	builder.EmitNode = func(_ cid.CID, block []byte) error { return e.nodes.addNode(builder.EmittedHeight, block) }
+	if err := repostore.ScanRecords(e.reader, commit.DID, func(record viewstate.Record) error {
+		if record.IsTakenDown {
+			return xrpc.NewError(http.StatusBadRequest, "RepoTakendown", "this view has taken down a record of %s", commit.DID)
+		}
+		return cmp.Or(e.ticket.Yield(e.ctx), builder.Add(record.Path, record.CID))
+	}); err != nil {
+		return err
+	}
+	root, err := builder.Finish()
+	if err == nil && root != commit.Data {
+		err = fmt.Errorf("the stored records of %s at rev=%s have root %s, expected the signed root %s", commit.DID, commit.Rev, root, commit.Data)
+	}
+	if err != nil {
+		return err
+	}
+	return e.nodes.startReading()
+}
+
+func (e *repoExport) acquireTicket() (err error) {
+	e.ticket, err = e.scheduler.Acquire(e.ctx, scheduler.Key{Class: scheduler.Bulk, Tenant: "exports"})
+	return err
+}
+
+func (e *repoExport) Write(data []byte) (int, error) {
+	e.ticket.Release()
+	count, err := e.output.Write(data)
+	if err != nil {
+		return count, err
+	}
+	return count, e.acquireTicket()
+}
+
+func (s *server) serveExport(w http.ResponseWriter, r *http.Request) error {
+	did, err := ids.ParseDID(r.URL.Query().Get("did"))
+	if err != nil {
+		return xrpc.InvalidRequest("did: %v", err)
+	}
+	return remote.ServeExport(w, r, s, did)
+}

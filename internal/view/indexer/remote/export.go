@@ -1,0 +1,98 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+const (
+	// MaxExports is the number of exports that one node serves at once.
+	MaxExports = 16
+	// An export holds a snapshot of the store, so its client must read at minExportBytesPerSecond, and never
+	// gets more than exportStallTimeout of credit.
+	minExportBytesPerSecond = 16 << 10
+	exportStallTimeout      = 30 * time.Second
+)
+
+// Exporter serves the repositories that a partition has verified. Partition and the indexer implement it.
+type Exporter interface {
+	// GetHeads returns the head of each DID, in order. Only that of an active, confirmed account has a Block.
+	GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.SignedHead, error)
+	// WriteExport writes the repository as a CAR file. A refusal precedes the first write.
+	WriteExport(ctx context.Context, did ids.DID, output io.Writer) error
+}
+
+// GetHeads implements Exporter.
+func (p *Partition) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.SignedHead, error) {
+	return callProcedure[[]hostapi.SignedHead](ctx, p, GetHeadsNSID, dids)
+}
+
+// GetCommitBlocks returns the signed commit of each stored head of dids, or nil. An indexer before format 7 has none.
+func (p *Partition) GetCommitBlocks(ctx context.Context, dids []ids.DID) ([][]byte, error) {
+	return callLeader[[][]byte](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
+		if err := client.Procedure(ctx, GetCommitBlocksNSID, dids, output); !xrpc.HasErrorName(err, "MethodNotImplemented") {
+			return err
+		}
+		return nil
+	})
+}
+
+// WriteExport implements Exporter. It asks one member at a time, because an export is expensive.
+func (p *Partition) WriteExport(ctx context.Context, did ids.DID, output io.Writer) (err error) {
+	for _, member := range p.rankMembers(false) {
+		var response *http.Response
+		if response, err = member.client.Send(ctx, xrpc.Request{NSID: ExportNSID, Params: url.Values{"did": {string(did)}}}); err == nil {
+			defer response.Body.Close()
+			_, err = io.Copy(output, response.Body)
+			return err
+		}
+		if refusal, isRefusal := errors.AsType[*xrpc.Error](err); isRefusal && refusal.Status == http.StatusBadRequest {
+			return err
+		}
+		err = decodeError(err)
+	}
+	return p.newUnavailableError(err)
+}
+
+// ServeExport answers a request with the export of did. An error after the first byte aborts the response.
+func ServeExport(w http.ResponseWriter, r *http.Request, exporter Exporter, did ids.DID) error {
+	output := &exportWriter{response: w, controller: http.NewResponseController(w)}
+	err := exporter.WriteExport(r.Context(), did, output)
+	if err != nil && !output.deadline.IsZero() {
+		xrpc.AbortResponse()
+	}
+	if errors.Is(err, viewstate.ErrUnavailable) {
+		return xrpc.Unavailable("%v", err)
+	}
+	return err
+}
+
+type exportWriter struct {
+	response   http.ResponseWriter
+	controller *http.ResponseController
+	deadline   time.Time // Zero until the first write.
+}
+
+func (w *exportWriter) Write(data []byte) (int, error) {
+	latestDeadline := time.Now().Add(exportStallTimeout)
+	if w.deadline.IsZero() {
+		w.response.Header().Set("Content-Type", "application/vnd.ipld.car")
+		w.deadline = latestDeadline
+	}
+	if w.deadline.After(latestDeadline) {
+		w.deadline = latestDeadline
+	}
+	w.deadline = w.deadline.Add(time.Duration(len(data)) * time.Second / minExportBytesPerSecond)
+	// A read deadline that passes would cancel the request, although nothing more is read.
+	_, _ = w.controller.SetReadDeadline(w.deadline), w.controller.SetWriteDeadline(w.deadline) // A failure shows in Write.
+	return w.response.Write(data)
+}
