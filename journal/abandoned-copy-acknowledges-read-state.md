@@ -18,4 +18,8 @@ The destination cannot forward the write or compare it with the old host's prefe
 
 **Cost.** Another tool must send `updateSeen` after `activateAccount`.
 
-**Tests.** `TestFormerHostRefusesUpdateSeen`, which used to expect the 200. `TestKnownIssueAbandonedCopyAcknowledgesPreferences` is expected to fail.
+**Tests.** `TestFormerHostRefusesUpdateSeen`, which used to expect the 200.
+
+**Later.** The form of the request is the same, but its session is not. The destination now takes `putPreferences` only from a session that created the copy
+or called `importRepo`, or with the version header. The standard sequence passes unchanged, and a tool that resumes in a new session imports first.
+Test: `TestIncomingCopyAcceptsPreferencesOnlyFromTheMovingSession`.

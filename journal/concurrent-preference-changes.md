@@ -23,7 +23,21 @@ A new leader, or one that has over 50,000 readers, does not know every earlier r
 
 **Tests.** `TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect`, `TestLargestPreferencesCanBeWrittenBackWithTheirVersion`; in `test/browser`, "a change of the preferences keeps what another
 device has changed meanwhile". `TestPutPreferencesDoesNotUndoAChangeThatItsSessionHasNotRead`, `TestDraftOfAnotherSessionDoesNotConflictWithPutPreferences`.
-Expected to fail: `TestKnownIssueUnconditionalPutPreferencesUndoesAChangeOfTheSameSession`.
 
 **A mistake**, found by an independent, model-run test of this fix. The list before a session's write stayed known after that write had succeeded, so the session
 could undo another's return to it. Test: `TestPutPreferencesDoesNotUndoAnotherSessionsRevert`.
+
+## A forgotten read must not allow a write
+
+**Symptom.** A plain restart was enough to lose a change: the leader no longer knew the second device's read, and took it for a session that had read nothing.
+
+**Fix.** The default is reversed. A change stores a random ID and the other sessions that are open. Such a session may write only if the leader remembers
+that it has read that ID. This also replaced the two digests per session, and the special case for a revert.
+
+**Rejected.** Storing only the last writer refuses a tool that signs in and imports a list, although its session is newer than every change. Storing each
+session's first read would keep every blind write working, but turns a read into a write, which a full disk refuses.
+
+**Cost.** A session that was open at another's change must read before it writes, and once more after a restart. `version` is now a keyed digest:
+an app that may not see the birth date could otherwise have found it by hashing 40,000 candidates.
+
+**Tests.** `TestRestartDoesNotLetASessionUndoAnUnreadChange`. Two tabs of one session remain a limit: `TestSessionReplacesItsOwnPreferencesUnlessItSendsSwapVersion`.

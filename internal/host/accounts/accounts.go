@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +50,7 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 	b.Router.Query("com.atproto.server.getServiceAuth", read(s.getServiceAuth))
 	b.Router.Procedure("social.mumble.server.changePassword", update(s.changePassword))
 	b.Router.Procedure("com.atproto.server.deleteAccount", update(s.deleteAccount))
-	b.Router.Query("app.bsky.actor.getPreferences", update(b.Authenticate(s.getPreferences)))
+	b.Router.Query("app.bsky.actor.getPreferences", update(b.Authenticate(b.ServePreferences)))
 	b.Router.Procedure("com.atproto.server.requestPasswordReset", update(s.requestPasswordReset))
 	b.Router.Procedure(resetPasswordMethod, update(s.resetPassword))
 	b.Router.Query("com.atproto.server.listAppPasswords", read(b.Authenticate(s.listAppPasswords)))
@@ -151,35 +150,20 @@ func (s *Service) eraseAccount(r *http.Request, confirmation backend.Confirmatio
 	return err
 }
 
-func (s *Service) getPreferences(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	encoded, version, err := s.ReadPreferences(account.DID)
-	if err != nil {
-		return err
-	}
-	if err := s.RecordPreferenceRead(r, encoded); err != nil {
-		return err
-	}
-	if encoded, err = s.FilterPreferences(r, encoded); err != nil {
-		return err
-	}
-	xrpc.WriteEncodedJSON(w, slices.Concat(bytes.TrimSuffix(encoded, []byte("}")), []byte(`,"version":"`+version+`"}`)))
-	return nil
-}
-
 func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var input struct {
 		backend.Preferences
 		SwapVersion, Version string
 	}
-	const versionFieldBytes = 64 // Either field may come on top of the limit.
-	body, err := xrpc.ReadBody(r, backend.MaxPreferencesBytes+versionFieldBytes)
+	const derivedFieldBytes = 256 // The version and the declared age, which getPreferences adds, come on top of the limit.
+	body, err := xrpc.ReadBody(r, backend.MaxPreferencesBytes+derivedFieldBytes)
 	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(body, &input); err != nil {
 		return xrpc.InvalidRequest("request body is not the expected JSON: %v", err)
 	}
-	if len(body) > backend.MaxPreferencesBytes && input.SwapVersion+input.Version == "" {
+	if len(body) > backend.MaxPreferencesBytes && input.SwapVersion+input.Version == "" && !bytes.Contains(body, []byte("#declaredAgePref")) {
 		return xrpc.ToError(&http.MaxBytesError{Limit: backend.MaxPreferencesBytes})
 	}
 	if input.Items == nil {

@@ -87,7 +87,13 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
 		change.Account, change.SignHead, change.IsCreation = account, true, existing.DID != ""
 		invite.consume(change.Command)
-		return nil
+		if existing.DID == "" {
+			return nil
+		}
+		if session == nil {
+			return s.AddMovers(change)
+		}
+		return s.AddMovers(change, session.ID)
 	})
 }
 

@@ -70,7 +70,7 @@ var accessByMethod = map[string]permission.Access{
 	"com.atproto.server.activateAccount":                manageStatus,
 	"com.atproto.server.deactivateAccount":              manageStatus,
 	"com.atproto.server.requestAccountDelete":           manageStatus,
-	"com.atproto.repo.importRepo":                       {Resource: permission.ResourceAccount, Subject: "repo", Qualifier: "manage"},
+	"com.atproto.repo.importRepo":                       permission.ManageRepo,
 	"com.atproto.identity.updateHandle":                 {Resource: permission.ResourceIdentity, Subject: "handle"},
 	"com.atproto.identity.requestPlcOperationSignature": manageIdentity,
 	"com.atproto.identity.signPlcOperation":             manageIdentity,

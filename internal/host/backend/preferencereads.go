@@ -1,8 +1,8 @@
 package backend
 
 import (
-	"crypto/sha256"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,98 +11,97 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 )
 
-// Standard apps write back the whole list of preferences without a condition, so the leader remembers what each session
-// has read. See journal/concurrent-preference-changes.md.
+// Standard apps write back the whole list of preferences without a condition. So each change stores which sessions can
+// hold an earlier list, and those may write only after a read that the leader remembers. Forgetting a read costs
+// the app another one, and never a change. See journal/concurrent-preference-changes.md.
 
 const maxPreferenceReaders = 50_000
 
 var errUnreadPreferences = xrpc.NewError(http.StatusBadRequest, "InvalidSwap",
 	"another session has changed the preferences since this one read them; call getPreferences, and repeat the change")
 
-// preferenceReader includes the term, because the reads that another leader has served are unknown.
-type preferenceReader struct {
-	did               ids.DID
-	sessionID, termID int64
+// settingsChange describes the last change of an account's preferences other than its private state.
+type settingsChange struct {
+	ID int64 `json:"id"` // Random.
+	// OtherSessionIDs were open at the time, besides that of the writer.
+	OtherSessionIDs []int64 `json:"otherSessions,omitempty"`
 }
 
-type settingsDigest [16]byte
+func buildSettingsChangeKey(did ids.DID) []byte { return append(state.DetailsKey(did), "pchange"...) }
 
-// preferenceReads has the lists before and after each session's last request, of which a write may have failed.
-// The zero value is ready for concurrent use.
+type preferenceReader struct {
+	did       ids.DID
+	sessionID int64
+}
+
+// preferenceReads has the settingsChange.ID at each session's last read. The zero value is ready for concurrent use.
 type preferenceReads struct {
 	once  sync.Once
-	cache *otter.Cache[preferenceReader, [2]settingsDigest]
+	cache *otter.Cache[preferenceReader, int64]
 }
 
-func (p *preferenceReads) getCache() *otter.Cache[preferenceReader, [2]settingsDigest] {
+func (p *preferenceReads) getCache() *otter.Cache[preferenceReader, int64] {
 	p.once.Do(func() {
-		p.cache = otter.Must(&otter.Options[preferenceReader, [2]settingsDigest]{MaximumSize: maxPreferenceReaders})
+		p.cache = otter.Must(&otter.Options[preferenceReader, int64]{MaximumSize: maxPreferenceReaders})
 	})
 	return p.cache
 }
 
-// digestSettings omits the private state, which putPreferences does not replace.
-func (p *Preferences) digestSettings() settingsDigest {
-	settings := Preferences{Items: append([]map[string]json.RawMessage{}, p.Items...)}
-	for _, itemType := range privateStateTypes {
-		if index := settings.findItem(itemType); index >= 0 {
-			settings.Items = slices.Delete(settings.Items, index, index+1)
-		}
-	}
-	encoded, _ := json.Marshal(settings) // The items were decoded from JSON.
-	sum := sha256.Sum256(encoded)
-	return settingsDigest(sum[:])
+// encodeSettings omits the private state, which putPreferences does not replace.
+func (p Preferences) encodeSettings() string {
+	p.removeItems(privateStateTypes[:])
+	encoded, _ := json.Marshal(p) // The items were decoded from JSON.
+	return string(encoded)
 }
 
-// findPreferenceReader fails before state.Format4, because a member of an earlier release serves reads itself.
-func (b *Backend) findPreferenceReader(r *http.Request) (_ preferenceReader, isFound bool) {
-	claims := b.Auth.FindClaims(r)
-	if claims == nil || !b.Store.HasFormat(state.Format4) {
-		return preferenceReader{}, false
-	}
-	return preferenceReader{claims.Subject, claims.SessionID, b.Store.GetTermID()}, true
-}
-
-// RecordPreferenceRead runs on the leader before r gets encoded, a result of ReadPreferences.
-func (b *Backend) RecordPreferenceRead(r *http.Request, encoded []byte) error {
-	var preferences Preferences
-	if err := json.Unmarshal(encoded, &preferences); err != nil {
+// ServePreferences returns the output of getPreferences. It must run on the leader.
+func (b *Backend) ServePreferences(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	var last settingsChange // It is read first, so that the list is at least as new.
+	if err := b.readJSONRow(buildSettingsChangeKey(account.DID), &last); err != nil {
 		return err
 	}
-	if reader, isFound := b.findPreferenceReader(r); isFound {
-		digest := preferences.digestSettings()
-		b.preferenceReads.getCache().Set(reader, [2]settingsDigest{digest, digest})
+	preferences, version, err := b.readPreferences(account.DID)
+	if err != nil {
+		return err
 	}
+	if err := b.filterPreferences(r, &preferences); err != nil {
+		return err
+	}
+	encoded, err := xrpc.MarshalUnescaped(struct {
+		Preferences
+		Version string `json:"version"`
+	}{preferences, version})
+	if err != nil {
+		return err
+	}
+	b.preferenceReads.getCache().Set(preferenceReader{account.DID, b.Auth.FindClaims(r).SessionID}, last.ID)
+	xrpc.WriteEncodedJSON(w, encoded)
 	return nil
 }
 
-// checkPreferencesWereRead refuses a replacement that would undo a change since the last read of the session of r.
-func (b *Backend) checkPreferencesWereRead(r *http.Request, stored, replacement *Preferences, hasSwapVersion bool) error {
-	reader, isFound := b.findPreferenceReader(r)
-	known, hasRead := b.preferenceReads.getCache().GetIfPresent(reader)
-	if !isFound || !hasRead {
-		return nil
+// recordSettingsChange completes a change of the settings by the session of r. If requiresRead is set, it refuses one
+// that can undo a change which that session has not read.
+func (b *Backend) recordSettingsChange(r *http.Request, change *commit.Change, requiresRead bool) error {
+	key, sessionID := buildSettingsChangeKey(change.DID), b.Auth.FindClaims(r).SessionID
+	var last settingsChange
+	if err := b.readJSONRow(key, &last); err != nil {
+		return err
 	}
-	before, after := stored.digestSettings(), replacement.digestSettings()
-	if !hasSwapVersion && before != after && !slices.Contains(known[:], before) {
+	readID, _ := b.preferenceReads.getCache().GetIfPresent(preferenceReader{change.DID, sessionID})
+	if requiresRead && readID != last.ID && slices.Contains(last.OtherSessionIDs, sessionID) {
 		return errUnreadPreferences
 	}
-	b.preferenceReads.getCache().Set(reader, [2]settingsDigest{before, after})
-	return nil
-}
-
-// confirmPreferenceWrite forgets the list that r has replaced, unless a later request of its session is recorded.
-func (b *Backend) confirmPreferenceWrite(r *http.Request, replacement *Preferences) {
-	if reader, isFound := b.findPreferenceReader(r); isFound {
-		written := replacement.digestSettings()
-		b.preferenceReads.getCache().ComputeIfPresent(reader, func(known [2]settingsDigest) ([2]settingsDigest, otter.ComputeOp) {
-			if known[1] == written {
-				known[0] = written
-			}
-			return known, otter.WriteOp
-		})
+	next := settingsChange{ID: rand.Int64()}
+	for _, session := range change.Current.Sessions {
+		if session.ID != sessionID {
+			next.OtherSessionIDs = append(next.OtherSessionIDs, session.ID)
+		}
 	}
+	row, err := json.Marshal(next)
+	change.Set(key, row)
+	return err
 }

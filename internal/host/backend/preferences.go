@@ -2,8 +2,11 @@ package backend
 
 import (
 	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -135,13 +138,16 @@ func (b *Backend) ReadViewerState(did ids.DID) (stored *ViewerState, err error) 
 	return stored, err
 }
 
-// ReadPreferences returns an account's Preferences as JSON, and a digest of them.
-func (b *Backend) ReadPreferences(did ids.DID) (encoded []byte, version string, err error) {
-	if encoded, err = b.Store.ReadRow(state.PreferencesKey(did)); encoded == nil {
-		encoded = []byte(`{"preferences":[]}`)
+// readPreferences also returns a digest of the preferences. It is keyed, because it covers items that the reader may not see.
+func (b *Backend) readPreferences(did ids.DID) (preferences Preferences, version string, _ error) {
+	row, err := b.Store.ReadRow(state.PreferencesKey(did))
+	if preferences.Items = []map[string]json.RawMessage{}; row != nil {
+		err = json.Unmarshal(row, &preferences)
 	}
+	mac := hmac.New(sha256.New, b.Store.GetSecrets().TokenKey)
+	fmt.Fprintf(mac, "preferences of %s %s", did, row)
 	const versionBytes = 16
-	return encoded, hex.EncodeToString(state.DigestPreferences(encoded)[:versionBytes]), err
+	return preferences, hex.EncodeToString(mac.Sum(nil)[:versionBytes]), err
 }
 
 // ReadPreference decodes an account's preference of itemType, if it has one, into value.
@@ -155,8 +161,8 @@ var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
 // UpdatePreference stores what modify makes of the preference of itemType, for a request that was authenticated as account.
 // assignedFields is commit.Change.AssignedFields.
 func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error, assignedFields ...state.Field) error {
-	return b.storePreferences(r, account, assignedFields, func(preferences *Preferences, current *state.Repo) error {
-		if err := b.CheckNotMoving(current); err != nil {
+	return b.storePreferences(r, account, assignedFields, func(preferences *Preferences, change *commit.Change) error {
+		if err := b.CheckNotMoving(change.Current); err != nil {
 			return err
 		}
 		var value Value
@@ -166,16 +172,20 @@ func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Rep
 
 // ReplacePreferences stores an account's preferences. Clients write back stale or partial copies, so stored
 // private state is removed only in a move to this host, and replaced only then or after an import. swapVersion, if set,
-// must be the version that ReadPreferences returns.
+// must be the version that getPreferences returns.
 func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
 	forbiddenTypes, err := b.listForbiddenTypes(r, writeMethodsByType)
 	if err != nil {
 		return err
 	}
-	replacement.removeItems(forbiddenTypes)
-	err = b.storePreferences(r, account, nil, func(preferences *Preferences, current *state.Repo) error {
+	if slices.Contains(forbiddenTypes, personalDetailsType) && replacement.findItem(personalDetailsType) >= 0 {
+		return xrpc.InvalidRequest("%s needs a session that was opened with the account's own password", personalDetailsType)
+	}
+	replacement.removeItems(append(forbiddenTypes, declaredAgeType))
+	return b.storePreferences(r, account, nil, func(preferences *Preferences, change *commit.Change) error {
+		current := change.Current
 		if swapVersion != "" {
-			if _, version, err := b.ReadPreferences(account.DID); err != nil || version != swapVersion {
+			if _, version, err := b.readPreferences(account.DID); err != nil || version != swapVersion {
 				return cmp.Or[error](err, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "swapVersion is %.40q, but the preferences now have version %s", swapVersion, version))
 			}
 		}
@@ -184,12 +194,20 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 			return cmp.Or(err, newMovingError(current))
 		}
 		stored, isImport := *preferences, isArriving || current.Deactivated && current.RevisionFloor != 0
-		if !isImport {
-			if err := b.checkPreferencesWereRead(r, &stored, &replacement, swapVersion != ""); err != nil {
+		if isArriving {
+			if err := b.checkIsMover(r, account.DID); err != nil {
 				return err
 			}
 		}
-		*preferences = replacement
+		preferences.Items = slices.Clone(replacement.Items)
+		if index := stored.findItem(personalDetailsType); index >= 0 && slices.Contains(forbiddenTypes, personalDetailsType) {
+			preferences.Items = slices.Insert(preferences.Items, min(index, len(preferences.Items)), stored.Items[index])
+		}
+		if stored.encodeSettings() != preferences.encodeSettings() {
+			if err := b.recordSettingsChange(r, change, !isImport && swapVersion == ""); err != nil {
+				return err
+			}
+		}
 		isFromOtherHost := isArriving && current.OtherHost != "" && current.OtherHost != b.PublicURL
 		for _, itemType := range privateStateTypes {
 			isReplaced := preferences.findItem(itemType) >= 0
@@ -201,10 +219,6 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 		}
 		return err
 	})
-	if err == nil {
-		b.confirmPreferenceWrite(r, &replacement)
-	}
-	return err
 }
 
 func (b *Backend) requirePrivateState() error {
@@ -243,7 +257,7 @@ func newMovingError(account *state.Repo) error {
 		"account %s has moved or is moving; write to the host in its DID document, call activateAccount to resume here, or call importRepo first to return", account.DID)
 }
 
-func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assignedFields []state.Field, modify func(*Preferences, *state.Repo) error) error {
+func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assignedFields []state.Field, modify func(*Preferences, *commit.Change) error) error {
 	did := account.DID
 	if err := CountRequest(r, b.Limits.RecordWrites, did, 1); err != nil {
 		return err
@@ -264,7 +278,7 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assigne
 			return err
 		}
 		previousUsage, _ := preferences.measureUsage(len(row)) // An earlier format has accepted malformed mutes.
-		if err := modify(&preferences, change.Current); err != nil {
+		if err := modify(&preferences, change); err != nil {
 			return err
 		}
 		change.AssignedFields = assignedFields

@@ -4,8 +4,17 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/permission"
+)
+
+const (
+	// personalDetailsType holds the birth date, which only a session that can move the account may read or write.
+	personalDetailsType = "app.bsky.actor.defs#personalDetailsPref"
+	// declaredAgeType is derived from the birth date for every reader, and never stored.
+	declaredAgeType = "app.bsky.actor.defs#declaredAgePref"
 )
 
 // A preference of privateStateTypes needs the OAuth scopes of the methods that read or write its contents.
@@ -22,8 +31,14 @@ var (
 	}
 )
 
-// listForbiddenTypes returns the keys of methodsByType with a method that r may not call.
+// listForbiddenTypes returns the keys of methodsByType with a method that r may not call, and personalDetailsType
+// unless r may move the account.
 func (b *Backend) listForbiddenTypes(r *http.Request, methodsByType map[string][]string) (itemTypes []string, _ error) {
+	if err := b.Auth.Authorize(b.Auth.FindClaims(r), permission.ManageRepo); xrpc.HasErrorName(err, "ScopeMissingError") {
+		itemTypes = append(itemTypes, personalDetailsType)
+	} else if err != nil {
+		return nil, err
+	}
 	for itemType, methods := range methodsByType {
 		if err := b.Auth.AuthorizeLocalMethods(r, methods); xrpc.HasErrorName(err, "ScopeMissingError") {
 			itemTypes = append(itemTypes, itemType)
@@ -41,16 +56,33 @@ func (p *Preferences) removeItems(itemTypes []string) {
 	})
 }
 
-// FilterPreferences returns encoded, a result of ReadPreferences, without the private state that r may not read.
-func (b *Backend) FilterPreferences(r *http.Request, encoded []byte) ([]byte, error) {
+// filterPreferences adds the declared age, and removes the items that r may not read.
+func (b *Backend) filterPreferences(r *http.Request, preferences *Preferences) error {
 	forbiddenTypes, err := b.listForbiddenTypes(r, readMethodsByType)
-	if err != nil || len(forbiddenTypes) == 0 {
-		return encoded, err
+	if err != nil {
+		return err
 	}
-	var preferences Preferences
-	if err := json.Unmarshal(encoded, &preferences); err != nil {
-		return nil, err
+	var details struct{ BirthDate string }
+	_ = preferences.readItem(personalDetailsType, &details) // A malformed date declares no age.
+	preferences.removeItems(append(forbiddenTypes, declaredAgeType))
+	if age, isKnown := deriveDeclaredAge(details.BirthDate, b.Committer.Clock.Now()); isKnown {
+		return preferences.writeItem(declaredAgeType, age)
 	}
-	preferences.removeItems(forbiddenTypes)
-	return xrpc.MarshalUnescaped(preferences)
+	return nil
+}
+
+type declaredAge struct {
+	IsOverAge13 bool `json:"isOverAge13"`
+	IsOverAge16 bool `json:"isOverAge16"`
+	IsOverAge18 bool `json:"isOverAge18"`
+}
+
+func deriveDeclaredAge(birthDate string, now time.Time) (_ declaredAge, isKnown bool) {
+	bornAt, err := time.Parse(time.RFC3339, birthDate)
+	if err != nil {
+		bornAt, err = time.Parse(time.DateOnly, birthDate)
+	}
+	year, month, day := bornAt.UTC().Date()
+	hasReached := func(age int) bool { return !now.Before(time.Date(year+age, month, day, 0, 0, 0, 0, time.UTC)) }
+	return declaredAge{hasReached(13), hasReached(16), hasReached(18)}, err == nil
 }

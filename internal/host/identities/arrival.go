@@ -209,6 +209,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 		change.ClearIncomplete()
+		backend.ClearMovers(change)
 		change.MarkArrival(s.PublicURL)
 		change.AssignedFields = append(change.AssignedFields, state.FieldDeactivated)
 		change.RenewSeal = true // For CheckNotOvertaken.

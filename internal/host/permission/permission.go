@@ -154,3 +154,6 @@ func isMediaRange(text string) bool {
 	isName := func(name string) bool { return name != "" && !strings.ContainsAny(name, "*/ ") }
 	return text == "*/*" || isName(mainType) && orWildcard(isName)(subtype)
 }
+
+// ManageRepo allows importRepo, and with it the parts of an account that only a move needs.
+var ManageRepo = Access{Resource: ResourceAccount, Subject: "repo", Qualifier: "manage"}

@@ -43,7 +43,7 @@ func Register(b *backend.Backend) {
 		}
 		// The owner vouches for the contents, which may be from a backup under a former key. Activation signs them again.
 		return importArchive(r.Context(), b, account.DID, body, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
-			return cmp.Or(b.CheckStillAuthorized(r, account, change.Current), checkNotDelayed(b, r, change, head))
+			return cmp.Or(b.CheckStillAuthorized(r, account, change.Current), checkNotDelayed(b, r, change, head), b.AddMovers(change, b.Auth.FindClaims(r).SessionID))
 		})
 	}
 	limit := b.LimitConcurrencyPerAccount("imports", MaxConcurrentImports)
