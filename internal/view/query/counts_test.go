@@ -45,17 +45,23 @@ func TestTakedownLabelKeepsCachedCountsAvailableWithAFailedPartition(t *testing.
 	expectEqual(t, "likeCount", client.Get(getPosts, "uris", post).Text("posts.0.likeCount"), "1")
 }
 
-func TestKnownIssueCountIncludesARefusedReplyBeyondTheNewestHundred(t *testing.T) {
+func TestReplyCountOfAGatedPostIsExactOrAbsent(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
 	root := createPost(alice, "root")
 	putThreadgate(alice, root)
-	for range 101 {
+	alice.Create(bsky.PostCollection, newReply(root, root))
+	for range 99 {
 		bob.Create(bsky.PostCollection, newRefusedReply(root, root))
 	}
-	thread := client.Get(getPostThread, "uri", root).At("thread")
-	knownissue.ExpectFailure(t, compareCount(thread.Text("post.replyCount"), thread.Items("replies")))
+	expectFields(t, client.Get(getPostThread, "uri", root).JSON, map[string]string{"thread.post.replyCount": "1", "thread.replies.1": ""})
+	bob.Create(bsky.PostCollection, newRefusedReply(root, root))
+	client = client.WithHeader("Mumble-Min-Rev", formatRev(bob))
+	thread := client.Get(getPostThread, "uri", root)
+	expectFields(t, thread.JSON, map[string]string{"thread.post.replyCount": "", "thread.post.likeCount": "0", "thread.replies.0.post.record.text": "reply"})
+	expectEqual(t, "Mumble-Incomplete", thread.Header.Get("Mumble-Incomplete"), "counts")
+	expectEqual(t, "flat thread", describeFlatThread(client.Get(getPostThreadV2, "anchor", root)), "0:root 1:reply")
 }
 
 func TestKnownIssueUnreadCountEndsAfter2000HiddenItems(t *testing.T) {

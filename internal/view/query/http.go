@@ -94,7 +94,7 @@ func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
 		setHeader(w, "Content-Encoding", "gzip")
 		setHeader(w, "Vary", "Accept-Encoding")
 	}
-	if x.call.IsIncomplete {
+	if x.call.IsIncomplete || x.call.OmitsGatedCount {
 		setHeader(w, headerIncomplete, "counts")
 	}
 	if x.call.OmitsRecords {

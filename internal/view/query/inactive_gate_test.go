@@ -1,11 +1,8 @@
 package query_test
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -60,7 +57,7 @@ func TestThreadIsIncompleteWhileItsGateNeedsTheFollowsOfAnInactiveAuthor(t *test
 	expectEqual(t, "number of replies after the deletion", len(getThread("deleted").Items("thread.replies")), 1)
 }
 
-func TestKnownIssueThreadgateThatTheViewNeverReceivedDoesNotApply(t *testing.T) {
+func TestRepliesUnderAThreadgateThatTheViewNeverReceivedAreOmitted(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	alice := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("alice")
@@ -72,14 +69,17 @@ func TestKnownIssueThreadgateThatTheViewNeverReceivedDoesNotApply(t *testing.T) 
 	anchor := carol.Create(bsky.PostCollection, newReply(root, root))
 	bob.Create(bsky.PostCollection, newRefusedReply(anchor, root))
 	client.Synchronize()
-	var violation error
-	if len(client.Get(getPostThread, "uri", anchor).Items("thread.replies")) > 0 {
-		violation = errors.New("the thread has the refused reply")
-	}
-	knownissue.ExpectFailure(t, violation)
+	thread := client.Get(getPostThread, "uri", anchor)
+	expectFields(t, thread.JSON, map[string]string{"thread.post.uri": anchor, "thread.replies.0": "", "thread.post.replyCount": ""})
+	expectEqual(t, "Mumble-Incomplete", thread.Header.Values("Mumble-Incomplete"), []string{"counts", "records"})
+	expectAbsent(t, "refused", client.Get(threadV2Method, "anchor", anchor), client.As(carol).Get(notificationsMethod))
+
+	network.Partitions[0].Apply(viewstate.Account{DID: alice.DID, Status: "deleted"})
+	client.Synchronize()
+	expectEqual(t, "number of replies after the deletion", len(client.Get(getPostThread, "uri", anchor).Items("thread.replies")), 1)
 }
 
-func TestKnownIssueReplyToAParentThatTheViewNeverReceivedCanNameAnotherRoot(t *testing.T) {
+func TestReplyToAParentThatTheViewNeverReceivedCannotNameAnotherRoot(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	carol := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("carol")
@@ -90,9 +90,7 @@ func TestKnownIssueReplyToAParentThatTheViewNeverReceivedCanNameAnotherRoot(t *t
 	network.Partitions[0].Apply(viewstate.Account{DID: carol.DID, Status: "deactivated"})
 	bob.Create(bsky.PostCollection, newRefusedReply(carol.Create(bsky.PostCollection, newReply(root, root)), createPost(alice, "other")))
 	client.Synchronize()
-	var violation error
-	if parents := querytest.CollectTexts(client.Get("app.bsky.feed.getAuthorFeed", "actor", string(bob.DID)).Items("feed"), "reply.parent.uri"); slices.ContainsFunc(parents, bsky.IsPostURI) {
-		violation = errors.New("the feed shows the refused reply with its parent")
-	}
-	knownissue.ExpectFailure(t, violation)
+	feed := client.Get(getAuthorFeed, "actor", string(bob.DID))
+	expectEqual(t, "parents", querytest.CollectTexts(feed.Items("feed"), "reply.parent.uri"), []string{""})
+	expectEqual(t, "Mumble-Incomplete", feed.Header.Get("Mumble-Incomplete"), "records")
 }

@@ -209,7 +209,7 @@ func (t *flatThreadWriter) appendItem(item *flatItem) {
 		t.Append(`NoUnauthenticated"`)
 	default:
 		omittedCount := int64(0)
-		if replyCount, isKnown := t.CountReplies(&item.Post); !isKnown {
+		if replyCount, _ := t.CountReplies(&item.Post); item.Content.LacksCounts {
 			t.Reader.FailForPartialCell() // The lexicon requires moreReplies.
 		} else if item.shownReplyCount >= 0 {
 			omittedCount = max(replyCount-int64(item.shownReplyCount), 0)

@@ -26,9 +26,11 @@ type Builder struct {
 	MutedLists []string
 	// IsIncomplete reports that counts are omitted, because a partition is unavailable.
 	IsIncomplete bool
+	// OmitsGatedCount reports that a replyCount is omitted, because its threadgate is unknown or has too many replies to check.
+	OmitsGatedCount bool
 	// OmitsRecords reports that a post or another record is omitted, although it may exist, because its account IsUnknown.
 	OmitsRecords bool
-	// HasPartialTotals reports that a count may be too low.
+	// HasPartialTotals reports that a count may differ from the length of its list.
 	HasPartialTotals bool
 	// MissingAccount is an account that IsUnknown, and without whose records the response would be wrong.
 	MissingAccount *cache.Actor

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// maxCheckedReplies is the number of a post's newest replies that its count checks against a threadgate.
+// maxCheckedReplies is the largest number of replies that a count checks against a threadgate. A post with more has no count.
 const maxCheckedReplies = 100
 
 // Gate is the threadgate or postgate of one post. Its rules are evaluated on each read, so that the
@@ -18,7 +18,7 @@ const maxCheckedReplies = 100
 type Gate struct {
 	bsky.Gate
 	author  *cache.Actor
-	record  *cache.Record // Nil if the author is unconfirmed. The gate then allows no one else.
+	record  *cache.Record // Nil if the view lacks the author's records. The gate then allows no one else.
 	postURI string
 }
 
@@ -30,11 +30,20 @@ func (g *Gate) isUnknown() bool {
 // needsInactiveFollows reports whether the gate allows the follows of an inactive author, which are in no index.
 func (g *Gate) needsInactiveFollows() bool { return g.AllowsFollowed && !g.author.Account.Active }
 
+func newUnknownGate(postURI string, author *cache.Actor) *Gate {
+	return &Gate{Gate: bsky.Gate{IsRestricted: true}, author: author, postURI: postURI}
+}
+
+// isNeverFetched reports whether the account has been inactive since the view learned of it. No host serves its records, which can be any.
+func isNeverFetched(actor *cache.Actor) bool {
+	return actor.Found && !actor.Account.Active && actor.Account.Rev == 0 && !actor.IsDeleted()
+}
+
 // findGate returns the record in collection that gates the post at uri, or nil. author may be nil.
 // The gate of an account that is inactive, or withheld after a change of its key or host, still applies, as it was last verified.
 func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
-	if author != nil && author.IsUnconfirmed {
-		return &Gate{Gate: bsky.Gate{IsRestricted: true}, author: author, postURI: uri}
+	if author != nil && (author.IsUnconfirmed || isNeverFetched(author)) {
+		return newUnknownGate(uri, author)
 	}
 	// GateCount covers only a visible account.
 	if author == nil || !author.Found || author.IsDeleted() || author.GateCount == 0 && author.Visible {
@@ -68,7 +77,7 @@ func (b *Builder) findThreadgateOf(rootURI string, author *cache.Actor) *Gate {
 }
 
 // findReplyGate returns the gate of the thread in which a visible reply is listed, or nil. That is the
-// thread of its parent, whichever root the reply names.
+// thread of its parent, whichever root the reply names, and so is unknown if the parent is.
 func (b *Builder) findReplyGate(reply *Post) *Gate {
 	link := reply.ParentLink()
 	if link == nil {
@@ -76,6 +85,9 @@ func (b *Builder) findReplyGate(reply *Post) *Gate {
 	}
 	switch parent := b.Reader.PartialPost(&link.Ref, link.URI); {
 	case parent == nil || !parent.Found:
+		if author := b.Reader.LinkAuthor(link); author != nil && isNeverFetched(author) {
+			return newUnknownGate(link.URI, author)
+		}
 		return b.FindThreadgate(reply)
 	case parent.Links != nil && parent.Links.Parent.URI != "":
 		return b.findRootGate(&parent.Links.Root)
@@ -153,28 +165,23 @@ func (b *Builder) IsDetached(post, quoted *Post) bool {
 }
 
 // CountReplies returns the number of replies to a visible post, without those that violate a threadgate.
-func (b *Builder) CountReplies(post *Post) (count int64, isKnown bool) {
+// Unless it isExact, it is an upper bound, or zero if the post LacksCounts.
+func (b *Builder) CountReplies(post *Post) (count int64, isExact bool) {
 	if count = int64(post.Content.Counts[bsky.IndexReplies]); count == 0 || post.Content.LacksCounts {
 		return 0, !post.Content.LacksCounts
 	}
 	gate := b.FindThreadgate(post)
-	if gate == nil || !gate.IsRestricted || gate.isUnknown() {
+	if gate == nil || !gate.IsRestricted {
 		return count, true
+	}
+	if gate.isUnknown() || count > maxCheckedReplies {
+		return count, false
 	}
 	var replies cache.Merger
 	replies.Reset(b.Reader, viewstate.Position{})
 	replies.AddList(b.Reader.List(bsky.IndexReplies, post.URI))
-	for checkedCount := 0; checkedCount < maxCheckedReplies; {
-		item := replies.Next()
-		if item == nil {
-			break
-		}
-		if b.Reader.IsAfterPin(item) {
-			continue
-		}
-		if b.Reader.OmitIfLate(item) {
-			count--
-		} else if checkedCount++; b.ViolatesGate(gate, item.URI()) {
+	for item := replies.Next(); item != nil; item = replies.Next() {
+		if !b.Reader.IsAfterPin(item) && (b.Reader.OmitIfLate(item) || b.ViolatesGate(gate, item.URI())) {
 			count--
 		}
 	}

@@ -144,13 +144,14 @@ func (b *Builder) appendAuthorAndCounts(post *Post) {
 	b.Append(`,"author":`)
 	b.AppendProfileBasic(post.Author)
 	b.appendRepoRev(post.Author)
-	if replyCount, isKnown := b.CountReplies(post); isKnown {
+	if post.Content.LacksCounts {
+		b.IsIncomplete = true
+		return
+	}
+	if replyCount, isExact := b.CountReplies(post); isExact {
 		b.AppendInt(`,"replyCount":`, replyCount)
 	} else {
-		b.IsIncomplete = true
-	}
-	if post.Content.LacksCounts {
-		return
+		b.OmitsGatedCount = true
 	}
 	b.AppendInt(`,"repostCount":`, int64(counts[bsky.IndexReposts]))
 	b.AppendInt(`,"likeCount":`, int64(counts[bsky.IndexLikes]))
