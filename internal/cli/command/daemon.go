@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,7 +20,7 @@ const shutdownDelay = 600 * time.Millisecond
 
 // newDaemonFlags returns the flags that every role takes, followed by roleFlags.
 func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
-	return append([]cli.Flag{
+	return slices.Concat([]cli.Flag{
 		&cli.StringFlag{Name: "listen", Value: defaultListen, Usage: "TCP `ADDRESS` to listen on; a port alone means loopback"},
 		&cli.StringFlag{Name: "data-dir", Required: true, Usage: "`DIRECTORY` that holds this node's state"},
 		newURLFlag("public-url", "`URL` at which others reach this service (default: http://localhost:PORT)", false),
@@ -31,7 +32,9 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 			Usage: "`DIRECTORY` in memory, with which a restarted process proves that its disk is not an old copy",
 		},
 		&cli.StringFlag{Name: "log-level", Value: "info", Usage: "debug, info, warn or error"},
-	}, roleFlags...)
+		&cli.BoolFlag{Name: "no-archive", Usage: "run without --archive, although losing this machine then loses its data"},
+		&cli.BoolFlag{Name: "new-service", Usage: "without an archive, start on an empty disk although other nodes know a service at this URL"},
+	}, newArchiveFlags(), roleFlags)
 }
 
 // newBufferFlag returns the flag for daemon.Config.BufferBytes.
@@ -72,6 +75,12 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		LogLevel:            logLevel,
 		BufferBytes:         getByteSize(command, "buffer-bytes"),
 		ShutdownDelay:       shutdownDelay,
+		IsNewService:        command.Bool("new-service"),
+	}
+	if !command.Bool("no-archive") {
+		if config.Archive, err = openArchive(ctx, command); err != nil {
+			return err
+		}
 	}
 	if command.Bool("loopback-only") {
 		config.Resolver, config.Dial = netclient.LoopbackNetwork{}, netclient.LoopbackNetwork{}.Dial

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -46,6 +47,10 @@ type Config struct {
 	LogLevel   slog.Level
 	// BufferBytes is the capacity of Node.Memory, and also limits the accepted connections. Default: DefaultBufferBytes.
 	BufferBytes int64
+	// Archive is nil for a service without one.
+	Archive *archive.Location
+	// IsNewService lets an empty disk without an archive start, although other nodes know a service at its URL.
+	IsNewService bool
 
 	// The remaining fields replace parts of the environment. All are optional.
 	LogOutput io.Writer // Default: standard error.
@@ -77,6 +82,9 @@ type Node struct {
 	Scheduler *scheduler.Scheduler
 	// Memory is the budget of the buffers that peers and clients can fill, in bytes. Each kind takes a share of it.
 	Memory *scheduler.Budget
+	// Archive and IsNewService are those of Config.
+	Archive      *archive.Location
+	IsNewService bool
 	// Now reads the wall clock, which may step in either direction.
 	Now func() time.Time
 	// Stopping is closed when shutdown begins. Long polls should return then,

@@ -129,6 +129,8 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		Now:       config.Now,
 		identity:  publicURL + " " + address.String(),
 		sockets:   sockets,
+
+		Archive: config.Archive, IsNewService: config.IsNewService,
 	}
 	limitArrivingBodies(node.Router)
 	node.Metrics.MustRegister(node.Scheduler, prometheus.NewGaugeFunc(

@@ -1,0 +1,50 @@
+package command
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/urfave/cli/v3"
+
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/objectstore"
+)
+
+// newArchiveFlags returns the flags that openArchive reads.
+func newArchiveFlags() []cli.Flag {
+	return []cli.Flag{
+		&cli.StringFlag{Name: "archive", Usage: "`URL` of the object store that outlives this machine: file:///PATH or s3://BUCKET/PREFIX"},
+		&cli.StringFlag{Name: "archive-key-file", Usage: "`FILE` with at least 32 random characters, which encrypt the archive"},
+	}
+}
+
+// openArchive returns nil without --archive. It sends no request.
+func openArchive(ctx context.Context, command *cli.Command) (*archive.Location, error) {
+	if command.String("archive") == "" {
+		return nil, nil
+	}
+	store, err := objectstore.Open(ctx, command.String("archive"))
+	if err != nil {
+		return nil, newUsageError("--archive: %w", err)
+	}
+	if command.String("archive-key-file") == "" {
+		return nil, newUsageError("--archive requires --archive-key-file; create one with `head -c 32 /dev/urandom | base64 > FILE`, and keep a copy off this machine")
+	}
+	key, err := readArchiveKey(command)
+	if err != nil {
+		return nil, err
+	}
+	return archive.NewLocation(store, key), nil
+}
+
+func readArchiveKey(command *cli.Command) (key *archive.Key, err error) {
+	secret, err := daemon.ReadSecretFile(command.String("archive-key-file"))
+	if err == nil {
+		key, err = archive.NewKey(secret)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--archive-key-file: %w", err)
+	}
+	return key, nil
+}
