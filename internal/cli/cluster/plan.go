@@ -35,6 +35,7 @@ type Options struct {
 	// groups' secrets are derived. It must have the same content on every
 	// machine. Default: a random secret in DataDir.
 	SecretFile string
+	Archive    ArchiveOptions
 }
 
 // Plan is a topology resolved to processes.
@@ -43,6 +44,8 @@ type Plan struct {
 	Nodes   []*NodeSpec
 	// AdminTokenFile holds the administration token of every node.
 	AdminTokenFile string
+	// Archive is that of Options, with its defaults.
+	Archive ArchiveOptions
 
 	topology     Topology
 	options      Options
@@ -64,14 +67,14 @@ func NewPlan(topology Topology, options Options) (*Plan, error) {
 	}
 	plan := &Plan{DataDir: dataDir, topology: topology, options: options, services: make(map[string][]*NodeSpec)}
 	plan.addNodes()
-	for _, step := range []func() error{plan.checkOverrides, plan.assignMachines, plan.lockDataDirectory, plan.assignAddresses, plan.writeSecrets} {
+	for _, step := range []func() error{plan.checkOverrides, plan.assignMachines, plan.selectArchive, plan.lockDataDirectory, plan.assignAddresses, plan.writeSecrets} {
 		if err := step(); err != nil {
 			plan.Release()
 			return nil, err
 		}
 	}
 	for _, node := range plan.Nodes {
-		node.Args, node.Env = plan.buildArgs(node), plan.buildEnvironment(node)
+		node.Args, node.Env = plan.buildArgs(node), append(plan.buildEnvironment(node), plan.Archive.ListVariables()...)
 	}
 	return plan, nil
 }

@@ -52,7 +52,7 @@ placement:
   - {nodes: ["host-*"], machines: 3}
   - {nodes: ["*"], machines: 1}
 `
-	plan, err := planText(t, text, cluster.Options{DataDir: t.TempDir(), Machines: []string{"a", "b", "c", "d"}, SecretFile: writeFile(t, "0123456789abcdef")})
+	plan, err := planText(t, text, cluster.Options{DataDir: t.TempDir(), Machines: []string{"a", "b", "c", "d"}, Archive: sharedArchive, SecretFile: writeFile(t, "0123456789abcdef")})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -128,7 +128,7 @@ func TestBadTopologyNamesTheCause(t *testing.T) {
 		"placement: [{nodes: ['host-*'], machines: 1}]": "matches node directory-a",
 		"basePort: 0": "basePort must not be 0",
 	} {
-		_, err := planText(t, text, cluster.Options{DataDir: t.TempDir(), Machines: []string{"a", "b"}, SecretFile: writeFile(t, "0123456789abcdef")})
+		_, err := planText(t, text, cluster.Options{DataDir: t.TempDir(), Machines: []string{"a", "b"}, Archive: sharedArchive, SecretFile: writeFile(t, "0123456789abcdef")})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("topology %q: error = %v, expected %q", text, err, expected)
 		}
@@ -158,7 +158,7 @@ func planOnMachines(t *testing.T, fileName string, machineCount int) (*cluster.P
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef")}
+	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef"), Archive: sharedArchive}
 	for index := range machineCount {
 		options.Machines = append(options.Machines, fmt.Sprint("m", index))
 	}
@@ -183,7 +183,7 @@ func planOnMachines(t *testing.T, fileName string, machineCount int) (*cluster.P
 }
 
 func TestPlanKeepsStatefulNodesOnTheirMachines(t *testing.T) {
-	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef")}
+	options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef"), Archive: sharedArchive}
 	for _, test := range []struct {
 		topology, machines string
 		isRefused          bool
@@ -201,7 +201,7 @@ func TestPlanKeepsStatefulNodesOnTheirMachines(t *testing.T) {
 
 func TestPlanWithoutRecordedMachinesMustAgreeWithTheLocalData(t *testing.T) {
 	for _, machine := range []string{"a", "b"} {
-		options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef"), Machines: []string{"a", "b"}, Machine: machine}
+		options := cluster.Options{DataDir: t.TempDir(), SecretFile: writeFile(t, "0123456789abcdef"), Machines: []string{"a", "b"}, Archive: sharedArchive, Machine: machine}
 		plan, err := planText(t, "hosts: 2", options)
 		if err != nil {
 			t.Fatal(err)

@@ -7,16 +7,18 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
 	"mumble.social/mumble/internal/platform/daemon"
 )
 
-// writeSecrets derives the administration token, and one secret for each
-// service, from the network's secret.
+// writeSecrets derives the administration token, the archive's key and one secret for each
+// service from the network's secret.
 func (p *Plan) writeSecrets() error {
 	if err := os.MkdirAll(filepath.Join(p.DataDir, "secrets"), 0o700); err != nil {
 		return err
@@ -29,7 +31,7 @@ func (p *Plan) writeSecrets() error {
 	if err := writeDerivedSecret(p.AdminTokenFile, secret); err != nil {
 		return err
 	}
-	for service := range p.services {
+	for _, service := range append(slices.Collect(maps.Keys(p.services)), archiveName) {
 		if err := writeDerivedSecret(p.locateServiceSecret(service), secret); err != nil {
 			return err
 		}

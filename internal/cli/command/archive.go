@@ -3,11 +3,14 @@ package command
 import (
 	"context"
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/objectstore"
 )
 
@@ -36,6 +39,22 @@ func openArchive(ctx context.Context, command *cli.Command) (*archive.Location, 
 		return nil, err
 	}
 	return archive.NewLocation(store, key), nil
+}
+
+// openDaemonArchive makes the operator of a public service with state choose between --archive and --no-archive.
+func openDaemonArchive(ctx context.Context, command *cli.Command) (*archive.Location, error) {
+	location, publicURL := command.String("archive"), getURL(command, "public-url")
+	hasState := slices.Contains([]string{"directory", "host", "relay", "indexer", "view"}, command.Name) && len(command.StringSlice("indexer")) == 0
+	switch isDisabled := command.Bool("no-archive"); {
+	case isDisabled && location != "" && location != os.Getenv(formatVariable("archive")): // A flag overrides a variable.
+		return nil, newUsageError("--no-archive excludes --archive=%s", location)
+	case isDisabled || !hasState:
+		return nil, nil
+	case location == "" && publicURL != "" && !netclient.IsLoopbackURL(publicURL):
+		return nil, newUsageError("the %s at %s needs --archive URL and --archive-key-file FILE, so that its data outlives this machine; "+
+			"--no-archive runs it without one", command.Name, publicURL)
+	}
+	return openArchive(ctx, command)
 }
 
 func readArchiveKey(command *cli.Command) (key *archive.Key, err error) {

@@ -25,12 +25,16 @@ func applyConventions(command *cli.Command) {
 	command.OnUsageError = func(_ context.Context, failed *cli.Command, err error, _ bool) error {
 		return newUsageError("%w; see `%s --help`", err, failed.FullName())
 	}
+	command.Before = rejectMisspelledVariables
 	if command.Action == nil {
 		command.Action = rejectUnknownSubcommand
 	}
 	command.HideHelpCommand = len(command.Commands) == 0 // Otherwise "help" and "h" are no arguments.
 	for _, flag := range command.Flags {
-		variable := "MUMBLE_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_"))
+		if !hasVariable(command, flag.Names()[0]) {
+			continue
+		}
+		variable := formatVariable(flag.Names()[0])
 		// Each flag type is an instance of the generic cli.FlagBase, which has no setter for Sources.
 		reflect.ValueOf(flag).Elem().FieldByName("Sources").Set(reflect.ValueOf(cli.EnvVars(variable)))
 	}

@@ -77,10 +77,8 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		ShutdownDelay:       shutdownDelay,
 		IsNewService:        command.Bool("new-service"),
 	}
-	if !command.Bool("no-archive") {
-		if config.Archive, err = openArchive(ctx, command); err != nil {
-			return err
-		}
+	if config.Archive, err = openDaemonArchive(ctx, command); err != nil {
+		return err
 	}
 	if command.Bool("loopback-only") {
 		config.Resolver, config.Dial = netclient.LoopbackNetwork{}, netclient.LoopbackNetwork{}.Dial

@@ -14,7 +14,7 @@ func newBenchSyntheticCommand() *cli.Command {
 		Name:        "synthetic",
 		Usage:       "backfill, damage and read one real view whose hosts generate their repositories from a seed",
 		Description: "docs/benchmarks.md describes the workload file. With --machines, run the same command on each of them.",
-		Flags: []cli.Flag{
+		Flags: append(newNetworkArchiveFlags(),
 			&cli.StringFlag{Name: "workload", Required: true, Usage: "workload `FILE`, such as workloads/synthetic/quick.yaml"},
 			&cli.StringFlag{Name: "data-dir", Required: true, Usage: "new or empty `DIR` for the nodes' data and logs"},
 			&cli.StringFlag{Name: "history", Usage: "record a sample of accounts in `FILE`, for mumble check"},
@@ -22,7 +22,7 @@ func newBenchSyntheticCommand() *cli.Command {
 			&cli.StringFlag{Name: "machine", Usage: "this machine's `ADDRESS` in --machines"},
 			&cli.StringFlag{Name: "secret-file", Usage: "`FILE` with the same random text on every machine"},
 			newJSONFlag(),
-		},
+		),
 		Action: runBenchSynthetic,
 	}
 }

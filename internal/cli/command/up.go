@@ -50,7 +50,7 @@ func newUpCommand() *cli.Command {
 	return &cli.Command{
 		Name: "up", Category: categoryNetwork, Usage: "run a whole network, each node in its own process",
 		Description: "Flags override --topology. Without either, a data directory resumes with the topology that it last ran.",
-		Flags: append(flags,
+		Flags: append(append(flags, newNetworkArchiveFlags()...),
 			&cli.StringFlag{Name: "topology", Usage: "YAML `FILE` that describes the network"},
 			&cli.StringSliceFlag{Name: "machines", Usage: "comma-separated `ADDRESSES` of all machines, in the same order on each"},
 			&cli.StringFlag{Name: "machine", Usage: "this machine's `ADDRESS` in --machines; without it, only wait for the network and write cluster.json"},
@@ -84,13 +84,25 @@ func planNetwork(command *cli.Command) (*cluster.Plan, error) {
 	return cluster.NewPlan(topology, options)
 }
 
-// getClusterOptions reads --data-dir, --secret-file and --machines, and checks --machine against the last.
+// getClusterOptions reads --data-dir, --secret-file, the archive and --machines, and checks --machine against the last.
 func getClusterOptions(command *cli.Command) (cluster.Options, error) {
 	machines := command.StringSlice("machines")
 	if machine := command.String("machine"); machine != "" && !slices.Contains(machines, machine) {
 		return cluster.Options{}, newUsageError("--machine %q is not in --machines", machine)
 	}
-	return cluster.Options{DataDir: command.String("data-dir"), Machines: machines, Machine: command.String("machine"), SecretFile: command.String("secret-file")}, nil
+	return cluster.Options{
+		DataDir: command.String("data-dir"), Machines: machines, Machine: command.String("machine"), SecretFile: command.String("secret-file"),
+		Archive: cluster.ArchiveOptions{URL: command.String("archive"), KeyFile: command.String("archive-key-file"), IsDisabled: command.Bool("no-archive")},
+	}, nil
+}
+
+// newNetworkArchiveFlags returns the archive's flags for a command that starts a whole network.
+func newNetworkArchiveFlags() []cli.Flag {
+	return []cli.Flag{
+		&cli.StringFlag{Name: "archive", Usage: "`URL` of the archive of all nodes (default: a directory in --data-dir)"},
+		&cli.StringFlag{Name: "archive-key-file", Usage: "`FILE` with the archive's key (default: derived from the network's secret)"},
+		&cli.BoolFlag{Name: "no-archive", Usage: "run the nodes without an archive"},
+	}
 }
 
 func runUp(ctx context.Context, command *cli.Command) error {

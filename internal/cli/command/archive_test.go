@@ -1,0 +1,38 @@
+package command
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestPublicServiceMustChooseAnArchive(t *testing.T) {
+	shell, shortKey := userShell{t, t.TempDir()}, filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(shortKey, []byte("only twenty letters."), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	directory := func(flags ...string) []string {
+		return append([]string{"directory", "--data-dir", t.TempDir(), "--public-url", "https://plc.test"}, flags...)
+	}
+	shell.expect(exitUsage, "needs --archive URL and --archive-key-file", directory()...)
+	shell.expect(exitUsage, "--no-archive excludes", directory("--no-archive", "--archive", "file:///archive")...)
+	shell.expect(exitUsage, "requires --archive-key-file", directory("--archive", "file:///archive")...)
+	shell.expect(exitUsage, "absolute path", directory("--archive", "file://archive")...)
+	shell.expect(exitFailure, "at least 32", directory("--archive", "file:///archive", "--archive-key-file", shortKey)...)
+}
+
+func TestMisspelledVariableIsRefused(t *testing.T) {
+	for variable, expected := range map[string]string{
+		"MUMBLE_PUBLIC_ULR": "MUMBLE_PUBLIC_URL", "MUMBLE_RELEY": "MUMBLE_RELAY", "MUMBLE_RELYA": "MUMBLE_RELAY",
+		"MUMBLE_ARCHIVE_URL": "MUMBLE_ARCHIVE", "MUMBLE_ARCHIVE_KEY": "MUMBLE_ARCHIVE_KEY_FILE", "MUMBLE_public_url": "MUMBLE_PUBLIC_URL",
+	} {
+		t.Run(variable, func(t *testing.T) {
+			t.Setenv(variable, "value")
+			userShell{t, t.TempDir()}.expect(exitUsage, "the most similar is "+expected, "directory", "--data-dir", t.TempDir(), "--log-level", "invalid")
+		})
+	}
+	for _, variable := range []string{"MUMBLE_PORT", "MUMBLE_HOST_SERVICE_PORT", "MUMBLE_PASSWORD"} {
+		t.Setenv(variable, "value")
+	}
+	userShell{t, t.TempDir()}.expect(exitUsage, "--log-level", "relay", "--data-dir", t.TempDir(), "--directory", "localhost:1", "--log-level", "invalid")
+}
