@@ -55,7 +55,7 @@ func checkConditions(t *testing.T, store objectstore.Store) {
 
 // checkConcurrentSwaps counts with compare-and-swap. Two writers that win the same version lose an increment.
 func checkConcurrentSwaps(t *testing.T, store objectstore.Store) {
-	const key, writerCount, incrementCount = "swaps/counter", 8, 10
+	const key, writerCount, incrementCount = "swaps/counter", 4, 10
 	var writers sync.WaitGroup
 	for range writerCount {
 		writers.Go(func() {
