@@ -3,8 +3,9 @@
 // Signatures of concurrent requests are verified in batches, and the state machine
 // applies the ordering rules one operation at a time. Every read is
 // linearizable, which the identity barrier of relays and views depends on.
-// The log is a Merkle tree with signed checkpoints, so the directory can take
-// lost entries back from the copies that relays keep.
+// An operation is applied only once it is archived, so a restore loses none that
+// anyone has seen. The log is a Merkle tree with signed checkpoints, so without
+// an archive the directory can take lost entries back from the relays' copies.
 package directory
 
 import (
@@ -68,7 +69,8 @@ type Directory struct {
 
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
-	config.Replication.Migrations = []replication.Migration{buildTree}
+	config.Replication.Migrations = []replication.Migration{buildTree, nil} // The second step starts the archive.
+	config.Replication.ArchivesLog = true
 	return openMember(node, config)
 }
 

@@ -40,7 +40,7 @@ func (d *Directory) generateKey(ctx context.Context) error {
 	if err := d.ConfirmCurrent(ctx); err != nil {
 		return err
 	}
-	return d.propose(ctx, &command{KeySeed: plc.GenerateCheckpointSeed()})
+	return d.proposeUntilArchived(ctx, &command{KeySeed: plc.GenerateCheckpointSeed()})
 }
 
 // watchRelayKeys lets a member that does not lead report a key conflict too.
@@ -53,6 +53,9 @@ func (d *Directory) watchRelayKeys(ctx context.Context) error {
 
 // waitWhileRelayHasKey keeps a directory that has lost its key from starting a second log.
 func (d *Directory) waitWhileRelayHasKey(ctx context.Context, requiresAnswers bool) error {
+	if d.node.IsNewService {
+		return nil
+	}
 	var checks errgroup.Group
 	for _, url := range d.config.RelayURLs {
 		checks.Go(func() error {
@@ -75,7 +78,7 @@ func (d *Directory) waitUntilRelayLacksKey(ctx context.Context, url string, requ
 		case key != "":
 			requiresAnswer = true
 			conflict := fmt.Sprintf("the relay %s has a signed log, but this directory has no key; restore a backup that has it, or start with "+
-				"--rebuild-key-file; for a new network, empty that relay's data directory", url)
+				"--rebuild-key-file; for a new network, empty that relay's data directory, or pass --new-service", url)
 			d.recovery.keyConflict.Store(&conflict)
 			sleep(ctx, copyRetryDelay)
 		case err == nil || !requiresAnswer || keepsNoCopy(err):

@@ -18,8 +18,8 @@ import (
 	"mumble.social/mumble/internal/storage/replication"
 )
 
-// A directory whose state may be old answers nothing until its leader has read every registered copy of the log to
-// its end. That is the same after a restore, an old disk or a rebuild, for one member or for a group.
+// A directory whose state may be old, and which its archive has not completed, answers nothing until its leader has
+// read every registered copy of the log to its end. That is the same after a restore, an old disk or a rebuild.
 // Only a directory that merely cannot prove its disks current, as after a reboot, gives up on self-registered copies.
 
 const (
@@ -146,12 +146,15 @@ func (d *Directory) establishState(ctx context.Context) error {
 		if d.config.RebuildKey == nil {
 			return d.generateKey(ctx)
 		}
-		if err := d.propose(ctx, &command{KeySeed: d.config.RebuildKey.Seed, StartsRebuild: true}); err != nil {
+		if err := d.proposeUntilArchived(ctx, &command{KeySeed: d.config.RebuildKey.Seed, StartsRebuild: true}); err != nil {
 			return err
 		}
 	}
 	if d.isCurrent() {
 		return nil
+	}
+	if d.hasWholeLog(ctx) {
+		return d.ConfirmCurrent(ctx)
 	}
 	if err := d.catchUp(ctx); err != nil {
 		return err
@@ -160,6 +163,18 @@ func (d *Directory) establishState(ctx context.Context) error {
 		return err
 	}
 	return d.ConfirmCurrent(ctx)
+}
+
+// hasWholeLog reports whether the archive has restored every entry that the directory ever served. Silent relays are
+// not waited for. One that answers can still show that the archive itself is an old copy.
+func (d *Directory) hasWholeLog(ctx context.Context) bool {
+	restoration := d.GetRestoration()
+	if d.Continuity() != replication.StateRestored || !restoration.IsFromArchive || restoration.IsPointInTime || d.machine.isRebuilding.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryQuietPeriod)
+	defer cancel()
+	return !d.hasLongerCopy(ctx)
 }
 
 // catchUp returns once every copy has been read to its end, has been removed, or has exceeded Config.RegisteredCopyTimeout.

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
 
@@ -159,12 +160,33 @@ func (d *Directory) findSigner(ctx context.Context, chain plc.Chain, did ids.DID
 	return signer, err
 }
 
-func (d *Directory) propose(ctx context.Context, proposed *command) error {
+// startCommand proposes a command, which is applied once it is archived unless a restored directory can do without it.
+func (d *Directory) startCommand(proposed *command) (*replication.Proposal, error) {
 	encoded, err := json.Marshal(proposed)
+	if err != nil {
+		return nil, err
+	}
+	if proposed.Witnessed != nil || proposed.EndsRebuild {
+		return d.Propose(encoded, proposed), nil
+	}
+	return d.ProposeArchived(encoded, proposed), nil
+}
+
+func (d *Directory) propose(ctx context.Context, proposed *command) error {
+	proposal, err := d.startCommand(proposed)
 	if err != nil {
 		return err
 	}
-	return waitForCommand(ctx, d.Propose(encoded, proposed))
+	return waitForCommand(ctx, proposal)
+}
+
+// proposeUntilArchived is propose for a command of the leader's own, which waits out an outage of the archive.
+func (d *Directory) proposeUntilArchived(ctx context.Context, proposed *command) error {
+	err := d.propose(ctx, proposed)
+	for errors.Is(err, replication.ErrArchiveUnavailable) && sleep(ctx, copyRetryDelay) {
+		err = d.propose(ctx, proposed)
+	}
+	return err
 }
 
 // waitForCommand returns the error that rejects a command, or the failure of its proposal.

@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
+	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/storage/replication"
@@ -16,11 +18,11 @@ const maxEntriesPerMillisecond = 64
 
 // timestampOrder assigns the timestamps of this leader's submissions, in the order of the log.
 type timestampOrder struct {
-	mutex        sync.Mutex
-	leadCtx      context.Context // Nil before the first leadership.
-	minMs        int64           // No later submission gets a lower timestamp.
-	sharedCount  int             // Submissions that got minMs.
-	lastProposal *replication.Proposal
+	mutex       sync.Mutex
+	leadCtx     context.Context         // Nil before the first leadership.
+	minMs       int64                   // No later submission gets a lower timestamp.
+	sharedCount int                     // Submissions that got minMs.
+	pending     []*replication.Proposal // Every submission of this leadership that may still be applied.
 }
 
 // raiseMinimum requires mutex.
@@ -39,7 +41,7 @@ func (d *Directory) startTimestamps(leadCtx context.Context) error {
 	order := &d.timestamps
 	order.mutex.Lock()
 	defer order.mutex.Unlock()
-	order.leadCtx, order.minMs, order.sharedCount, order.lastProposal = leadCtx, head.CreatedAtMs+1, 0, nil
+	order.leadCtx, order.minMs, order.sharedCount, order.pending = leadCtx, head.CreatedAtMs+1, 0, nil
 	return nil
 }
 
@@ -57,18 +59,18 @@ func (d *Directory) updateTimestamps(update func(*timestampOrder) error) error {
 // proposeSubmission raises the timestamp of proposed to an open millisecond.
 func (d *Directory) proposeSubmission(ctx context.Context, proposed submission) error {
 	var proposal *replication.Proposal
-	err := d.updateTimestamps(func(order *timestampOrder) error {
+	err := d.updateTimestamps(func(order *timestampOrder) (err error) {
 		order.raiseMinimum(proposed.ReceivedAtMs)
 		if order.sharedCount == maxEntriesPerMillisecond {
 			order.raiseMinimum(order.minMs + 1)
 		}
 		order.sharedCount++
 		proposed.ReceivedAtMs = order.minMs
-		local := &command{submission: proposed}
-		encoded, err := json.Marshal(local)
-		if err == nil {
-			proposal = d.Propose(encoded, local)
-			order.lastProposal = proposal
+		for len(order.pending) > 0 && isResolved(order.pending[0]) {
+			order.pending = order.pending[1:]
+		}
+		if proposal, err = d.startCommand(&command{submission: proposed}); err == nil {
+			order.pending = append(order.pending, proposal)
 		}
 		return err
 	})
@@ -78,10 +80,19 @@ func (d *Directory) proposeSubmission(ctx context.Context, proposed submission) 
 	return waitForCommand(ctx, proposal)
 }
 
+func isResolved(proposal *replication.Proposal) bool {
+	select {
+	case <-proposal.Done():
+		return true
+	default:
+		return false
+	}
+}
+
 // closeMillisecond returns the timestamp of the last entry, once every entry that can share it has been applied.
 func (d *Directory) closeMillisecond(ctx context.Context) (closedMs int64, err error) {
 	var head logHead
-	var lastProposal *replication.Proposal
+	var pending []*replication.Proposal
 	if err := d.readLatest(ctx, func(current state) (err error) {
 		head, err = current.getHead()
 		return err
@@ -90,12 +101,13 @@ func (d *Directory) closeMillisecond(ctx context.Context) (closedMs int64, err e
 	}
 	err = d.updateTimestamps(func(order *timestampOrder) error {
 		order.raiseMinimum(head.CreatedAtMs + 1)
-		lastProposal = order.lastProposal
+		pending = slices.Clone(order.pending)
 		return nil
 	})
-	if err == nil && lastProposal != nil {
-		if _, err = lastProposal.Wait(ctx); err != nil && ctx.Err() == nil {
-			err = replication.ErrNotLeader
+	for _, proposal := range pending {
+		// A submission that the archive did not take is never applied.
+		if _, err := proposal.Wait(ctx); err != nil && !errors.Is(err, replication.ErrArchiveUnavailable) {
+			return 0, cmp.Or[error](ctx.Err(), replication.ErrNotLeader)
 		}
 	}
 	return head.CreatedAtMs, err
