@@ -236,6 +236,7 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 		case !in.hasPassedBarrier:
 			return
 		case !g.deliver(in, now):
+			g.flushEffects(entry, now) // A new epoch has replaced the step, and perhaps the host, that the entry is queued for.
 			g.queueVerification(in)
 			return
 		}
