@@ -49,7 +49,7 @@ func (l *mirrorLag) measureWait(wait func()) {
 	l.lastDuration, l.probedAt = time.Since(startedAt), time.Time{}
 }
 
-// probeLag runs until ctx ends. It leaves an unreachable relay to Ready.
+// probeLag runs until ctx ends.
 func (m *Mirror) probeLag(ctx context.Context) error {
 	for {
 		select {
@@ -60,8 +60,8 @@ func (m *Mirror) probeLag(ctx context.Context) error {
 		startedAt := time.Now()
 		if lastSeq, err := m.fetchRelaySeq(ctx); err == nil {
 			m.lag.measureWait(func() { _ = m.log.WaitForEvent(ctx, lastSeq-1) }) // expireEvents reports a failure of the log.
-		} else if m.window.Load() != nil {
-			m.lag.markPending(startedAt) // A congested link delays the handshake as well as the stream.
+		} else {
+			m.lag.markPending(startedAt) // The relay may have published anything since, or lack what hosts have.
 		}
 	}
 }

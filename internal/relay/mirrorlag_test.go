@@ -63,3 +63,7 @@ func checkMirrorStaleness(t *testing.T, isDropped func(*http.Request) bool) {
 		})
 	}
 }
+
+func TestMirrorWithoutItsRelayReportsStaleness(t *testing.T) {
+	checkMirrorStaleness(t, func(*http.Request) bool { return true })
+}
