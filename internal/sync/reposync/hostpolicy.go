@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 )
 
 // defaultAccountQuota admits the largest export, and after it far more than a host's write limits allow.
@@ -81,6 +83,9 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 	defer e.mu.Unlock()
 	if plainURL := "http://" + netclient.Hostname(hostURL); e.hosts.byURL[hostURL] == nil && e.hosts.byURL[plainURL] != nil {
 		hostURL = plainURL
+	}
+	if err := hostpolicy.CheckTarget(update.Hostname, hostURL, maps.Keys(e.hosts.byURL)); err != nil {
+		return HostPolicy{}, err
 	}
 	policy := e.hosts.getPolicy(hostURL)
 	if update.Banned != nil {

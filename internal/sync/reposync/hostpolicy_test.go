@@ -69,7 +69,7 @@ func TestQuotaDelaysContentButNotATakedown(t *testing.T) {
 
 func TestInvalidHostUpdateIsRefused(t *testing.T) {
 	n, account := startWithAccount(t)
-	for _, update := range []HostUpdate{{Hostname: "no host"}, {Hostname: account.host.url, Banned: new(true), HostQuota: &ByteQuota{BurstBytes: 1}}} {
+	for _, update := range []HostUpdate{{Hostname: "no host"}, {Hostname: "*.club.test", Banned: new(true)}, {Hostname: account.host.url, Banned: new(true), HostQuota: &ByteQuota{BurstBytes: 1}}} {
 		if _, err := n.engine().UpdateHost(t.Context(), update); !xrpc.HasErrorName(err, "InvalidRequest") {
 			t.Errorf("UpdateHost(%+v) error = %v, expected InvalidRequest", update, err)
 		}
