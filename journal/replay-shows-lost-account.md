@@ -1,5 +1,7 @@
 # A replay showed an account that its host no longer had
 
+Partly superseded by [new-accounts-wait-for-their-host.md](new-accounts-wait-for-their-host.md).
+
 **Found by** an independent, model-run test of identities. It was a gap in [lost-account-stays-visible.md](lost-account-stays-visible.md).
 
 **Symptom.** A host had lost or deleted an account before a view first listed it. When a relay replayed that account's first commits, the

@@ -44,9 +44,6 @@ type headAudit struct {
 	listings        map[*host]accountSet // Complete ones that wait for a scan. core.mu guards it.
 	listingsWake    signal
 	listingRequests *scheduler.Budget
-	// unlistedAccounts has, by host URL, the time at which each new account was stored on a relay's word, until the host
-	// lists it. core.mu guards it.
-	unlistedAccounts map[string]map[ids.DID]time.Time
 }
 
 // auditState is the progress of one host's head audit.
@@ -227,7 +224,6 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 				return time.Time{}, err
 			}
 			a.cursor = page.Cursor
-			a.noteListed(page.Repos)
 		}
 		if a.hasMore = page.More; !page.More {
 			if a.isCompleteListing {
@@ -238,7 +234,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 				a.isCompleteListing, a.listed = false, nil
 			}
 			e.withLock(func() { a.host.audit.completedAt = listedAt })
-			return listedAt.Add(e.config.AuditInterval), a.checkUnlisted(listedAt)
+			return listedAt.Add(e.config.AuditInterval), nil
 		}
 	}
 }
@@ -288,7 +284,7 @@ func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt
 		a.cursor, a.storedCursor = "", ""
 	}
 	e.withLock(func() { a.host.audit.completedAt = listedAt })
-	return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), a.checkUnlisted(listedAt)
+	return time.Now().Add(max(minSweepIntervals*e.config.AuditInterval, time.Since(listedAt))), nil
 }
 
 // requestPage calls list once the host's class has a request to spare.
@@ -342,7 +338,6 @@ func (a *auditor) sweepHost(ctx context.Context, refusal error) error {
 		if err := a.comparePage(ctx, heads, !isLast); err != nil {
 			return err
 		}
-		a.noteListed(heads)
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {
 			a.noteComparison(a.sweptAt, sweepStorageInterval) // Until now, the streams could deliver its new accounts.
 			a.finishListed(a.swept, false)

@@ -30,7 +30,10 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 		return err
 	}
 	var span *cursorSpan
-	e.withLock(func() { span, h.audit.progressAt = h.audit.cursor.openSpan(a.storedCursor), time.Now() })
+	e.withLock(func() {
+		span, h.audit.progressAt = h.audit.cursor.openSpan(a.storedCursor), time.Now()
+		span.openedAt = h.audit.completedAt
+	})
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
 		differing[i] = auditedHead{Head: head, missing: e.audit.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
@@ -206,6 +209,9 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 		}
 		if claim := span.newReceipt(); !a.awaitDeferred(entry, &heads[i].Head, claim, now) {
 			a.noteUndelivered(entry, &heads[i], now)
+			if createdAt := heads[i].missing.createdAt; entry.schedule.behindSince.IsZero() || createdAt.Before(entry.schedule.behindSince) {
+				entry.schedule.behindSince = selectLatest(e.startedAt, createdAt)
+			}
 			if a.isAfterReset && a.differs(&entry.head, &heads[i].Head) {
 				entry.requestCheck(now, false) // It records a rollback.
 			}

@@ -17,7 +17,6 @@ const (
 	auditPrefix        = "c/"        // + URL: cursor of listChangedRepos, after a complete listing has been compared.
 	webPrefix          = "w/"        // + DID: the identity of a stored did:web account, as JSON.
 	unresolvedPrefix   = "n/"        // + DID: decimal HostID of a host that listed it while its identity was unavailable.
-	unlistedPrefix     = "u/"        // + DID: URL of the host that has yet to list an account whose first commit came from a relay.
 	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
 	comparedPrefix     = "k/"        // + URL: a confirmationState.comparedAt, in decimal Unix microseconds.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
@@ -25,6 +24,9 @@ const (
 	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.
 	arrivalPrefix      = "m/"        // + DID: decimal HostID of the host that it has moved to beyond the account limit.
 	evidencePrefix     = "e/"        // + DID: the latest Evidence, as JSON.
+
+	// legacyUnlistedPrefix + DID marks an account that an earlier release has stored before its host had reported it.
+	legacyUnlistedPrefix = "u/"
 )
 
 func formatMarkerKey(hostID HostID, did ids.DID) string {
@@ -90,7 +92,8 @@ type cursorSpan struct {
 	value           string // The cursor after its last input.
 	unfinishedCount int
 	inputBytes      int // Its part of source.inputBytes.
-	// For a stream, when the inputs arrived and the barrier that started then.
+	// For a stream, when the inputs arrived and the barrier that started then. For a listing, openedAt is the
+	// start of the previous one, so its heads have changed since.
 	openedAt         time.Time
 	ticket           barrierTicket
 	hasPassedBarrier bool

@@ -101,7 +101,7 @@ func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
 		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
 		e.spawn(e.audit.auditGateway.Run)
 	}
-	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load(), e.unresolved.load(), e.audit.loadUnlisted(), e.ingestion.loadInitialSeqs()); err != nil {
+	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load(), e.unresolved.load(), e.ingestion.loadInitialSeqs()); err != nil {
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {
@@ -159,6 +159,7 @@ func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directoryS
 	e.spawn(e.ingestion.runWatermarkSampling)
 	e.spawn(e.audit.runWithholdingChecks)
 	e.spawn(e.audit.runOmissionScans)
+	e.spawn(e.audit.checkLegacyAccounts)
 	e.spawn(e.repairs.runPrioritizer)
 	e.spawn(e.repairs.runRouteDiscovery)
 	e.spawn(e.readiness.run)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/testing/knownissue"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
 )
 
 func TestHostThatIsListedButFailsRepairsIsStale(t *testing.T) {
@@ -55,26 +55,26 @@ func TestStalenessIncludesRepairsThatWaitForAWorkingHost(t *testing.T) {
 	n.waitUntilIdle()
 	e := n.engine()
 	for state, isStale := range map[SyncState]bool{Synchronized: true, AwaitingHost: false} {
-		entry := &repoEntry{schedule: scheduleEntry{startedAt: time.Now().Add(-time.Minute), dueAt: time.Now().Add(time.Hour), isUntried: true}}
+		entry := &repoEntry{schedule: scheduleEntry{startedAt: time.Now().Add(-time.Minute), behindSince: time.Now().Add(-time.Minute), dueAt: time.Now().Add(time.Hour), isUntried: true}}
 		entry.head.State, entry.repair.target = state, new(signedCommit)
 		var h *host
 		e.withLock(func() {
 			h = e.hosts.byURL[account.host.url]
 			h.untriedCount++
-			h.queues[0][laneDownload].Push(entry)
+			h.queues[priorityRepair][laneDownload].Push(entry)
 		})
 		if age := e.measureFailingHosts()[h.url]; age >= time.Minute != isStale {
 			t.Errorf("staleness = %v in state %v, expected the repair's age: %t", age, state, isStale)
 		}
 		e.withLock(func() {
 			h.untriedCount--
-			h.queues[0][laneDownload].Pop()
+			h.queues[priorityRepair][laneDownload].Pop()
 		})
 	}
 }
 
 // The stream omits a commit, and its fetch fails: with status 500 for one account, or with 502 for the whole host.
-func TestKnownIssueStalenessUnderstatesFailingFetches(t *testing.T) {
+func TestStalenessOfAFailingFetchCountsFromTheMissingCommit(t *testing.T) {
 	for _, status := range []int{http.StatusInternalServerError, http.StatusBadGateway} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
 			n, account := startWithAccount(t, withoutAudit)
@@ -89,11 +89,34 @@ func TestKnownIssueStalenessUnderstatesFailingFetches(t *testing.T) {
 			time.Sleep(time.Second) // Until a listing reveals the commit.
 			_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
 			n.waitForRejections(reasonHostFailure, 3)
-			var violation error
 			if age, lag := e.measureFailingHosts()[h.url], time.Since(committedAt); age < lag-time.Second/2 {
-				violation = fmt.Errorf("staleness = %v, expected about %v", age, lag)
+				t.Errorf("staleness = %v, expected about %v", age, lag)
 			}
-			knownissue.ExpectFailure(t, violation)
+		})
+	}
+}
+
+func TestRevisionsThatAreNotTimesCauseNoStaleness(t *testing.T) {
+	for name, origin := range map[string]time.Time{"counter": time.Unix(1, 0), "clock a day early": time.Now().Add(-24 * time.Hour)} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			id := n.directory.CreateAccount("counter.test", n.hosts[0].url)
+			account := &testAccount{n.hosts[0].addRepo(repotest.New(id.DID, id.SigningKey)), id}
+			account.Now = func() time.Time { return origin }
+			account.commit(newPost())
+			n.start()
+			for range 3 {
+				n.publish(account.commit(newPost()))
+				n.waitUntilSynchronized(account)
+				if staleness := n.engine().GetStaleness(); staleness.Age > time.Minute {
+					t.Fatalf("staleness = %+v, expected none", staleness)
+				}
+				for _, status := range n.engine().ListSources() {
+					if status.LagMs > time.Minute.Milliseconds() {
+						t.Fatalf("source=%s has lagMs=%d, expected none", status.URL, status.LagMs)
+					}
+				}
+			}
 		})
 	}
 }

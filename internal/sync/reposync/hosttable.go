@@ -26,11 +26,11 @@ type host struct {
 	source *source            // Nil in a view.
 	remove context.CancelFunc // Ends its goroutines.
 
-	unbannedAt time.Time
-	isUnused   bool // No identity names it any longer, so it is not audited.
-	isStandard bool // It does not serve the extensions.
-	// queues[1] is for urgent repairs: accounts that are withheld, or that a reader waits for.
-	queues        [2][laneCount]repairQueue
+	unbannedAt    time.Time
+	isUnused      bool // No identity names it any longer, so it is not audited.
+	isStandard    bool // It does not serve the extensions.
+	queues        [priorityCount][laneCount]repairQueue
+	rateLimit     rateLimit
 	repairCount   int // Entries whose schedule names this host.
 	untriedCount  int // Those of them that are required and that readiness waits for.
 	requestCount  int
@@ -47,7 +47,8 @@ type host struct {
 
 	// failedRepairs holds the entries whose required repair has failed and is being retried.
 	failedRepairs map[*repoEntry]struct{}
-	accountCount  int64 // In the directory.
+	oldestFailure *repoEntry // Caches findOldestFailure.
+	accountCount  int64      // In the directory.
 
 	routes       []*memberRoute
 	audit        auditState

@@ -344,9 +344,9 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 		commit := result.commit
 		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
 		commit.mayBeOutdated = !entry.head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.rev)
-		isNew := !entry.head.Exists()
-		if entry.observeCommit(commit, g.mayHold(commit), now); isNew && entry.head.Exists() && !commit.fromHost && h != nil {
-			g.audit.expectListing(h, entry, now)
+		entry.observeCommit(commit, g.mayHold(commit), now)
+		if h != nil && entry.awaitsAccountConfirmation() && (h.audit.isFailing(now) || h.retryAt.After(now)) {
+			entry.repair.required = true // A marker frees the stream's cursor, which must not wait for this host.
 		}
 	}
 	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {

@@ -26,7 +26,7 @@ func TestHangingDocumentsDelayNoCheckOfTheirHostsOtherAccounts(t *testing.T) {
 				entry.requestCheck(now, true)
 				h := e.hosts.byURL[account.host.url]
 				for request := range h.requests {
-					if queue := &h.queues[0][laneUnresolvedHeads]; request.lane == laneWebHeads && request.queue == queue {
+					if queue := &h.queues[priorityRepair][laneUnresolvedHeads]; request.lane == laneWebHeads && request.queue == queue {
 						queue.requestCount, err = queue.requestCount+laneLimits[laneUnresolvedHeads].requestCount, nil // Others hold every slot.
 					}
 				}

@@ -211,6 +211,10 @@ func (m *repoMachine) observeGap(commit *provenCommit, now time.Time) {
 	case m.head.State == AwaitingHost && m.repair.target == nil:
 		m.repair.retryAt = time.Time{} // The commit shows that the new host has become active.
 		m.requestCheck(now, true)
+	case m.awaitsAccountConfirmation():
+		if m.repair.inFlight == stepNone { // Nothing is missing, so this is no gap.
+			m.requestCheck(now, false)
+		}
 	case needsHost:
 		m.repair.openGap(commit.rev, now)
 	default:
@@ -283,12 +287,23 @@ func (m *repoMachine) isStatusKnown(commit *provenCommit) bool {
 	return m.storesRecords && m.head.Status != StatusDeleted && commit.rev <= m.statusRev
 }
 
-// canStartWith reports whether commit can be the first that is stored.
+// canStartWith reports whether commit can be the first that is stored. Anyone can name any host in the directory, so a
+// relay's copy also needs that host to have reported the account.
 func (m *repoMachine) canStartWith(commit *provenCommit) bool {
 	if !m.storesRecords {
 		return commit.fromHost
 	}
+	return m.isInitialCommit(commit) && (commit.fromHost || m.head.Exists() || m.repair.target != nil)
+}
+
+// isInitialCommit reports whether commit starts the history of the current epoch's repository.
+func (m *repoMachine) isInitialCommit(commit *provenCommit) bool {
 	return commit.prevData == mst.EmptyRoot && (commit.fromHost || !m.identity.Rotated && !commit.mayBeOutdated)
+}
+
+// awaitsAccountConfirmation reports whether the held commits of a new account lack only its host's report that it exists.
+func (m *repoMachine) awaitsAccountConfirmation() bool {
+	return m.storesRecords && !m.head.Exists() && m.repair.target == nil && len(m.held) > 0 && m.isInitialCommit(m.held[0])
 }
 
 // hasWrongRoot reports whether commit follows the head by its signed chain, while its operations

@@ -40,6 +40,7 @@ func (m *repoMachine) observeRevHint(rev ids.TID, now time.Time) {
 
 // observeStatusHint takes an unverified claim about the account's status.
 func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
+	m.suspectStatus(status)
 	// A host also announces an arriving account as deactivated. A view's hints come from relays, which can forge them.
 	if !m.storesRecords && status == StatusActive {
 		m.isActivated = true
@@ -50,6 +51,11 @@ func (m *repoMachine) observeStatusHint(status AccountStatus, now time.Time) {
 	case status != m.head.Status || m.repair.inFlight != stepNone || m.repair.target != nil:
 		m.requestCheck(now, status == StatusDeleted && m.head.Commit.Defined()) // A standard host's listing cannot repeat a deletion.
 	}
+}
+
+// suspectStatus raises the priority of the next check if status differs from the stored one.
+func (m *repoMachine) suspectStatus(status AccountStatus) {
+	m.repair.isStatusSuspected = m.repair.isStatusSuspected || m.head.Exists() && status != m.head.Status
 }
 
 // observeIdentityHint takes an #identity event. The directory has no entry for a change in what the
@@ -81,6 +87,7 @@ func differsFromListing(head *Head, status AccountStatus, rev ids.TID, commitCID
 
 // observeListing takes a head that the current host listed at least a grace period ago.
 func (m *repoMachine) observeListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
+	m.suspectStatus(status)
 	switch {
 	case status != StatusActive && m.repair.target != nil:
 		m.repair.finishTarget() // Reaching it would store the account as active.
@@ -164,6 +171,7 @@ func (m *repoMachine) failStep(ticket repairTicket, now time.Time) {
 	repair.inFlight, repair.target, repair.fetchStep = stepNone, nil, stepNone
 	repair.retryAt = now.Add(computeRetryDelay(repair.attempts, maxRetryDelay))
 	repair.attempts++
+	repair.required = repair.required || m.awaitsAccountConfirmation() // A marker frees the cursors of the held commits.
 	if repair.required || repair.attempts < maxHintAttempts {
 		m.requestCheck(now, false)
 	}
@@ -171,9 +179,12 @@ func (m *repoMachine) failStep(ticket repairTicket, now time.Time) {
 }
 
 // repeatStep makes the step of ticket due again, without counting a failure.
-func (m *repoMachine) repeatStep(ticket repairTicket) {
-	if m.isCurrent(ticket) {
-		m.repair.inFlight = stepNone
+func (m *repoMachine) repeatStep(ticket repairTicket, now time.Time) {
+	if !m.isCurrent(ticket) {
+		return
+	}
+	if m.repair.inFlight = stepNone; ticket.step == stepHead {
+		m.requestCheck(now, m.awaitsAccountConfirmation())
 	}
 }
 
@@ -202,6 +213,7 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 		return
 	}
 	m.repair.inFlight, m.repair.retryAt, m.repair.isStatusDisputed = stepNone, time.Time{}, false
+	m.repair.isStatusSuspected = m.repair.isStatusSuspected && m.repair.checkRequested
 	if answer.status != StatusActive {
 		m.observeInactiveHead(ticket, answer, now)
 	}
@@ -413,7 +425,7 @@ func (m *repoMachine) settle(now time.Time) {
 		m.observeGap(m.held[len(m.held)-1], now)
 		return
 	}
-	repair.required, repair.attempts, repair.retryAt = false, 0, time.Time{}
+	repair.required, repair.isStatusSuspected, repair.attempts, repair.retryAt = false, false, 0, time.Time{}
 	if m.head.State == Repairing {
 		next := m.head
 		next.State = Synchronized
@@ -424,7 +436,7 @@ func (m *repoMachine) settle(now time.Time) {
 // suspendRepair forgets a repair that has no step in flight, to free its memory. It reports
 // whether the repair must be resumed later, with requestCheck.
 func (m *repoMachine) suspendRepair() (required bool) {
-	required = m.repair.required || m.repair.hasGap()
+	required = m.repair.required || m.repair.hasGap() || m.awaitsAccountConfirmation()
 	if m.repair.hasGap() {
 		m.setRepairing()
 	}

@@ -69,6 +69,7 @@ func newGaugeDescription(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	pendingRepairsGauge  = newGaugeDescription("pending_repairs", "Repositories with a check or a repair in memory.")
+	failedRepairsGauge   = newGaugeDescription("failed_repairs", "Repositories whose repair has failed and is being retried.")
 	inputBytesGauge      = newGaugeDescription("input_bytes", "Stream events that are not in a batch yet.")
 	heldBytesGauge       = newGaugeDescription("held_bytes", "Commits in reorder buffers.")
 	deferredGauge        = newGaugeDescription("deferred_frames", "Copies of commits that are waiting for their turn.")
@@ -84,7 +85,7 @@ type gaugeCollector struct{ engine atomic.Pointer[Engine] }
 
 // Describe implements prometheus.Collector.
 func (c *gaugeCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{pendingRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, stalenessGauge, hostStalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
+	for _, description := range []*prometheus.Desc{pendingRepairsGauge, failedRepairsGauge, inputBytesGauge, heldBytesGauge, deferredGauge, stalenessGauge, hostStalenessGauge, sourceLagGauge, sourceConnectedGauge, sourceDemotedGauge} {
 		descriptions <- description
 	}
 }
@@ -98,10 +99,10 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 	report := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	var repairCount, inputBytes, heldBytes, deferredCount int
+	var repairCount, failedCount, inputBytes, heldBytes, deferredCount int
 	e.withLock(func() {
 		for _, h := range e.hosts.byURL {
-			repairCount += h.repairCount
+			repairCount, failedCount = repairCount+h.repairCount, failedCount+len(h.failedRepairs)
 		}
 		inputBytes, deferredCount = e.spool.restored.inputBytes, e.spool.restored.deferredCount
 		for _, src := range e.ingestion.sources {
@@ -116,6 +117,7 @@ func (c *gaugeCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	report(deferredGauge, float64(deferredCount))
 	report(pendingRepairsGauge, float64(repairCount))
+	report(failedRepairsGauge, float64(failedCount))
 	report(inputBytesGauge, float64(inputBytes))
 	report(heldBytesGauge, float64(heldBytes))
 	toNumber := map[bool]float64{true: 1}

@@ -59,7 +59,8 @@ func (a *auditor) finishListed(listed accountSet, isPartial bool) {
 		// The count may lack the latest sign-ups, so it spares only a listing that will be repeated.
 		if state.hasPartialSweep = isPartial; isPartial || int64(len(listed)) != a.host.accountCount || !a.host.isStandard || a.host.confirmation.isStale {
 			audit.listings[a.host], state.hasOmissions = listed, state.hasOmissions || !state.isComplete
-			state.heldSpans = append(state.heldSpans, state.cursor.openSpan(a.storedCursor))
+			span := state.cursor.openSpan(a.storedCursor)
+			span.openedAt, state.heldSpans = state.completedAt, append(state.heldSpans, span)
 			audit.listingsWake.notify()
 		} else {
 			state.checkedOmissions = nil
@@ -164,69 +165,20 @@ func (u *headAudit) noteOmission(entry *repoEntry) bool {
 	return !isChecked
 }
 
-// expectListing is for an account whose first commit only a relay has delivered. Anyone can name any host in the directory,
-// and a listing of changes does not reveal that the host lacks it. core.mu is held, and the commit is not queued yet.
-func (u *headAudit) expectListing(h *host, entry *repoEntry, now time.Time) {
-	u.addUnlisted(h.url, entry.did, now)
-	u.output.queueCheckpoint(entry, CheckpointEntry{unlistedPrefix + string(entry.did), []byte(h.url)})
-}
-
-func (u *headAudit) addUnlisted(hostURL string, did ids.DID, now time.Time) {
-	if u.unlistedAccounts[hostURL] == nil {
-		u.unlistedAccounts[hostURL] = make(map[ids.DID]time.Time)
-	}
-	u.unlistedAccounts[hostURL][did] = now
-}
-
-// removeUnlisted deletes the checkpoint key after all output so far, which includes any repair marker of did.
-func (u *headAudit) removeUnlisted(hostURL string, did ids.DID) {
-	accounts := u.unlistedAccounts[hostURL]
-	if _, found := accounts[did]; !found {
-		return
-	}
-	if delete(accounts, did); len(accounts) == 0 {
-		delete(u.unlistedAccounts, hostURL) // Frees the capacity that a burst of sign-ups has left.
-	}
-	u.output.queueAfterAll(CheckpointEntry{Key: unlistedPrefix + string(did)}, nil)
-}
-
-func (u *headAudit) loadUnlisted() error {
-	u.unlistedAccounts = make(map[string]map[ids.DID]time.Time)
-	return u.scanCheckpoint(unlistedPrefix, func(name string, value []byte) error {
-		did, hostURL := ids.DID(name), string(value)
-		if u.addUnlisted(hostURL, did, time.Now()); !u.config.Slots.Contains(did.Slot()) {
-			u.removeUnlisted(hostURL, did) // A split has copied the key.
-		}
+// checkLegacyAccounts asks the hosts about the accounts that an earlier release has stored on a relay's word alone.
+func (u *headAudit) checkLegacyAccounts(context.Context) error {
+	var dids []ids.DID
+	err := u.scanCheckpoint(legacyUnlistedPrefix, func(name string, _ []byte) error {
+		dids = append(dids, ids.DID(name))
 		return nil
 	})
-}
-
-func (a *auditor) noteListed(heads []hostapi.Head) {
-	a.engine.withLock(func() {
-		for index := range heads {
-			a.engine.audit.removeUnlisted(a.host.url, heads[index].DID)
-		}
-	})
-}
-
-// checkUnlisted asks the host about the new accounts that the listing which ended with a request at listedAt should have had.
-func (a *auditor) checkUnlisted(listedAt time.Time) error {
-	e := a.engine
-	var overdue []ids.DID
-	e.withLock(func() {
-		for did, storedAt := range e.audit.unlistedAccounts[a.host.url] {
-			if listedAt.Sub(storedAt) > e.config.AuditInterval { // A gateway's page can be that old.
-				overdue = append(overdue, did)
+	err = cmp.Or(err, u.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) }))
+	if err == nil {
+		u.withLock(func() {
+			for _, did := range dids { // Each key is deleted after its repair marker is stored.
+				u.output.queueAfterAll(CheckpointEntry{Key: legacyUnlistedPrefix + string(did)}, nil)
 			}
-		}
-	})
-	err := e.updateRepos(overdue, func(_ int, entry *repoEntry, now time.Time) {
-		entry.requestCheck(now, true)
-		e.flushEffects(entry, now)
-		e.audit.removeUnlisted(a.host.url, entry.did)
-	})
-	if err != nil {
-		return sinkError{err}
+		})
 	}
-	return nil
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 )
@@ -122,33 +123,67 @@ func TestRepeatedCompleteListingWaitsForTheStreams(t *testing.T) {
 	n.expectFetches(account, 0, 0)
 }
 
-// publishForeignAccount stores an account whose identity names h, which never had it.
-func (n *testNetwork) publishForeignAccount(h *mockHost) ids.DID {
-	id := n.directory.CreateAccount("foreign.test", h.url)
-	n.publish(repotest.New(id.DID, id.SigningKey).Apply(newPost()))
-	n.waitForHead(id.DID, "the commit is stored", Head.Exists)
-	n.waitUntilConsumed()
-	return id.DID
+func TestAccountThatItsHostNeverHadIsNotStored(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, stored := startWithAccount(t, hostKind)
+		h := stored.host
+		h.update(func() { h.refuseRequest = refuseListings })
+		id := n.directory.CreateAccount("foreign.test", h.url)
+		foreign := repotest.New(id.DID, id.SigningKey)
+		n.publish(foreign.Apply(newPost()), foreign.Apply(newPost()))
+		n.waitUntilConsumed()
+		n.waitUntilIdle()
+		if changes := n.sink.getRepo(id.DID).changes; len(changes) > 0 {
+			t.Errorf("changes = %+v, expected none for an account that its host does not have", changes)
+		}
+	})
 }
 
-func TestAccountThatItsHostNeverHadIsHiddenAfterARestart(t *testing.T) {
-	n, stored := startWithAccount(t, withMaxStreamLag(time.Hour))
-	h := stored.host
-	n.waitUntilAudited(h)
-	h.update(func() { h.refuseRequest = refuseListings })
-	hosted := n.createAccount(h)
-	n.publish(hosted.log[0])
-	foreign := n.publishForeignAccount(h)
+// The host's answer names a commit that the streams deliver only later.
+func TestNewAccountIsAppliedFromTheStreamsOnceItsHostReportsIt(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, stored := startWithAccount(t, hostKind, withoutAudit, withMaxStreamLag(time.Hour))
+		account := n.createAccount(stored.host)
+		events := []*firehose.Commit{account.log[0], account.commit(newPost()), account.commit(newPost())}
+		n.publish(events[0], events[1])
+		n.waitForHead(account.DID, "the delivered commits are stored", func(head Head) bool { return head.Rev == events[1].Rev })
+		time.Sleep(2 * reorderTimeout)
+		n.publish(events[2])
+		n.waitUntilSynchronized(account)
+		n.expectAppliedInOrder(events...)
+		n.expectFetches(account, 0, 0)
+	})
+}
+
+func TestNewAccountOfAFailingHostIsUnconfirmedAndHoldsNoCursor(t *testing.T) {
+	n, stored := startWithAccount(t, withoutAudit)
+	stored.host.setDown(true)
+	account := n.createAccount(stored.host)
+	n.publish(account.log[0])
+	n.waitUntilConsumed()
+	n.waitUntilUnconfirmed(account)
+	n.expectNeverApplied(account.log[0])
 	n.stop()
-	h.update(func() { h.refuseRequest = nil })
+	stored.host.setDown(false)
 	n.start()
-	n.waitUntilHidden(foreign)
-	n.waitUntil("the checkpoint has no unlisted account", func() error {
-		if entries, _ := n.sink.ScanCheckpoint(unlistedPrefix, computePrefixEnd(unlistedPrefix), 1); len(entries) > 0 {
-			return fmt.Errorf("it has key %q", entries[0].Key)
+	n.waitUntilSynchronized(account)
+}
+
+func TestAccountThatAnEarlierReleaseStoredWithoutItsHostIsHidden(t *testing.T) {
+	n, foreign := startWithAccount(t, func(n *testNetwork) { n.config.IsSinkCurrent = true })
+	h, key := foreign.host, legacyUnlistedPrefix+string(foreign.DID)
+	n.stop()
+	h.update(func() {
+		delete(h.repos, foreign.DID)
+		h.refuseRequest = refuseListings
+	})
+	n.sink.update(func() { n.sink.checkpoint[key] = []byte(h.url) })
+	n.node.Start()
+	n.waitUntilHidden(foreign.DID)
+	n.waitUntil("the key is deleted", func() error {
+		if value, _ := n.engine().loadValue(key); value != "" {
+			return fmt.Errorf("key %q = %q", key, value)
 		}
 		return nil
 	})
-	n.waitUntilSynchronized(hosted)
-	n.expectFetches(hosted, 0, 0)
 }

@@ -121,12 +121,3 @@ func TestAbsenceOfAWebDocumentIsLookedUpAgainBeforeItIsUsed(t *testing.T) {
 		t.Errorf("hostURL = %q after %s, expected %q", lookup.hostURL, lookupRetryDelay, account.host.url)
 	}
 }
-
-func TestAccountThatItsHostNeverListsIsHidden(t *testing.T) {
-	n, stored := startWithAccount(t)
-	h := stored.host
-	n.waitUntilAudited(h)
-	id := n.directory.CreateAccount("foreign.test", h.url)
-	n.publish(repotest.New(id.DID, id.SigningKey).Apply(newPost()))
-	n.waitUntilHidden(id.DID)
-}

@@ -266,6 +266,8 @@ func (r *readiness) isAwaited(h *host, now time.Time) bool {
 		return false
 	case now.Sub(r.waitStart) > baseTime+time.Duration(h.accountCount)*readinessTimePerAccount || now.Sub(progressAt) > baseTime:
 		return false
+	case h.rateLimit.getResumeTime(priorityBackfill).Sub(now) > baseTime: // Its listings go on, but are no progress.
+		return false
 	default:
 		return audit.failedAt.IsZero() || audit.isBackfilling
 	}

@@ -56,8 +56,9 @@ func TestAccountsOfAnUnreachableHostAreUnconfirmedInAnEmptySink(t *testing.T) {
 	n.waitUntilConsumed()
 	n.expectUnconfirmed(unreachable, true)
 	created := n.createAccount(n.hosts[1])
-	n.publish(created.log[0])
-	n.waitUntilConfirmed(created)
+	n.publish(created.log[0]) // The host may never have had it.
+	n.waitUntilConsumed()
+	n.expectUnconfirmed(created, true)
 }
 
 func TestOnlyTheAccountWhoseBackfillFailsIsUnconfirmed(t *testing.T) {

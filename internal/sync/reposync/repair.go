@@ -82,7 +82,9 @@ type scheduleEntry struct {
 	index     int
 	dueAt     time.Time
 	startedAt time.Time // When the repair was first scheduled.
-	isUntried bool
+	// behindSince is a time before which the host had nothing that the entry lacks, as far as this node knows.
+	behindSince time.Time
+	isUntried   bool
 }
 
 // repairQueue is a heap of entries by due time.
@@ -122,16 +124,15 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 	schedule := &entry.schedule
 	previousHost := schedule.host
 	if previousHost == nil && !entry.repair.isActive() {
-		entry.isPrioritized = false
+		entry.isPrioritized, schedule.behindSince = false, time.Time{}
 		return nil, false
 	}
-	previousDueAt, startedAt := schedule.dueAt, cmp.Or(schedule.startedAt, now)
+	previousDueAt, startedAt, behindSince := schedule.dueAt, cmp.Or(schedule.startedAt, now), schedule.behindSince
 	unschedule(entry)
 	if !entry.repair.isActive() {
 		return nil, false
 	}
 	h := p.hosts.findHost(getHostURL(&entry.identity))
-	isUrgent := entry.isPrioritized || entry.head.State == AwaitingHost
 	step, dueAt := entry.getNextStep()
 	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= p.config.MaxHostRepairs || len(p.entries) >= maxEntries)
 	if step != stepNone && (h == nil || isFull) {
@@ -142,11 +143,12 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 	}
 	isUntried := entry.repair.attempts == 0 || !entry.head.Exists() && entry.repair.attempts < minBackfillAttempts
 	schedule.host, schedule.startedAt, schedule.isUntried = h, startedAt, entry.repair.required && isUntried
+	schedule.behindSince = cmp.Or(behindSince, selectLatest(p.startedAt, h.audit.completedAt))
 	h.repairCount++
 	if schedule.isUntried {
 		h.untriedCount++
 	} else if entry.repair.required {
-		h.failedRepairs[entry] = struct{}{}
+		h.addFailedRepair(entry)
 	}
 	if step == stepNone {
 		return nil, false
@@ -157,11 +159,7 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 		}
 	}
 	schedule.dueAt = dueAt
-	priority := 0
-	if isUrgent {
-		priority = 1
-	}
-	heap.Push(&h.queues[priority][h.selectLane(entry, step)], entry)
+	heap.Push(&h.queues[entry.getPriority()][h.selectLane(entry, step)], entry)
 	if schedule.index == 0 {
 		h.repairWake.notify()
 	}
@@ -223,7 +221,7 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 		h.hasSuspended, h.isResuming = false, true
 		p.spawn(func(ctx context.Context) error { return p.resumeRepairs(ctx, h) })
 	}
-	for priority := range h.queues {
+	for priority := range priorityCount {
 		for kind := range laneCount {
 			queue, limits := &h.queues[priority][kind], laneLimits[kind]
 			if h.isStandard && !kind.awaitsDocuments() {
@@ -231,8 +229,8 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 			}
 			for queue.Len() > 0 && queue.requestCount < limits.requestCount {
 				dueAt := queue.entries[0].schedule.dueAt
-				if priority == 0 && h.retryAt.After(dueAt) {
-					dueAt = h.retryAt
+				if priority != priorityUrgent {
+					dueAt = selectLatest(dueAt, h.retryAt, h.rateLimit.getResumeTime(priority))
 				}
 				if !dueAt.After(now) && !p.mayStartRequest(h, queue) {
 					dueAt = now.Add(inputWaitDelay)
@@ -245,7 +243,7 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 				}
 				if jobs := p.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
 					p.countRequest(h, queue, +1)
-					request := &repairRequest{engine: p.core, host: h, queue: queue, lane: kind, isUrgent: priority == 1, isStandard: h.isStandard, jobs: jobs, baseURL: h.url}
+					request := &repairRequest{engine: p.core, host: h, queue: queue, lane: kind, priority: priority, isStandard: h.isStandard, jobs: jobs, baseURL: h.url}
 					if request.route = h.findRoute(jobs[0].entry); request.route != nil {
 						request.baseURL = request.route.memberURLs[request.route.failureCount%len(request.route.memberURLs)]
 					}

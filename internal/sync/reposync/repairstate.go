@@ -38,6 +38,8 @@ type repairState struct {
 	required bool
 	// isStatusDisputed holds commits back until the next stepHead is answered, so that none overtakes it.
 	isStatusDisputed bool
+	// isStatusSuspected says that the next stepHead may reveal a change of status, such as a takedown.
+	isStatusSuspected bool
 
 	target    *signedCommit // The host's head, while it differs from ours.
 	fetchStep repairStep    // The step that follows a successful stepHead, or stepNone.

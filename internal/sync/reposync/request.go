@@ -49,7 +49,7 @@ type repairRequest struct {
 	route      *memberRoute // Set if baseURL is one of its members, not the host's URL.
 	queue      *repairQueue
 	lane       lane
-	isUrgent   bool
+	priority   priority
 	isStandard bool
 	// jobs[:deliveredCount] have been given to their machines, and jobs[:answeredCount] have an outcome.
 	jobs                          []*repairJob
@@ -72,7 +72,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
 	r.client = e.repairs.newHostClient(r.baseURL, r.transport)
 	class := scheduler.Repair
-	if r.isUrgent || r.lane.fetchesHeads() {
+	if r.priority == priorityUrgent || r.lane.fetchesHeads() {
 		class = scheduler.Live
 	}
 	r.transport.acquireProcessor = func() scheduler.Ticket {
@@ -93,7 +93,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 	}
 	for _, job := range r.jobs[r.answeredCount:] {
 		if r.isRefused(err) {
-			job.observe = func(time.Time) { job.entry.repeatStep(job.ticket) }
+			job.observe = func(now time.Time) { job.entry.repeatStep(job.ticket, now) }
 		} else {
 			job.failure = err
 		}
@@ -125,6 +125,7 @@ func (r *repairRequest) noteResult(err error) {
 	r.engine.repairs.countRequest(h, r.queue, -1)
 	r.endExchange()
 	delete(h.requests, r)
+	h.rateLimit.update(r.transport.rateLimit)
 	h.repairWake.notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.
 	if err != nil && r.route != nil {
@@ -154,11 +155,18 @@ func (r *repairRequest) isAccountFailure(err error) bool {
 	return repo.GetReason(err) != ""
 }
 
-// isRefused reports whether err says that the host has no capacity for content now. That is no fault
-// of the repositories, so they keep their queue position and only the host backs off.
+// isRefused reports whether err says that the host has no capacity now. That is no fault of the repositories, so their
+// steps are repeated and only the host backs off. An urgent request ignores that backoff, so it counts as a failure.
 func (r *repairRequest) isRefused(err error) bool {
-	response, ok := errors.AsType[*xrpc.Error](err)
-	return ok && !r.isUrgent && !r.lane.fetchesHeads() && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	switch {
+	case !isResponse || r.priority == priorityUrgent:
+		return false
+	case r.lane.fetchesHeads(): // With a backoff of its own, a check would miss each window of a rate limit that a backfill exhausts.
+		return response.Status == http.StatusTooManyRequests && r.priority != priorityBackfill
+	default:
+		return response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests
+	}
 }
 
 // getRetryAfter returns the pause that a rate-limited response asks for, or 0.
@@ -220,7 +228,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		err = e.waitUntil(r.runCtx, func() bool {
-			return r.isUrgent && isLight || r.lane.fetchesHeads() || e.output.queuedRepairWeight < maxQueuedRepairWeight
+			return r.priority == priorityUrgent && isLight || r.lane.fetchesHeads() || e.output.queuedRepairWeight < maxQueuedRepairWeight
 		})
 		if err == nil {
 			now := time.Now()
@@ -243,7 +251,7 @@ func (r *repairRequest) moveToUnresolvedLane() {
 	h := r.host
 	if _, isRunning := h.requests[r]; isRunning {
 		r.queue.requestCount--
-		r.queue = &h.queues[0][laneUnresolvedHeads]
+		r.queue = &h.queues[r.priority][laneUnresolvedHeads]
 		r.queue.requestCount++
 		h.repairWake.notify()
 	}

@@ -40,9 +40,9 @@ func (r *repairRequest) fetchSnapshots(ctx context.Context) error {
 		case "":
 			return r.readSnapshot(ctx, job, data)
 		case hostapi.ErrorTooLarge:
-			job.observe = func(time.Time) {
+			job.observe = func(now time.Time) {
 				job.entry.isLarge = true
-				job.entry.repeatStep(job.ticket)
+				job.entry.repeatStep(job.ticket, now)
 			}
 		default:
 			job.failure = fmt.Errorf("getRepos returned error=%q, status=%q", header.Error, header.Status)

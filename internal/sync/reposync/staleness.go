@@ -50,7 +50,7 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 	isConnected, lastContact := e.policy.subscribesToHosts, e.startedAt
 	for src := range e.audit.listStreams(nil) {
 		isConnected, lastContact = isConnected || src.health.isConnected, selectLatest(lastContact, src.health.disconnectedAt)
-		if now.Sub(src.health.receivedAt) < lagWindow {
+		if now.Sub(src.health.receivedAt) < lagWindow && e.isLagPlausible(src, now) {
 			lags = append(lags, src.health.lag)
 		}
 	}
@@ -80,6 +80,36 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 	}
 }
 
+// maxCommitAge exceeds the retention of any stream, so an older revision is no timestamp.
+const maxCommitAge = 365 * 24 * time.Hour
+
+// isLagPlausible reports whether the lag of src can be real. The protocol requires only that revisions increase, and a
+// host's clock can be wrong. So a lag is refuted if the audit has since found nothing missing from the hosts that src delivers.
+func (e *core) isLagPlausible(src *source, now time.Time) bool {
+	lag := src.health.lag
+	if lag <= freshnessTarget || lag > maxCommitAge {
+		return lag <= freshnessTarget
+	}
+	isRefuted := false
+	for hostID, position := range src.watermarks {
+		if h := e.hosts.byID[hostID]; now.Sub(position.receivedAt) < 2*lagWindow {
+			if h == nil || lag <= now.Add(freshnessTarget).Sub(h.audit.getComparedTime()) {
+				return true
+			}
+			isRefuted = true
+		}
+	}
+	return !isRefuted
+}
+
+// getComparedTime returns a time before which every commit of the host is applied or being repaired, or the zero time.
+func (s *auditState) getComparedTime() time.Time {
+	if s.cursor.spans.len() > 0 {
+		return s.cursor.spans.front().openedAt
+	}
+	return s.completedAt
+}
+
 // maxReportedHosts bounds the labels of a metric.
 const maxReportedHosts = 100
 
@@ -91,7 +121,7 @@ func (e *core) measureFailingHosts() map[string]time.Duration {
 	var failing []*host
 	now := time.Now()
 	for _, h := range e.hosts.byURL {
-		if (h.isOutOfContact(now) || h.failsRepairs() || h.measurePendingRepairs(now) > freshnessTarget) && !h.isUnused && !h.policy.Banned {
+		if (h.isOutOfContact(now) || h.findOldestFailure() != nil || h.measurePendingRepairs(now) > 0) && !h.isUnused && !h.policy.Banned {
 			failing = append(failing, h)
 		}
 	}
@@ -108,8 +138,8 @@ func (e *core) measureFailingHosts() map[string]time.Duration {
 			ages[h.url] = now.Sub(contactAt)
 		}
 		ages[h.url] = max(ages[h.url], h.measurePendingRepairs(now))
-		if h.failsRepairs() {
-			ages[h.url] = max(ages[h.url], h.measureFailedRepairs(now))
+		if entry := h.findOldestFailure(); entry != nil {
+			ages[h.url] = max(ages[h.url], now.Sub(entry.schedule.behindSince))
 		}
 	}
 	return ages
@@ -122,29 +152,40 @@ func (h *host) isOutOfContact(now time.Time) bool {
 	return h.audit.isFailing(now) && (h.source == nil || !h.source.health.isConnected)
 }
 
-// failsRepairs ignores the failures of single accounts, which can last for good.
-func (h *host) failsRepairs() bool { return h.failureCount > 0 && len(h.failedRepairs) > 0 }
-
-// measureFailedRepairs returns the highest age in a sample of failedRepairs.
-func (h *host) measureFailedRepairs(now time.Time) (age time.Duration) {
-	remainingCount := 16
-	for entry := range h.failedRepairs {
-		age = max(age, now.Sub(entry.schedule.startedAt))
-		if remainingCount--; remainingCount == 0 {
-			break
-		}
+func (h *host) addFailedRepair(entry *repoEntry) {
+	h.failedRepairs[entry] = struct{}{}
+	if oldest := h.oldestFailure; oldest != nil && entry.schedule.behindSince.Before(oldest.schedule.behindSince) {
+		h.oldestFailure = nil
 	}
-	return age
 }
 
-// measurePendingRepairs returns the highest age of the repairs toward a signed head that are first in a queue, or last in a request.
+// findOldestFailure returns the entry of failedRepairs that has been behind for the longest time, or nil. An account that its
+// host has yet to activate, or serves below its erased revision, lacks nothing that the host could supply.
+func (h *host) findOldestFailure() *repoEntry {
+	isBehind := func(entry *repoEntry) bool {
+		_, isFailed := h.failedRepairs[entry]
+		return isFailed && !entry.isErasedAhead && (entry.repair.activationDeadline.IsZero() || entry.head.State != AwaitingHost)
+	}
+	if !isBehind(h.oldestFailure) {
+		h.oldestFailure = nil
+		for entry := range h.failedRepairs {
+			if isBehind(entry) && (h.oldestFailure == nil || entry.schedule.behindSince.Before(h.oldestFailure.schedule.behindSince)) {
+				h.oldestFailure = entry
+			}
+		}
+	}
+	return h.oldestFailure
+}
+
+// measurePendingRepairs returns how far the repairs are behind that have taken longer than freshnessTarget to reach a signed
+// head, or 0. It examines those that are first in a queue, or last in a request.
 func (h *host) measurePendingRepairs(now time.Time) (age time.Duration) {
 	if h.untriedCount == 0 {
 		return 0
 	}
 	addEntry := func(entry *repoEntry) {
-		if entry.schedule.isUntried && entry.repair.target != nil && entry.head.State != AwaitingHost {
-			age = max(age, now.Sub(entry.schedule.startedAt))
+		if entry.schedule.isUntried && entry.repair.target != nil && entry.head.State != AwaitingHost && now.Sub(entry.schedule.startedAt) > freshnessTarget {
+			age = max(age, now.Sub(entry.schedule.behindSince))
 		}
 	}
 	for _, queues := range h.queues {

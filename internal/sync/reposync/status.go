@@ -134,7 +134,9 @@ func (e *core) recordTransition(step *transition) {
 			step.commit.source.withholding.appliedCount++
 		}
 		e.metrics.appliedCommits.Inc()
-		e.metrics.commitAge.Observe(age.Seconds())
+		if age <= maxCommitAge {
+			e.metrics.commitAge.Observe(age.Seconds())
+		}
 	case !previous.Exists():
 		e.metrics.repairs.WithLabelValues("backfill").Inc()
 	default:
@@ -208,7 +210,7 @@ func (e *core) describeSource(src *source) SourceStatus {
 	if src.seq != nil {
 		status.Seq = *src.seq
 	}
-	if src.isDelivering(now) {
+	if src.isDelivering(now) && e.isLagPlausible(src, now) {
 		status.LagMs = health.lag.Milliseconds()
 	}
 	if status.Demoted {

@@ -33,6 +33,7 @@ type meteredTransport struct {
 	// acquireProcessor, if set, renews the ticket that the calling goroutine holds.
 	acquireProcessor func() scheduler.Ticket
 	ticket           scheduler.Ticket
+	rateLimit        rateLimit // Of the last response.
 }
 
 // newMeteredClient returns a client whose requests go through transport.
@@ -67,6 +68,7 @@ func (t *meteredTransport) RoundTrip(request *http.Request) (response *http.Resp
 		cancel(nil)
 		return nil, err
 	}
+	t.rateLimit = parseRateLimit(response.Header, time.Now())
 	body.ReadCloser, response.Body = response.Body, body
 	return response, nil
 }

@@ -33,11 +33,12 @@ type watermark struct {
 	supersededRev ids.TID
 	// age is that of the last commit on its arrival, and earlierAges are its last samples, oldest first.
 	age         time.Duration
+	receivedAt  time.Time
 	earlierAges [2]time.Duration
 }
 
 func (w *watermark) advance(rev ids.TID, maxLag time.Duration, now, wallTime time.Time) {
-	w.rev, w.age = rev, wallTime.Sub(rev.Time())
+	w.rev, w.age, w.receivedAt = rev, wallTime.Sub(rev.Time()), now
 	rev = min(rev, ids.NewTID(wallTime, 0)) // A revision from the future would hide all later progress.
 	w.highestRev = max(w.highestRev, rev)
 	if rev.Time().Sub(w.advancedRev.Time()) > maxLag/maxSlowdown {
