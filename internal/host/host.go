@@ -66,6 +66,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Replication.CacheBytes = config.CacheBytes / 2
 	config.Replication.TuneStore = state.TuneStore
+	node.GuardDiskSpace()
 	var store *state.Store
 	config.Replication.GetBackupOrigin = func() (string, error) {
 		if !store.HasSecrets() {
@@ -96,6 +97,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		return nil, errors.Join(err, store.Group.Close())
 	}
 	proxy.Register(b, config.ViewURL)
+	node.Router.AddGuard(func(r *http.Request) error { return checkDiskSpace(b, r) })
 	records.Register(b)
 	blobs.Register(b)
 	relayService := relays.Register(b, config.RelayURLs)

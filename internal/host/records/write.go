@@ -58,6 +58,9 @@ func (b *batch) addWrite(action repo.Action, input writeInput) error {
 	}
 	write, status := repo.Write{Action: action, Path: path, Swap: input.swapRecord}, ""
 	if action != repo.ActionDelete {
+		if err := b.Store.Group.CheckGrowth(); err != nil {
+			return err
+		}
 		if write.Record, status, err = prepareRecord(collection, recordKey, input.record, b.input.validate); err != nil {
 			return xrpc.InvalidRequest("Invalid %s record: %v", collection, err)
 		}

@@ -43,6 +43,9 @@ func (s *Store) BeginStaging() *Staging {
 
 // Add stores rows below Storage. It retains their keys and values.
 func (s *Staging) Add(ctx context.Context, rows ...Row) error {
+	if err := s.store.Group.CheckGrowth(); err != nil {
+		return err
+	}
 	s.command.Rows = append(s.command.Rows, rows...)
 	for _, row := range rows {
 		s.byteCount += len(row.Key) + len(row.Value)

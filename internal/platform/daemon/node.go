@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -71,6 +72,8 @@ type Node struct {
 	Metrics *prometheus.Registry
 	FS      vfs.FS
 	DataDir string
+	// Disk is nil, and so allows every write, unless the role has called GuardDiskSpace.
+	Disk *diskspace.Guard
 	// PublicURL is normalized, and the same for all members of a replicated service.
 	PublicURL string
 	DID       string // The did:web of PublicURL.

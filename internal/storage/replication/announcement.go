@@ -24,6 +24,7 @@ type announcement struct {
 	Members         []Member `json:"members,omitempty"`
 	MembershipIndex uint64   `json:"membershipIndex,omitempty"`
 	WallClockMs     int64    `json:"wallClockMs,omitempty"`
+	IsDiskFull      bool     `json:"diskFull,omitempty"`
 
 	receivedAt time.Time
 }
@@ -35,6 +36,7 @@ func (g *Group) buildAnnouncement() announcement {
 		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex, SupportsQuiescence: true,
 		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
+	built.IsDiskFull = g.isDiskFull.Load()
 	if g.isQuiescent.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term
 	}

@@ -69,6 +69,8 @@ type Group struct {
 	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
 	hasDamagedEvents  atomic.Bool                 // A snapshot has failed for that reason.
 	isQuiescent       atomic.Bool                 // Changed under mutex.
+	isDiskFull        atomic.Bool                 // Set by runDiskWatch, as is hasFullPeer.
+	hasFullPeer       atomic.Bool
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool
 	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
@@ -233,6 +235,7 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(g.runRollbackWriter)
 	g.startTask(g.runMigrations)
 	g.startTask(g.runErasure)
+	g.startTask(g.runDiskWatch)
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.Run)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/diskspace"
 )
 
 const (
@@ -100,7 +101,7 @@ func (b *RecordedBody) record(data []byte) {
 func (b *RecordedBody) appendToFile(data []byte) error {
 	if b.rest == nil {
 		path := b.filesystem.PathJoin(b.directory, "request-"+rand.Text()+".tmp")
-		file, err := b.filesystem.Create(path, vfs.WriteCategoryUnspecified)
+		file, err := b.filesystem.Create(path, diskspace.OptionalCategory)
 		if err != nil {
 			return err
 		}

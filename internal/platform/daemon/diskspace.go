@@ -1,0 +1,19 @@
+package daemon
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"mumble.social/mumble/internal/platform/diskspace"
+)
+
+// GuardDiskSpace sets Disk and replaces FS by its guarded file system. A role calls it before it opens any file, and then
+// admits each request that writes with Disk.CheckGrowth or Disk.CheckWrite.
+func (n *Node) GuardDiskSpace() {
+	if n.Disk = diskspace.NewGuard(n.FS, n.DataDir, n.Logger); n.Disk == nil {
+		return
+	}
+	n.FS = n.Disk.FS()
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "mumble_disk_available_bytes", Help: "Free space of the data directory's file system, with the node's reserve."},
+		func() float64 { return float64(n.Disk.GetAvailableBytes()) }))
+}
