@@ -2,6 +2,7 @@ package bsky
 
 import (
 	"cmp"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -20,7 +21,7 @@ const (
 	IndexAuthorFeed                             // The DID of the author of a post or repost.
 	IndexMediaFeed                              // The DID of the author of a post with images, a gallery or video.
 	IndexPosts                                  // The DID of the author of a post.
-	IndexMentions                               // The DID that a post replies to, quotes or mentions.
+	IndexNotifications                          // The DID that a post, like or repost notifies.
 	IndexLatest                                 // LatestKey, for every post that is not a reply.
 	IndexListItems                              // GetListKey of the list. The value is the listed DID.
 	IndexListMembers                            // GetMemberKey of the list and the listed DID.
@@ -31,6 +32,7 @@ const (
 	IndexCatalogSearch                          // A term of the name of a feed generator or starter pack, or its collection as AttributeKind.
 	IndexCreations                              // GetCreatorKey of a list, feed generator, starter pack or labeler.
 	IndexNestedReplies                          // The root of a reply to another reply. The value is the parent.
+	IndexContinuations                          // GetContinuationKey of the parent of a reply that has the same author.
 )
 
 // EngagementIndexCount is the number of leading indexes whose counts a post view shows.
@@ -38,13 +40,6 @@ const EngagementIndexCount = int(IndexQuotes) + 1
 
 // LatestKey is the only key of IndexLatest.
 const LatestKey = "latest"
-
-// The values of IndexMentions, which are also the reasons of notifications.
-const (
-	ReasonReply   = "reply"
-	ReasonQuote   = "quote"
-	ReasonMention = "mention"
-)
 
 // Indexes returns the indexes that the query tier needs. A view's schema starts with them.
 func Indexes() []viewstate.Index {
@@ -59,8 +54,9 @@ func Indexes() []viewstate.Index {
 		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
 		IndexMediaFeed:  {Name: "mediaFeed", Version: 1, Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem)},
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
-		IndexMentions:   {Name: "mentions", Collections: posts, Uncounted: true, Extract: forPosts(extractMentions)},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
+
+		IndexNotifications: {Name: "notifications", Collections: []string{PostCollection, LikeCollection, RepostCollection}, Uncounted: true, Extract: extractRecipients},
 
 		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Distinct: true, DistinctByValue: true, Local: true, Extract: extractListItem},
 		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, IncludesHidden: true, Local: true, Uncounted: true, Extract: extractListMember},
@@ -72,6 +68,7 @@ func Indexes() []viewstate.Index {
 		IndexCatalogSearch: {Name: "catalogSearch", Version: 2, Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
 		IndexCreations:     {Name: "creations", Collections: []string{ListCollection, GeneratorCollection, StarterPackCollection, LabelerCollection}, Local: true, Extract: extractCreator},
 		IndexNestedReplies: {Name: "nestedReplies", Collections: posts, Uncounted: true, Extract: forPosts(extractNestedReply)},
+		IndexContinuations: {Name: "continuations", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractContinuation)},
 	}
 	for id := range indexes {
 		indexes[id].Extract = ForValidPaths(indexes[id].Extract)
@@ -135,6 +132,15 @@ func extractNestedReply(_ viewstate.Record, post Post, emit emitFunc) {
 	}
 }
 
+// GetContinuationKey returns the key of a post in IndexContinuations.
+func GetContinuationKey(postURI string) string { return strings.TrimPrefix(postURI, uriScheme) }
+
+func extractContinuation(record viewstate.Record, post Post, emit emitFunc) {
+	if parentAuthor, _ := SplitURI(post.Parent); parentAuthor == record.DID {
+		emit(GetContinuationKey(post.Parent), nil)
+	}
+}
+
 func extractQuote(_ viewstate.Record, post Post, emit emitFunc) {
 	if post.Quote != "" {
 		emit(post.Quote, nil)
@@ -146,23 +152,6 @@ func extractAuthor(record viewstate.Record, _ Post, emit emitFunc) { emit(string
 func extractLatest(_ viewstate.Record, post Post, emit emitFunc) {
 	if post.Parent == "" {
 		emit(LatestKey, nil)
-	}
-}
-
-func extractMentions(record viewstate.Record, post Post, emit emitFunc) {
-	emitOther := func(did ids.DID, reason string) {
-		if did != "" && did != record.DID {
-			emit(string(did), []byte(reason))
-		}
-	}
-	parentAuthor, _ := SplitURI(post.Parent)
-	emitOther(parentAuthor, ReasonReply)
-	quotedAuthor, _ := SplitURI(post.Quote)
-	emitOther(quotedAuthor, ReasonQuote)
-	for _, feature := range ListFeatures(record.Value, mentionFeature) {
-		if did, err := ids.ParseDID(feature.Get("did").Text()); err == nil {
-			emitOther(did, ReasonMention)
-		}
 	}
 }
 

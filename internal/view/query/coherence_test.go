@@ -104,7 +104,7 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 		for _, reply := range client.ListAll(getPostThread, "thread.replies", limit, "uri", uri) {
 			actual = append(actual, describePostView(reply.At("post")))
 		}
-		for _, reply := range m.listNewestFirst(func(r *modelRecord) bool { return r.parent == uri && m.canSee(viewer, r.author) }) {
+		for _, reply := range m.listPagedReplies(viewer, m.findVisiblePost(viewer, uri), limit) {
 			expected = append(expected, m.describePost(viewer, reply))
 		}
 		expectEqual(t, "replies", actual, expected)

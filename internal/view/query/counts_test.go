@@ -63,25 +63,3 @@ func TestReplyCountOfAGatedPostIsExactOrAbsent(t *testing.T) {
 	expectEqual(t, "Mumble-Incomplete", thread.Header.Get("Mumble-Incomplete"), "counts")
 	expectEqual(t, "flat thread", describeFlatThread(client.Get(getPostThreadV2, "anchor", root)), "0:root 1:reply")
 }
-
-func TestKnownIssueUnreadCountEndsAfter2000HiddenItems(t *testing.T) {
-	t.Parallel()
-	network, client := startNode(t, 1, 0)
-	alice, blocked := network.CreateAccount("alice"), network.CreateAccount("blocked")
-	root := createPost(alice, "root")
-	alice.Create(bsky.BlockCollection, object{"subject": string(blocked.DID)})
-	network.CreateAccount("bob").Create(bsky.PostCollection, newReply(root, root))
-	var writes []querytest.Write
-	for range 2000 {
-		writes = append(writes, blocked.NewWrite(bsky.PostCollection, newReply(root, root)))
-	}
-	blocked.Commit(writes...)
-	client.Synchronize()
-	response := client.As(alice).Get("app.bsky.notification.getUnreadCount")
-	var violation error
-	if count := response.Text("count"); count != "1" {
-		expectEqual(t, "Mumble-Incomplete", response.Header.Get("Mumble-Incomplete"), "totals")
-		violation = fmt.Errorf("count=%s, expected 1", count)
-	}
-	knownissue.ExpectFailure(t, violation)
-}

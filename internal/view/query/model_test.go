@@ -172,6 +172,25 @@ func (m *model) findVisiblePost(viewer *querytest.Account, uri string) *modelRec
 	return nil
 }
 
+// listPagedReplies returns the visible replies to post newest first, except that up to half of the first page is reserved for its author's.
+func (m *model) listPagedReplies(viewer *querytest.Account, post *modelRecord, limit int) []*modelRecord {
+	replies := m.listNewestFirst(func(r *modelRecord) bool { return r.parent == post.uri && m.canSee(viewer, r.author) })
+	reserved := slices.DeleteFunc(slices.Clone(replies), func(r *modelRecord) bool { return r.author != post.author })
+	reserved = reserved[:min(len(reserved), limit/2)]
+	var firstPage, rest []*modelRecord
+	freeCount := limit - len(reserved)
+	for _, reply := range replies {
+		if slices.Contains(reserved, reply) {
+			firstPage = append(firstPage, reply)
+		} else if freeCount--; freeCount >= 0 {
+			firstPage = append(firstPage, reply)
+		} else {
+			rest = append(rest, reply)
+		}
+	}
+	return append(firstPage, rest...)
+}
+
 // describePost returns what describePostView must return for a visible post.
 func (m *model) describePost(viewer *querytest.Account, post *modelRecord) string {
 	author := post.author

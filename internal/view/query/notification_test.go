@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"net/http"
+	"strconv"
 	"testing"
 
 	"mumble.social/mumble/internal/view/bsky"
@@ -71,18 +72,78 @@ func TestNotificationOutsideTheSeenSetIsUnread(t *testing.T) {
 	expectFields(t, grouped.JSON, map[string]string{"groups.3.isRead": "true", "groups.4.isRead": "false"})
 }
 
-func TestOnlyTheNewestHundredPostsNotifyOfLikes(t *testing.T) {
+func TestReactionsToAnyExistingPostNotifyOnce(t *testing.T) {
 	t.Parallel()
-	network, client := startNode(t, 1, 0)
+	network, client := startNode(t, 2, 0)
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
-	bob.Create(bsky.LikeCollection, newSubject(createPost(alice, "oldest")))
-	for range 99 {
+	oldest := createPost(alice, "oldest")
+	for range 300 {
 		createPost(alice, "newer")
 	}
-	expectEqual(t, "unread", client.As(alice).Get(getUnreadCount).Text("count"), "1")
-	createPost(alice, "newest")
+	like, repost := bob.Create(bsky.LikeCollection, newSubject(oldest)), bob.Create(bsky.RepostCollection, newSubject(oldest))
+	duplicate, quote := bob.Create(bsky.LikeCollection, newSubject(oldest)), bob.Create(bsky.PostCollection, newQuote(oldest))
+	bob.Create(bsky.LikeCollection, newSubject(alice.FormatURI(bsky.PostCollection+"/absent")))
+	expectNotifications(client.As(alice), quote, repost, like)
+	bob.Delete(like)
+	expectNotifications(client.As(alice), quote, duplicate, repost)
+	alice.Delete(oldest)
+	expectNotifications(client.As(alice), quote)
+}
+
+func expectNotifications(client querytest.Client, expected ...string) {
+	client.T.Helper()
 	client.Synchronize()
-	expectEqual(t, "unread", client.As(alice).Get(getUnreadCount).Text("count"), "0")
+	expectEqual(client.T, "notifications", querytest.CollectTexts(client.ListAll(listNotifications, "notifications", 2), "uri"), expected)
+	expectEqual(client.T, "unread count", client.Get(getUnreadCount).Text("count"), strconv.Itoa(len(expected)))
+}
+
+func TestNestedReplyNotifiesTheAuthorOfTheRoot(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, bob, carol := network.CreateAccount("alice"), network.CreateAccount("bob"), network.CreateAccount("carol")
+	root, otherRoot := createPost(alice, "root"), createPost(bob, "other root")
+	direct := bob.Create(bsky.PostCollection, newReply(root, root))
+	nested := carol.Create(bsky.PostCollection, newReply(direct, root))
+	misattributed := carol.Create(bsky.PostCollection, newReply(otherRoot, root))
+	expectNotifications(client.As(alice), nested, direct)
+	expectNotifications(client.As(bob), misattributed, nested)
+	expectFields(t, client.As(alice).Get(listNotifications).At("notifications.0"), map[string]string{"reason": "reply", "reasonSubject": root})
+	expectEqual(t, "subject for the parent's author", client.As(bob).Get(listNotifications).Text("notifications.1.reasonSubject"), direct)
+
+	gate := putGate(alice, bsky.ThreadgateCollection, root, object{"hiddenReplies": []any{direct}})
+	expectNotifications(client.As(alice))
+	alice.Delete(gate)
+	alice.Create(bsky.BlockCollection, object{"subject": string(bob.DID)})
+	expectNotifications(client.As(alice))
+}
+
+func TestUnreadCountThatReachesALimitIsMarkedAndContinues(t *testing.T) {
+	for name, test := range map[string]struct {
+		replyCount     int
+		isBlocked      bool
+		expectedCounts []string
+	}{
+		"unread items": {1000, false, []string{"1000", "1"}},
+		"hidden items": {2000, true, []string{"0", "1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, client := startNode(t, 1, 0)
+			alice, carol := network.CreateAccount("alice"), network.CreateAccount("carol")
+			root := createPost(alice, "root")
+			if test.isBlocked {
+				alice.Create(bsky.BlockCollection, object{"subject": string(carol.DID)})
+			}
+			createReplies(network.CreateAccount("bob"), root, root, 1)
+			createReplies(carol, root, root, test.replyCount)
+			client.Synchronize()
+			first := client.As(alice).Get(getUnreadCount)
+			second := client.As(alice).Get(getUnreadCount, "cursor", first.Text("cursor"))
+			expectEqual(t, "counts", []string{first.Text("count"), second.Text("count")}, test.expectedCounts)
+			expectEqual(t, "Mumble-Incomplete", []string{first.Header.Get("Mumble-Incomplete"), second.Header.Get("Mumble-Incomplete")}, []string{"totals", ""})
+			expectEqual(t, "last cursor", second.Text("cursor"), "")
+		})
+	}
 }
 
 func TestSearchAndSuggestions(t *testing.T) {

@@ -37,7 +37,7 @@ func TestFlatThread(t *testing.T) {
 	first, liked := createReply(bob, root, "first"), createReply(carol, root, "liked")
 	createReply(alice, root, "own")
 	last, nested := createReply(bob, root, "last"), createReply(carol, first, "a")
-	createReply(carol, first, "b")
+	laterNested := createReply(carol, first, "b")
 	bob.Create(bsky.LikeCollection, newSubject(liked))
 	expectThread := func(client querytest.Client, anchor, expected string, pairs ...string) querytest.Response {
 		t.Helper()
@@ -64,7 +64,7 @@ func TestFlatThread(t *testing.T) {
 	expectThread(client.As(bob), root, "0:root 1:own 1:first 1:last 1:liked", "below", "1")
 	expectFields(t, client.Get("app.bsky.unspecced.getPostThreadOtherV2", "anchor", root).JSON,
 		map[string]string{"thread.0.uri": last, "thread.0.value.hiddenByThreadgate": "true", "thread.1": ""})
-	expectEqual(t, "newest notification", client.As(alice).Get(listNotifications).Text("notifications.0.uri"), liked)
+	expectEqual(t, "notifications", querytest.CollectTexts(client.As(alice).Get(listNotifications).Items("notifications"), "uri"), []string{laterNested, nested, liked, first})
 
 	carol.Create(bsky.BlockCollection, object{"subject": string(bob.DID)})
 	expectThread(client.As(carol), nested, "-1:Blocked 0:a")

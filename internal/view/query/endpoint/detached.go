@@ -1,9 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
-	"strings"
-
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
@@ -17,45 +14,7 @@ const (
 	// Later pages check laterScanLength each.
 	detachedScanLength = 100
 	laterScanLength    = 1000
-	// threadCursorSeparator cannot occur in the cursor of a list.
-	threadCursorSeparator = "|"
 )
-
-// threadPage is the requested part of two lists: the direct replies, and the nested ones that may be detached.
-type threadPage struct {
-	page
-	nested               page
-	hasDirect, hasNested bool
-}
-
-// parseThreadPage reverses closeThread.
-func (c *Call) parseThreadPage(defaultLimit, maxLimit int64) (parsed threadPage, err error) {
-	text := c.Params.Get("cursor")
-	directText, nestedText, _ := strings.Cut(text, threadCursorSeparator)
-	parsed.hasDirect, parsed.hasNested, parsed.nested.limit = text == "" || directText != "", text == "" || nestedText != "", laterScanLength
-	if text == "" {
-		parsed.nested.limit = detachedScanLength
-	}
-	var directErr, nestedErr error
-	parsed.limit, err = c.Params.getInteger("limit", defaultLimit, 1, maxLimit)
-	parsed.after, directErr = parseCursor(directText)
-	if parsed.nested.after, nestedErr = parseCursor(nestedText); !parsed.hasDirect && !parsed.hasNested {
-		nestedErr = NewCursorError(text)
-	}
-	return parsed, cmp.Or(err, directErr, nestedErr)
-}
-
-// closeThread is closeResponse with the last examined item of each list.
-func (c *Call) closeThread(lastDirect, lastNested *cache.Item) {
-	if lastNested == nil {
-		c.closeResponse(lastDirect)
-		return
-	}
-	if c.Append(`,"cursor":"`); lastDirect != nil {
-		c.Body = AppendCursor(c.Body, lastDirect.Position())
-	}
-	c.Body = append(AppendCursor(append(c.Body, threadCursorSeparator...), lastNested.Position()), `"}`...)
-}
 
 // visitDetached passes one page of the detached replies of a root to visit, newest first, if the response has at
 // least two levels. It returns the last item examined if more follow.

@@ -40,12 +40,14 @@ func (c *Call) AddTimeline(merger *cache.Merger) error {
 type feedFilter struct {
 	index              viewstate.IndexID
 	excluded, required bsky.FeedFlags
+	// requiresOwnThread omits a reply with an ancestor by another account, which its flags do not show.
+	requiresOwnThread bool
 }
 
 var feedFilters = map[string]feedFilter{
 	"posts_with_replies":       {index: bsky.IndexAuthorFeed},
 	"posts_no_replies":         {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReply},
-	"posts_and_author_threads": {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReplyToOther},
+	"posts_and_author_threads": {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReplyToOther, requiresOwnThread: true},
 	"posts_with_media":         {index: bsky.IndexMediaFeed},
 	"posts_with_video":         {index: bsky.IndexMediaFeed, required: bsky.FeedVideo},
 }
@@ -76,9 +78,35 @@ func getAuthorFeed(c *Call) error {
 	}
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
 		isSelected := item.Flags&filter.excluded == 0 && item.Flags&filter.required == filter.required
+		if isSelected && filter.requiresOwnThread && item.Flags&bsky.FeedReply != 0 {
+			isSelected = c.isInOwnThread(item)
+		}
 		return isSelected && (pinnedURI == "" || item.URI() != pinnedURI) && c.AppendFeedItem(item)
 	})
 	return nil
+}
+
+// maxOwnThreadAncestors is the number of consecutive ancestors by a reply's author that make it part of a thread of their own.
+const maxOwnThreadAncestors = 25
+
+// isInOwnThread reports whether the author of a reply also wrote its ancestors. That is unknown, and so false, above one
+// that is gone. A miss counts as true.
+func (c *Call) isInOwnThread(item *cache.Item) bool {
+	post := c.ResolvePost(item.Post())
+	for range maxOwnThreadAncestors {
+		if post.State != hydrate.PostVisible {
+			return post.State == hydrate.PostMissed
+		}
+		link := post.ParentLink()
+		if link == nil {
+			break
+		}
+		if isOwn := getAuthor(link.URI) == item.Source(); !isOwn || link.URI == post.RootURI() {
+			return isOwn
+		}
+		post = c.ResolveLink(link)
+	}
+	return true
 }
 
 // appendPinnedPost puts the actor's own pinned post before the first page, and returns its URI, so

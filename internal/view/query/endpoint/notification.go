@@ -1,6 +1,9 @@
 package endpoint
 
 import (
+	"cmp"
+
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
@@ -8,42 +11,23 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// Notifications are merged on read from the lists that other endpoints need anyway, so a like costs
-// no index entry for its recipient. See journal/notifications-on-read.md.
-const (
-	// notifiedPostCount is the number of the viewer's newest posts whose likes and reposts notify.
-	notifiedPostCount = 100
-	// maxUnreadCount is the largest result of getUnreadCount.
-	maxUnreadCount = 1000
-)
+// maxUnreadCount is the number of unread notifications after which getUnreadCount ends with a cursor.
+const maxUnreadCount = 1000
 
 // addNotificationLists adds every list whose entries can notify the viewer.
 func (c *Call) addNotificationLists(merger *cache.Merger) {
-	reader, viewer := c.Reader, string(c.Viewer())
-	merger.AddList(reader.List(bsky.IndexFollows, viewer))
-	merger.AddList(reader.List(bsky.IndexMentions, viewer))
-	var posts cache.Merger
-	posts.Reset(reader, viewstate.Position{})
-	posts.AddList(reader.List(bsky.IndexPosts, viewer))
-	c.VisitItems(&posts, notifiedPostCount, func(item *cache.Item) bool {
-		post := reader.Post(item.Post())
-		for _, index := range [...]viewstate.IndexID{bsky.IndexLikes, bsky.IndexReposts} {
-			if post != nil && post.Counts[index] > 0 {
-				merger.AddList(reader.List(index, post.URI))
-			}
-		}
-		return true
-	})
+	merger.AddList(c.Reader.List(bsky.IndexFollows, string(c.Viewer())))
+	merger.AddList(c.Reader.List(bsky.IndexNotifications, string(c.Viewer())))
 }
 
 func getNotificationReason(item *cache.Item) string {
 	switch bsky.GetCollection(item.URI()) {
 	case bsky.LikeCollection:
-		return "like"
+		return bsky.ReasonLike
 	case bsky.RepostCollection:
-		return "repost"
+		return bsky.ReasonRepost
 	case bsky.FollowCollection:
-		return "follow"
+		return bsky.ReasonFollow
 	}
 	return item.Value()
 }
@@ -51,15 +35,37 @@ func getNotificationReason(item *cache.Item) string {
 // isNotifying reports whether the viewer is told of item. A miss counts as true.
 func (c *Call) isNotifying(item *cache.Item) bool {
 	author := c.Reader.Source(item)
-	return author == nil || (c.IsShown(author) && !c.Labels.IsRedacted(item.URI()) && author.Account.DID != c.Viewer() && !c.HasBlock(author) && !c.isGated(item))
+	if author != nil && (!c.IsShown(author) || c.Labels.IsRedacted(item.URI()) || author.Account.DID == c.Viewer() || c.HasBlock(author)) {
+		return false
+	}
+	switch reason := getNotificationReason(item); reason {
+	case bsky.ReasonFollow:
+		return true
+	case bsky.ReasonLike:
+		return c.isListedReaction(item, bsky.IndexLikes)
+	case bsky.ReasonRepost:
+		return c.isListedReaction(item, bsky.IndexReposts)
+	default:
+		return !c.isGated(item, reason)
+	}
+}
+
+// isListedReaction reports whether a like or a repost is of a post that exists, and is no duplicate in index. A miss counts as true.
+func (c *Call) isListedReaction(item *cache.Item, index viewstate.IndexID) bool {
+	record := c.Reader.Record(item.URI())
+	if record == nil {
+		return true
+	}
+	uri := bsky.ParseSubjectURI(record.Record)
+	if uri == "" {
+		return false
+	}
+	state, listedPath := c.ResolveURI(uri).State, c.Reader.Lookup(index, uri, item.Source())
+	return c.Reader.HasMissed() || state == hydrate.PostVisible && listedPath == record.Path
 }
 
 // isGated reports whether item is a post that a gate refuses, or that the viewer has hidden.
-func (c *Call) isGated(item *cache.Item) bool {
-	reason := item.Value()
-	if reason != bsky.ReasonReply && reason != bsky.ReasonQuote && reason != bsky.ReasonMention {
-		return false
-	}
+func (c *Call) isGated(item *cache.Item, reason string) bool {
 	post := c.ResolvePost(item.Post())
 	if post.State != hydrate.PostVisible {
 		return false
@@ -68,11 +74,29 @@ func (c *Call) isGated(item *cache.Item) bool {
 		return isRefused
 	}
 	if reason == bsky.ReasonReply {
-		rootAuthor, _ := bsky.SplitURI(post.RootURI())
-		return rootAuthor == c.Viewer() && c.IsHiddenReply(&post)
+		return getAuthor(post.RootURI()) == c.Viewer() && (c.IsHiddenReply(&post) || c.hasExcludedParent(&post))
 	}
 	quote := &post.Content.Links.Quote
 	return bsky.IsPostURI(quote.URI) && c.IsDetached(&post, &hydrate.Post{URI: quote.URI, Author: c.Reader.LinkAuthor(quote)})
+}
+
+// hasExcludedParent reports whether a reply in the viewer's thread answers another account's post that the viewer's
+// thread does not show: one that is blocked, hidden, refused, or in another thread.
+func (c *Call) hasExcludedParent(reply *hydrate.Post) bool {
+	link := reply.ParentLink()
+	if link == nil || getAuthor(link.URI) == c.Viewer() {
+		return false
+	}
+	parent := c.ResolveLink(link)
+	if parent.State != hydrate.PostVisible {
+		return parent.State == hydrate.PostBlocked
+	}
+	return parent.RootURI() != reply.RootURI() || c.IsHiddenReply(&parent) || c.ViolatesThreadgate(&parent)
+}
+
+func getAuthor(uri string) ids.DID {
+	did, _ := bsky.SplitURI(uri)
+	return did
 }
 
 // openNotifications adds the lists of notifications to merger, and starts the response with "seenAt" and "seenSet".
@@ -118,7 +142,7 @@ func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) 
 	c.AppendIdentifier(`{"uri":`, item.URI())
 	c.AppendIdentifier(`,"cid":`, record.CID.String())
 	c.AppendIdentifier(`,"reason":`, reason)
-	if subject := getReasonSubject(record.Record, reason); subject != "" {
+	if subject := c.getReasonSubject(record.Record, reason); subject != "" {
 		c.AppendIdentifier(`,"reasonSubject":`, subject)
 		if record.Collection() != bsky.PostCollection {
 			c.appendThreadRoot(subject)
@@ -143,10 +167,13 @@ func (c *Call) appendThreadRoot(uri string) {
 	}
 }
 
-func getReasonSubject(record viewstate.Record, reason string) string {
+func (c *Call) getReasonSubject(record viewstate.Record, reason string) string {
 	post, _ := bsky.ParsePost(record)
 	switch reason {
 	case bsky.ReasonReply:
+		if getAuthor(post.Parent) != c.Viewer() {
+			return post.Root
+		}
 		return post.Parent
 	case bsky.ReasonQuote:
 		return post.Quote
@@ -156,28 +183,26 @@ func getReasonSubject(record viewstate.Record, reason string) string {
 	return bsky.ParseSubjectURI(record)
 }
 
+// getUnreadCount ends at maxUnreadCount, or like a page. The response is then marked, and its extension "cursor" continues the count.
 func getUnreadCount(c *Call) error {
-	state, err := c.parseReadState()
-	if err != nil {
+	state, stateErr := c.parseReadState()
+	after, cursorErr := parseCursor(c.Params.Get("cursor"))
+	if err := cmp.Or(stateErr, cursorErr); err != nil {
 		return err
 	}
-	c.merger.Reset(c.Reader, viewstate.Position{})
+	c.merger.Reset(c.Reader, after)
 	c.addNotificationLists(&c.merger)
 	unreadCount := int64(0)
-	for scannedCount := 0; unreadCount < maxUnreadCount; scannedCount++ {
-		item := c.merger.Next()
-		if item == nil || item.SortTime <= state.seen.AllSeenUntil || (scannedCount == longReadItems && !c.Reader.RequireLongRead()) {
-			break
-		}
-		if scannedCount == maxScannedItems {
-			c.HasPartialTotals = true
-			break
-		}
-		if !c.Reader.OmitIfLate(item) && !state.isRead(item) && c.isNotifying(item) {
+	isAllRead := func(item *cache.Item) bool { return item.SortTime <= state.seen.AllSeenUntil }
+	last := c.visitItemsUntil(&c.merger, maxUnreadCount, isAllRead, func(item *cache.Item) bool {
+		isUnread := !state.isRead(item) && c.isNotifying(item)
+		if isUnread {
 			unreadCount++
 		}
-	}
+		return isUnread
+	})
+	c.HasPartialTotals = c.HasPartialTotals || last != nil
 	c.AppendInt(`{"count":`, unreadCount)
-	c.Append("}")
+	c.closeResponse(last)
 	return nil
 }

@@ -48,7 +48,7 @@ func (c *Call) classifyNotification(item *cache.Item, author *cache.Actor, recor
 	case "conversations":
 		return key, isPost
 	case "followers":
-		return key, reason == "follow"
+		return key, reason == bsky.ReasonFollow
 	}
 	return key, feed != "activity" // That feed has only subscribed posts.
 }

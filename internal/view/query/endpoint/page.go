@@ -84,6 +84,11 @@ func (c *Call) StartMerge() (merger *cache.Merger, limit int, err error) {
 // VisitItems passes items to appendItem until it has accepted limit of them. It returns the last
 // item examined if more follow, and otherwise nil.
 func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cache.Item) bool) (last *cache.Item) {
+	return c.visitItemsUntil(merger, limit, nil, appendItem)
+}
+
+// visitItemsUntil is VisitItems for a list that ends before the first item that isEnd accepts. isEnd may be nil.
+func (c *Call) visitItemsUntil(merger *cache.Merger, limit int, isEnd, appendItem func(*cache.Item) bool) (last *cache.Item) {
 	var buffer [itemBatchLength]*cache.Item
 	pageLimit := limit
 	for acceptedCount, scannedCount := 0, 0; ; {
@@ -97,7 +102,7 @@ func (c *Call) VisitItems(merger *cache.Merger, limit int, appendItem func(*cach
 			if c.Reader.OmitIfLate(item) {
 				continue
 			}
-			if scannedCount == longReadItems && !c.Reader.RequireLongRead() {
+			if isEnd != nil && isEnd(item) || scannedCount == longReadItems && !c.Reader.RequireLongRead() {
 				return nil
 			}
 			if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && c.isPageFull()) {

@@ -43,8 +43,9 @@ func getPostThread(c *Call) error {
 			lastNested = thread.appendDetached(&anchor, depth)
 		}
 		c.Append("}")
+		replyPage = thread.replyPage
 	}
-	c.closeThread(last, lastNested)
+	c.closeThread(&replyPage, last, lastNested)
 	return nil
 }
 

@@ -80,7 +80,7 @@ func (t *flatThreadWriter) appendThread(anchor hydrate.Post, height int) {
 	lastNested := t.appendDetached(&anchor)
 	t.AppendBool(`],"hasOtherReplies":`, t.hasHiddenReplies)
 	t.AppendThreadgate(t.gate)
-	t.closeThread(last, lastNested)
+	t.closeThread(&t.replyPage, last, lastNested)
 }
 
 // getPostThreadOtherV2 lists the direct replies that the thread's author has hidden.
@@ -104,9 +104,10 @@ func getPostThreadOtherV2(c *Call) error {
 			}
 			return isListed
 		})
+		replyPage = t.replyPage
 	}
 	c.Append("]")
-	c.closeResponse(last)
+	c.closeThread(&replyPage, last, nil)
 	return nil
 }
 

@@ -19,6 +19,10 @@ const (
 	minNestedReplies  = 150
 	maxRepliesPerPost = 100
 	maxThreadDistance = 1000
+	// An author's replies to their own post are listed although newer replies fill its page: up to half of a page of
+	// direct replies, and beyond the other limits maxNestedContinuations deeper ones, of which maxContinuationsPerPost to any one post.
+	maxNestedContinuations  = 100
+	maxContinuationsPerPost = 10
 	// repliesPerSegment is the mean. A shorter segment is shared more often, and compresses less well.
 	repliesPerSegment = 8
 )
@@ -32,10 +36,12 @@ type threadWalker struct {
 	postCount int
 	// nestedReplyBudget is the number of deeper replies that may still be examined.
 	nestedReplyBudget int
+	// continuationBudget is the same for the deeper replies of authors to their own posts.
+	continuationBudget int
 }
 
 func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) threadWalker {
-	walker := threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies)}
+	walker := threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies), continuationBudget: maxNestedContinuations}
 	if anchor.State == hydrate.PostVisible {
 		c.RequireThreadgates(anchor)
 		walker.gate = c.FindThreadgate(anchor)
@@ -103,16 +109,22 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 	if replyCount == 0 || !isNested && !t.replyPage.hasDirect {
 		return nil, true
 	}
-	if isNested {
-		if replyPage = (page{limit: min(maxRepliesPerPost, t.nestedReplyBudget, replyCount)}); replyPage.limit == 0 || t.isPageFull() {
-			return nil, false
+	var continuations []*cache.Item
+	switch {
+	case isNested && t.isPageFull():
+		return nil, false
+	case isNested:
+		replyPage = page{limit: min(maxRepliesPerPost, t.nestedReplyBudget, replyCount)}
+		if replyCount > replyPage.limit {
+			continuations = t.listContinuations(post, min(maxContinuationsPerPost, t.continuationBudget))
 		}
-		t.nestedReplyBudget -= replyPage.limit
+		t.nestedReplyBudget, t.continuationBudget = t.nestedReplyBudget-replyPage.limit, t.continuationBudget-len(continuations)
+	case replyPage.after.IsZero() && replyCount > replyPage.limit:
+		if continuations = t.listContinuations(post, replyPage.limit/2); len(continuations) > 0 {
+			replyPage.limit, t.replyPage.lastContinuation = replyPage.limit-len(continuations), continuations[len(continuations)-1].Position()
+		}
 	}
-	var merger cache.Merger
-	merger.Reset(t.Reader, replyPage.after)
-	merger.AddList(t.Reader.List(bsky.IndexReplies, post.URI))
-	return t.VisitItems(&merger, replyPage.limit, func(item *cache.Item) bool {
+	visitItem := func(item *cache.Item) bool {
 		if t.mustStop() {
 			return true
 		}
@@ -120,7 +132,33 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.isRefused(&reply) && visit(reply)
 		// Hidden replies count toward a nested page, which bounds the work of the whole thread.
 		return isShown || reply.State == hydrate.PostMissed || isNested
-	}), true
+	}
+	isListed = replyPage.limit > 0 || len(continuations) > 0
+	if replyPage.limit > 0 {
+		var merger cache.Merger
+		merger.Reset(t.Reader, replyPage.after)
+		merger.AddList(t.Reader.List(bsky.IndexReplies, post.URI))
+		last = t.VisitItems(&merger, replyPage.limit, func(item *cache.Item) bool {
+			if len(continuations) > 0 && continuations[0].URI() == item.URI() {
+				continuations = continuations[1:]
+				visitItem(item)
+				return false
+			}
+			return (isNested || !t.replyPage.hasServed(item, post.Author.Account.DID)) && visitItem(item)
+		})
+	}
+	for _, item := range continuations {
+		visitItem(item)
+	}
+	return last, isListed
+}
+
+// listContinuations returns the newest replies to a visible post by its own author.
+func (t *threadWalker) listContinuations(post *hydrate.Post, limit int) []*cache.Item {
+	if limit == 0 {
+		return nil
+	}
+	return t.listNewest(t.Reader.List(bsky.IndexContinuations, bsky.GetContinuationKey(post.URI)), limit)
 }
 
 // separateReply ends a segment after the anchor, whose counts change most often, and before some of its
