@@ -219,15 +219,26 @@ func (c *checker) collectActors(response viewResponse, field string) map[string]
 	return actors
 }
 
+// listBlockedAccounts returns the other accounts that did blocks at link. They are not among its followers.
+func (c *checker) listBlockedAccounts(link *commit, did string) map[string]bool {
+	blocked := c.listSubjects(link, blockCollection)
+	delete(blocked, did)
+	return blocked
+}
+
 // checkBacklinks compares a list of followers, likes or reposts with each repository whose revision is reported.
 func (c *checker) checkBacklinks(response viewResponse, field, collection, subject string) {
 	actors := c.collectActors(response, field)
 	if collection != followCollection && response.commits[response.DID].records[formatPath(postCollection, 0)] == "" && len(actors) == 0 {
 		return // The likes and reposts of a deleted post need not be listed.
 	}
+	var blocked map[string]bool
+	if collection == followCollection {
+		blocked = c.listBlockedAccounts(response.commits[subject], subject)
+	}
 	for did, link := range response.commits {
 		if actors[did] || response.Final || !(c.mayBeWithheld(did) || c.mayBeWithheld(response.DID)) {
-			c.expectEqual(response, ruleExact, "presence in "+field+" of "+did, actors[did], c.listSubjects(link, collection)[subject])
+			c.expectEqual(response, ruleExact, "presence in "+field+" of "+did, actors[did], c.listSubjects(link, collection)[subject] && !blocked[did])
 		}
 	}
 }
@@ -239,13 +250,13 @@ func (c *checker) checkConvergedResponse(response viewResponse) {
 		return
 	}
 	followers, likes, reposts, replyCount := map[string]bool{}, map[string]bool{}, map[string]bool{}, 0
-	postURI := formatPostURI(response.DID, 0)
+	postURI, blocked := formatPostURI(response.DID, 0), c.listBlockedAccounts(c.findKnownCommit(response, response.DID), response.DID)
 	for did, repository := range c.repositories {
 		head := repository.chain[len(repository.chain)-1]
 		if link := response.commits[did]; link != nil {
 			c.expectEqual(response, ruleConvergence, "the revision of "+did, link.Rev, head.Rev)
 		}
-		if c.listSubjects(head, followCollection)[response.DID] {
+		if c.listSubjects(head, followCollection)[response.DID] && !blocked[did] {
 			followers[did] = true
 		}
 		if c.listSubjects(head, likeCollection)[postURI] {

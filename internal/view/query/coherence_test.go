@@ -122,9 +122,9 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 		m.describeFeed(viewer, func(a *querytest.Account) bool { return a == actor }))
 	expectEqual(t, "follows", querytest.CollectTexts(client.ListAll(getFollows, "follows", 3, "actor", did), "did"), m.listShownFollows(viewer, actor))
 	expectEqual(t, "followers", querytest.CollectTexts(client.ListAll(getFollowers, "followers", 3, "actor", did), "did"),
-		m.listVisibleSources(viewer, bsky.FollowCollection, did))
+		m.omitBlocked(actor, m.listVisibleSources(viewer, bsky.FollowCollection, did)))
 	expectFields(t, client.Get(getProfile, "actor", did).JSON, map[string]string{
-		"followersCount": strconv.Itoa(len(m.listEdges(bsky.FollowCollection, did))),
+		"followersCount": strconv.Itoa(m.countFollowers(actor)),
 		"followsCount":   strconv.Itoa(len(m.listFollowed(actor))),
 		"postsCount":     strconv.Itoa(len(m.selectRecords(func(r *modelRecord) bool { return r.author == actor && r.collection == bsky.PostCollection }))),
 	})

@@ -141,6 +141,18 @@ func (m *model) listVisibleSources(viewer *querytest.Account, collection, subjec
 	return dids
 }
 
+func (m *model) omitBlocked(blocker *querytest.Account, dids []string) []string {
+	return slices.DeleteFunc(dids, func(did string) bool { return m.findEdge(blocker, bsky.BlockCollection, did) != "" })
+}
+
+func (m *model) countFollowers(subject *querytest.Account) int {
+	var dids []string
+	for _, record := range m.listEdges(bsky.FollowCollection, string(subject.DID)) {
+		dids = append(dids, string(record.author.DID))
+	}
+	return len(m.omitBlocked(subject, dids))
+}
+
 func (m *model) listFollowed(follower *querytest.Account) (dids []string) {
 	for _, record := range slices.Backward(m.records) {
 		if record.collection == bsky.FollowCollection && record == m.findFirst(follower, bsky.FollowCollection, record.subject) {

@@ -120,6 +120,7 @@ func TestAuthorFeedFilters(t *testing.T) {
 	putProfile(alice, object{"pinnedPost": querytest.NewReference(plain)})
 	for filter, expected := range map[string][]string{
 		"posts_with_replies":       {other, video, image, reply, selfReply, plain},
+		"posts_and_replies_only":   {video, image, reply, selfReply, plain},
 		"posts_no_replies":         {other, video, image, plain},
 		"posts_and_author_threads": {other, video, image, selfReply, plain},
 		"posts_with_media":         {video, image},
@@ -218,7 +219,6 @@ func TestParametersThatTheLexiconsAllowAreAccepted(t *testing.T) {
 	network, client := startNode(t, 1, 0)
 	alice := network.CreateAccount("alice")
 	for _, request := range [][]string{
-		{getAuthorFeed, "actor", alice.Handle, "filter", "posts_with_polls"},
 		{getPosts, "uris", "at://" + string(alice.DID), "uris", "at://alice.test/app.bsky.feed.post"},
 		{getLikes, "uri", "at://nobody.test/app.bsky.feed.post/a"},
 		{"app.bsky.actor.searchActors", "q", strings.Repeat("a", 1000)},

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -206,13 +207,28 @@ func (s *feedServer) getFeedGenerators(call *endpoint.Call) error {
 	return cmp.Or(err, call.FinishBatch())
 }
 
-// getSuggestedFeeds lists the view's own feeds in one page.
+// getSuggestedFeeds lists the view's own feeds. A cursor is the name of the next one.
 func (s *feedServer) getSuggestedFeeds(call *endpoint.Call) error {
+	limit, err := call.ParseLimit()
+	if err != nil {
+		return err
+	}
+	feeds := s.feeds
+	if cursor := call.Params.Get("cursor"); cursor != "" {
+		start := slices.Index(feeds, s.findFeed(cursor))
+		if start < 0 {
+			return endpoint.NewCursorError(cursor)
+		}
+		feeds = feeds[start:]
+	}
 	call.Append(`{"feeds":[`)
-	for _, feed := range s.feeds {
+	for _, feed := range feeds[:min(len(feeds), limit)] {
 		s.appendGeneratorView(call, feed.uri)
 	}
-	call.Append("]}")
+	if call.Append("]"); len(feeds) > limit {
+		call.AppendIdentifier(`,"cursor":`, feeds[limit].Name)
+	}
+	call.Append("}")
 	return nil
 }
 

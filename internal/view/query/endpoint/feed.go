@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -13,16 +14,39 @@ import (
 )
 
 func getTimeline(c *Call) error {
+	_, algorithmErr := c.Params.getChoice("algorithm", "reverse-chronological")
 	merger, limit, err := c.StartMerge()
-	if err != nil {
+	if err := cmp.Or(err, algorithmErr); err != nil {
 		return err
 	}
 	if err := c.AddTimeline(merger); err != nil {
 		return err
 	}
 	merger.AddUndoneReposts(c.ViewerFollows().HasCachedEdge)
+	return c.appendMergedFeed(merger, limit)
+}
+
+// appendMergedFeed appends a page of a timeline or a list feed. A page that reaches the parameter "since", which is the
+// "startCursor" of an earlier response, ends before it and has it as its cursor.
+func (c *Call) appendMergedFeed(merger *cache.Merger, limit int) error {
+	since, err := parseCursor(c.Params.Get("since"))
+	if err != nil {
+		return xrpc.InvalidRequest("parameter \"since\" is %.128q, expected the startCursor of an earlier response", c.Params.Get("since"))
+	}
+	var first *cache.Item
+	isEnd := func(item *cache.Item) bool { return !since.IsZero() && item.Position().Compare(since) >= 0 }
 	c.Append(`{"feed":[`)
-	c.FinishPage(merger, limit, c.AppendFeedItem)
+	last := c.visitItemsUntil(merger, limit, isEnd, func(item *cache.Item) bool {
+		first = cmp.Or(first, item)
+		return c.AppendFeedItem(item)
+	})
+	if c.Append("]"); first != nil {
+		c.appendPosition(`,"startCursor":`, first.Position())
+	}
+	if last == nil && !since.IsZero() {
+		c.appendPosition(`,"cursor":`, since)
+	}
+	c.closeResponse(last)
 	return nil
 }
 
@@ -46,25 +70,27 @@ type feedFilter struct {
 
 var feedFilters = map[string]feedFilter{
 	"posts_with_replies":       {index: bsky.IndexAuthorFeed},
+	"posts_and_replies_only":   {index: bsky.IndexAuthorFeed, excluded: bsky.FeedRepost},
 	"posts_no_replies":         {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReply},
 	"posts_and_author_threads": {index: bsky.IndexAuthorFeed, excluded: bsky.FeedReplyToOther, requiresOwnThread: true},
 	"posts_with_media":         {index: bsky.IndexMediaFeed},
 	"posts_with_video":         {index: bsky.IndexMediaFeed, required: bsky.FeedVideo},
 }
 
+// feedFilterNames starts with the default.
+var feedFilterNames = []string{"posts_with_replies", "posts_and_replies_only", "posts_no_replies", "posts_and_author_threads", "posts_with_media", "posts_with_video"}
+
 func getAuthorFeed(c *Call) error {
 	merger, limit, err := c.StartMerge()
 	if err != nil {
 		return err
 	}
-	filter, isKnown := feedFilters[c.Params.Get("filter")]
-	if !isKnown { // The lexicon's set of values is open.
-		filter = feedFilters["posts_with_replies"]
-	}
-	includePins, err := c.Params.getBoolean("includePins", false)
-	if err != nil {
+	filterName, filterErr := c.Params.getChoice("filter", feedFilterNames...)
+	includePins, pinsErr := c.Params.getBoolean("includePins", false)
+	if err := cmp.Or(filterErr, pinsErr); err != nil {
 		return err
 	}
+	filter := feedFilters[filterName]
 	actor, err := c.requireUnblockedActor(func(did ids.DID) { c.Reader.List(filter.index, string(did)) })
 	if err != nil {
 		return err
@@ -73,7 +99,7 @@ func getAuthorFeed(c *Call) error {
 	merger.AddUndoneReposts(func(source cache.Key) bool { return source == actor.Key && filter.index == bsky.IndexAuthorFeed })
 	c.Append(`{"feed":[`)
 	pinnedURI := ""
-	if includePins && filter.index == bsky.IndexAuthorFeed {
+	if includePins {
 		pinnedURI = c.appendPinnedPost(actor)
 	}
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {

@@ -71,9 +71,7 @@ func getListFeed(c *Call) error {
 	for member := range members {
 		merger.AddList(c.Reader.List(bsky.IndexAuthorFeed, member))
 	}
-	c.Append(`{"feed":[`)
-	c.FinishPage(merger, limit, c.AppendFeedItem)
-	return nil
+	return c.appendMergedFeed(merger, limit)
 }
 
 // listMembers returns the set of the DIDs in a list.
@@ -124,8 +122,11 @@ func getListMutes(c *Call) error {
 	if len(c.MutedLists) == 0 {
 		return xrpc.InvalidRequest("mutes are kept by the viewer's host; send this request there")
 	}
-	uris := slices.Sorted(slices.Values(c.MutedLists))
-	start, _ := slices.BinarySearch(uris, c.Params.Get("cursor"))
+	uris, cursor := slices.Sorted(slices.Values(c.MutedLists)), c.Params.Get("cursor")
+	if cursor != "" && !bsky.IsURIIn(bsky.ListCollection, cursor) {
+		return NewCursorError(cursor)
+	}
+	start, _ := slices.BinarySearch(uris, cursor)
 	c.Append(`{"lists":[`)
 	for _, uri := range uris[start:min(start+limit, len(uris))] {
 		c.AppendListViewOf(uri)

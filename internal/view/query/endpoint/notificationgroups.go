@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -54,8 +55,9 @@ func (c *Call) classifyNotification(item *cache.Item, author *cache.Actor, recor
 }
 
 func getGroupedNotifications(c *Call) error {
+	_, feedErr := c.Params.getChoice("feed", "all", "people-i-follow", "conversations", "followers", "activity")
 	page, err := c.parsePage(30, 50)
-	if err != nil {
+	if err := cmp.Or(err, feedErr); err != nil {
 		return err
 	}
 	return c.fitPage(func(divisor int) error { return c.appendGroupedNotifications(page.after, max(1, page.limit/divisor)) })

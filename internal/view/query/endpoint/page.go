@@ -146,9 +146,14 @@ func (c *Call) FinishPage(merger *cache.Merger, limit int, appendItem func(*cach
 // closeResponse appends the cursor that follows last, unless it is nil, and the closing brace.
 func (c *Call) closeResponse(last *cache.Item) {
 	if last != nil {
-		c.Body = append(AppendCursor(append(c.Body, `,"cursor":"`...), last.Position()), '"')
+		c.appendPosition(`,"cursor":`, last.Position())
 	}
 	c.Append("}")
+}
+
+// appendPosition appends prefix, and then the cursor of position as a JSON string.
+func (c *Call) appendPosition(prefix string, position viewstate.Position) {
+	c.Body = append(AppendCursor(append(append(c.Body, prefix...), '"'), position), '"')
 }
 
 // listNewest returns the first items of list, which is nil on a miss.

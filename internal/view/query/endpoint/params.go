@@ -109,6 +109,25 @@ func (p Params) getBoolean(name string, defaultValue bool) (bool, error) {
 	}
 }
 
+// getChoice returns the value of a parameter that must be one of choices. The first is the default. A lexicon's
+// set of values is open, but answering for another value than the requested one would be wrong.
+func (p Params) getChoice(name string, choices ...string) (string, error) {
+	value := cmp.Or(p.Get(name), choices[0])
+	if !slices.Contains(choices, value) {
+		return "", xrpc.InvalidRequest("parameter %q is %.64q, expected one of: %s", name, value, strings.Join(choices, ", "))
+	}
+	return value, nil
+}
+
+// getCID returns a parameter that must be a CID or absent.
+func (p Params) getCID(name string) (string, error) {
+	text := p.Get(name)
+	if _, err := syntax.ParseCID(text); text != "" && err != nil {
+		return "", xrpc.InvalidRequest("parameter %q is %.128q, expected a CID", name, text)
+	}
+	return text, nil
+}
+
 // resolveIdentifier converts a DID or a handle to a DID. It returns "" for an unknown handle.
 func (c *Call) resolveIdentifier(name, text string) (ids.DID, error) {
 	text = strings.TrimPrefix(strings.TrimSpace(text), "@")

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/bluesky-social/indigo/atproto/syntax"
-
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
@@ -38,17 +36,22 @@ func (c *Call) appendPostIfVisible(post hydrate.Post) bool {
 	return true
 }
 
-// requireBacklinkURI is requireURI for "uri". It fails if the view lacks that repository, because a page must have its revision.
-func (c *Call) requireBacklinkURI() (string, error) {
-	uri, err := c.requireURI("uri")
-	if err != nil || uri == "" {
-		return uri, err
+// openBacklinks starts the response with the parameters "uri" and "cid", and returns them. It fails if the view
+// lacks the repository of that record, because a page must have its revision.
+func (c *Call) openBacklinks() (uri, version string, err error) {
+	version, versionErr := c.Params.getCID("cid")
+	if uri, err = c.requireURI("uri"); err != nil || versionErr != nil {
+		return "", "", cmp.Or(versionErr, err)
 	}
-	did, _ := bsky.SplitURI(uri)
-	if author := c.Reader.Actor(did); author != nil && !author.Found {
-		return "", xrpc.NewError(http.StatusBadRequest, "NotFound", "this view has no repository for %s", did)
+	if did := getAuthor(uri); did != "" {
+		if author := c.Reader.Actor(did); author != nil && !author.Found {
+			return "", "", xrpc.NewError(http.StatusBadRequest, "NotFound", "this view has no repository for %s", did)
+		}
 	}
-	return uri, nil
+	if c.AppendString(`{"uri":`, cmp.Or(uri, c.Params.Get("uri"))); version != "" {
+		c.AppendString(`,"cid":`, version)
+	}
+	return uri, version, nil
 }
 
 // listBacklinks serves a page of the records in index that refer to the "uri" parameter, in the
@@ -58,35 +61,27 @@ func (c *Call) listBacklinks(index viewstate.IndexID, opening string, appendItem
 	if err != nil {
 		return err
 	}
-	uri, err := c.requireBacklinkURI()
+	uri, version, err := c.openBacklinks()
 	if err != nil {
 		return err
-	}
-	c.AppendString(`{"uri":`, cmp.Or(uri, c.Params.Get("uri")))
-	version := c.Params.Get("cid")
-	if version != "" {
-		if _, err := syntax.ParseCID(version); err != nil {
-			return xrpc.InvalidRequest("parameter \"cid\" is %.128q, expected a CID", version)
-		}
-		c.AppendString(`,"cid":`, version)
 	}
 	if uri != "" {
 		merger.AddList(c.Reader.List(index, uri))
 	}
 	c.Append(opening)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
-		return (version == "" || c.refersToVersion(item, version)) && appendItem(item)
+		if version != "" {
+			if record := c.Reader.Record(item.URI()); record != nil && !refersToVersion(record.Value, version) {
+				return false
+			}
+		}
+		return appendItem(item)
 	})
 	return nil
 }
 
 // refersToVersion reports whether a like, repost or quote names the given CID of its subject.
-func (c *Call) refersToVersion(item *cache.Item, version string) bool {
-	record := c.Reader.Record(item.URI())
-	if record == nil {
-		return true
-	}
-	value := dagcbor.Value(record.Value)
+func refersToVersion(value dagcbor.Value, version string) bool {
 	quote := value.Get("embed").Get("record")
 	return slices.ContainsFunc([]dagcbor.Value{value.Get("subject"), quote, quote.Get("record")}, func(reference dagcbor.Value) bool {
 		return string(reference.Get("cid").TextBytes()) == version
@@ -117,7 +112,9 @@ func getRepostedBy(c *Call) error {
 }
 
 func getQuotes(c *Call) error {
-	if c.Params.Get("sort") == "top" && c.Params.Get("cid") == "" {
+	if order, err := c.Params.getChoice("sort", "latest", "top"); err != nil {
+		return err
+	} else if order == "top" {
 		return searchQuotes(c)
 	}
 	return c.listBacklinks(bsky.IndexQuotes, `,"posts":[`, func(item *cache.Item) bool {

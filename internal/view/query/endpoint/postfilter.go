@@ -65,8 +65,10 @@ type postFilter struct {
 	clauses []filterClause
 	// A post's sort time must be in [sinceTime, untilTime).
 	sinceTime, untilTime int64
-	conditionCount       int
-	err                  error
+	// quotedVersion, if set, is the CID that a post must name for the record that it quotes.
+	quotedVersion  string
+	conditionCount int
+	err            error
 }
 
 func newQueryError(format string, args ...any) error {
@@ -205,7 +207,7 @@ func (f *postFilter) planSearch() viewstate.Search {
 
 func (f *postFilter) matchesPost(record viewstate.Record) bool {
 	post, isValid := bsky.ParsePost(record)
-	if !isValid || record.SortTime < f.sinceTime || record.SortTime >= f.untilTime {
+	if !isValid || record.SortTime < f.sinceTime || record.SortTime >= f.untilTime || f.quotedVersion != "" && !refersToVersion(record.Value, f.quotedVersion) {
 		return false
 	}
 	var terms []string

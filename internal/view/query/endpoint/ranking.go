@@ -229,7 +229,10 @@ func (c *Call) appendWindows(page *rankedPage, tiers []resultTier, sources *late
 
 // finishRankedPage is FinishPage for a search.
 func (c *Call) finishRankedPage(page *rankedPage, tiers []resultTier) {
-	hasMore := c.appendRanked(page, tiers)
+	c.closeRankedPage(page, c.appendRanked(page, tiers))
+}
+
+func (c *Call) closeRankedPage(page *rankedPage, hasMore bool) {
 	if c.Append("]"); hasMore {
 		c.AppendIdentifier(`,"cursor":`, page.cursor.String())
 	}
@@ -289,20 +292,25 @@ func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch
 // FinishPostRanking is FinishPage for the posts at uris, in their order. cursorText is empty, or what followed cursorPrefix
 // in the cursor of the previous page. It names the served posts, so uris may differ between pages.
 func (c *Call) FinishPostRanking(uris []string, limit int, cursorPrefix, cursorText string) error {
+	return c.finishRanking(uris, limit, cursorPrefix, cursorText, c.AppendFeedPost)
+}
+
+// finishRanking is FinishPostRanking for any keys. appendResult reports whether it has appended one.
+func (c *Call) finishRanking(keys []string, limit int, cursorPrefix, cursorText string, appendResult func(key string) bool) error {
 	cursor, err := parseRankedCursor(cursorText)
 	if err != nil {
 		return err
 	}
 	hasMore := false
-	for _, uri := range uris {
-		fingerprint := fingerprintPosition(viewstate.Position{Path: uri})
+	for _, key := range keys {
+		fingerprint := fingerprintPosition(viewstate.Position{Path: key})
 		if slices.Contains(cursor.served, fingerprint) || len(cursor.served) == maxServedResults {
 			continue
 		}
 		if hasMore = limit == 0 || c.isPageFull(); hasMore {
 			break
 		}
-		if cursor.served = append(cursor.served, fingerprint); c.AppendFeedPost(uri) {
+		if cursor.served = append(cursor.served, fingerprint); appendResult(key) {
 			limit--
 		}
 	}

@@ -72,13 +72,13 @@ func searchPostsV2(c *Call) error {
 
 // searchQuotes serves getQuotes by likes.
 func searchQuotes(c *Call) error {
-	uri, err := c.requireBacklinkURI()
+	uri, version, err := c.openBacklinks()
 	if err != nil {
 		return err
 	}
 	filter := c.newPostFilter("")
 	filter.addClause([]condition{{term: bsky.AttributeEmbed.FormatTerm(uri)}}, false)
-	c.AppendString(`{"uri":`, cmp.Or(uri, c.Params.Get("uri")))
+	filter.quotedVersion = version
 	c.Append(",")
 	return c.finishPostSearch(filter, false)
 }
@@ -88,10 +88,11 @@ func (c *Call) finishPostSearch(filter *postFilter, isFollowedOnly bool) error {
 	page, err := c.parseRankedPage(25, func(position viewstate.Position) {
 		c.appendPostIfVisible(c.ResolveURI(bsky.FormatURI(position.Source, position.Path)))
 	})
-	if err := cmp.Or(err, filter.err); err != nil {
+	order, orderErr := c.Params.getChoice("sort", "latest", "recent", "top")
+	if err := cmp.Or(err, orderErr, filter.err); err != nil {
 		return err
 	}
-	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: c.Params.Get("sort") == "top", matchesRecord: filter.matchesPost}
+	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: order == "top", matchesRecord: filter.matchesPost}
 	if isFollowedOnly {
 		c.addFollowedAuthors(&tier.search)
 	}

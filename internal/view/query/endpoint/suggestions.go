@@ -28,12 +28,14 @@ func (c *Call) finishSuggestions(candidates []ids.DID, defaultLimit int64) error
 		}
 	}
 	slices.SortStableFunc(actors, func(a, b *cache.Actor) int { return cmp.Compare(followerCounts[b], followerCounts[a]) })
-	for _, actor := range actors[:min(len(actors), limit)] {
-		c.AppendSeparator()
-		c.AppendProfile(actor)
+	var dids []string
+	for _, actor := range actors {
+		dids = append(dids, string(actor.Account.DID))
 	}
-	c.Append("]}")
-	return nil
+	return c.finishRanking(dids, limit, "", c.Params.Get("cursor"), func(did string) bool {
+		c.appendAccount(ids.DID(did))
+		return true
+	})
 }
 
 // suggestAuthors suggests the authors of the newest posts, or of those that match the parameter "category".

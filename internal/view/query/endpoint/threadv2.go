@@ -43,7 +43,8 @@ func getPostThreadV2(c *Call) error {
 	branchingFactor, branchingErr := c.Params.getInteger("branchingFactor", 10, 0, maxRepliesPerPost)
 	hasAncestors, aboveErr := c.Params.getBoolean("above", true)
 	replyPage, pageErr := c.parseThreadPage(maxFlatReplies, maxFlatReplies)
-	if err := cmp.Or(depthErr, branchingErr, aboveErr, pageErr); err != nil {
+	order, orderErr := c.Params.getChoice("sort", "oldest", "newest", "top")
+	if err := cmp.Or(depthErr, branchingErr, aboveErr, pageErr, orderErr); err != nil {
 		return err
 	}
 	anchor, err := c.resolveAnchor("anchor", maxDepth)
@@ -53,7 +54,7 @@ func getPostThreadV2(c *Call) error {
 	return c.fitPage(func(divisor int) error {
 		reduced := replyPage
 		reduced.limit, reduced.nested.limit = max(1, replyPage.limit/divisor), max(1, replyPage.nested.limit/divisor/divisor)
-		t := flatThreadWriter{threadWalker: newThreadWalker(c, &anchor, reduced), maxDepth: maxDepth, branchingFactor: branchingFactor, order: cmp.Or(c.Params.Get("sort"), "oldest")}
+		t := flatThreadWriter{threadWalker: newThreadWalker(c, &anchor, reduced), maxDepth: maxDepth, branchingFactor: branchingFactor, order: order}
 		t.nestedReplyBudget /= divisor
 		height := 0
 		if hasAncestors {

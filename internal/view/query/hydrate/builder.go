@@ -41,6 +41,8 @@ type Builder struct {
 	lastThreadgate *Gate
 	// listBlocks has the results of findBlockedList in this assembly.
 	listBlocks map[listBlockKey]listBlock
+	// checkedAccountCount is the work of listBlockCandidates in this assembly.
+	checkedAccountCount int64
 }
 
 // viewer holds the relations of the account on whose behalf the response is built.

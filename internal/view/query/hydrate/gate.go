@@ -114,7 +114,7 @@ func (b *Builder) isAllowed(gate *Gate, did ids.DID) bool {
 			return true
 		}
 	}
-	return (gate.AllowsFollowers && b.Reader.Lookup(bsky.IndexFollows, string(gate.record.DID), did) != "") ||
+	return (gate.AllowsFollowers && b.Reader.Lookup(bsky.IndexFollows, string(gate.record.DID), did) != "" && !b.MayBlock(gate.author, did)) ||
 		(gate.AllowsFollowed && b.Reader.Lookup(bsky.IndexFollows, string(did), gate.record.DID) != "") ||
 		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.findListWithMember(uri, did, gate.record.DID) != nil })
 }

@@ -5,7 +5,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
-	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // The lexicon's limits on a starterPackView.
@@ -58,10 +57,7 @@ func (b *Builder) AppendStarterPackView(pack *Record) {
 }
 
 func (b *Builder) appendListSample(uri string) {
-	var items cache.Merger
-	items.Reset(b.Reader, viewstate.Position{})
-	items.AddList(b.Reader.List(bsky.IndexListItems, bsky.GetListKey(uri)))
-	for _, item := range items.Take(make([]*cache.Item, maxPackSample)) {
+	for _, item := range b.takeItems(b.Reader.List(bsky.IndexListItems, bsky.GetListKey(uri)), maxPackSample) {
 		if member := b.Reader.Actor(ids.DID(item.Value())); member != nil && b.IsShown(member) && !b.HasBlock(member) && !b.Labels.IsRedacted(item.URI()) {
 			b.AppendListItem(item.URI(), member.Account.DID)
 		}

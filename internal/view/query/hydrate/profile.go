@@ -44,7 +44,7 @@ func (b *Builder) AppendProfile(actor *cache.Actor) {
 func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	did := actor.Account.DID
 	b.openProfile(actor, actor.Profile.Fields)
-	b.appendCount(`,"followersCount":`, bsky.IndexFollows, string(did))
+	b.appendFollowersCount(actor)
 	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
 	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
 	b.appendAssociated(did)
@@ -60,6 +60,7 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 // RequestProfileCounts makes the next fill load the counts of a profileViewDetailed.
 func (b *Builder) RequestProfileCounts(did ids.DID) {
 	b.Reader.OptionalCount(bsky.IndexFollows, string(did))
+	b.RequestBlocks(did)
 	b.Reader.SourceCount(bsky.IndexFollows, did)
 	b.Reader.SourceCount(bsky.IndexPosts, did)
 	b.Reader.SourceCount(bsky.IndexCreations, did)
@@ -101,7 +102,9 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	}
 	b.appendListMute(actor)
 	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
-	b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, b.findInbound(viewer.followers, actor))
+	if recordKey := b.findInbound(viewer.followers, actor); recordKey != "" && !b.IsBlocking(actor) {
+		b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, recordKey)
+	}
 	b.Append("}")
 }
 
