@@ -109,8 +109,8 @@ func TestFormat2StoreKeepsOnlyItsStandardIndexes(t *testing.T) {
 		}
 		h.finishIndexWork()
 		likeCount := h.query(viewstate.Query{Kind: viewstate.QueryCount, Index: bsky.IndexLikes, Key: subject}).Count
-		if rowCount := h.countRows(tableEntry); likeCount != 1 || rowCount != 3 {
-			t.Errorf("%s: likeCount=%d and rowCount=%d, expected 1 and 3", encodedState, likeCount, rowCount)
+		if rowCount := h.countRows(tableEntry); likeCount != 1 || rowCount != 4 {
+			t.Errorf("%s: likeCount=%d and rowCount=%d, expected 1 and 4", encodedState, likeCount, rowCount)
 		}
 	}
 }

@@ -20,7 +20,8 @@ const (
 	maxRepliesPerPost = 100
 	maxThreadDistance = 1000
 	// An author's replies to their own post are listed although newer replies fill its page: up to half of a page of
-	// direct replies, and beyond the other limits maxNestedContinuations deeper ones, of which maxContinuationsPerPost to any one post.
+	// direct replies, and maxNestedContinuations deeper ones, of which maxContinuationsPerPost to any one post. They take
+	// the place of other replies, and are also listed once no room for deeper replies is left.
 	maxNestedContinuations  = 100
 	maxContinuationsPerPost = 10
 	// repliesPerSegment is the mean. A shorter segment is shared more often, and compresses less well.
@@ -121,9 +122,10 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 		t.nestedReplyBudget, t.continuationBudget = t.nestedReplyBudget-replyPage.limit, t.continuationBudget-len(continuations)
 	case replyPage.after.IsZero() && replyCount > replyPage.limit:
 		if continuations = t.listContinuations(post, replyPage.limit/2); len(continuations) > 0 {
-			replyPage.limit, t.replyPage.lastContinuation = replyPage.limit-len(continuations), continuations[len(continuations)-1].Position()
+			t.replyPage.lastContinuation = continuations[len(continuations)-1].Position()
 		}
 	}
+	replyPage.limit -= len(continuations)
 	visitItem := func(item *cache.Item) bool {
 		if t.mustStop() {
 			return true
