@@ -49,7 +49,8 @@ func (c *checker) checkMessage(message *history.Message) {
 	case !message.Visible:
 		// A view hides a reactivated account, without a status, until it has listed all of its records again.
 		isReactivating := message.Status == "" && !previous.Visible && c.mayHide(a, "", message.Received)
-		if !c.populationReused && !isReactivating && !c.mayHide(a, message.Rev, message.Received) {
+		isUnconfirmed := message.Status == "" && message.MayBeUnconfirmed
+		if !c.populationReused && !isReactivating && !isUnconfirmed && !c.mayHide(a, message.Rev, message.Received) {
 			c.addViolation(ruleWrongStatus, a.did, evidence[1:], "the message hides the account, which is active at revision %q", message.Rev)
 		}
 	case repeatsCommit || message.Rev < previous.Rev && !a.orphaned[previous.Rev]:

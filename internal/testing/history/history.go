@@ -193,6 +193,9 @@ type Message struct {
 	Node       string `json:"node"`
 	Received   Time   `json:"received"`
 	Type       string `json:"type"`
+	// MayBeUnconfirmed is set by a recorder that knows that the view has started from a disk that may be old. Such a view
+	// hides accounts, without a status, until it has confirmed them.
+	MayBeUnconfirmed bool `json:"mayBeUnconfirmed,omitempty"`
 
 	// The lexicon describes the remaining fields. A deletion is an operation without a CID.
 	DID        string         `json:"did,omitempty"`

@@ -55,6 +55,9 @@ func ComputeRoot(records map[string]string) (string, error) {
 func SetRecord(tree *mst.Tree, path, link string) error {
 	if link == "" {
 		_, err := tree.Remove([]byte(path))
+		if tree.IsEmpty() {
+			*tree = mst.NewEmptyTree() // indigo keeps the former height, and would put empty nodes above the next key.
+		}
 		return err
 	}
 	parsed, err := cid.Decode(link)

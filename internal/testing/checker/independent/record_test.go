@@ -3,9 +3,12 @@ package independent
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/bluesky-social/indigo/atproto/repo/mst"
 	blocks "github.com/ipfs/go-block-format"
 	"github.com/ipfs/go-cid"
 
@@ -64,6 +67,20 @@ func TestExportDecodesOnlyRecordsThatAViewInterprets(t *testing.T) {
 		export := Export{Records: map[string]string{path: HashBlock(block)}, blocks: singleBlockSource(block)}
 		if _, err := export.DecodeRecord(t.Context(), path); (err == nil) != test.expectedDecoded {
 			t.Errorf("%s: error = %v, expected decoded=%t", name, err, test.expectedDecoded)
+		}
+	}
+}
+
+func TestRootDoesNotDependOnRecordsThatWereRemoved(t *testing.T) {
+	const link = "bafkreibme22gw2h7y2h7tg2fhqotaqjucnbc24deqo72b6mkl2egezxhvy"
+	fresh := mst.NewEmptyTree()
+	_ = SetRecord(&fresh, "app.example.record/a", link) // GetRoot shows a failure.
+	expected, _ := GetRoot(&fresh)
+	for index := range 50 { // Keys of several heights.
+		tree, removedPath := mst.NewEmptyTree(), fmt.Sprint("app.example.record/", index)
+		err := errors.Join(SetRecord(&tree, removedPath, link), SetRecord(&tree, removedPath, ""), SetRecord(&tree, "app.example.record/a", link))
+		if root, _ := GetRoot(&tree); root != expected || err != nil {
+			t.Fatalf("the root after the removal of %s is %s (error: %v), expected %s", removedPath, root, err, expected)
 		}
 	}
 }
