@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/objectstore"
+	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+)
+
+// archiveServer is the object store that all services share.
+type archiveServer struct {
+	store      *objectstoretest.Memory
+	key        *archive.Key
+	maxLatency time.Duration
+}
+
+// archiveCondition is the state of one machine's path to the archive.
+type archiveCondition string
+
+const (
+	archiveHealthy  archiveCondition = ""
+	archiveRefusing archiveCondition = "refusing"
+	archiveSilent   archiveCondition = "silent"    // A request has no effect, and fails after silenceTimeout.
+	archiveSlow     archiveCondition = "slow"      // A write can take effect after its caller has timed out or died.
+	archiveLossy    archiveCondition = "lossy"     // Some requests are lost, and some responses.
+	silenceTimeout                   = time.Minute // That of the store's client library.
+	maxSlowLatency                   = 20 * time.Second
+)
+
+func (w *world) newArchiveServer() *archiveServer {
+	key, err := archive.NewKey("the archive key of every simulated operator")
+	if err != nil {
+		panic(err)
+	}
+	return &archiveServer{store: objectstoretest.NewMemory(), key: key, maxLatency: drawElement(w, 2*time.Millisecond, 40*time.Millisecond)}
+}
+
+// connectArchive returns the archive as process p on m reaches it, or nil if there is none.
+func (w *world) connectArchive(m *machine, p *process) *archive.Location {
+	if w.archive == nil || m.service == w.liar {
+		return nil
+	}
+	path := objectstoretest.NewFaulty(w.archive.store)
+	path.SetFaultFunc(func(request objectstoretest.Request) (fault objectstoretest.Fault) {
+		p.blockIfDead()
+		w.runLocked(func() {
+			fault = w.drawArchiveFault(m.archiveCondition)
+			if request.IsWrite() {
+				m.reportDurableWrite()
+				w.count("archive writes")
+				w.logf(m.name, "archive %s %s %+v", request.Method, request.Key, fault)
+			}
+		})
+		return fault
+	})
+	return archive.NewLocation(remoteStore{path, w}, w.archive.key)
+}
+
+func (w *world) drawArchiveFault(condition archiveCondition) objectstoretest.Fault {
+	fault := objectstoretest.Fault{Delay: w.drawDuration(w.archive.maxLatency)}
+	switch condition {
+	case archiveRefusing:
+		fault.IsRefused = true
+	case archiveSilent:
+		fault.Delay, fault.IsRefused = silenceTimeout, true
+	case archiveSlow:
+		fault.Delay = w.drawDuration(w.drawDuration(maxSlowLatency))
+	case archiveLossy:
+		fault.IsRefused, fault.LosesResponse = w.drawChance(20), w.drawChance(50)
+	}
+	return fault
+}
+
+// remoteStore adds what a store on another machine does: a request outlives its caller, and a response takes time.
+type remoteStore struct {
+	objectstore.Store
+	world *world
+}
+
+func (s remoteStore) waitForResponse() {
+	s.world.runLocked(func() { s.world.sleep(s.world.drawDuration(s.world.archive.maxLatency)) })
+}
+
+func (s remoteStore) sendWrite(ctx context.Context, write func(context.Context) error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	result := make(chan error, 1)
+	go func() {
+		err := write(context.WithoutCancel(ctx))
+		s.waitForResponse()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s remoteStore) Swap(ctx context.Context, key string, expected objectstore.Version, data []byte) error {
+	data = bytes.Clone(data)
+	return s.sendWrite(ctx, func(ctx context.Context) error { return s.Store.Swap(ctx, key, expected, data) })
+}
+
+func (s remoteStore) Delete(ctx context.Context, key string) error {
+	return s.sendWrite(ctx, func(ctx context.Context) error { return s.Store.Delete(ctx, key) })
+}
+
+func (s remoteStore) Read(ctx context.Context, key string) ([]byte, objectstore.Version, error) {
+	defer s.waitForResponse()
+	return s.Store.Read(ctx, key)
+}

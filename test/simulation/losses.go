@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/testing/history"
+)
+
+// archiveDelayLimit is the time within which a commit is in the archive (A3).
+const archiveDelayLimit = history.Time(time.Second / time.Microsecond)
+
+// lossRecord decides which acknowledged commits a host may have lost. The only stated limit is that a host which loses
+// its disks loses the commits that it has not had a second to archive, unless a relay has received them.
+type lossRecord struct {
+	commits []acknowledgedCommit
+	// diskLosses last from the loss of a service's current disks until it is ready again.
+	diskLosses []*period
+	// outages are the periods in which a service may be unable to write to the archive.
+	outages   []*period
+	sightings []sighting
+}
+
+type acknowledgedCommit struct {
+	*history.Write
+	host *service
+}
+
+type period struct {
+	service    *service
+	start, end history.Time // end is 0 while the period lasts.
+}
+
+func (p *period) overlaps(start, end history.Time) bool {
+	return p.start < end && (p.end == 0 || p.end > start)
+}
+
+// sighting says that a relay has published a revision.
+type sighting struct {
+	relay    *service
+	did, rev string
+	at       history.Time
+}
+
+func startPeriod(periods *[]*period, s *service) (end func()) {
+	started := &period{service: s, start: history.Now()}
+	*periods = append(*periods, started)
+	return func() { started.end = history.Now() }
+}
+
+func (w *world) addSighting(relay *service, did, rev string) {
+	w.sightings = append(w.sightings, sighting{relay, did, rev, history.Now()})
+}
+
+func hasOverlap(periods []*period, s *service, start, end history.Time) bool {
+	return slices.ContainsFunc(periods, func(p *period) bool { return p.service == s && p.overlaps(start, end) })
+}
+
+// hasHadTimeToArchive reports whether host had archiveDelayLimit without an outage between start and end.
+func (r *lossRecord) hasHadTimeToArchive(host *service, start, end history.Time) bool {
+	isUndisturbed := func(from history.Time) bool {
+		return from >= start && from+archiveDelayLimit <= end && !hasOverlap(r.outages, host, from, from+archiveDelayLimit)
+	}
+	return isUndisturbed(start) || slices.ContainsFunc(r.outages, func(outage *period) bool { return isUndisturbed(outage.end) })
+}
+
+func (r *lossRecord) mayBeLost(commit acknowledgedCommit) bool {
+	return !commit.host.archivesInSync && slices.ContainsFunc(r.diskLosses, func(loss *period) bool {
+		isAtRelay := func(s sighting) bool {
+			return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.relay, s.at, loss.end)
+		}
+		return loss.service == commit.host && commit.Sent <= loss.start && !r.hasHadTimeToArchive(commit.host, commit.Received, loss.start) &&
+			!slices.ContainsFunc(r.sightings, isAtRelay)
+	})
+}
+
+// applyLossLimit makes the outcome of each commit that may be lost unknown.
+func (w *world) applyLossLimit() {
+	for _, commit := range w.commits {
+		if w.mayBeLost(commit) {
+			w.logf("checker", "revision %s of %s may be lost", commit.Receipt.Rev, commit.DID)
+			w.count("commits that may be lost")
+			commit.Outcome, commit.Receipt = history.Unknown, nil
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/testing/history"
+)
+
+const (
+	changesNSID = "social.mumble.view.subscribeChanges"
+	// connectionLifetime makes subscribers resume often, and leave a member that is cut off.
+	connectionLifetime = 15 * time.Second
+	reconnectDelay     = 500 * time.Millisecond
+)
+
+// eventStream is everything that a host or a relay has published.
+type eventStream struct {
+	events  map[int64]firehose.Summary // By sequence number.
+	lastSeq int64
+}
+
+// changeSubscriber is the state of a consumer of a view's changes.
+type changeSubscriber struct {
+	cursor string
+	latest map[string]history.Message // By DID.
+}
+
+// startSubscribers starts goroutines that run until the end of the simulation.
+func (w *world) startSubscribers() {
+	repeat := func(consume func() error) {
+		w.spawn(new(taskGroup), func() {
+			for {
+				_ = consume() // Every connection ends with an error.
+				w.sleep(reconnectDelay)
+			}
+		})
+	}
+	for _, s := range slices.Concat(w.hosts, w.relays) {
+		w.streams[s] = &eventStream{events: make(map[int64]firehose.Summary)}
+		repeat(func() error {
+			return w.consumeEvents(s, drawElement(w, 0, w.streams[s].lastSeq, w.streams[s].lastSeq), w.drawDuration(connectionLifetime))
+		})
+	}
+	for _, s := range w.views {
+		w.subscribers[s] = &changeSubscriber{latest: make(map[string]history.Message)}
+		w.record(history.Event{Subscriber: &history.Subscriber{Name: s.name}})
+		repeat(func() error { return w.consumeChanges(s) })
+	}
+}
+
+// readMessages calls handle, with the mutex, for each message of a WebSocket, until the connection ends or lifetime has passed.
+func (w *world) readMessages(m *machine, path string, lifetime time.Duration, handle func([]byte)) (err error) {
+	w.withTimeout(lifetime, func(ctx context.Context) {
+		dial, _ := w.client.SelectDialer(formatURL(m.port)) // Every address is allowed.
+		connection, buffered, _, dialErr := ws.Dialer{NetDial: dial}.Dial(ctx, fmt.Sprintf("ws://localhost:%d/xrpc/%s", m.port, path))
+		if err = dialErr; err != nil {
+			return
+		}
+		defer connection.Close()
+		defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+		stream := struct {
+			io.Reader
+			io.Writer
+		}{connection, connection}
+		if buffered != nil {
+			stream.Reader = buffered
+		}
+		for err == nil {
+			var payload []byte
+			if payload, _, err = wsutil.ReadServerData(stream); err == nil {
+				w.runLocked(func() { handle(payload) })
+			}
+		}
+	})
+	return err
+}
+
+// consumeEvents checks that a sequence number always names the same event, and that they only rise.
+func (w *world) consumeEvents(s *service, cursor int64, lifetime time.Duration) error {
+	stream, m := w.streams[s], drawElement(w, s.members...)
+	return w.readMessages(m, fmt.Sprint("com.atproto.sync.subscribeRepos?cursor=", cursor), lifetime, func(frame []byte) {
+		event, err := firehose.Peek(frame)
+		if err != nil {
+			w.reportViolation("P3", "%s sent a malformed frame: %v", m.name, err)
+		}
+		if event.Seq == 0 {
+			w.logf("subscriber", "%s sent %q at cursor %d", m.name, frame, cursor)
+			return
+		}
+		w.count("stream events")
+		earlier, isKnown := stream.events[event.Seq]
+		switch {
+		case isKnown && earlier != event:
+			w.reportViolation("A3a", "%s reused a sequence number: %+v, after %+v", m.name, event, earlier)
+		case event.Seq <= cursor:
+			w.reportViolation("A3a", "%s sent seq=%d after %d", m.name, event.Seq, cursor)
+		case !isKnown:
+			w.logf("subscriber", "%s sent seq=%d type=%v did=%s rev=%v", m.name, event.Seq, event.Type, event.DID, event.Rev)
+		}
+		stream.events[event.Seq], stream.lastSeq, cursor = event, max(stream.lastSeq, event.Seq), event.Seq
+		if s.role == "relay" {
+			w.addSighting(s, string(event.DID), event.Rev.String())
+		}
+	})
+}
+
+// consumeChanges keeps the messages before each #cursor, as a transactional consumer does.
+func (w *world) consumeChanges(s *service) error {
+	subscriber, path := w.subscribers[s], changesNSID
+	if subscriber.cursor != "" {
+		path += "?cursor=" + url.QueryEscape(subscriber.cursor)
+	}
+	var pending []history.Message
+	return w.readMessages(s.members[0], path, w.drawDuration(connectionLifetime), func(payload []byte) {
+		var frame struct {
+			history.Message
+			QualifiedType string `json:"$type"`
+			Cursor        string `json:"cursor"`
+		}
+		if err := json.Unmarshal(payload, &frame); err != nil {
+			w.reportViolation("P3", "%s sent the malformed message %.200q: %v", s.name, payload, err)
+		}
+		frame.Type, frame.Subscriber, frame.Node, frame.Received = strings.TrimPrefix(frame.QualifiedType, changesNSID+"#"), s.name, s.name, history.Now()
+		frame.MayBeUnconfirmed = s.getStorage().hasRebooted
+		if frame.Type != "cursor" {
+			pending = append(pending, frame.Message)
+			return
+		}
+		for _, message := range pending {
+			w.logf("subscriber", "%s sent %s did=%s rev=%s visible=%t status=%q", s.name, message.Type, message.DID, message.Rev, message.Visible, message.Status)
+			if _, isKnown := subscriber.latest[message.DID]; !isKnown && message.Type == history.MessageChange && message.Visible {
+				// A new account has no snapshot. This one makes the checker compare the copy from the first change on.
+				empty := history.Message{Subscriber: s.name, Type: history.MessageSnapshot, DID: message.DID, Visible: true, First: true, Last: true}
+				w.record(history.Event{Message: &empty})
+			}
+			w.record(history.Event{Message: &message})
+			if subscriber.latest[message.DID] = message; message.Type == history.MessageReset {
+				clear(subscriber.latest)
+			}
+		}
+		subscriber.cursor, pending = frame.Cursor, nil
+	})
+}
