@@ -27,6 +27,17 @@ func (a *Archive) WritePolicies(ctx context.Context, changes Policies) error {
 	return err
 }
 
+// RaisePolicies is WritePolicies for values that start with a version. It keeps a stored value that sorts higher, so a
+// delayed call of a former leader undoes nothing.
+func (a *Archive) RaisePolicies(ctx context.Context, changes Policies) error {
+	_, err := a.updateShards(ctx, a.splitPolicies(changes), func(stored, changes Policies) {
+		for key, value := range changes {
+			stored[key] = max(stored[key], value)
+		}
+	})
+	return err
+}
+
 // MergePolicies stores those of a disk's policies whose keys the archive lacks, and returns all policies. A service
 // calls it before it serves from a disk that may be old or empty, and then applies the result.
 func (a *Archive) MergePolicies(ctx context.Context, local Policies) (Policies, error) {

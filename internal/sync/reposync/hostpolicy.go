@@ -15,6 +15,9 @@ import (
 // defaultAccountQuota admits the largest export, and after it far more than a host's write limits allow.
 var defaultAccountQuota = ByteQuota{BurstBytes: maxExportBytes, BytesPerSecond: 1 << 20}
 
+// HostPolicyPrefix and a URL are the checkpoint key of a view's HostPolicy, as JSON.
+const HostPolicyPrefix = policyPrefix
+
 // HostPolicy is what an operator allows a host. Lifting a restriction loses nothing: the engine resumes
 // the host's stream and its audit at their cursors, and fetches what it refused.
 type HostPolicy struct {
@@ -97,16 +100,28 @@ func (e *Engine) UpdateHost(ctx context.Context, update HostUpdate) (HostPolicy,
 			return HostPolicy{}, xrpc.InvalidRequest("burstBytes=%d and bytesPerSecond=%d must both be positive, or both 0 for the default", quota.BurstBytes, quota.BytesPerSecond)
 		}
 	}
+	return policy, e.storeHostPolicy(ctx, hostURL, policy)
+}
+
+// ReplaceHostPolicy sets a view's whole policy for the URL in its checkpoint key, and returns once the sink has stored it.
+func (e *Engine) ReplaceHostPolicy(ctx context.Context, hostURL string, policy HostPolicy) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.storeHostPolicy(ctx, hostURL, policy)
+}
+
+// storeHostPolicy requires core.mu.
+func (e *Engine) storeHostPolicy(ctx context.Context, hostURL string, policy HostPolicy) error {
 	value, err := json.Marshal(policy)
 	if err != nil {
-		return HostPolicy{}, err
+		return err
 	}
 	if e.hosts.hostPolicies[hostURL] = policy; e.hosts.byURL[hostURL] != nil {
 		e.hosts.setPolicy(e.hosts.byURL[hostURL], policy)
 	}
 	isStored := false
 	e.output.queueAfterAll(CheckpointEntry{policyPrefix + hostURL, value}, func() { isStored = true })
-	return policy, e.waitUntil(ctx, func() bool { return isStored })
+	return e.waitUntil(ctx, func() bool { return isStored })
 }
 
 // GetHostPolicy returns a view's policy for the host at a normalized URL.

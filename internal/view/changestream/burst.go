@@ -23,12 +23,16 @@ func sumBacklogs(table *viewstate.Table, positions []viewstate.SeekResult, unixM
 	return sum
 }
 
-// seekBeforeBursts moves positions, which are those of startTime, back by the interval that the backlog at cursor requires.
+// seekBeforeCursor returns positions that precede cursor by the interval that the backlog there requires.
 // isExact is false if a partition no longer retains all of that, so that events may get lower times than they had.
-func seekBeforeBursts(ctx context.Context, table *viewstate.Table, positions []viewstate.SeekResult, startTime, cursor int64) (isExact bool, err error) {
+func seekBeforeCursor(ctx context.Context, table *viewstate.Table, cursor int64) (positions []viewstate.SeekResult, isExact bool, err error) {
+	startTime := max(1, cursor-renumberingInterval.Microseconds())
+	if positions, err = seekFeeds(ctx, table, startTime); err != nil {
+		return nil, false, err
+	}
 	backlog := sumBacklogs(table, positions, cursor)
 	if backlog == 0 {
-		return true, nil
+		return positions, true, nil
 	}
 	earlierPositions, err := seekFeeds(ctx, table, max(1, startTime-lookbackPerBacklog*backlog))
 	isExact = true
@@ -36,5 +40,5 @@ func seekBeforeBursts(ctx context.Context, table *viewstate.Table, positions []v
 		positions[index].FeedPosition = position.FeedPosition
 		isExact = isExact && !position.IsTrimmed
 	}
-	return isExact, err
+	return positions, isExact, err
 }

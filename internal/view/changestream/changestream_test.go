@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/view/indexer"
@@ -41,6 +42,7 @@ type fixture struct {
 	routing  *viewstate.Routing
 	indexers []*daemontest.Instance[*indexer.Indexer]
 	node     *daemontest.Instance[idleService]
+	archive  *archive.Location // Of the indexers that start next.
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -66,7 +68,8 @@ func (f *fixture) replacePartitions(slotRanges ...ids.SlotRange) {
 	var partitions []viewstate.Partition
 	for _, slots := range slotRanges {
 		config := indexer.Config{DirectoryURL: f.Directory.URL, Relays: []string{f.Host.URL}, Indexes: f.Indexes, Slots: slots, CacheBytes: 32 << 20}
-		member := daemontest.Start(f.t, "indexer", func(node *daemon.Node) (*indexer.Indexer, error) { return indexer.Open(node, config) })
+		member := daemontest.Start(f.t, "indexer", func(node *daemon.Node) (*indexer.Indexer, error) { return indexer.Open(node, config) },
+			func(config *daemon.Config) { config.Archive = f.archive })
 		partitions, f.indexers = append(partitions, member.Service), append(f.indexers, member)
 	}
 	if err := f.routing.Publish(partitions...); err != nil {

@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -144,51 +142,55 @@ func (f *fixture) rebuildOtherSlots(partitionCount int) {
 	}
 }
 
-func TestJetstreamResumesAReplayThatBeganAfterARebuild(t *testing.T) {
-	f := startFixture(t)
-	key := f.createPost()
-	f.readUntilPost(1, key)
+// readTimesUntilPost returns the times of all events from cursor up to the post with lastKey.
+func (f *fixture) readTimesUntilPost(cursor int64, lastKey string) (times []int64) {
+	f.readEvents(url.Values{"cursor": {fmt.Sprint(cursor)}}, "", func(event jetstreamEvent) bool {
+		times = append(times, event.Time)
+		return event.Commit.RKey == lastKey
+	})
+	return times
+}
+
+// replayAndResume writes records, and checks that a replay from the start resumes at each of its times, and that plus 1.
+func (f *fixture) replayAndResume() (times []int64) {
 	f.WriteRecords(f.Accounts[0], 8, 100) // The events of one change have adjacent times.
-	key = f.createPost()
-	readTimes := func(cursor int64) (times []int64) {
-		f.readEvents(url.Values{"cursor": {fmt.Sprint(cursor)}}, "", func(event jetstreamEvent) bool {
-			times = append(times, event.Time)
-			return event.Commit.RKey == key
-		})
-		return times
-	}
-	expectResumption := func(times []int64) {
-		for index, eventTime := range times[:len(times)-1] {
-			for increment := range 2 {
-				if resumed := readTimes(eventTime + int64(increment)); !slices.Equal(resumed, times[index+increment:]) {
-					t.Errorf("times from cursor=%d+%d = %v, expected %v", eventTime, increment, resumed, times[index+increment:])
-				}
+	key := f.createPost()
+	times = f.readTimesUntilPost(1, key)
+	for index, eventTime := range times {
+		for increment := range min(2, len(times)-index) {
+			if resumed := f.readTimesUntilPost(eventTime+int64(increment), key); !slices.Equal(resumed, times[index+increment:]) {
+				f.t.Errorf("times from cursor=%d+%d = %v, expected %v", eventTime, increment, resumed, times[index+increment:])
 			}
 		}
-		if last := times[len(times)-1:]; !slices.Equal(readTimes(last[0]), last) {
-			t.Errorf("times from cursor=%d differ from %v", last[0], last)
+	}
+	return times
+}
+
+func TestJetstreamResumesAtEveryCursorSinceTheLastRebuildAndAtNoOther(t *testing.T) {
+	f := startFixture(t)
+	var earlierTimes []int64
+	for _, partitionCount := range []int{1, 1, 2} {
+		earlierTimes = append(earlierTimes, f.replayAndResume()...)
+		f.rebuildOtherSlots(partitionCount)
+		for _, cursor := range earlierTimes {
+			f.expectGap(cursor - 1)
+			f.expectGap(cursor)
+			f.expectGap(cursor + 1)
 		}
 	}
-	earlierTimes := readTimes(1)
-	expectResumption(earlierTimes)
-	f.rebuildOtherSlots(1)
-	replayedTimes := readTimes(1)
-	expectResumption(replayedTimes)
-	unusedReplayTime := replayedTimes[len(replayedTimes)-1] + eventTimeStride
-	for _, cursor := range append(earlierTimes, unusedReplayTime) {
-		f.expectGap(cursor - 1)
-		f.expectGap(cursor)
-		f.expectGap(cursor + 1)
+	horizon := f.expectGap(earlierTimes[0])
+	if times := f.replayAndResume(); times[0] < horizon {
+		t.Errorf("a replay starts at time_us=%d, before the horizon %d", times[0], horizon)
 	}
 }
 
 func TestChangesOfEarlierFormatsKeepTheirEventTimes(t *testing.T) {
-	numbering := eventNumbering{gapEnd: 115}
+	var numbering eventNumbering
 	var times []int64
 	for _, hasSpacedTimes := range []bool{false, false, true, true, true, false} {
 		times = append(times, numbering.assignTime(&viewstate.Change{Time: 101, HasSpacedTimes: hasSpacedTimes}, 1))
 	}
-	if expected := []int64{101, 102, 107, 112, 115, 120}; !slices.Equal(times, expected) {
+	if expected := []int64{101, 102, 105, 110, 115, 120}; !slices.Equal(times, expected) {
 		t.Errorf("times = %v, expected %v", times, expected)
 	}
 }
@@ -197,48 +199,4 @@ func TestEventTimeIsNotAWholeMillisecond(t *testing.T) {
 	if eventTime := new(eventNumbering).assignTime(&viewstate.Change{Time: 999, HasSpacedTimes: true}, 1); eventTime != 1005 {
 		t.Errorf("time = %d, expected 1005", eventTime)
 	}
-}
-
-func TestJetstreamResumesAReplayThatBeganAfterTwoRebuilds(t *testing.T) {
-	f := startFixture(t)
-	key := f.createPost()
-	liveCursor := f.readUntilPost(1, key)[key]
-	f.rebuildOtherSlots(2)
-	f.readUntilPost(f.readUntilPost(1, key)[key], key)
-	f.expectGap(liveCursor)
-}
-
-// replayBetweenRebuilds returns a post, and its time in a replay that precedes a second rebuild into partitionCount partitions.
-func (f *fixture) replayBetweenRebuilds(partitionCount int) (key string, cursor int64) {
-	key = f.createPost()
-	f.readUntilPost(1, key)
-	f.rebuildOtherSlots(1)
-	cursor = f.readUntilPost(1, key)[key]
-	f.rebuildOtherSlots(partitionCount)
-	return key, cursor
-}
-
-func TestJetstreamReportsARebuildDuringAReplay(t *testing.T) {
-	for _, partitionCount := range []int{1, 2} {
-		t.Run(fmt.Sprint(partitionCount), func(t *testing.T) {
-			f := startFixture(t)
-			_, cursor := f.replayBetweenRebuilds(partitionCount)
-			f.expectGap(cursor)
-			f.expectGap(cursor + 1)
-		})
-	}
-}
-
-func TestKnownIssueJetstreamRefusesADeliveredCursorAfterAReplayBetweenTwoRebuilds(t *testing.T) {
-	f := startFixture(t)
-	key, _ := f.replayBetweenRebuilds(1)
-	c, err := f.dialJetstream(url.Values{"cursor": {fmt.Sprint(f.readUntilPost(1, key)[key])}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.conn.Close()
-	if _, err = wsutil.ReadServerText(c.reader); err != nil && !strings.Contains(err.Error(), "resume there or at 1, and fetch the repositories again") {
-		t.Fatalf("error = %v, expected an event or a close reason that names cursor 1", err)
-	}
-	knownissue.ExpectFailure(t, err)
 }

@@ -3,30 +3,20 @@ package changestream
 import (
 	"context"
 	"fmt"
-	"slices"
+	"math"
 
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// A live event's time is a multiple of eventTimeStride. An event that precedes the start of a partition's feed is replayed
-// replayTimeOffset later, which shows that its replay began after that partition was rebuilt. Clients add 1 to their last time,
-// or subtract 1 or whole milliseconds. None of that turns a live time into a replayed time or its successor.
-const (
-	eventTimeStride  = 5
-	replayTimeOffset = 2
-)
+// The protocol has no event that could report a gap. So a view has one horizon, the latest time before which some partition
+// may lack changes that it has delivered. No earlier event is replayed, and an earlier cursor is refused, unless it is so old
+// that its client expects a gap. See journal/jetstream-horizon.md.
 
-// findEventTime returns cursor or cursor-1, whichever is offset above a multiple of eventTimeStride.
-func findEventTime(cursor, offset int64) (eventTime int64, isFound bool) {
-	eventTime = cursor - cursor%eventTimeStride + offset
-	return eventTime, cursor == eventTime || cursor == eventTime+1
-}
+// eventTimeStride separates the times of events from format 5 on. It is part of their cursors, and so cannot change.
+const eventTimeStride = 5
 
 // eventNumbering assigns the time_us of the events of one stream.
-type eventNumbering struct {
-	lastTime int64
-	gapEnd   int64 // The latest start of a feed.
-}
+type eventNumbering struct{ lastTime int64 }
 
 // assignTime returns the time of the next event, which belongs to change.
 func (n *eventNumbering) assignTime(change *viewstate.Change, cursor int64) int64 {
@@ -36,63 +26,84 @@ func (n *eventNumbering) assignTime(change *viewstate.Change, cursor int64) int6
 	if n.lastTime = max(n.lastTime+1, change.Time); !change.HasSpacedTimes {
 		return n.lastTime
 	}
-	liveTime := (n.lastTime + eventTimeStride - 1) / eventTimeStride * eventTimeStride
-	if liveTime%1000 == 0 { // isCursorRolledBack attributes a whole millisecond to a client's clock.
-		liveTime += eventTimeStride
+	eventTime := (n.lastTime + eventTimeStride - 1) / eventTimeStride * eventTimeStride
+	if eventTime%1000 == 0 {
+		eventTime += eventTimeStride
 	}
-	n.lastTime = liveTime + eventTimeStride - 1
-	// The cursor liveTime+1 excludes this event, which its replayed time would repeat.
-	if replayTime := liveTime + replayTimeOffset; cursor == replayTime || replayTime+1 < n.gapEnd && cursor != liveTime+1 {
-		return replayTime
-	}
-	return liveTime
+	n.lastTime = eventTime + eventTimeStride - 1
+	return eventTime
 }
 
-// checkGap sets the gapEnd of stream. It fails if a partition lacks events from the stream's cursor on, unless it
-// already did when that cursor was delivered. The protocol has no event that could report a gap.
-func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult) error {
-	var gapEnds, restoreEnds []int64
-	stream.numbering.gapEnd = min(findLatestFeedStart(positions), s.node.Now().UnixMicro()) // A live event must not have a replayed time.
+func findHorizon(positions []viewstate.SeekResult) (horizon int64) {
 	for _, position := range positions {
-		if stream.cursor != 0 && stream.cursor < position.GapEnd {
-			gapEnds = append(gapEnds, position.GapEnd)
+		horizon = max(horizon, position.FeedStart)
+	}
+	return horizon
+}
+
+// seekCursor sets the cursor of stream, and returns the positions from which its events are numbered.
+func (s *server) seekCursor(ctx context.Context, stream *jetstream, table *viewstate.Table) ([]viewstate.SeekResult, error) {
+	if stream.requestedCursor == math.MaxInt64 {
+		return seekFeeds(ctx, table, math.MaxInt64)
+	}
+	now := s.node.Now().UnixMicro()
+	positions, isExact, err := seekBeforeCursor(ctx, table, stream.requestedCursor)
+	if err != nil {
+		return nil, err
+	}
+	horizon := findHorizon(positions)
+	if stream.cursor = max(stream.requestedCursor, horizon); stream.requestedCursor < horizon && findGapEnd(positions) == 0 {
+		if positions, isExact, err = seekBeforeCursor(ctx, table, horizon); err != nil {
+			return nil, err
 		}
+		stream.requestedCursor = math.MaxInt64
+	}
+	// An indexer's clock may be ahead of this one, so the feeds start at a future cursor too. If the numbering
+	// is not exact, any retained event may have followed the cursor.
+	if !isExact || stream.cursor > now+sumBacklogs(table, positions, now) {
+		stream.cursor = horizon
+	}
+	return positions, nil
+}
+
+// findGapEnd returns the latest horizon of a partition that would otherwise retain the changes at positions, or zero.
+func findGapEnd(positions []viewstate.SeekResult) (gapEnd int64) {
+	for _, position := range positions {
+		gapEnd = max(gapEnd, position.GapEnd)
+	}
+	return gapEnd
+}
+
+// checkGap fails if the subscriber may have received changes that a partition has lost, or lacks some that it cannot replay.
+func (s *server) checkGap(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult) error {
+	cursor, resumeTime := stream.requestedCursor, findHorizon(positions)
+	hasGap := cursor < resumeTime
+	for _, position := range positions {
+		hasGap = hasGap || position.IsLost
 		for _, rollback := range position.Rollbacks {
-			if rollback.IsRestore && stream.cursor < rollback.End {
-				restoreEnds = append(restoreEnds, rollback.End)
-			}
 			if isRolledBack, err := s.isCursorRolledBack(ctx, stream, table, positions, rollback); err != nil {
 				return err
 			} else if isRolledBack {
-				gapEnds = append(gapEnds, rollback.End)
+				hasGap, resumeTime = true, max(resumeTime, rollback.End)
 			}
 		}
 	}
-	if len(gapEnds) == 0 {
-		return nil
+	if hasGap {
+		return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there, and fetch the repositories again", resumeTime)
 	}
-	gapEnd := slices.Max(gapEnds)
-	if replayTime, isFound := findEventTime(stream.cursor, replayTimeOffset); isFound && !hasEarlierReplay(positions, replayTime) {
-		change, err := s.findReplayedChange(ctx, stream, table, positions, replayTime)
-		// The successors of a partition share its gap. Between two different gaps, a replay may have begun that is not recorded.
-		ends := append(gapEnds, restoreEnds...)
-		if firstEnd := slices.Min(ends); err != nil || change != nil && (firstEnd == slices.Max(ends) || change.HasRecordedReplays && !hasRollbackAfter(positions, firstEnd)) {
-			return err
-		}
-	}
-	return fmt.Errorf("OutdatedCursor: events before cursor=%d are missing; resume there or at 1, and fetch the repositories again", gapEnd)
+	return nil
 }
 
-// findReplayedChange returns the change of the event at replayTime, or nil unless that had a live time before the gap.
-// A cursor from a clock, or from a change of an earlier format, can have the same remainder.
-func (s *server) findReplayedChange(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult, replayTime int64) (replayed *viewstate.Change, err error) {
-	numbering, options := stream.numbering, stream.options.Load()
-	err = mergeFeeds(ctx, table, positions, stream.cursor, s.barrier, func(change *viewstate.Change) {
-		stream.visitEvents(change, options, func(string, bool, func(*jsonEncoder)) {
-			if numbering.assignTime(change, replayTime) == replayTime && change.HasSpacedTimes {
-				replayed = new(*change)
-			}
-		})
+// isCursorRolledBack reports whether the cursor is in the time that an unverified disk may lack: after the times that its
+// changes can have given to events, and before the partition's start on it.
+func (s *server) isCursorRolledBack(ctx context.Context, stream *jetstream, table *viewstate.Table, positions []viewstate.SeekResult, rollback viewstate.Rollback) (bool, error) {
+	cursor := stream.requestedCursor
+	if cursor <= rollback.Start || cursor >= rollback.End {
+		return false, nil
+	}
+	var numbering eventNumbering
+	err := mergeFeeds(ctx, table, positions, rollback.Start, s.barrier, func(change *viewstate.Change) {
+		stream.visitEvents(change, stream.options.Load(), func(string, bool, func(*jsonEncoder)) { numbering.assignTime(change, 0) })
 	}, func() error { return nil })
-	return replayed, err
+	return cursor > numbering.lastTime, err
 }

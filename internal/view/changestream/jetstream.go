@@ -57,9 +57,11 @@ type jetstream struct {
 	// noteHello lets a subscription with requireHello start.
 	noteHello    func()
 	isCompressed bool
-	cursor       int64 // Earlier events are numbered and not sent.
-	numbering    eventNumbering
-	eventTime    int64 // Of the event that is being sent.
+	// requestedCursor is the parameter, or math.MaxInt64 if that is absent or has expired.
+	// Events before cursor are numbered and not sent.
+	requestedCursor, cursor int64
+	numbering               eventNumbering
+	eventTime               int64 // Of the event that is being sent.
 }
 
 func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
@@ -71,30 +73,18 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 	options := &jetstreamOptions{Collections: params["wantedCollections"], DIDs: params["wantedDids"]}
 	options.MaxMessageBytes, _ = strconv.Atoi(params.Get("maxMessageSizeBytes")) // In this protocol, a malformed value means no limit.
 	var err error
-	stream.cursor, err = xrpc.ParseInteger("cursor", params.Get("cursor"), math.MaxInt64, 0, math.MaxInt64)
+	stream.requestedCursor, err = xrpc.ParseInteger("cursor", params.Get("cursor"), math.MaxInt64, 0, math.MaxInt64)
 	if err := cmp.Or(err, stream.setOptions(options)); err != nil {
 		return err
 	}
 	if params.Get("requireHello") != "true" {
 		stream.noteHello()
 	}
-	startTime := max(1, stream.cursor-renumberingInterval.Microseconds())
-	if params.Get("cursor") == "" {
-		startTime = math.MaxInt64
-	}
 	// The start of every feed is fixed before the handshake, after which the client may expect each change.
 	table := s.routing.Table()
 	var positions []viewstate.SeekResult
-	var isNumberingExact bool
 	seek := func() (err error) {
-		now := s.node.Now().UnixMicro()
-		if positions, err = seekFeeds(r.Context(), table, startTime); err != nil {
-			return err
-		}
-		isNumberingExact, err = seekBeforeBursts(r.Context(), table, positions, startTime, stream.cursor)
-		if stream.cursor > now+sumBacklogs(table, positions, now) {
-			stream.cursor = 0 // An indexer's clock may be ahead of this one, so the feeds still start at the cursor.
-		}
+		positions, err = s.seekCursor(r.Context(), stream, table)
 		return err
 	}
 	return s.serveWebSocket(w, r, seek, stream.receiveMessage, func(ctx context.Context, connection *connection) error {
@@ -104,12 +94,6 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 			case <-ctx.Done():
 			case <-time.After(closeTimeout):
 			}
-			return err
-		}
-		if !isNumberingExact {
-			startTime, stream.cursor = 0, 0 // Any retained event may have followed the cursor.
-		}
-		if err := recordReplay(ctx, table, positions, max(startTime, stream.cursor)); err != nil {
 			return err
 		}
 		select {

@@ -36,7 +36,7 @@ func seekFeeds(ctx context.Context, table *viewstate.Table, startTime int64) ([]
 	for index, partition := range table.Partitions() {
 		seeks.Go(func() (err error) {
 			if positions[index], err = partition.(feedSeeker).SeekFeed(ctx, startTime); err != nil {
-				return xrpc.Unavailable("this stream needs the partition of slots %s, which is unavailable or is being upgraded", partition.Slots())
+				return xrpc.Unavailable("this stream needs the partition of slots %s, which is unavailable", partition.Slots())
 			}
 			return nil
 		})

@@ -5,20 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/gobwas/ws/wsutil"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // rebootOnlyIndexer stops the last indexer, and starts it on the data directory that selectDirectory returns.
@@ -41,27 +40,102 @@ func (f *fixture) createPostAndReadCursor() int64 {
 	return f.readUntilPost(1, key)[key]
 }
 
-func TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot(t *testing.T) {
-	f := startFixture(t)
-	f.replacePartitions(ids.AllSlots)
-	keptCursor, oldDirectory := f.createPostAndReadCursor(), t.TempDir()
-	var clockCursor int64
+// rebootAndCopyDisk reboots the last indexer, and returns a copy of its disk and a time in between.
+func (f *fixture) rebootAndCopyDisk() (copyDirectory string, clockCursor int64) {
+	copyDirectory = f.t.TempDir()
 	f.rebootOnlyIndexer(func(current string) string {
-		if err := os.CopyFS(oldDirectory, os.DirFS(current)); err != nil {
-			t.Fatal(err)
+		if err := os.CopyFS(copyDirectory, os.DirFS(current)); err != nil {
+			f.t.Fatal(err)
 		}
 		clockCursor = time.Now().UnixMilli() * 1000
 		return current
 	})
-	key := f.createPost()
-	f.readUntilPost(clockCursor, key)
-	lostCursor := f.readUntilPost(keptCursor, key)[key]
-	f.rebootOnlyIndexer(func(string) string { return oldDirectory })
-	key = f.createPost()
-	f.readUntilPost(f.expectGap(lostCursor), key)
-	f.expectGap(lostCursor + 1)
-	f.readUntilPost(keptCursor, key)
-	f.readUntilPost(keptCursor+1, key)
+	return copyDirectory, clockCursor
+}
+
+// expectGapAround checks the forms that clients give to a cursor, and returns the cursor in the close reason.
+func (f *fixture) expectGapAround(cursor int64) int64 {
+	f.t.Helper()
+	for _, other := range []int64{cursor - 1, cursor + 1, cursor / 1000 * 1000, (cursor/1000 + 1) * 1000} {
+		f.expectGap(other)
+	}
+	return f.expectGap(cursor)
+}
+
+func TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot(t *testing.T) {
+	for _, hasArchive := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasArchive=", hasArchive), func(t *testing.T) {
+			f := startFixture(t)
+			if hasArchive {
+				f.archive = archivetest.NewLocation()
+			}
+			f.replacePartitions(ids.AllSlots)
+			keptCursor := f.createPostAndReadCursor()
+			oldDirectory, clockCursor := f.rebootAndCopyDisk()
+			key := f.createPost()
+			if hasArchive {
+				f.readUntilPost(clockCursor, key)
+			} else {
+				f.expectGap(clockCursor) // Only the archive tells this reboot from the next.
+			}
+			lostCursor := f.readUntilPost(keptCursor, key)[key]
+			f.rebootOnlyIndexer(func(string) string { return oldDirectory })
+			key = f.createPost()
+			f.readUntilPost(f.expectGapAround(lostCursor), key)
+			if hasArchive {
+				f.expectGapAround(keptCursor) // A client may have lowered a lost cursor.
+			} else {
+				f.readUntilPost(keptCursor, key)
+				f.readUntilPost(keptCursor+1, key)
+			}
+		})
+	}
+}
+
+func TestJetstreamReportsTheGapOfAnOldDiskBehindTheEventsOfAnotherPartition(t *testing.T) {
+	f := startFixture(t)
+	other, member := f.indexers[0], f.indexers[1]
+	for !other.Service.Slots().Contains(f.Accounts[0].DID.Slot()) {
+		f.CreateAccounts(1)
+		slices.Reverse(f.Accounts)
+	}
+	rebootMember := func(directory string) {
+		member.SimulateReboot()
+		member.Config.DataDir = directory
+		member.Start()
+		member.WaitUntilReady()
+		if err := f.routing.Publish(other.Service, member.Service); err != nil {
+			t.Fatal(err)
+		}
+	}
+	oldDirectory := t.TempDir()
+	if err := errors.Join(member.Stop(), os.CopyFS(oldDirectory, os.DirFS(member.Config.DataDir))); err != nil {
+		t.Fatal(err)
+	}
+	rebootMember(member.Config.DataDir)
+	cursor := f.createPostAndReadCursor()
+	f.createPostAndReadCursor()
+	if err := member.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	rebootMember(oldDirectory)
+	f.expectGapAround(cursor)
+}
+
+func TestJetstreamReportsTheGapOfARebuildWhoseClockIsBehind(t *testing.T) {
+	for _, offset := range []time.Duration{-30 * time.Second, -time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			f := startFixture(t)
+			f.archive = archivetest.NewLocation()
+			f.replacePartitions(ids.AllSlots)
+			lostCursor := f.createPostAndReadCursor()
+			f.rebootOnlyIndexer(func(string) string {
+				f.indexers[len(f.indexers)-1].Config.Now = func() time.Time { return time.Now().Add(offset) }
+				return t.TempDir()
+			})
+			f.expectGap(lostCursor)
+		})
+	}
 }
 
 func TestJetstreamReportsTheGapOfARestore(t *testing.T) {
@@ -88,31 +162,5 @@ func TestJetstreamReportsTheGapOfARestore(t *testing.T) {
 	f.readUntilPost(f.expectGap(lostCursor), key)
 	f.expectGap((lostCursor/1000 + 1) * 1000)
 	f.expectGap(lostCursor + 1)
-	f.readUntilPost(keptCursor, key)
-	f.readUntilPost(keptCursor+1, key)
-}
-
-func TestKnownIssueJetstreamAcceptsARoundedCursorThatAnOldDiskLacks(t *testing.T) {
-	f := startFixture(t)
-	f.replacePartitions(ids.AllSlots)
-	oldDirectory := t.TempDir()
-	f.rebootOnlyIndexer(func(current string) string {
-		if err := os.CopyFS(oldDirectory, os.DirFS(current)); err != nil {
-			t.Fatal(err)
-		}
-		return current
-	})
-	cursor := (f.createPostAndReadCursor()/1000 + 1) * 1000
-	f.rebootOnlyIndexer(func(string) string { return oldDirectory })
-	f.createPost()
-	c, err := f.dialJetstream(url.Values{"cursor": {fmt.Sprint(cursor)}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.conn.Close()
-	var violation error
-	if _, err = wsutil.ReadServerText(c.reader); err == nil {
-		violation = fmt.Errorf("cursor=%d follows a lost change, and gets no OutdatedCursor", cursor)
-	}
-	knownissue.ExpectFailure(t, violation)
+	f.expectGap(keptCursor)
 }

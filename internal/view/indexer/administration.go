@@ -3,13 +3,14 @@ package indexer
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -35,19 +36,21 @@ func (x *Indexer) UpdateTakedown(ctx context.Context, takedown repostore.Takedow
 
 func (s *session) updateTakedown(ctx context.Context, takedown repostore.Takedown) error {
 	x := s.indexer
-	if !x.hasFormat3() {
-		return x.newUnavailableError("has a member of an earlier release, which knows no takedowns")
-	}
-	// The feed's watermark must not pass the command while it may still be applied.
-	err := s.executeControl(context.WithoutCancel(ctx), repostore.Control{Takedown: &takedown})
-	if errors.Is(err, repostore.ErrUnknownAccount) {
-		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this view has no repository for %s", takedown.DID)
-	}
-	if err != nil || takedown.IsApplied || takedown.Path != "" {
+	head, err := x.machine.LoadHead(x.group.Reader(), takedown.DID)
+	if err != nil {
 		return err
 	}
+	key := repostore.TakedownKeyPrefix + takedown.Cursor()
+	if stored, err := s.policies.loadPolicy(key); err != nil {
+		return err
+	} else if !head.Exists() && stored == (policy{}) {
+		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this view has no repository for %s", takedown.DID)
+	}
+	err = s.policies.updatePolicies(ctx, func(ctx context.Context) ([]string, error) {
+		return []string{key}, s.executeControl(ctx, repostore.Control{Takedown: &takedown})
+	})
 	// A partition that imported the account during its takedown may have stored that as the host's status.
-	if head, err := x.machine.LoadHead(x.group.Reader(), takedown.DID); err != nil || head.Active() {
+	if err != nil || takedown.IsApplied || takedown.Path != "" || head.Active() {
 		return err
 	}
 	return x.RequestRepair(ctx, takedown.DID)
@@ -63,9 +66,9 @@ func (x *Indexer) ListTakedowns(ctx context.Context, page remote.TakedownPage) (
 	return repostore.ListTakedowns(snapshot, page.Start, page.Limit)
 }
 
-// FindTakedowns returns the current state of subjects. Before format 6 it finds none, because a reversal would not repeat an account's records.
+// FindTakedowns returns the current state of subjects.
 func (x *Indexer) FindTakedowns(ctx context.Context, subjects []repostore.Takedown) (found repostore.FoundTakedowns, err error) {
-	if err := x.catchUpWithLeader(ctx); err != nil || !x.hasFormat6() {
+	if err := x.catchUpWithLeader(ctx); err != nil {
 		return found, err
 	}
 	snapshot, _, err := x.openSnapshot()
@@ -80,11 +83,28 @@ func (x *Indexer) FindTakedowns(ctx context.Context, subjects []repostore.Takedo
 
 // UpdateHost implements remote.Administration on the leader.
 func (x *Indexer) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
-	engine, err := x.requireEngine()
+	session, err := x.requireActiveSession()
 	if err != nil {
 		return reposync.HostPolicy{}, err
 	}
-	return engine.UpdateHost(ctx, update)
+	return session.updateHost(ctx, update)
+}
+
+func (s *session) updateHost(ctx context.Context, update reposync.HostUpdate) (result reposync.HostPolicy, err error) {
+	err = s.policies.updatePolicies(ctx, func(ctx context.Context) (keys []string, err error) {
+		if result, err = s.engine.Load().UpdateHost(ctx, update); err != nil {
+			return nil, err
+		}
+		hostURL, _ := netclient.NormalizeURL(update.Hostname) // UpdateHost has checked it, and chosen its scheme.
+		entries, err := s.policies.scanCheckpoint(reposync.HostPolicyPrefix)
+		for _, entry := range entries {
+			if netclient.Hostname(strings.TrimPrefix(entry.Key, reposync.HostPolicyPrefix)) == netclient.Hostname(hostURL) {
+				keys = append(keys, entry.Key)
+			}
+		}
+		return keys, err
+	})
+	return result, err
 }
 
 // subjectVersions holds the version of the last update of each subject in this member's session. Subjects
@@ -100,7 +120,7 @@ func serveConditionally[Input any](s *server, getSubject func(Input) string, upd
 	return func(w http.ResponseWriter, r *http.Request) error {
 		expectedVersion, version := r.Header.Get(remote.ExpectedVersionHeader), r.Header.Get(remote.VersionHeader)
 		if version == "" {
-			return s.newUnavailableError("needs the version of an update, which a query node of an earlier release does not send")
+			return xrpc.InvalidRequest("the header %s is required", remote.VersionHeader)
 		}
 		return serveProcedure(func(ctx context.Context, input Input) (any, error) {
 			subject := &s.versions[xxhash.Sum64String(getSubject(input))%uint64(len(s.versions))]
@@ -131,6 +151,6 @@ func (s *server) newTakedownHandler() xrpc.HandlerFunc {
 // newHostUpdateHandler treats all hosts as one subject, because a hostname has several spellings.
 func (s *server) newHostUpdateHandler() xrpc.HandlerFunc {
 	return serveConditionally(s, func(reposync.HostUpdate) string { return "" }, func(ctx context.Context, session *session, update reposync.HostUpdate) (any, error) {
-		return session.engine.Load().UpdateHost(ctx, update)
+		return session.updateHost(ctx, update)
 	})
 }

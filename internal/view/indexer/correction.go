@@ -15,7 +15,7 @@ const correctionPageSize = 1000
 func (x *Indexer) correctWebIdentities(ctx context.Context) error {
 	for after := ids.DID(""); sleep(ctx, catalogPollInterval) == nil; {
 		session, err := x.requireActiveSession()
-		if err != nil || !x.hasFormat4() || !x.isCaughtUp() {
+		if err != nil || !x.isCaughtUp() {
 			continue
 		}
 		identities, err := x.mirror.ListWebIdentities(after, correctionPageSize)

@@ -2,13 +2,11 @@ package indexer
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -19,12 +17,6 @@ func TestIdentityEventOfANewEpochStoresItsKey(t *testing.T) {
 	view := newTestView(t)
 	member := view.startGroup(ids.AllSlots, 1, true).Members[0]
 	sink, previous := newSink(waitForSession(t, member)), reposync.Head{}
-	daemontest.WaitUntil(t, "the partition has the latest format", func() error {
-		if !member.Service.hasFormat3() {
-			return errors.New("it has format 2")
-		}
-		return nil
-	})
 	for epoch := range 2 {
 		current := identity.Identity{DID: "did:web:alice.test", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
 		head := reposync.Head{Rev: 1, Epoch: cid.SumCBOR([]byte{byte(epoch)}), IdentityVersion: 1}

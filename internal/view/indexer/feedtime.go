@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strconv"
 	"sync"
 	"time"
 
@@ -41,11 +42,13 @@ func (c *commandClock) adjustTime(now int64) int64 {
 	return now
 }
 
-// continueAfter makes a new clock start above the watermarks that the author of report, which may be nil, can have issued.
-func (c *commandClock) continueAfter(report *progress) {
+// continueAfter makes a new clock start above the watermarks that the author of report, which may be nil, can have issued,
+// and at recordedTime or later.
+func (c *commandClock) continueAfter(report *progress, recordedTime int64) {
 	if report != nil && report.watermark != 0 {
 		c.issuedTime = report.watermark + (time.Since(report.requestTime) + viewstate.HeartbeatInterval).Microseconds()
 	}
+	c.issuedTime = max(c.issuedTime, recordedTime)
 }
 
 func (c *commandClock) endCommand(feedTime int64) {
@@ -68,15 +71,11 @@ func (c *commandClock) getWatermark(now int64) int64 {
 // SeekFeed returns the last retained position before any change whose Time is at least unixMicroseconds,
 // or the current one for math.MaxInt64. A change from format 2 has no Time, and so may be later.
 func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result viewstate.SeekResult, err error) {
-	if result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds); err == nil {
-		result.FeedStart, err = repostore.LoadFeedStart(x.group.Reader())
-	}
-	if err != nil {
+	if err := x.recordClockStep(ctx); err != nil {
 		return result, err
 	}
-	isRetained := unixMicroseconds >= x.node.Now().Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)).UnixMicro()
-	if isRetained {
-		result.GapEnd = result.FeedStart
+	if result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds); err != nil {
+		return result, err
 	}
 	metadata, err := x.loadMetadata(x.group.Reader())
 	if err != nil {
@@ -95,35 +94,54 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 		return result, err
 	}
 	result.Bursts = slices.DeleteFunc(result.Bursts, func(burst viewstate.Burst) bool { return burst.End <= unixMicroseconds })
-	result.RecordsReplays = x.hasFormat6()
-	if result.ReplayedGapEnds, err = repostore.LoadReplayedGaps(x.group.Reader()); err != nil {
-		return result, err
+	return result, x.findGaps(&result, unixMicroseconds)
+}
+
+// recordClockStep makes the feed's time follow a clock that has been corrected, so that no horizon stays in the future.
+func (x *Indexer) recordClockStep(ctx context.Context) error {
+	feedTime, err := repostore.LoadFeedTime(x.group.Reader())
+	if session := x.session.Load(); err == nil && session != nil && feedTime > x.node.Now().Add(repostore.MaxFeedTimeLead).UnixMicro() {
+		return session.storeCheckpointEntries(context.WithoutCancel(ctx))
 	}
-	rollbacks, err := repostore.LoadRollbacks(x.group.Reader())
+	return err
+}
+
+// lostTimeKey, in the checkpoint, is the last time of a lost history that was far ahead of the clock that replaced it.
+const lostTimeKey = "viewLostTime"
+
+// findGaps sets the fields of result that describe lost changes.
+func (x *Indexer) findGaps(result *viewstate.SeekResult, unixMicroseconds int64) error {
+	reader, now := x.group.Reader(), x.node.Now()
+	feedStart, startErr := repostore.LoadFeedStart(reader)
+	rollbacks, rollbacksErr := repostore.LoadRollbacks(reader)
+	digits, lostTimeErr := repostore.LoadCheckpointValue(reader, lostTimeKey)
+	if err := cmp.Or(startErr, rollbacksErr, lostTimeErr); err != nil {
+		return err
+	}
+	isRetained := unixMicroseconds >= now.Add(-cmp.Or(x.config.RetentionAge, DefaultRetentionAge)).UnixMicro()
 	for _, rollback := range rollbacks {
-		if rollback.IsRestore {
-			result.FeedStart = max(result.FeedStart, rollback.End)
+		if rollback.End > now.Add(repostore.MaxFeedTimeLead).UnixMicro() { // The clock was ahead.
+			var err error
+			if rollback.End, err = repostore.AdjustSeekTime(reader, rollback.End); err != nil {
+				return err
+			}
 		}
-		if isRetained && rollback.End > unixMicroseconds {
+		if rollback.IsRestore {
+			feedStart = max(feedStart, rollback.End)
+		} else if isRetained && rollback.End > unixMicroseconds {
 			result.Rollbacks = append(result.Rollbacks, rollback)
 		}
 	}
-	return result, err
-}
-
-// RecordReplay adds gapEnd to viewstate.SeekResult.ReplayedGapEnds, on the leader.
-func (x *Indexer) RecordReplay(ctx context.Context, gapEnd int64) error {
-	session := x.session.Load()
-	if session == nil || !x.hasFormat6() {
-		return x.newUnavailableError("has no leader of format 6 on this member")
+	if result.FeedStart = feedStart; isRetained {
+		result.GapEnd = feedStart
 	}
-	return session.executeControl(context.WithoutCancel(ctx), repostore.Control{ReplayedGapEnd: gapEnd})
+	if lostTime, _ := strconv.ParseInt(string(digits), 10, 64); now.UnixMicro() < unixMicroseconds && unixMicroseconds <= lostTime {
+		result.IsLost = true
+	}
+	return nil
 }
 
 func (x *Indexer) findFeedPosition(ctx context.Context, unixMicroseconds int64) (position viewstate.FeedPosition, err error) {
-	if !x.hasFormat3() {
-		return position, x.newUnavailableError("has a member of an earlier release, whose changes have no time")
-	}
 	if err := x.catchUpWithLeader(ctx); err != nil {
 		return position, err
 	}

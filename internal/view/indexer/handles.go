@@ -149,7 +149,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 			continue
 		}
 		stored := tasks[index].NewResult(result)
-		stored.IsReassigned = result.IsReassigned && v.session.indexer.hasFormat3()
+		stored.IsReassigned = result.IsReassigned
 		results = append(results, stored)
 	}
 	if err := ctx.Err(); err != nil {
@@ -191,7 +191,7 @@ func (v *handleVerifier) markLookupsOutdated(dids []ids.DID) {
 	}
 }
 
-// requestHandleChecks schedules a lookup of the handles that dids claim. It requires hasFormat3.
+// requestHandleChecks schedules a lookup of the handles that dids claim.
 func (s *session) requestHandleChecks(dids ...ids.DID) waitFunc {
 	s.handles.markLookupsOutdated(dids)
 	requests := make([]repostore.HandleResult, len(dids))

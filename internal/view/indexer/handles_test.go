@@ -2,7 +2,6 @@ package indexer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -14,7 +13,6 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -79,12 +77,6 @@ func TestIdentityEventDuringALookupCausesAnotherLookup(t *testing.T) {
 	requireNoError(t, member.Stop())
 	member.Config.Resolver = resolver
 	member.Start()
-	daemontest.WaitUntil(t, "the partition has the latest format", func() error {
-		if !member.Service.hasFormat3() {
-			return errors.New("it has format 2")
-		}
-		return nil
-	})
 	session := waitForSession(t, member)
 	ctx, cancel := context.WithCancel(t.Context())
 	var verifier sync.WaitGroup

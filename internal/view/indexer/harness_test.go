@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/storage/replication"
@@ -31,12 +32,13 @@ type (
 // testView starts indexers on a network.
 type testView struct {
 	*indexertest.Network
-	t *testing.T
+	t       *testing.T
+	archive *archive.Location // Of the indexers that are created next.
 }
 
 func newTestView(t *testing.T) *testView {
 	t.Parallel()
-	return &testView{indexertest.StartNetwork(t), t}
+	return &testView{Network: indexertest.StartNetwork(t), t: t}
 }
 
 func (v *testView) newConfig(slots ids.SlotRange) Config {
@@ -45,7 +47,9 @@ func (v *testView) newConfig(slots ids.SlotRange) Config {
 
 // newStandalone prepares an indexer as a single-process view has it. It reads v.Indexes at each start.
 func (v *testView) newStandalone() *testMember {
-	return daemontest.New(v.t, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, v.newConfig(ids.AllSlots)) })
+	member := daemontest.New(v.t, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, v.newConfig(ids.AllSlots)) })
+	member.Config.Archive = v.archive
+	return member
 }
 
 func (v *testView) startGroup(slots ids.SlotRange, memberCount int, isStandby bool) *testGroup {
@@ -54,6 +58,9 @@ func (v *testView) startGroup(slots ids.SlotRange, memberCount int, isStandby bo
 		config.Replication, config.Standby = members, isStandby
 		return Open(node, config)
 	})
+	for _, member := range group.Members {
+		member.Config.Archive = v.archive
+	}
 	if !isStandby {
 		group.Start()
 		return group
@@ -170,4 +177,11 @@ func sumCounter(t *testing.T, node *daemon.Node, name string) (sum float64) {
 		}
 	}
 	return sum
+}
+
+func requireNoError(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
 }

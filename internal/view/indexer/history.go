@@ -51,7 +51,7 @@ func (c *historyCopier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for c.indexer.hasFormat4() {
+	for {
 		err := c.followSource(ctx)
 		if local, isLocal := errors.AsType[localError](err); isLocal {
 			return local.error
@@ -85,7 +85,7 @@ func (c *historyCopier) followSource(ctx context.Context) error {
 			return err
 		}
 		position, c.progress.CompleteFrom = start.FeedPosition, 0
-		if c.progress.Time == 0 && start.RecordsReplays && !start.IsTrimmed { // A source before format 6 may not report IsTrimmed.
+		if c.progress.Time == 0 && !start.IsTrimmed {
 			c.progress.CompleteFrom = 1
 		}
 	}

@@ -246,11 +246,7 @@ func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Writ
 	if account.IsActiveOnHost { // activate copies the takedown.
 		head.Status = reposync.ParseAccountStatus(true, "")
 	}
-	update := repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes}
-	if i.indexer.hasFormat4() {
-		update.LostRevs = account.LostRevs
-	}
-	return update
+	return repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes, LostRevs: account.LostRevs}
 }
 
 // activate takes the retired source's takedowns and cursors, so that ingestion continues where it stopped.
@@ -287,7 +283,7 @@ func (i *importer) storeCheckpoint(ctx context.Context, checkpoint reposync.Chec
 	var unannounced []ids.DID
 	for _, entry := range checkpoint {
 		if did, isUnannounced := repostore.ParseUnannouncedKey(entry.Key); isUnannounced {
-			if i.metadata.Slots.Contains(did.Slot()) && i.indexer.hasFormat4() {
+			if i.metadata.Slots.Contains(did.Slot()) {
 				copied, unannounced = append(copied, entry), append(unannounced, did)
 			}
 		} else if takedown, isTakedown := repostore.ParseTakedownKey(entry.Key); !isTakedown {

@@ -18,10 +18,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/replication"
@@ -80,6 +83,8 @@ type Indexer struct {
 	workers       parallel.Workers
 	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
+	archive       *archive.Archive // Nil without one.
+	archiveStatus archiveStatus
 	exports       *semaphore.Weighted
 	// newSnapshot is group.NewSnapshot, which a test wraps.
 	newSnapshot     func() (replication.Snapshot, error)
@@ -108,6 +113,16 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		metrics: metrics, engineMetrics: reposync.NewMetrics(node),
 		exports:      semaphore.NewWeighted(remote.MaxExports),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
+	}
+	if node.Archive != nil {
+		var part string
+		if config.Replication.Secret != "" {
+			part = config.Slots.String()
+		}
+		indexer.archive = node.Archive.OpenService(node.Role, node.PublicURL, part)
+		promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "mumble_archive_lag_seconds", Help: "How long the leader has tried to write the partition's position and policies to the archive.",
+		}, indexer.archiveStatus.measureLag)
 	}
 	indexer.workers.AcquireTurn = indexer.acquireWorkerTurn
 	groupConfig := config.Replication
@@ -248,14 +263,7 @@ func (x *Indexer) isCaughtUp() bool {
 	return x.isCurrent.Load() && x.group.Continuity() == replication.StateCurrent
 }
 
-// hasFormat3 reports whether every member applies the commands that format 3 added.
-func (x *Indexer) hasFormat3() bool { return x.group.FormatVersion() >= 3 }
-
-// hasFormat4 is the same for format 4.
-func (x *Indexer) hasFormat4() bool { return x.group.FormatVersion() >= 4 }
-
-func (x *Indexer) hasFormat6() bool { return x.group.FormatVersion() >= 6 }
-
+// hasFormat7 reports whether every member applies the commands that format 7 added.
 func (x *Indexer) hasFormat7() bool { return x.group.FormatVersion() >= 7 }
 
 // openSnapshot returns the current state, and whether the member had caught up before it.
@@ -276,7 +284,7 @@ func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*rep
 	var reason string
 	switch {
 	case metadata.ID == 0:
-		reason = "is starting"
+		reason = "is starting" + x.describeCatchUp()
 	case metadata.Phase == repostore.PhaseStandby:
 		reason = "is in phase standby, and waits for `mumble partition split` or `move`; to build it from the hosts instead, " +
 			"start its members without --standby and with empty data directories"
@@ -305,6 +313,9 @@ func (x *Indexer) loadFeedMetadata(reader pebble.Reader, isCurrent bool) (*repos
 }
 
 func (x *Indexer) describeCatchUp() string {
+	if err := x.archiveStatus.awaitedErr.Load(); err != nil {
+		return ": it needs its position and its takedowns from the archive: " + (*err).Error()
+	}
 	if engine := x.getEngine(); engine != nil {
 		if err := engine.Ready(); err != nil {
 			return ": " + err.Error()
@@ -325,6 +336,7 @@ func (x *Indexer) Drain(ctx context.Context) { x.group.Drain(ctx) }
 
 // Close implements daemon.Service.
 func (x *Indexer) Close() error {
+	x.writeFinalRecord()
 	x.fillCache.Close()
 	return errors.Join(x.mirror.Close(), x.group.Close())
 }

@@ -47,10 +47,3 @@ func TestRevisionThatTheFirstCommitOfAnEpochSkipsIsLost(t *testing.T) {
 		t.Errorf("LostRevs = %v, expected %v", account.LostRevs.ListRanges(), expected.ListRanges())
 	}
 }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

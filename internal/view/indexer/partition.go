@@ -107,7 +107,7 @@ func (x *Indexer) RequestRepair(ctx context.Context, did ids.DID) error {
 	if err = engine.RequestRepair(ctx, did); errors.Is(err, reposync.ErrUnknownDID) {
 		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "%v", err)
 	}
-	if session := x.session.Load(); err == nil && session != nil && x.hasFormat3() {
+	if session := x.session.Load(); err == nil && session != nil {
 		_, err = session.requestHandleChecks(did)(ctx)
 	}
 	return err

@@ -62,7 +62,6 @@ func (x *Indexer) registerRoutes() {
 		return x.Barrier(ctx, input.Awaited)
 	})))
 	router.Procedure(remote.SeekFeedNSID, onLeader(serveProcedure(x.SeekFeed)))
-	router.Procedure(remote.RecordReplayNSID, onLeader(serveCommand(x.RecordReplay)))
 	router.Procedure(remote.UpdateTakedownNSID, onLeader(s.newTakedownHandler()))
 	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
@@ -98,12 +97,12 @@ func convertErrors(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 }
 
 // checkCaller returns the fingerprints of the caller's indexes. It refuses a caller that would
-// misread the answer: one of an earlier release, or one that expects another partition at this address.
+// misread the answer: one without index definitions, or one that expects another partition at this address.
 func (s *server) checkCaller(r *http.Request) ([]string, error) {
 	fingerprints, isValid := remote.ParseSchema(r.Header.Get(remote.SchemaHeader))
 	if !isValid {
 		s.metrics.refusals.WithLabelValues("schema").Inc()
-		return nil, s.newUnavailableError("needs the caller's index definitions, which an earlier release does not send")
+		return nil, s.newUnavailableError("needs the caller's index definitions")
 	}
 	if slots := r.Header.Get(remote.SlotsHeader); slots != s.config.Slots.String() {
 		s.metrics.refusals.WithLabelValues("slots").Inc()
@@ -195,8 +194,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set(remote.StoredIDsHeader, remote.FormatStoredIDs(reader.storedIDs))
 	controller := http.NewResponseController(w)
-	isBrief, isTimed := r.URL.Query().Get(remote.BriefParam) == "true", r.URL.Query().Get(remote.TimedParam) == "true"
-	acceptsUnknown := isTimed && r.URL.Query().Get(remote.UnknownParam) == "true"
+	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {
@@ -204,10 +202,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 			return xrpc.Unavailable("the indexer is stopping")
 		default:
 		}
-		if batch.IsBrief = isBrief; isTimed {
-			batch.Elapsed = max(1, batch.BuildTime.Sub(reader.openTime))
-		}
-		batch.HasUnknownAccounts = batch.HasUnknownAccounts && acceptsUnknown
+		batch.IsBrief, batch.Elapsed = isBrief, max(1, batch.BuildTime.Sub(reader.openTime))
 		buffer = batch.AppendFrame(buffer[:0])
 		deadline := time.Now().Add(feedWriteTimeout)
 		// A read deadline that passes would cancel the request, although nothing more is read.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,10 @@ type session struct {
 	// submitMutex is held while a batch of the engine is proposed, and to keep those from starting jobs.
 	submitMutex sync.Mutex
 	handles     *handleVerifier
+	policies    *policyKeeper
+	diskAge     diskAge
+	// isRecordChecked is false while the state may be behind a record that the archive has not returned yet.
+	isRecordChecked bool
 	// importStatus is nil unless the partition is importing.
 	importStatus atomic.Pointer[remote.ImportStatus]
 }
@@ -61,7 +66,7 @@ func (x *Indexer) leadTerm(ctx context.Context) error {
 	for ctx.Err() == nil {
 		switch err := x.runSession(ctx); {
 		case ctx.Err() != nil, errors.Is(err, errPhaseChanged):
-		case errors.Is(err, replication.ErrNotLeader), errors.Is(err, replication.ErrOutcomeUnknown), errors.Is(err, repostore.ErrRejected):
+		case errors.Is(err, replication.ErrNotLeader), errors.Is(err, replication.ErrOutcomeUnknown), errors.Is(err, repostore.ErrRejected), errors.Is(err, errDiskBehind):
 			x.node.Logger.Warn("restarting ingestion", "error", err)
 			_ = sleep(ctx, sessionRetryDelay) // The loop's condition checks ctx.
 		default:
@@ -75,26 +80,12 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	s := &session{indexer: x, id: rand.Uint64() | 1, end: end, jobSignal: make(chan struct{}, 1)}
-	s.handles = newHandleVerifier(s)
-	s.clock.continueAfter(x.leaderProgress.Load())
+	s.handles, s.policies = newHandleVerifier(s), newPolicyKeeper(s)
+	if err := s.beginTerm(ctx); err != nil {
+		return err
+	}
 	metadata, err := x.loadMetadata(x.group.Reader())
 	if err != nil {
-		return err
-	}
-	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCaughtUp()}
-	if x.config.Standby {
-		term.Phase = repostore.PhaseStandby
-	}
-	if continuity := x.group.Continuity(); continuity != replication.StateCurrent && metadata.ID != 0 {
-		term.Rollback = &viewstate.Rollback{End: x.node.Now().UnixMicro(), IsRestore: continuity == replication.StateRestored}
-		if term.Rollback.Start, err = repostore.LoadFeedTime(x.group.Reader()); err != nil {
-			return err
-		}
-	}
-	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil {
-		return err
-	}
-	if metadata, err = x.loadMetadata(x.group.Reader()); err != nil {
 		return err
 	}
 	x.session.Store(s)
@@ -104,7 +95,7 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	}
 	switch metadata.Phase {
 	case repostore.PhaseActive:
-		err = s.runActive(ctx)
+		err = s.runActive(ctx, metadata)
 	case repostore.PhaseImporting:
 		err = s.runImporting(ctx, metadata)
 	default:
@@ -116,12 +107,43 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	return err
 }
 
-func (s *session) runActive(ctx context.Context) error {
+// beginTerm makes s the partition's writer, and records the changes that readers may have seen and the disk may lack.
+func (s *session) beginTerm(ctx context.Context) error {
 	x := s.indexer
+	metadata, err := x.loadMetadata(x.group.Reader())
+	if err != nil {
+		return err
+	}
+	recorded, err := s.checkDisk(ctx, metadata)
+	if err != nil {
+		return err
+	}
+	s.clock.continueAfter(x.leaderProgress.Load(), recorded.Time)
+	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCaughtUp()}
+	if x.config.Standby {
+		term.Phase = repostore.PhaseStandby
+	}
+	if s.diskAge == diskOld || s.diskAge == diskUnverified && metadata.ID != 0 {
+		term.Rollback = &viewstate.Rollback{End: s.clock.getWatermark(x.node.Now().UnixMicro()), IsRestore: s.diskAge == diskOld}
+		if term.Rollback.Start, err = repostore.LoadFeedTime(x.group.Reader()); err != nil {
+			return err
+		}
+	}
+	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil || term.Rollback == nil || recorded.Time <= term.Rollback.End {
+		return err
+	}
+	return s.storeCheckpointEntries(ctx, reposync.CheckpointEntry{Key: lostTimeKey, Value: strconv.AppendInt(nil, recorded.Time, 10)})
+}
+
+func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) error {
+	x := s.indexer
+	if err := s.restorePolicies(ctx, metadata); err != nil {
+		return err
+	}
 	config := reposync.Config{Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
-	config.IsSinkCurrent = x.group.Continuity() == replication.StateCurrent
+	config.IsSinkCurrent = s.diskAge == diskCurrent
 	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
 	sink := newSink(s)
 	engine, err := reposync.NewEngine(x.node, config, pausableSink{sink, &s.submitMutex})
@@ -140,6 +162,9 @@ func (s *session) runActive(ctx context.Context) error {
 			return err
 		}
 		tasks.Go(func() error { return s.completeSignatures(ctx) })
+		if x.archive != nil {
+			tasks.Go(func() error { return s.maintainRecord(ctx) })
+		}
 		return s.revealConfirmed(ctx)
 	})
 	return tasks.Wait()
@@ -155,8 +180,8 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 		}
 		// Without the directory nothing can be applied, so a disk that is known to be current has all that can be served.
 		lacksDirectory := x.mirror.GetBarrierError() != nil && engine.GetStaleness().Cause == reposync.CauseDirectory
-		if x.isCaughtUp() || engine.Ready() == nil || lacksDirectory && metadata.IsPublished && x.group.Continuity() == replication.StateCurrent {
-			if !metadata.IsPublished && metadata.Source != nil || x.group.Continuity() != replication.StateCurrent {
+		if x.isCaughtUp() || engine.Ready() == nil || lacksDirectory && metadata.IsPublished && s.diskAge == diskCurrent {
+			if !metadata.IsPublished && metadata.Source != nil || s.diskAge != diskCurrent {
 				err = s.withholdUnconfirmed(ctx)
 			}
 			if err == nil && !metadata.IsPublished {
@@ -281,10 +306,10 @@ func (s *session) proposeBatch(batch *repostore.Batch) waitFunc {
 	return s.propose(&repostore.Command{Batch: batch})
 }
 
-// storeCheckpointValue sets a key of the checkpoint that the engine does not use.
-func (s *session) storeCheckpointValue(ctx context.Context, key string, value []byte) error {
+// storeCheckpointEntries sets keys of the checkpoint that no running engine uses.
+func (s *session) storeCheckpointEntries(ctx context.Context, entries ...reposync.CheckpointEntry) error {
 	s.submitMutex.Lock()
-	wait := s.proposeBatch(&repostore.Batch{Checkpoint: reposync.Checkpoint{{Key: key, Value: value}}})
+	wait := s.proposeBatch(&repostore.Batch{Checkpoint: entries})
 	s.submitMutex.Unlock()
 	_, err := wait(ctx)
 	return err

@@ -40,7 +40,7 @@ func (s *session) completeSignatures(ctx context.Context) error {
 			return err
 		}
 		if isComplete {
-			return s.storeCheckpointValue(ctx, signaturesCompleteKey, []byte{1})
+			return s.storeCheckpointEntries(ctx, reposync.CheckpointEntry{Key: signaturesCompleteKey, Value: []byte{1}})
 		}
 		if err := sleep(ctx, delay); err != nil {
 			return err

@@ -103,8 +103,7 @@ func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Co
 	var handleCheckDIDs []ids.DID
 	for index := range updates {
 		writeCount += len(updates[index].Writes)
-		// Before format 3, the repeated identity causes a lookup only if the handle is not verified.
-		if change := &batch.Changes[index]; change.NeedsHandleCheck && s.indexer.hasFormat3() {
+		if change := &batch.Changes[index]; change.NeedsHandleCheck {
 			if handleCheckDIDs = append(handleCheckDIDs, change.DID); change.Head.IdentityVersion == change.Previous.IdentityVersion && change.Head.Epoch == change.Previous.Epoch {
 				updates[index].Identity = nil
 			}
@@ -174,7 +173,7 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	if s.indexer.hasFormat7() {
 		update.Signature = repostore.NewSignature(change.Block)
 	}
-	if (change.Previous.State == reposync.AwaitingHost || change.LastImport != nil) && change.Head.Active() && s.indexer.hasFormat4() {
+	if (change.Previous.State == reposync.AwaitingHost || change.LastImport != nil) && change.Head.Active() {
 		update.LostRevs = findLostRevs(change)
 	}
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {

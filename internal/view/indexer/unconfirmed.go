@@ -48,7 +48,7 @@ func (x *Indexer) isUnfetched(unconfirmed reposync.Unconfirmed, did ids.DID) boo
 // withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.
 func (s *session) withholdUnconfirmed(ctx context.Context) error {
 	unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
-	if err != nil || unconfirmed.IsEmpty() || !s.indexer.hasFormat3() {
+	if err != nil || unconfirmed.IsEmpty() {
 		return err
 	}
 	return s.updateWithholding(ctx, unconfirmed, true)

@@ -8,7 +8,7 @@ import (
 type maxFillBytesKey struct{}
 
 // WithMaxFillBytes makes Partition.Fill return ErrResponseTooLarge instead of reading more than maxBytes of paths and
-// values. An indexer of an earlier release ignores it.
+// values.
 func WithMaxFillBytes(ctx context.Context, maxBytes int64) context.Context {
 	return context.WithValue(ctx, maxFillBytesKey{}, maxBytes)
 }

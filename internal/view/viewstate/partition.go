@@ -41,21 +41,19 @@ func (p FeedPosition) IsZero() bool { return p.FeedID == 0 }
 // SeekResult is where a reader of a feed resumes at a time.
 type SeekResult struct {
 	FeedPosition
-	// GapEnd, if it is above that time, is when the feed began, in Unix microseconds. The changes in between would
-	// still be retained, but the partition was rebuilt, or did not exist.
-	GapEnd int64 `json:",omitempty"`
-	// FeedStart is GapEnd or the End of a later restore, also for a time whose changes would no longer be retained.
+	// FeedStart is the partition's horizon, in Unix microseconds: the feed has every change from then on. It is the end of
+	// the first backfill, or the last start on a disk that was known to be old. It is zero if the feed lacks nothing.
 	FeedStart int64 `json:",omitempty"`
-	// Rollbacks are those that ended after that time, unless its changes would no longer be retained.
+	// GapEnd is FeedStart, unless the changes of that time would no longer be retained.
+	GapEnd int64 `json:",omitempty"`
+	// IsLost means that the time is ahead of the partition's clock, and belongs to the history before FeedStart.
+	IsLost bool `json:",omitempty"`
+	// Rollbacks are the starts on an unverified disk after that time, unless its changes would no longer be retained.
 	Rollbacks []Rollback `json:",omitempty"`
 	// Bursts are those that end after that time.
 	Bursts []Burst `json:",omitempty"`
 	// IsTrimmed means that changes from that time on may no longer be retained.
 	IsTrimmed bool `json:",omitempty"`
-	// ReplayedGapEnds has the view's latest FeedStart at each replay of earlier events: its two highest values.
-	// The partition stores them if RecordsReplays.
-	ReplayedGapEnds []int64 `json:",omitempty"`
-	RecordsReplays  bool    `json:",omitempty"`
 }
 
 // A partition's backlog, in microseconds, bounds how far it makes Jetstream times run ahead of the clock. It decreases
@@ -80,7 +78,7 @@ func (b Burst) GetBacklog(unixMicroseconds int64) int64 {
 // started on that disk. Readers may have received changes in between that the feed now lacks.
 type Rollback struct {
 	Start, End int64
-	IsRestore  bool `json:",omitempty"` // The disk is from a backup. Otherwise its machine may only have rebooted.
+	IsRestore  bool `json:",omitempty"` // The disk is known to be old. Otherwise its machine may only have rebooted.
 }
 
 // RecordChange is the new state of one path. For a deletion, only DID and Path are set. A record
@@ -124,7 +122,7 @@ type Change struct {
 	Time int64
 	// HasSpacedTimes means that the Jetstream events of the change have evenly spaced times. It is set from format 5 on.
 	HasSpacedTimes bool
-	// HasRecordedReplays means that SeekResult.ReplayedGapEnds covers every replay of the change. It is set from format 6 on.
+	// HasRecordedReplays is set from format 6 on. No reader uses it.
 	HasRecordedReplays bool
 	// HasLaterTakedown means that the view has taken down the account since. It is not stored: only a stream sets it.
 	HasLaterTakedown bool

@@ -29,9 +29,9 @@ type FeedBatch struct {
 	Events      []eventlog.Event
 	// BuildTime is when IdentityAge held. It is not sent.
 	BuildTime time.Time
-	// Elapsed is the time from the arrival of the feed's request to BuildTime. It is sent unless it is zero.
+	// Elapsed is the time from the arrival of the feed's request to BuildTime.
 	Elapsed time.Duration
-	// HasUnknownAccounts is sent only if it is true, and only after Elapsed.
+	// HasUnknownAccounts is sent only if it is true.
 	HasUnknownAccounts bool
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
@@ -63,11 +63,9 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 			e.PutBytes(event.Payload)
 		}
 	})
-	if b.Elapsed != 0 {
-		encoder.PutInt(int64(b.Elapsed))
-		if b.HasUnknownAccounts {
-			encoder.PutFlags(true)
-		}
+	encoder.PutInt(int64(b.Elapsed))
+	if b.HasUnknownAccounts {
+		encoder.PutFlags(true)
 	}
 	frame := encoder.Buffer[len(dst):]
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
@@ -93,9 +91,7 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	batch.Events = wire.ReadList(decoder, func(d *wire.Decoder, event *eventlog.Event) {
 		event.Seq, event.Payload = batch.Position.Offset-d.ReadInt(), d.ViewBytes()
 	})
-	if !decoder.IsAtEnd() {
-		batch.Elapsed = time.Duration(decoder.ReadInt())
-	}
+	batch.Elapsed = time.Duration(decoder.ReadInt())
 	if !decoder.IsAtEnd() {
 		decoder.ReadFlags(&batch.HasUnknownAccounts)
 	}
@@ -105,16 +101,10 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 // BriefParam is the parameter of FollowNSID that is "true" for viewstate.BriefFollower.
 const BriefParam = "brief"
 
-// TimedParam is the parameter of FollowNSID that is "true" if the reader accepts FeedBatch.Elapsed.
-const TimedParam = "timed"
-
-// UnknownParam is the parameter of FollowNSID that is "true" if the reader accepts FeedBatch.HasUnknownAccounts.
-const UnknownParam = "unknown"
-
 func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
 	return url.Values{
-		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)}, TimedParam: {"true"},
-		UnknownParam: {"true"},
+		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)},
+		"timed": {"true"}, "unknown": {"true"}, // An indexer of format 6 omits Elapsed and HasUnknownAccounts without these.
 	}
 }
 
@@ -137,11 +127,8 @@ type transitMeter struct {
 	lastElapsed time.Duration
 }
 
-// measureTransit returns the time since a batch was built, or zero for a member of an earlier release.
+// measureTransit returns the time since a batch was built.
 func (m *transitMeter) measureTransit(elapsed time.Duration, now time.Time) time.Duration {
-	if elapsed == 0 {
-		return 0
-	}
 	// The origin follows the fastest batches as quickly as a clock can drift.
 	transit := max(0, now.Sub(m.origin)-elapsed-(elapsed-m.lastElapsed)/maxDriftDivisor)
 	allowedDrift := now.Sub(m.origin) - elapsed - transit

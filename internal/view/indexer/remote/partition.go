@@ -171,20 +171,9 @@ func (p *Partition) SeekFeed(ctx context.Context, unixMicroseconds int64) (views
 	return callProcedure[viewstate.SeekResult](ctx, p, SeekFeedNSID, unixMicroseconds)
 }
 
-// RecordReplay adds gapEnd to viewstate.SeekResult.ReplayedGapEnds.
-func (p *Partition) RecordReplay(ctx context.Context, gapEnd int64) error {
-	_, err := callProcedure[struct{}](ctx, p, RecordReplayNSID, gapEnd)
-	return err
-}
-
-// FindTakedowns returns the current state of subjects. A partition with a member of an earlier release finds none.
+// FindTakedowns returns the current state of subjects.
 func (p *Partition) FindTakedowns(ctx context.Context, subjects []repostore.Takedown) (repostore.FoundTakedowns, error) {
-	return callLeader[repostore.FoundTakedowns](ctx, p, func(ctx context.Context, client xrpc.Client, output any) error {
-		if err := client.Procedure(ctx, FindTakedownsNSID, subjects, output); !xrpc.HasErrorName(err, "MethodNotImplemented") {
-			return err
-		}
-		return nil
-	})
+	return callProcedure[repostore.FoundTakedowns](ctx, p, FindTakedownsNSID, subjects)
 }
 
 // Status implements viewstate.Partition.

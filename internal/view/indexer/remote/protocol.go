@@ -34,7 +34,6 @@ const (
 	GetCheckpointNSID   = "social.mumble.indexer.getCheckpoint"
 	ImportNSID          = "social.mumble.indexer.import"
 	SeekFeedNSID        = "social.mumble.indexer.seekFeed"
-	RecordReplayNSID    = "social.mumble.indexer.recordReplay"
 	UpdateTakedownNSID  = "social.mumble.indexer.updateTakedown"
 	ListTakedownsNSID   = "social.mumble.indexer.listTakedowns"
 	FindTakedownsNSID   = "social.mumble.indexer.findTakedowns"

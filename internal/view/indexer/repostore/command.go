@@ -51,7 +51,7 @@ type Update struct {
 	// UsesStaged makes the staged writes of DID part of this update. The account is withheld until
 	// a job has applied them all.
 	UsesStaged bool
-	// LostRevs is added to that of the account. Unless it is empty, it needs format 4 on every member.
+	// LostRevs is added to that of the account.
 	LostRevs viewstate.RevSet
 	// Signature is that of Head.Commit, if it is known. Unless it is empty, it needs format 7 on every member.
 	Signature Signature
@@ -86,11 +86,10 @@ type HandleResults struct {
 type HandleResult struct {
 	DID ids.DID
 	// Handle and DueTime are those of the task. The result is ignored if the task was replaced.
-	Handle     string
-	DueTime    int64
-	IsVerified bool
-	IsUnknown  bool // The handle could not be resolved now.
-	// The remaining fields need format 3 on every member.
+	Handle       string
+	DueTime      int64
+	IsVerified   bool
+	IsUnknown    bool // The handle could not be resolved now.
 	IsReassigned bool // The handle resolves to another account.
 	IsRequest    bool // This is no outcome, and asks for a verification of the handle of DID.
 }
@@ -108,16 +107,13 @@ type Control struct {
 	Activate bool `json:",omitempty"`
 	// Retire moves a partition from PhaseActive to PhaseRetired. It is rejected while staged
 	// writes are being applied, because the change feed does not contain them yet.
-	Retire []Successor `json:",omitempty"`
-	// These need format 3 on every member.
-	Withholding *Withholding `json:",omitempty"`
-	Takedown    *Takedown    `json:",omitempty"`
-
-	// These need format 4 on every member.
+	Retire      []Successor         `json:",omitempty"`
+	Withholding *Withholding        `json:",omitempty"`
+	Takedown    *Takedown           `json:",omitempty"`
 	Unannounced []ids.DID           `json:",omitempty"` // Accounts whose unannounced records the checkpoint has received.
 	Correction  *IdentityCorrection `json:",omitempty"`
 
-	// ReplayedGapEnd is added to viewstate.SeekResult.ReplayedGapEnds. It needs format 6 on every member.
+	// ReplayedGapEnd is in logs of format 6, and has no effect.
 	ReplayedGapEnd int64 `json:",omitempty"`
 
 	// CommitBlocks are signed commits of stored heads. They need format 7 on every member.

@@ -8,7 +8,7 @@ import (
 )
 
 // History appends changes of the source partition to the feed of an importing one, for readers that
-// resume at a time. It changes no repository, and needs format 4 on every member.
+// resume at a time. It changes no repository.
 type History struct {
 	Changes  [][]byte // Results of wire.AppendChange.
 	Progress []byte

@@ -15,7 +15,7 @@
 //	h handle                           -> DID
 //	j DID                              -> empty: the account has an unfinished job
 //	l bucket command-number            -> deferred changes of lists
-//	m name                             -> metadata with the catalog, session, import progress and reversed takedowns
+//	m name                             -> metadata with the catalog, session, import progress, and reversed and early takedowns
 //	p DID-prefix                       -> the first DID stored with that 32-bit prefix
 //	q command-number row-number        -> terms whose postings may be obsolete
 //	r DID path                         -> sort time and packed record
@@ -56,13 +56,14 @@ const (
 )
 
 var (
-	metadataKey        = []byte{tableMetadata, 'm'}
-	sessionKey         = []byte{tableMetadata, 's'}
-	importProgressKey  = []byte{tableMetadata, 'i'}
-	historyProgressKey = []byte{tableMetadata, 'h'}
-	migrationCursorKey = []byte{tableMetadata, 'c'}
-	reversalPrefix     = []byte{tableMetadata, 'r'}
-	checkpointPrefix   = []byte{tableCheckpoint}
+	metadataKey         = []byte{tableMetadata, 'm'}
+	sessionKey          = []byte{tableMetadata, 's'}
+	importProgressKey   = []byte{tableMetadata, 'i'}
+	historyProgressKey  = []byte{tableMetadata, 'h'}
+	migrationCursorKey  = []byte{tableMetadata, 'c'}
+	reversalPrefix      = []byte{tableMetadata, 'r'}
+	earlyTakedownPrefix = []byte{tableMetadata, 't'}
+	checkpointPrefix    = []byte{tableCheckpoint}
 )
 
 // keyCapacity holds any key of a did:plc with a usual path, so that building one allocates once.

@@ -217,7 +217,7 @@ func (m *Machine) dispatch(tx Transaction, command *Command, outcome *Outcome) e
 	case command.Control != nil && command.Control.BuildLists:
 		return m.buildLists(tx)
 	case command.Control != nil && command.Control.ReplayedGapEnd != 0:
-		return saveReplayedGap(tx, command.Control.ReplayedGapEnd)
+		return nil
 	case command.Control != nil && !command.Control.changesAccounts():
 		return m.applyControl(tx, command.Control)
 	case command.History != nil:
@@ -246,7 +246,7 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	case command.Control != nil && command.Control.Correction != nil:
 		err = m.addWriter(tx, command.Time).applyCorrection(command.Control.Correction)
 	case command.Control != nil:
-		err = m.addWriter(tx, command.Time).applyTakedown(command.Control.Takedown, tx.NextSeq())
+		err = m.applyTakedown(tx, m.addWriter(tx, command.Time), command.Control.Takedown)
 	case command.Advance != nil:
 		err = m.addWriter(tx, command.Time).advanceJobs(command.Advance.After)
 	default:
@@ -277,7 +277,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	w.time, w.feedTime, w.outcome, w.budget = commandTime, m.feedTime, Outcome{}, m.limits.budget
 	w.hasFormat4, w.hasFormat5, w.hasFormat6 = tx.FormatVersion() >= 4, tx.FormatVersion() >= 5, tx.FormatVersion() >= 6
 	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished || m.metadata.HasHistory && m.metadata.Phase == PhaseActive, &m.metadata.Catalog, m.storedIDs
-	w.deferredBuckets, w.versions = m.metadata.DeferredBuckets, m.versions.Load()
+	w.deferredBuckets, w.hasEarlyTakedowns, w.versions = m.metadata.DeferredBuckets, m.metadata.HasEarlyTakedowns, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}
 	if !w.isPublished {
 		w.budget *= unpublishedBudgetFactor

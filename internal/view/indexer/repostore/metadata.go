@@ -70,6 +70,9 @@ type Metadata struct {
 	// whose accounts may have bundles. It is zero in a published partition.
 	DeferredBuckets int `json:"deferredBuckets,omitempty"`
 
+	// HasEarlyTakedowns means that a takedown has preceded its account. It is never cleared.
+	HasEarlyTakedowns bool `json:"earlyTakedowns,omitempty"`
+
 	Source      []string    `json:"source,omitempty"`      // Member URLs, in PhaseImporting.
 	Successors  []Successor `json:"successors,omitempty"`  // In PhaseRetired.
 	FinalOffset int64       `json:"finalOffset,omitempty"` // The end of the feed, in PhaseRetired.

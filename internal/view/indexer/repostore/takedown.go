@@ -15,9 +15,10 @@ import (
 // A takedown hides an account or a path, and leaves the repository synchronized. It is a key of the
 // checkpoint, which the successors of a partition receive, and a flag in the account or record.
 
-const takedownKeyPrefix = "viewTakedown/"
+// TakedownKeyPrefix and Takedown.Cursor are the checkpoint key of a takedown.
+const TakedownKeyPrefix = "viewTakedown/"
 
-// ErrUnknownAccount is wrapped by the rejection of a takedown whose account is not stored.
+// ErrUnknownAccount is wrapped by the rejection of a takedown whose account is not stored, before format 7.
 var ErrUnknownAccount = errors.New("the view has no such account")
 
 // Takedown is the operator's decision about an account or, with a Path, about whatever record is there.
@@ -31,19 +32,19 @@ type Takedown struct {
 func (t Takedown) Cursor() string { return string(t.DID) + "/" + t.Path }
 
 func newTakedownKey(did ids.DID, path string) []byte {
-	return slices.Concat(checkpointPrefix, []byte(takedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
+	return slices.Concat(checkpointPrefix, []byte(TakedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
 }
 
 // ParseTakedownKey returns false for any other key of the checkpoint.
 func ParseTakedownKey(key string) (_ Takedown, isTakedown bool) {
-	subject, isTakedown := strings.CutPrefix(key, takedownKeyPrefix)
+	subject, isTakedown := strings.CutPrefix(key, TakedownKeyPrefix)
 	did, path, _ := strings.Cut(subject, "/")
 	return Takedown{DID: ids.DID(did), Path: path, IsApplied: true}, isTakedown
 }
 
 // ListTakedowns returns the first limit takedowns whose Cursor is at least start.
 func ListTakedowns(reader pebble.Reader, start string, limit int) ([]Takedown, error) {
-	entries, err := ScanCheckpoint(reader, takedownKeyPrefix+start, string(store.PrefixEnd([]byte(takedownKeyPrefix))), limit)
+	entries, err := ScanCheckpoint(reader, TakedownKeyPrefix+start, string(store.PrefixEnd([]byte(TakedownKeyPrefix))), limit)
 	takedowns := make([]Takedown, len(entries))
 	for index, entry := range entries {
 		takedowns[index], _ = ParseTakedownKey(entry.Key)
@@ -59,11 +60,30 @@ func (w *repoWriter) isPathTakenDown(path string) (isTakenDown bool, err error) 
 	return isTakenDown, err
 }
 
-// applyTakedown emits the change at offset.
-func (w *repoWriter) applyTakedown(takedown *Takedown, offset int64) error {
-	if found, err := w.openAccount(takedown.DID); err != nil {
+// A takedown can precede its account, as in a partition that starts empty. The account then has a key under earlyTakedownPrefix.
+func newEarlyTakedownKey(did ids.DID) []byte { return slices.Concat(earlyTakedownPrefix, []byte(did)) }
+
+// adoptEarlyTakedowns sets the flags of a new account. It reads nothing in a partition that has never had such a takedown.
+func (w *repoWriter) adoptEarlyTakedowns() error {
+	if !w.hasEarlyTakedowns {
+		return nil
+	}
+	account := w.account
+	_, found, err := store.Get(w.tx, newEarlyTakedownKey(account.did))
+	if !found || err != nil {
 		return err
-	} else if !found {
+	}
+	w.tx.Delete(newEarlyTakedownKey(account.did))
+	account.hasRecordTakedowns = true
+	_, account.isTakenDown, err = store.Get(w.tx, newTakedownKey(account.did, ""))
+	return err
+}
+
+func (m *Machine) applyTakedown(tx Transaction, w *repoWriter, takedown *Takedown) error {
+	found, err := w.openAccount(takedown.DID)
+	if err != nil {
+		return err
+	} else if !found && tx.FormatVersion() < 7 {
 		return fmt.Errorf("%w: %w: did=%s", ErrRejected, ErrUnknownAccount, takedown.DID)
 	}
 	if key := newTakedownKey(takedown.DID, takedown.Path); takedown.IsApplied {
@@ -71,6 +91,18 @@ func (w *repoWriter) applyTakedown(takedown *Takedown, offset int64) error {
 	} else {
 		w.tx.Delete(key)
 	}
+	if found {
+		return w.applyTakedown(takedown, tx.NextSeq())
+	} else if !takedown.IsApplied {
+		return nil
+	}
+	w.tx.Set(newEarlyTakedownKey(takedown.DID), nil)
+	m.metadata.HasEarlyTakedowns = true
+	return m.saveMetadata(tx)
+}
+
+// applyTakedown changes the open account, and emits the change at offset.
+func (w *repoWriter) applyTakedown(takedown *Takedown, offset int64) error {
 	defer w.closeAccount(true)
 	if err := w.expandOwnBundle(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package repostore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,25 +18,26 @@ import (
 // the change for the feed. It belongs to one goroutine at a time. Its buffers are reused.
 type repoWriter struct {
 	// These fields hold for one command.
-	branch          cachingBranch
-	tx              store.ReadWriter // branch, or a bundleWriter over it.
-	schema          *Schema
-	workers         parallel.Workers
-	versions        *recordVersions
-	unknown         *unknownAccounts
-	time, feedTime  int64
-	catalog         *Catalog
-	storedIDs       []StoredID
-	isPublished     bool
-	hasFormat4      bool
-	hasFormat5      bool
-	hasFormat6      bool
-	deferredBuckets int
-	lists           listBuffer
-	staleRows       []wire.Encoder // For tableStaleTerms.
-	events          eventBuffer
-	budget          int // The cost of job work that the command may still do.
-	outcome         Outcome
+	branch            cachingBranch
+	tx                store.ReadWriter // branch, or a bundleWriter over it.
+	schema            *Schema
+	workers           parallel.Workers
+	versions          *recordVersions
+	unknown           *unknownAccounts
+	time, feedTime    int64
+	catalog           *Catalog
+	storedIDs         []StoredID
+	isPublished       bool
+	hasFormat4        bool
+	hasFormat5        bool
+	hasFormat6        bool
+	deferredBuckets   int
+	hasEarlyTakedowns bool
+	lists             listBuffer
+	staleRows         []wire.Encoder // For tableStaleTerms.
+	events            eventBuffer
+	budget            int // The cost of job work that the command may still do.
+	outcome           Outcome
 	// These describe what the command has removed of deleted accounts.
 	erasedDIDs       []ids.DID
 	erasedEntryCount int64
@@ -169,7 +171,7 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 func (w *repoWriter) initializeAccount() error {
 	account := w.account
 	alias, hasOwner, err := findAlias(w.tx, account.did)
-	if err != nil {
+	if err := cmp.Or(err, w.adoptEarlyTakedowns()); err != nil {
 		return err
 	}
 	if !hasOwner {

@@ -1,0 +1,208 @@
+package indexer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// A partition writes its feed position to its record in the archive. A disk that contains that position is current, also after
+// a reboot, and one that does not is old, whatever its witness says. See journal/view-record-in-the-archive.md.
+
+const (
+	recordSection  = "partition"
+	recordInterval = time.Second
+	// archiveGraceTime is how long the archive can delay a shutdown, or the start of a disk that its witness proves.
+	archiveGraceTime  = 2 * time.Second
+	archiveRetryDelay = 250 * time.Millisecond
+)
+
+// errDiskBehind ends a session that started while the archive was unreachable.
+var errDiskBehind = errors.New("the archive records a later state than this disk has")
+
+// recordedPosition is the partition's section of the record. It is zero if there is none.
+type recordedPosition struct {
+	FeedID uint64 `json:"feedId,string"`
+	Offset int64  `json:"offset"`
+	Time   int64  `json:"time"` // Of the writer's clock, in Unix microseconds.
+}
+
+// isContainedIn reports whether the feed of metadata, which ends at lastOffset, has every change up to r.
+func (r recordedPosition) isContainedIn(metadata *repostore.Metadata, lastOffset int64) bool {
+	return r.FeedID == 0 || r.Offset <= lastOffset && metadata.ContainsPosition(viewstate.FeedPosition{FeedID: r.FeedID, Offset: r.Offset})
+}
+
+// diskAge is what a leader knows about its state when its session starts.
+type diskAge uint8
+
+const (
+	diskCurrent    diskAge = iota
+	diskUnverified         // It may be an old copy, or the machine may only have rebooted.
+	diskOld
+)
+
+// assessDisk prefers the record to the group's own knowledge.
+func assessDisk(continuity replication.Continuity, recorded recordedPosition, metadata *repostore.Metadata, lastOffset int64) diskAge {
+	switch {
+	case !recorded.isContainedIn(metadata, lastOffset):
+		return diskOld
+	case recorded.FeedID != 0 || continuity == replication.StateCurrent:
+		return diskCurrent
+	case continuity == replication.StateRestored:
+		return diskOld
+	}
+	return diskUnverified
+}
+
+// archiveStatus is what Ready and the metrics report of the archive.
+type archiveStatus struct {
+	awaitedErr atomic.Pointer[error]     // Why a starting leader waits for it, or nil.
+	behindFrom atomic.Pointer[time.Time] // When it began to lack a change, or nil.
+}
+
+func (s *archiveStatus) measureLag() float64 {
+	if start := s.behindFrom.Load(); start != nil {
+		return time.Since(*start).Seconds()
+	}
+	return 0
+}
+
+// awaitArchive repeats request while the archive is unreachable. If isOptional, it gives up after archiveGraceTime.
+func (x *Indexer) awaitArchive(ctx context.Context, isOptional bool, request func(context.Context) error) (isDone bool, err error) {
+	defer x.archiveStatus.awaitedErr.Store(nil)
+	requestCtx := ctx
+	if isOptional {
+		var cancel context.CancelFunc
+		requestCtx, cancel = context.WithTimeout(ctx, archiveGraceTime)
+		defer cancel()
+	}
+	for requestCtx.Err() == nil {
+		err := request(requestCtx)
+		if err == nil || requestCtx.Err() == nil && !errors.Is(err, archive.ErrUnavailable) {
+			return err == nil, err
+		}
+		x.archiveStatus.awaitedErr.Store(&err)
+		_ = sleep(requestCtx, archiveRetryDelay) // The loop's condition checks the context.
+	}
+	return false, ctx.Err()
+}
+
+func (x *Indexer) readRecordedPosition(ctx context.Context) (recorded recordedPosition, err error) {
+	record, err := x.archive.ReadRecord(ctx)
+	if errors.Is(err, archive.ErrNotFound) {
+		return recorded, nil
+	}
+	return recorded, cmp.Or(err, record.GetSection(recordSection, &recorded))
+}
+
+// checkDisk sets s.diskAge, and returns the position that the archive has, if it was read.
+func (s *session) checkDisk(ctx context.Context, metadata *repostore.Metadata) (recorded recordedPosition, err error) {
+	x := s.indexer
+	continuity := x.group.Continuity()
+	isActive := metadata.Phase == repostore.PhaseActive || metadata.ID == 0 && !x.config.Standby
+	if s.isRecordChecked = x.archive == nil || x.isCaughtUp() || !isActive; !s.isRecordChecked {
+		isProven := continuity == replication.StateCurrent && metadata.IsPublished
+		s.isRecordChecked, err = x.awaitArchive(ctx, isProven, func(ctx context.Context) (err error) {
+			recorded, err = x.readRecordedPosition(ctx)
+			return err
+		})
+	}
+	s.diskAge = assessDisk(continuity, recorded, metadata, x.group.Events().LastSeq())
+	return recorded, err
+}
+
+// restorePolicies applies the archived takedowns and bans before a starting partition ingests or serves anything.
+func (s *session) restorePolicies(ctx context.Context, metadata *repostore.Metadata) error {
+	x := s.indexer
+	if x.archive == nil || x.isCaughtUp() || !s.isRecordChecked {
+		return nil
+	}
+	isProven := x.group.Continuity() == replication.StateCurrent && s.diskAge == diskCurrent && metadata.IsPublished
+	_, err := x.awaitArchive(ctx, isProven, s.policies.archivePolicies)
+	return err
+}
+
+// maintainRecord keeps the archive current while the partition serves. A failure of the archive does not stop that.
+func (s *session) maintainRecord(ctx context.Context) error {
+	x := s.indexer
+	defer x.archiveStatus.behindFrom.Store(nil)
+	var written viewstate.FeedPosition
+	for hasFailed := false; ; {
+		start := time.Now()
+		x.archiveStatus.behindFrom.CompareAndSwap(nil, &start)
+		err := s.updateArchive(ctx, &written)
+		switch {
+		case errors.Is(err, errDiskBehind):
+			x.isCurrent.Store(false)
+			return err
+		case err == nil:
+			x.archiveStatus.behindFrom.Store(nil)
+		case !hasFailed && ctx.Err() == nil:
+			x.node.Logger.Warn("the partition's record in the archive is not current; it keeps serving", "error", err)
+		}
+		if hasFailed = err != nil; sleep(ctx, recordInterval-time.Since(start)) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *session) updateArchive(ctx context.Context, written *viewstate.FeedPosition) error {
+	x := s.indexer
+	metadata, err := x.loadMetadata(x.group.Reader())
+	if err != nil {
+		return err
+	}
+	if !s.isRecordChecked {
+		recorded, err := x.readRecordedPosition(ctx)
+		if err != nil {
+			return err
+		} else if !recorded.isContainedIn(metadata, x.group.Events().LastSeq()) {
+			return errDiskBehind
+		}
+		s.isRecordChecked = true
+	}
+	if position := (viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}); position != *written {
+		// A record of another history is replaced, because this state has caught up from its sources since.
+		if err := x.writeRecord(ctx, metadata, position.Offset, func(stored recordedPosition) bool {
+			return stored.FeedID != position.FeedID || stored.Offset < position.Offset
+		}); err != nil {
+			return err
+		}
+		*written = position
+	}
+	return s.policies.archivePolicies(ctx)
+}
+
+// writeFinalRecord runs once the member has stopped. Any member may be the last, so each writes unless the record is ahead.
+func (x *Indexer) writeFinalRecord() {
+	metadata, err := x.loadServedMetadata(x.group.Reader(), x.isCaughtUp())
+	if x.archive == nil || err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), archiveGraceTime)
+	defer cancel()
+	offset := x.group.Events().LastSeq()
+	if err := x.writeRecord(ctx, metadata, offset, func(stored recordedPosition) bool { return stored.isContainedIn(metadata, offset) }); err != nil {
+		x.node.Logger.Warn("the archive lacks the partition's last position", "error", err)
+	}
+}
+
+func (x *Indexer) writeRecord(ctx context.Context, metadata *repostore.Metadata, offset int64, canReplace func(stored recordedPosition) bool) error {
+	_, err := x.archive.UpdateRecord(ctx, func(record *archive.Record) error {
+		var stored recordedPosition
+		if err := record.GetSection(recordSection, &stored); err != nil || !canReplace(stored) {
+			return err
+		}
+		record.ServiceID = cmp.Or(record.ServiceID, strconv.FormatUint(metadata.ID, 16))
+		return record.SetSection(recordSection, recordedPosition{FeedID: metadata.FeedID, Offset: offset, Time: x.node.Now().UnixMicro()})
+	})
+	return err
+}

@@ -1,0 +1,145 @@
+package indexer
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/archive/archivetest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+func newArchivedView(t *testing.T) (*testView, *objectstoretest.Faulty) {
+	view := newTestView(t)
+	location, store := archivetest.NewFaultyLocation()
+	view.archive = location
+	return view, store
+}
+
+// copyDisk returns a copy of the data directory of a stopped member.
+func copyDisk(t *testing.T, member *testMember) string {
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS(member.Config.DataDir)))
+	return directory
+}
+
+// reportsUnconfirmed returns whether the partition reports the first account as unconfirmed.
+func (v *testView) reportsUnconfirmed(partition viewstate.Partition) (bool, error) {
+	response, err := partition.Fill(v.t.Context(), viewstate.FeedPosition{}, []viewstate.Query{{Kind: viewstate.QueryAccount, DID: v.Accounts[0].DID}})
+	return err == nil && response.Results[0].IsUnconfirmed, err
+}
+
+func TestRebootKeepsServingTheAccountsOfAHostThatIsDown(t *testing.T) {
+	for _, memberCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("memberCount=", memberCount), func(t *testing.T) {
+			view, _ := newArchivedView(t)
+			group := view.startGroup(ids.AllSlots, memberCount, false)
+			view.CreateAccounts(2)
+			view.WriteCommits(10)
+			view.waitUntilMatching(group.Members[0].Service)
+			requireNoError(t, view.Host.Stop())
+			for range 2 {
+				for _, member := range group.Members {
+					requireNoError(t, member.Stop())
+					member.SimulateReboot()
+				}
+				group.Start()
+				requireNoError(t, view.CheckPartition(group.Members[0].Service))
+			}
+		})
+	}
+}
+
+func TestRecordFollowsTheFeedAndIsNotWrittenWhileIdle(t *testing.T) {
+	view, _ := newArchivedView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.WriteCommits(3)
+	view.waitUntilMatching(member.Service)
+	var previous recordedPosition
+	daemontest.WaitUntil(t, "the record has the last offset, and stays the same", func() error {
+		_ = sleep(t.Context(), 2*recordInterval)
+		recorded, err := member.Service.readRecordedPosition(t.Context())
+		if lastOffset := member.Service.group.Events().LastSeq(); recorded != previous || recorded.Offset != lastOffset {
+			previous = recorded
+			return fmt.Errorf("record = %+v, error = %v; expected offset %d", recorded, err, lastOffset)
+		}
+		return nil
+	})
+}
+
+// The witness of the former machine still proves its disk.
+func TestDiskOfAFormerMachineIsNotTrusted(t *testing.T) {
+	for _, isArchiveLate := range []bool{false, true} {
+		t.Run(fmt.Sprint("isArchiveLate=", isArchiveLate), func(t *testing.T) {
+			view, store := newArchivedView(t)
+			member := view.newStandalone()
+			member.Start()
+			view.CreateAccounts(1)
+			view.waitUntilMatching(member.Service)
+			requireNoError(t, member.Stop())
+			formerMachine := member.Config
+			member.Config.DataDir, member.Config.WitnessDir = copyDisk(t, member), t.TempDir()
+			member.Start()
+			view.WriteCommits(3)
+			view.waitUntilMatching(member.Service)
+			requireNoError(t, member.Stop(), view.Host.Stop())
+
+			member.Config = formerMachine
+			store.SetFault(objectstoretest.Fault{IsRefused: isArchiveLate})
+			member.Start()
+			member.WaitUntilReady()
+			store.SetFault(objectstoretest.Fault{})
+			daemontest.WaitUntil(t, "the account is unconfirmed", func() error {
+				isUnconfirmed, err := view.reportsUnconfirmed(member.Service)
+				if !isUnconfirmed && !isArchiveLate {
+					t.Fatalf("the old state was served; error = %v", err)
+				} else if !isUnconfirmed {
+					return fmt.Errorf("it is not; error = %v", err)
+				}
+				return nil
+			})
+			if _, err := member.Service.GetHeads(t.Context(), nil); err != nil || member.Service.WriteExport(t.Context(), view.Accounts[0].DID, nil) == nil {
+				t.Errorf("an unconfirmed account was exported; error = %v", err)
+			}
+			// The record now has this disk's position, and the account must stay unconfirmed.
+			member.Restart()
+			if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed {
+				t.Errorf("the account is confirmed after a restart; error = %v", err)
+			}
+			view.Host.Start()
+			view.waitUntilMatching(member.Service)
+		})
+	}
+}
+
+func TestUnprovenDiskWaitsForTheArchive(t *testing.T) {
+	view, store := newArchivedView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.waitUntilMatching(member.Service)
+	store.SetFault(objectstoretest.Fault{IsRefused: true})
+	view.WriteCommits(3)
+	view.waitUntilMatching(member.Service)
+	member.Restart() // The witness proves the disk.
+	requireNoError(t, member.Stop())
+	member.SimulateReboot()
+	member.Start()
+	daemontest.WaitUntil(t, "the partition names the archive", func() error {
+		err := member.Service.Ready()
+		if err == nil {
+			t.Fatal("the partition is ready without its takedowns")
+		} else if !strings.Contains(err.Error(), "takedowns from the archive") {
+			return err
+		}
+		return nil
+	})
+	store.SetFault(objectstoretest.Fault{})
+	view.checkFirstAnswer(member.Service)
+}
