@@ -21,5 +21,5 @@ The destination cannot forward the write or compare it with the old host's prefe
 **Tests.** `TestFormerHostRefusesUpdateSeen`, which used to expect the 200.
 
 **Later.** The form of the request is the same, but its session is not. The destination now takes `putPreferences` only from a session that created the copy
-or called `importRepo`, or with the version header. The standard sequence passes unchanged, and a tool that resumes in a new session imports first.
+or called `importRepo`, or with `Mumble-Preferences-Time`. (The version header does not identify a move: the browser sends it with every change.) The standard sequence passes unchanged, and a tool that resumes in a new session imports first.
 Test: `TestIncomingCopyAcceptsPreferencesOnlyFromTheMovingSession`.

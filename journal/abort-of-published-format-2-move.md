@@ -33,4 +33,7 @@ still counts as published, and completing it can activate the account.
 ## Test
 
 `TestPublishedMoveOfFormat2CanOnlyBeCompleted`, `TestUnsignedStateOfAnEarlierReleaseLeavesAMovedAccountDeactivated`,
-`TestUnsignedStateIsAbortedIfAStandardHostHasSignedACommit` and `TestKnownIssueUnsignedStateCannotBeAbortedIfTheNewHostReportsNoArrival` in `internal/cli/migration`.
+`TestUnsignedStateOfAnEarlierReleaseLeavesAMovedAccountDeactivated` in `internal/cli/migration`.
+
+**Superseded.** These guesses are deleted. A state of the first release that stopped in `switch` now counts as unpublished, whatever the new host reports:
+it can be aborted, and never activates the account. If it had in fact published the move, its owner signs in at the new host and activates the account there.

@@ -45,11 +45,7 @@ func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
 	}
 	// If another device has moved the account there, this migration has nothing to complete.
 	if head := m.observation.History.Head().Data; isHost(head, m.state.Destination.Host) {
-		hasPublished, err := m.hasPublished(ctx)
-		if err != nil {
-			return nil, err
-		}
-		m.observation.IsNamed = hasPublished || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
+		m.observation.IsNamed = m.state.HasPublished() || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
 	}
 	return m.state.PlanAbort(m.observation, m.getOwnerKey())
 }
@@ -132,10 +128,7 @@ func (m *migration) reactivateSource(ctx context.Context) error {
 	if err := cmp.Or(m.checkSourceIsComplete(ctx), m.recordSourceStatus(ctx)); err != nil {
 		return err
 	}
-	if err := m.unfenceSource(ctx); err != nil || !m.state.IsDeactivated {
-		return err
-	}
-	return m.Source.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil) // A host of format 3 ignores keepDeactivated.
+	return m.unfenceSource(ctx)
 }
 
 func (m *migration) unfenceSource(ctx context.Context) error {

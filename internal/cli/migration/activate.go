@@ -9,8 +9,6 @@ import (
 	"mumble.social/mumble/internal/cli/backup"
 )
 
-const deactivationWarning = "the account stays deactivated until you reactivate it on the new host"
-
 // activateAccount also records the new head, so that the user's next read waits for the move.
 func (m *migration) activateAccount(ctx context.Context) error {
 	m.ReportProgress("Activating the account on " + m.state.Destination.Host)
@@ -39,7 +37,10 @@ func (m *migration) completeAndActivate(ctx context.Context) error {
 	if hasWritten, err := m.hasDestinationWritten(ctx, status); err != nil {
 		return err
 	} else if hasWritten {
-		return m.completeDeactivation(ctx, status)
+		if m.state.IsDeactivated && status.Activated {
+			m.addWarning("the account was deactivated on the old host, and has been activated on the new one")
+		}
+		return nil
 	}
 	if !status.Activated {
 		// The network no longer listens to the old host, so its failure must not stop the move.
@@ -57,30 +58,13 @@ func (m *migration) completeAndActivate(ctx context.Context) error {
 	return m.requestActivation(ctx)
 }
 
-// completeDeactivation sends the deactivateAccount that an interrupted requestActivation omitted. A host that reports
-// migrationVersion obeys keepDeactivated, so only the owner can have activated the account there.
-func (m *migration) completeDeactivation(ctx context.Context, status accountStatus) error {
-	if !m.state.IsDeactivated || !status.Activated {
-		return nil
-	}
-	if !m.state.IsDeactivationPending || status.MigrationVersion != "" {
-		m.addWarning("the account was deactivated on the old host, and has been activated on the new one")
-		return nil
-	}
-	m.addWarning(deactivationWarning)
-	return m.destination.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
-}
-
 func (m *migration) requestActivation(ctx context.Context) error {
 	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
 	if err != nil {
 		return err
 	}
-	if isMumble && m.state.IsDeactivated {
-		m.state.IsDeactivationPending = true
-		if err := m.SaveState(m.state); err != nil {
-			return err
-		}
+	if m.state.IsDeactivated {
+		m.addWarning("the account stays deactivated until you reactivate it on the new host")
 	}
 	if isMumble {
 		// The new host has every acknowledged write, so it must take nothing more from the old one.
@@ -88,19 +72,11 @@ func (m *migration) requestActivation(ctx context.Context) error {
 			handover.Precondition
 			SkipPreviousHost bool `json:"skipPreviousHost"`
 		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev, KeepDeactivated: m.state.IsDeactivated}, true}
-		if err := m.destination.Procedure(ctx, activateAccountNSID, input, nil); err != nil {
-			return err
-		}
+		return m.destination.Procedure(ctx, activateAccountNSID, input, nil)
 	}
-	if m.state.IsDeactivated { // A host of format 3 ignores keepDeactivated.
-		m.addWarning(deactivationWarning)
-		if !isMumble {
-			m.addWarning("views will then show it only after its next write, with which that host signs the repository")
-		}
+	if m.state.IsDeactivated {
+		m.addWarning("views will then show it only after its next write, with which that host signs the repository")
 		return m.destination.Procedure(ctx, deactivateAccountNSID, struct{}{}, nil)
-	}
-	if isMumble {
-		return nil
 	}
 	if err := m.destination.Procedure(ctx, activateAccountNSID, nil, nil); err != nil {
 		return err

@@ -42,8 +42,6 @@ type State struct {
 	SourceHandle string `json:"sourceHandle,omitempty"`
 	// IsDeactivated is set if the owner had deactivated the account, which then stays so.
 	IsDeactivated bool `json:"deactivated,omitempty"`
-	// IsDeactivationPending is set before an activateAccount with keepDeactivated, which a host of format 3 ignores.
-	IsDeactivationPending bool `json:"deactivationPending,omitempty"`
 	// ConfirmedBlobs are those that a standard new host has served, or has received after the import.
 	ConfirmedBlobs []cid.CID `json:"confirmedBlobs,omitempty"`
 	// ImportedCommit and ImportedRev are the head that the new host is known to have.
@@ -161,7 +159,7 @@ func (m *migration) runStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := m.checkSourceHasAuthority(ctx); err != nil {
+	if err := m.checkSourceHasAuthority(); err != nil {
 		return err
 	}
 	actions, nextStep := m.state.Plan(m.observation)

@@ -5,7 +5,7 @@ import (
 	"net/url"
 )
 
-// Standard hosts and earlier releases need their view for the read state of notifications, so a failure to copy it does not stop a move.
+// Standard hosts need their view for the read state of notifications, so a failure to copy it does not stop a move.
 
 func (m *migration) recordSeenAt(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, formerHostTimeout)

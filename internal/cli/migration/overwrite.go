@@ -65,7 +65,7 @@ func (m *migration) hasArrived(ctx context.Context, status accountStatus) (bool,
 	return m.hasSignedSinceImport(ctx, status)
 }
 
-// hasSignedSinceImport detects an arrival on a standard host or one of format 3, which do not report it. The
+// hasSignedSinceImport detects an arrival on a standard host, which does not report it. The
 // directory must name the new host. Its key can also have signed an earlier stay's head, or a new account's.
 func (m *migration) hasSignedSinceImport(ctx context.Context, status accountStatus) (bool, error) {
 	if status.RepoCommit == m.state.ImportedCommit.String() {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/handover"
-	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // Reasons why a migration does not continue.
@@ -34,62 +31,20 @@ func (s State) IsSuperseded(history plc.History) bool {
 }
 
 // HasPublished reports whether this migration, and not another device, has made the directory name the new host.
-// The caller has checked that the directory names it.
-func (s State) HasPublished(ctx context.Context, httpClient *http.Client, did ids.DID) (bool, error) {
-	if s.Move.Prev.Defined() || s.SourceHost != "" || s.Destination.Host == "" {
-		return s.Move.Prev.Defined(), nil
-	}
-	// The state of format 2 has no Move.
-	if s.Step != handover.StepSwitch {
-		return s.Step == handover.StepActivate || s.Step == handover.StepRetire, nil
-	}
-	destination := hostapi.NewClient(httpClient, s.Destination.Host)
-	status, err := destination.GetRepoStatus(ctx, did)
-	if xrpc.HasErrorName(err, "RepoNotFound") {
-		return false, nil
-	}
-	if err != nil || status.Status != hostapi.StatusDeactivated {
-		return false, err
-	}
-	// If the account has arrived, another device activated it, and the owner has deactivated it since.
-	heads, err := destination.GetHeads(ctx, []ids.DID{did})
-	if hostapi.IsUnsupported(err) {
-		return true, nil
-	}
-	return err == nil && !heads[0].HasArrived, err
-}
-
-// hasPublished is State.HasPublished, and also detects an arrival that the new host does not report. A migration saves
-// handover.StepActivate before it lets that host sign a commit.
-func (m *migration) hasPublished(ctx context.Context) (bool, error) {
-	hasPublished, err := m.state.HasPublished(ctx, m.HTTP, m.DID)
-	if !hasPublished || m.state.Move.Prev.Defined() || m.state.Step != handover.StepSwitch {
-		return hasPublished, err
-	}
-	if m.destination == nil {
-		if m.destination, err = client.Resume(m.state.Destination, m.getDestinationOptions()); err != nil {
-			return false, err
-		}
-	}
-	status, err := fetchStatus(ctx, m.destination)
-	if err != nil {
-		return false, err
-	}
-	hasSigned, err := m.hasSignedSinceImport(ctx, status)
-	return err == nil && !hasSigned, err
+// The caller has checked that the directory names it. A state that the first release saved has no Move.
+func (s State) HasPublished() bool {
+	return s.Move.Prev.Defined() || s.SourceHost == "" && (s.Step == handover.StepActivate || s.Step == handover.StepRetire)
 }
 
 // checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
-func (m *migration) checkSourceHasAuthority(ctx context.Context) error {
+func (m *migration) checkSourceHasAuthority() error {
 	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch
 	head := m.observation.History.Head().Data
 	if m.Source == nil || !isCopying || isHost(head, m.Source.Session().Host) {
 		return nil
 	}
-	if m.observation.IsNamed {
-		if isPublished, err := m.hasPublished(ctx); isPublished || err != nil {
-			return err
-		}
+	if m.observation.IsNamed && m.state.HasPublished() {
+		return nil
 	}
 	return fmt.Errorf("%w: the directory names %q", ErrSourceRevoked, head.Host())
 }

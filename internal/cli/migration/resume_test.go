@@ -149,15 +149,12 @@ func TestRecoveryKeepsOrSavesThePreferencesThatAnotherDeviceCopied(t *testing.T)
 	}
 }
 
-func TestResumedMoveDeactivatesOnlyIfTheHostIgnoredKeepDeactivated(t *testing.T) {
+func TestResumedMoveKeepsTheStatusThatTheOwnerChose(t *testing.T) {
 	t.Parallel()
 	for _, isReactivatedByOwner := range []bool{false, true} {
 		n := startNetwork(t)
 		u := n.createUser(t, "bob", true)
 		requireNoError(t, u.session.Procedure(t.Context(), deactivateAccount, struct{}{}, nil))
-		if !isReactivatedByOwner {
-			u.rewriteDestinationMessages(strings.NewReplacer(`"keepDeactivated"`, `"unknownField"`, `"migrationVersion"`, `"unknownField"`))
-		}
 		config, state := u.config, n.runUntilResponseIsLost(u, activateAccount)
 		if u.resumeOnNewHost(state); isReactivatedByOwner {
 			requireNoError(t, u.session.Procedure(t.Context(), activateAccount, nil, nil))

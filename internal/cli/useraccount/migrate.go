@@ -151,11 +151,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 // isPublished reports whether an unfinished migration has changed the directory, and so can end without the old host.
 func (m *Manager) isPublished(ctx context.Context, account *credentials.Account) bool {
 	hostURL, _, err := m.locateAccount(ctx, account, account.DID)
-	if err != nil || account.Migration == nil || hostURL != account.Migration.Destination.Host {
-		return false
-	}
-	hasPublished, err := account.Migration.HasPublished(ctx, m.Network.HTTP(), ids.DID(account.DID))
-	return err == nil && hasPublished
+	return err == nil && account.Migration != nil && hostURL == account.Migration.Destination.Host && account.Migration.HasPublished()
 }
 
 func (m *Manager) findMigratingAccount(backupDirectory string) (*credentials.Account, error) {

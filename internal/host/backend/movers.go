@@ -14,6 +14,7 @@ import (
 
 // The standard sequence of a move sends putPreferences before the directory changes, in the same form as an app's
 // write. Only the session tells the two apart: a mover has created the copy, or has imported its repository.
+// A request with handover.PreferencesTimeHeader declares itself a copy from another host.
 
 // buildMoversKey returns the key of the session IDs of the movers. It is absent for a move that an earlier release began.
 func buildMoversKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'S') }
@@ -36,7 +37,7 @@ func ClearMovers(change *commit.Change) { change.Delete(buildMoversKey(change.DI
 // checkIsMover refuses an app's write to an incoming copy, which the move may yet replace or abandon.
 func (b *Backend) checkIsMover(r *http.Request, did ids.DID) error {
 	row, err := b.Store.ReadRow(buildMoversKey(did))
-	if row == nil || r.Header.Get(handover.ExpectedVersionHeader) != "" {
+	if row == nil || r.Header.Get(handover.PreferencesTimeHeader) != "" {
 		return err
 	}
 	var movers []int64
