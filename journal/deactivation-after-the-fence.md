@@ -27,4 +27,10 @@ Two more requests. An old host that stops answering after the publication delays
 ## Limit
 
 If the old host acknowledges a deactivation after the last read and then stops answering, the client sees the same responses as without one.
-Leaving the account inactive in both cases would let a failed host stop a published move. `TestKnownIssueDeactivationDuringThePublicationIsMissedIfTheOldHostFails` shows it.
+Leaving the account inactive in both cases would let a failed host stop a published move.
+
+## The fence now covers the status
+
+No later read can close that interval, so the old host no longer acknowledges such a deactivation. The command asks for that with `freezeStatus`, which standard tools
+do not send. The later reads stay, for hosts of the previous release. A frozen former copy could not have been deactivated for a return, so it now accepts `importRepo` as it is.
+Tests: `TestOldHostRefusesADeactivationThatTheMoveCouldMiss`, `TestAbortAllowsADeactivationAgain`.

@@ -42,3 +42,34 @@ func TestAccountThatALeakedSessionCreatesCannotUseTheHostsRotationKey(t *testing
 	created := f.createIncomingAccount(f.alice, other) // It needs only the session, and chooses the password.
 	f.expectError(f.call(created.Client, signOperation, object{"token": testPassword, "rotationKeys": rotationKeys[1:]}), "InvalidRequest")
 }
+
+func TestFormerCopyKeepsItsPasswordWhileItsHostIsARotationKey(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	away := f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL))
+	input := f.query(away.Client, getCredentials, nil)
+	input["token"], input["rotationKeys"] = testPassword, []string{f.host.Service.GetBackend().Store.GetSecrets().PublicRotationKey.DIDKey()}
+	var signed object
+	f.check(f.alice.Client.Procedure(t.Context(), signOperation, input, &signed))
+	f.check(f.submitMove(away, signed))
+	f.query(f.alice.Client, getCredentials, nil) // The former host reads the directory.
+	token := f.query(away.Client, "com.atproto.server.getServiceAuth", url.Values{"aud": {f.host.Node.DID}, "lxm": {createAccount}})["token"].(string)
+	_, err := f.host.OpenSession(t.Context(), createAccount, token, object{"did": away.DID, "handle": f.alice.Handle, "password": "another password"})
+	f.expectError(err, "AccountExists")
+}
+
+func TestStandardSequenceReturnsWithNewCredentials(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	f.post(f.alice)
+	away := f.completeMove(f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL)))
+	f.query(f.alice.Client, getCredentials, nil)
+	f.post(away)
+	away.Handle = f.alice.Handle
+	back := f.createIncomingAccount(away, f.host)
+	f.expectError(f.putEmptyPreferences(f.alice), "ExpiredToken")
+	f.check(f.putEmptyPreferences(back))
+	f.completeMove(away, back)
+	f.post(back)
+	if _, records := f.verifyExport(back); len(records) != 3 {
+		t.Errorf("the account has %d records, expected 3", len(records))
+	}
+}

@@ -12,6 +12,8 @@ import (
 // Hosting is the state of an account on one host, which accepts writes unless it is fenced or deactivated.
 type Hosting struct {
 	Fenced, Deactivated bool
+	// IsStatusFrozen is set from when a client has taken the final status for a move until the next activation.
+	IsStatusFrozen bool
 	// Moves are those that would end this host's authority. Invariant: Fenced is set if there are any.
 	Moves []Move
 	Rev   ids.TID // The revision of the head, or zero for a placeholder. No transition changes it.
@@ -27,6 +29,16 @@ func (h Hosting) Observe(o Observation) Hosting {
 func (h Hosting) Retire(o Observation) Hosting {
 	h.Deactivated = h.Deactivated || !o.IsNamed
 	return h.Observe(o)
+}
+
+// Deactivate hides the account at its owner's request.
+func (h Hosting) Deactivate() (Hosting, error) {
+	if h.IsStatusFrozen && !h.Deactivated {
+		return h, xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
+			"the account has moved or is moving, and would stay active at its new host; deactivate it there, or cancel the move first")
+	}
+	h.Deactivated = true
+	return h, nil
 }
 
 // maxPendingMoves keeps an account's seal within its size limit, beside the largest preferences.

@@ -19,6 +19,9 @@ const MethodFenceAccount = "social.mumble.server.fenceAccount"
 type FenceInput struct {
 	DID       ids.DID        `json:"did"`
 	Operation *plc.Operation `json:"operation"`
+	// FreezeStatus sets Hosting.IsStatusFrozen, so that the status which the client reads next is final. Standard tools
+	// deactivate the account during a move, so the new host does not set it.
+	FreezeStatus bool `json:"freezeStatus,omitempty"`
 }
 
 // ExpectedVersionHeader makes importRepo, putPreferences or signPlcOperation fail with InvalidSwap unless it equals the

@@ -34,6 +34,8 @@ var (
 	ErrHandleRefused = errors.New("the new host would refuse the handle")
 )
 
+var errOtherPassword = errors.New("the password is not that account's")
+
 func (m *migration) createAccount(ctx context.Context) error {
 	hostURL := m.state.Destination.Host
 	history := m.observation.History
@@ -62,19 +64,59 @@ func (m *migration) createAccount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if m.destination, err = m.signInToExistingAccount(ctx); err != nil {
+	email, err := m.chooseEmail(ctx)
+	if err != nil {
 		return err
 	}
-	if m.destination == nil {
-		m.destination, err = m.signUp(ctx, history, server)
-	} else if err = m.checkRetainedCopy(ctx); err == nil {
-		err = m.renameExistingAccount(ctx, history, server)
+	if err := m.openDestination(ctx, history, server, email); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := m.completeEmail(ctx, email); err != nil {
 		return err
 	}
 	m.state.Destination = m.destination.Session()
 	return nil
+}
+
+// openDestination creates the account on the new host, or takes over the one that is there.
+func (m *migration) openDestination(ctx context.Context, history plc.History, server hostapi.ServerDescription, email string) (err error) {
+	m.destination, err = m.signInToExistingAccount(ctx)
+	if m.destination == nil && err == nil {
+		if server.InviteCodeRequired && m.Account.InviteCode == "" {
+			return fmt.Errorf("%s requires an invite code", m.state.Destination.Host)
+		}
+		m.destination, err = m.signUp(ctx, history, server, email)
+		return err
+	}
+	if errors.Is(err, errOtherPassword) || err == nil && m.Source != nil && !hasEmail(ctx, m.destination, email) {
+		if replaced, replaceErr := m.replaceCredentials(ctx, history, server, email); replaced != nil || replaceErr != nil {
+			m.destination, err = replaced, replaceErr
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := m.checkRetainedCopy(ctx); err != nil {
+		return err
+	}
+	return m.renameExistingAccount(ctx, history, server)
+}
+
+// replaceCredentials signs up again at a Mumble host that the account has left. It returns nil if that host keeps the former credentials.
+func (m *migration) replaceCredentials(ctx context.Context, history plc.History, server hostapi.ServerDescription, email string) (*client.Client, error) {
+	hostURL := m.state.Destination.Host
+	wasHosted := slices.ContainsFunc(history.Operations, func(accepted plc.AcceptedOperation) bool { return isHost(accepted.Data, hostURL) })
+	if !wasHosted || m.Account.Password == "" {
+		return nil, nil
+	}
+	if isMumble, err := isMumbleHost(ctx, m.HTTP, client.Session{Host: hostURL, DID: string(m.DID)}); !isMumble {
+		return nil, err
+	}
+	replaced, err := m.signUp(ctx, history, server, email)
+	if client.HasErrorName(err, "AccountExists", "InvalidInviteCode") {
+		return nil, nil
+	}
+	return replaced, err
 }
 
 // checkPreconditions runs before anything changes.
@@ -128,7 +170,7 @@ func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client
 	if failure, ok := errors.AsType[*client.Error](err); ok && (failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnauthorized) {
 		isPresent, err := hasAccount(ctx, m.HTTP, hostURL, m.DID)
 		if isPresent {
-			return nil, fmt.Errorf("%s already has an account for %s, and the password is not that account's", hostURL, m.DID)
+			return nil, fmt.Errorf("%s already has an account for %s, and %w", hostURL, m.DID, errOtherPassword)
 		}
 		return nil, err
 	}
@@ -138,12 +180,9 @@ func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client
 	return existing, retireAccount(ctx, existing)
 }
 
-func (m *migration) signUp(ctx context.Context, history plc.History, server hostapi.ServerDescription) (*client.Client, error) {
+func (m *migration) signUp(ctx context.Context, history plc.History, server hostapi.ServerDescription, email string) (*client.Client, error) {
 	input := m.Account
-	input.DID = string(m.DID)
-	if server.InviteCodeRequired && input.InviteCode == "" {
-		return nil, fmt.Errorf("%s requires an invite code", m.state.Destination.Host)
-	}
+	input.DID, input.Email = string(m.DID), email
 	var err error
 	if input.Handle, err = m.chooseHandle(ctx, history, server); err != nil {
 		return nil, err
@@ -167,7 +206,14 @@ func (m *migration) signUp(ctx context.Context, history plc.History, server host
 	if err != nil {
 		return nil, err
 	}
-	return client.SignUp(ctx, m.state.Destination.Host, input, m.getDestinationOptions())
+	created, err := client.SignUp(ctx, m.state.Destination.Host, input, m.getDestinationOptions())
+	if input.Email != m.Account.Email && client.HasErrorName(err, "InvalidRequest") { // Another account there can have the address.
+		input.Email = m.Account.Email
+		if created, retryErr := client.SignUp(ctx, m.state.Destination.Host, input, m.getDestinationOptions()); retryErr == nil {
+			return created, nil
+		}
+	}
+	return created, err
 }
 
 // renameExistingAccount replaces the handle that the account had during an earlier stay on the new host.

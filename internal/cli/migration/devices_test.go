@@ -181,6 +181,7 @@ func TestDeactivationAfterTheFenceFollowsTheAccount(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	u := n.createUser(t, "bob", true)
+	u.rewriteDestinationMessages(strings.NewReplacer(`"freezeStatus"`, `"unknownField"`)) // As at a host of the previous release.
 	config := runBeforeRequest(u.config, submitOperation, func() {
 		requireNoError(t, u.session.Procedure(t.Context(), deactivateAccount, struct{}{}, nil))
 	})

@@ -17,7 +17,6 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/migration"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const checkAccountStatus = "com.atproto.server.checkAccountStatus"
@@ -230,7 +229,7 @@ func TestAbortReportsARotationKeyThatTheHostRemoved(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeactivationDuringThePublicationIsMissedIfTheOldHostFails(t *testing.T) {
+func TestOldHostRefusesADeactivationThatTheMoveCouldMiss(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	u := n.createUser(t, "bob", true)
@@ -242,13 +241,20 @@ func TestKnownIssueDeactivationDuringThePublicationIsMissedIfTheOldHostFails(t *
 		return n.http.Transport.RoundTrip(request)
 	})
 	config := runBeforeRequest(u.config, submitOperation, func() {
-		requireNoError(t, u.session.Procedure(t.Context(), deactivateAccount, struct{}{}, nil))
+		if err := u.session.Procedure(t.Context(), deactivateAccount, struct{}{}, nil); !client.HasErrorName(err, "AccountMigrated") {
+			t.Errorf("deactivateAccount error = %v, expected AccountMigrated", err)
+		}
 		isUnreachable.Store(true)
 	})
 	state, err := migration.Run(t.Context(), config, migration.NewState(n.newHost.URL))
 	requireNoError(t, err)
-	if isActivated(t, u.resumeOnNewHost(state)) {
-		err = errors.New("the account is active on the new host, expected it to stay deactivated")
-	}
-	knownissue.ExpectFailure(t, err)
+	u.checkMoved(state)
+}
+
+func TestAbortAllowsADeactivationAgain(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	u := n.createUser(t, "bob", true)
+	requireNoError(t, migration.Abort(t.Context(), u.config, n.runUntilFailure(u, submitOperation)))
+	requireNoError(t, u.session.Procedure(t.Context(), deactivateAccount, struct{}{}, nil))
 }

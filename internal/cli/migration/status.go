@@ -47,7 +47,8 @@ func (m *migration) checkSourceIsComplete(ctx context.Context) error {
 	return err
 }
 
-// recordLateDeactivation notices a deactivation since the fence, which does not prevent one.
+// recordLateDeactivation notices a deactivation since the fence by the old host's operator, or at a host of the previous
+// release, which ignores FreezeStatus.
 func (m *migration) recordLateDeactivation(ctx context.Context) error {
 	if m.Source == nil || !m.state.IsFenced || m.state.IsDeactivated {
 		return nil

@@ -106,7 +106,7 @@ func (m *migration) fenceSource(ctx context.Context) error {
 	}
 	host := xrpc.Client{HTTP: m.HTTP, BaseURL: m.Source.Session().Host}
 	m.ReportProgress("Stopping writes on " + host.BaseURL)
-	isFenced, err := handover.RequestFence(ctx, host, handover.FenceInput{DID: m.DID, Operation: operation})
+	isFenced, err := handover.RequestFence(ctx, host, handover.FenceInput{DID: m.DID, Operation: operation, FreezeStatus: true})
 	if err != nil {
 		return err
 	}

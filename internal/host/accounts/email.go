@@ -82,7 +82,7 @@ func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmatio
 		})
 		return err
 	}
-	email, err := s.checkNewEmail(text)
+	email, err := s.checkNewEmail(text, confirmation.Account.DID)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,8 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 	if err := s.Limits.SignupPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil {
 		return nil, err
 	}
-	invite, releaseInvite, err := s.reserveInvite(r.Context(), strings.TrimSpace(input.InviteCode))
+	isReturn := isReturnable(s.Store.GetRepo(ids.DID(input.DID)))
+	invite, releaseInvite, err := s.reserveInvite(r.Context(), strings.TrimSpace(input.InviteCode), isReturn)
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +68,11 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 	existing, err := s.authenticateExistingIdentity(r.Context(), input.DID, input.ServiceToken)
 	if err != nil {
 		return nil, err
+	}
+	if isReturn {
+		if err := s.checkHostLacksAuthority(r.Context(), existing.DID); err != nil {
+			return nil, err
+		}
 	}
 	handle, releaseHandle, err := s.ReserveHandle(r.Context(), input.Handle, existing)
 	if err != nil {
@@ -81,12 +87,18 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		*session = s.Auth.AddSession(account)
 	}
 	return s.Committer.Update(account.DID, func(change *commit.Change) error {
-		if change.Current.Version != 0 && !change.Current.Deleted {
+		switch exists := change.Current.Version != 0 && !change.Current.Deleted; {
+		case isReturn && isReturnable(change.Current):
+			if err := s.beginReturn(change, account, existing); err != nil {
+				return err
+			}
+		case isReturn || exists:
 			return newAccountExists(account.DID)
+		default:
+			change.Account, change.SignHead, change.IsCreation = account, true, existing.DID != ""
+			invite.consume(change.Command)
 		}
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
-		change.Account, change.SignHead, change.IsCreation = account, true, existing.DID != ""
-		invite.consume(change.Command)
 		if existing.DID == "" {
 			return nil
 		}
@@ -125,7 +137,7 @@ func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, enc
 	if err := token.VerifySignature(existing.SigningKey); err != nil {
 		return none, err
 	}
-	if current := s.Store.GetRepo(existing.DID); current != nil && !current.Deleted {
+	if current := s.Store.GetRepo(existing.DID); current != nil && !current.Deleted && !isReturnable(current) {
 		return none, newAccountExists(existing.DID)
 	}
 	return existing, nil
@@ -144,7 +156,7 @@ func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle 
 		return nil, xrpc.InvalidRequest("keyType=%.40q is neither k256 nor p256", input.KeyType)
 	}
 	var err error
-	if account.Email, err = s.checkNewEmail(input.Email); err != nil {
+	if account.Email, err = s.checkNewEmail(input.Email, existing.DID); err != nil {
 		return nil, err
 	}
 	if input.Password != nil {
@@ -179,7 +191,7 @@ func (s *Service) publishIdentity(ctx context.Context, account *state.Account, r
 
 func normalizeEmail(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
 
-func (s *Service) checkNewEmail(text string) (string, error) {
+func (s *Service) checkNewEmail(text string, owner ids.DID) (string, error) {
 	email := normalizeEmail(text)
 	if email == "" {
 		return "", nil
@@ -188,7 +200,7 @@ func (s *Service) checkNewEmail(text string) (string, error) {
 		return "", xrpc.InvalidRequest("email=%.300q is not an email address", text)
 	}
 	holder, err := s.Store.ReadRow(state.EmailKey(email))
-	if holder != nil {
+	if holder != nil && ids.DID(holder) != owner {
 		return "", xrpc.InvalidRequest("the email address %s is taken", email)
 	}
 	return email, err
@@ -197,8 +209,8 @@ func (s *Service) checkNewEmail(text string) (string, error) {
 // inviteRow holds the remaining uses of a code, in decimal. The zero value needs no use.
 type inviteRow state.Row
 
-func (s *Service) reserveInvite(ctx context.Context, code string) (row inviteRow, release func(), err error) {
-	if s.OpenSignup {
+func (s *Service) reserveInvite(ctx context.Context, code string, isReturn bool) (row inviteRow, release func(), err error) {
+	if s.OpenSignup || isReturn {
 		return row, func() {}, nil
 	}
 	if release, err = s.Locks.Acquire(ctx, "invite "+code); err != nil {

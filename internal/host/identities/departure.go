@@ -1,6 +1,7 @@
 package identities
 
 import (
+	"cmp"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/handover"
@@ -35,7 +36,7 @@ func (s *Service) signPLCOperation(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return err
 	}
-	if err := s.fenceForOperation(r, account, operation); err != nil {
+	if err := s.fenceForOperation(r, account, operation, false); err != nil {
 		return err
 	}
 	if err := s.RedeemAlone(r, confirmation); err != nil {
@@ -81,7 +82,7 @@ func (s *Service) fenceAccount(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.fenceForOperation(r, account, input.Operation)
+	return s.fenceForOperation(r, account, input.Operation, input.FreezeStatus)
 }
 
 // limitCaller limits an unauthenticated caller per account, because one new host calls for all the accounts that move to it.
@@ -92,7 +93,7 @@ func (s *Service) limitCaller(r *http.Request, did ids.DID) error {
 var errOperationRequired = xrpc.InvalidRequest("operation is required, and the account must have a did:plc")
 
 // fenceForOperation does nothing for an operation that keeps this host and its key.
-func (s *Service) fenceForOperation(r *http.Request, account *state.Repo, operation *plc.Operation) error {
+func (s *Service) fenceForOperation(r *http.Request, account *state.Repo, operation *plc.Operation, freezesStatus bool) error {
 	ctx := r.Context()
 	if s.namesThisHost(operation.Data) && findKey(account.Account, operation.Data.SigningKey()).Defined() {
 		return nil
@@ -105,7 +106,7 @@ func (s *Service) fenceForOperation(r *http.Request, account *state.Repo, operat
 		_, err := s.reconcile(ctx, account.DID)
 		return err
 	}
-	return s.recordMove(r, o, handover.Move{Prev: operation.Prev, Signer: o.History.FindSigner(operation)})
+	return s.recordMove(r, o, handover.Move{Prev: operation.Prev, Signer: o.History.FindSigner(operation)}, freezesStatus)
 }
 
 func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
@@ -117,8 +118,8 @@ func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, acco
 		return s.withTicket(s.withAccountLock(s.retireAccount))(w, r, account)
 	}
 	_, err := s.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		change.Account.Deactivated, change.RenewSeal, change.IsDeactivation = true, true, true
-		return s.CheckNotOvertaken(r, change.Current)
+		change.RenewSeal, change.IsDeactivation = true, true
+		return cmp.Or(s.CheckNotOvertaken(r, change.Current), s.applyTransition(change, handover.Hosting.Deactivate))
 	})
 	return err
 }

@@ -37,7 +37,7 @@ func hasNoCopy(account *state.Repo) bool {
 }
 
 func newHosting(account *state.Repo, details state.Details) handover.Hosting {
-	hosting := handover.Hosting{Fenced: account.Fenced, Deactivated: account.Deactivated, Moves: details.Moves, Rev: account.Rev}
+	hosting := handover.Hosting{Fenced: account.Fenced, Deactivated: account.Deactivated, IsStatusFrozen: details.IsStatusFrozen, Moves: details.Moves, Rev: account.Rev}
 	if hasNoCopy(account) {
 		hosting.Rev = 0 // This host signed the empty head itself, so its revision says nothing about a copy.
 	}
@@ -55,10 +55,10 @@ func (s *Service) applyTransition(change *commit.Change, transition func(handove
 		return err
 	}
 	change.Account.Fenced, change.Account.Deactivated = next.Fenced, next.Deactivated
-	if slices.Equal(details.Moves, next.Moves) {
+	if slices.Equal(details.Moves, next.Moves) && details.IsStatusFrozen == next.IsStatusFrozen {
 		return nil
 	}
-	details.Moves, change.Account.HasSignedMove = next.Moves, len(next.Moves) > 0
+	details.Moves, details.IsStatusFrozen, change.Account.HasSignedMove = next.Moves, next.IsStatusFrozen, len(next.Moves) > 0
 	return change.SetDetails(details)
 }
 
@@ -76,7 +76,7 @@ func (s *Service) lacksCommits(account *state.Repo, o handover.Observation) (boo
 }
 
 // recordMove durably refuses writes for as long as move can take effect.
-func (s *Service) recordMove(r *http.Request, o handover.Observation, move handover.Move) error {
+func (s *Service) recordMove(r *http.Request, o handover.Observation, move handover.Move, freezesStatus bool) error {
 	_, err := s.UpdateAccount(o.History.DID, func(change *commit.Change) error {
 		// The new host would take this head for the last one. An account that is taken down can do nothing about that.
 		if lacksCommits, err := s.lacksCommits(change.Current, o); err != nil {
@@ -88,7 +88,10 @@ func (s *Service) recordMove(r *http.Request, o handover.Observation, move hando
 		if err := s.CheckMigrationVersion(r, change); err != nil {
 			return err
 		}
-		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Fence(o, move) })
+		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {
+			h.IsStatusFrozen = h.IsStatusFrozen || freezesStatus
+			return h.Fence(o, move)
+		})
 	})
 	return err
 }

@@ -15,6 +15,8 @@ import (
 type Details struct {
 	// Moves are the signed moves that keep the account fenced.
 	Moves []handover.Move `json:"moves,omitempty"`
+	// IsStatusFrozen is that of handover.Hosting.
+	IsStatusFrozen bool `json:"statusFrozen,omitempty"`
 	// AppPasswords are in the order of their IDs.
 	AppPasswords   []AppPassword `json:"appPasswords,omitempty"`
 	EmailConfirmed bool          `json:"emailConfirmed,omitempty"`

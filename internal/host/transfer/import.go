@@ -54,7 +54,7 @@ func checkImportable(account *state.Repo) error {
 	if account.Deleted {
 		return state.NewRepoNotFound(string(account.DID))
 	}
-	if !account.Deactivated {
+	if !account.Deactivated && !backend.HasDeparted(account.Account) {
 		return xrpc.InvalidRequest("an import replaces the whole repository of %s; call deactivateAccount first", account.DID)
 	}
 	return nil
@@ -77,6 +77,7 @@ func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive
 	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
 		change.MarkArrival(b.PublicURL)
+		change.Account.Deactivated = true
 		if err := cmp.Or(checkImportable(change.Current), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
 			return err
 		}
