@@ -28,6 +28,8 @@ type UpdatePage struct {
 	Digest      string `json:"digest,omitempty"`
 	// IsFromExport is set if the directory lacks the extension.
 	IsFromExport bool `json:"-"`
+	// IsFull is set if further updates may follow.
+	IsFull bool `json:"-"`
 }
 
 // ListUpdatedDIDs returns the identities updated after the sequence number
@@ -37,11 +39,16 @@ func (c Client) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (UpdatePage
 	if !errors.Is(err, ErrNotFound) {
 		return page, err
 	}
+	return c.ExportUpdatedDIDs(ctx, afterSeq)
+}
+
+// ExportUpdatedDIDs is ListUpdatedDIDs for a directory that is known to lack the extension.
+func (c Client) ExportUpdatedDIDs(ctx context.Context, afterSeq int64) (UpdatePage, error) {
 	export, err := c.Export(ctx, ExportRequest{After: afterSeq, Count: MaxExportCount})
 	if err != nil {
 		return UpdatePage{}, err
 	}
-	page = UpdatePage{Seq: afterSeq, IsFromExport: true}
+	page := UpdatePage{Seq: afterSeq, IsFromExport: true, IsFull: len(export.Lines) == MaxExportCount}
 	for _, line := range export.Lines {
 		var entry Entry
 		if err := json.Unmarshal(line, &entry); err != nil {
@@ -64,6 +71,29 @@ func (c Client) FetchHeadSeq(ctx context.Context) (int64, error) {
 	return page.Seq, err
 }
 
+// FindRecentSeq returns a sequence number, at least minSeq, that is less than one page below the end of the log.
+// A standard directory does not report that end, so this searches /export: 22 requests for 100 million entries.
+func (c Client) FindRecentSeq(ctx context.Context, minSeq int64) (int64, error) {
+	// Invariant: the last entry is from low to high.
+	low, high := minSeq, minSeq+1<<40
+	for high-low >= MaxExportCount {
+		probe := low + (high-low)/2
+		if near, far := max(low-minSeq, MaxExportCount), high-minSeq; far > 4*near { // The geometric mean finds the magnitude first.
+			probe = minSeq + int64(math.Sqrt(float64(near)*float64(far)))
+		}
+		export, err := c.Export(ctx, ExportRequest{After: probe, Count: 1})
+		if err != nil {
+			return 0, err
+		}
+		if len(export.Lines) == 0 {
+			high = probe
+		} else {
+			low = probe
+		}
+	}
+	return low, nil
+}
+
 func (c Client) fetchUpdatePage(ctx context.Context, afterSeq int64) (page UpdatePage, err error) {
 	body, _, err := c.send(ctx, http.MethodGet, fmt.Sprintf("/export/updates?after=%d", afterSeq), nil)
 	if isStatusNotFound(err) {
@@ -73,5 +103,6 @@ func (c Client) fetchUpdatePage(ctx context.Context, afterSeq int64) (page Updat
 		return page, err
 	}
 	err = json.Unmarshal(body, xrpc.RequireFields(&page, "dids", "seq"))
+	page.IsFull = len(page.DIDs) >= MaxExportCount
 	return page, err
 }

@@ -127,6 +127,7 @@ func TestRecoveryKeepsOrSavesThePreferencesThatAnotherDeviceCopied(t *testing.T)
 		n := startNetwork(t)
 		u := n.createUser(t, "bob", true)
 		u.updateBackup()
+		u.config.Account.Email = "bob@example.test"
 		recovery, state := u.config, migration.NewState(n.newHost.URL)
 		if recovery.Source = nil; isResumed {
 			state = n.runUntilFailure(u, getCredentials)

@@ -35,14 +35,16 @@ func (b *Backend) CheckDirectoryKey(ctx context.Context) error {
 }
 
 func (b *Backend) compareDirectoryKey(ctx context.Context) error {
+	rowKey := state.MetadataKey("directory key " + b.Directory.BaseURL)
+	knownKey, err := b.Store.ReadRow(rowKey)
+	if err != nil || knownKey == nil && b.HasStandardDirectory() {
+		return err
+	}
 	requestContext, cancel := activetime.WithTimeout(ctx, directoryKeyTimeout)
 	defer cancel()
 	checkpoint, fetchErr := b.Directory.FetchCheckpoint(requestContext, tlog.Hash{})
-	rowKey := state.MetadataKey("directory key " + b.Directory.BaseURL)
-	knownKey, err := b.Store.ReadRow(rowKey)
-	isStandard := knownKey == nil && lacksCheckpoints(fetchErr)
-	if err != nil || isStandard || fetchErr == nil && string(knownKey) == checkpoint.Key {
-		return err
+	if knownKey == nil && lacksCheckpoints(fetchErr) || fetchErr == nil && string(knownKey) == checkpoint.Key {
+		return nil
 	}
 	if lacksIdentities, err := b.lacksSampledIdentities(ctx); err != nil {
 		return err

@@ -22,6 +22,13 @@ const (
 	// unreachableTimeout replaces leaseRenewalTimeout until the directory responds again. Two such reads fit in
 	// leaseDuration, so frequent writes do not wait.
 	unreachableTimeout = leaseRenewalInterval
+
+	// A standard directory does not delay a move, and allows about 500 requests in 5 minutes. The lease then only bounds
+	// how long a move can be missed.
+	standardLeaseDuration   = 1250 * time.Millisecond
+	standardRenewalInterval = time.Second
+	// extensionProbeInterval is how long a directory is taken to be a standard one.
+	extensionProbeInterval = 5 * time.Minute
 )
 
 // updateLease holds what this member has read of the directory's updates. The zero value is ready for concurrent use.
@@ -35,7 +42,12 @@ type updateLease struct {
 	isRenewing           bool
 	isUnreachable        bool
 	isStandardDirectory  bool
-	changed              chan struct{} // Closed after the next read. Nil unless someone waits.
+	probedAt             time.Time // When the directory was last asked for its extension.
+	// checkedInBacklog is not nil while a standard directory has updates that no read has returned. It holds the accounts
+	// whose identity has been checked instead.
+	checkedInBacklog map[ids.DID]struct{}
+	skippedAt        time.Time     // Of the last SkipBacklog.
+	changed          chan struct{} // Closed after the next read. Nil unless someone waits.
 }
 
 // getChangedChannel requires l.mutex.
@@ -58,7 +70,15 @@ func (l *updateLease) notifyWaiters() {
 // returned by an earlier call.
 func (b *Backend) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.UpdatePage, error) {
 	l, startedAt := &b.lease, time.Now()
-	page, err := b.Directory.ListUpdatedDIDs(ctx, afterSeq)
+	list := b.Directory.ListUpdatedDIDs
+	l.mutex.Lock()
+	if l.isStandardDirectory && startedAt.Sub(l.probedAt) < extensionProbeInterval {
+		list = b.Directory.ExportUpdatedDIDs
+	} else {
+		l.probedAt = startedAt
+	}
+	l.mutex.Unlock()
+	page, err := list(ctx, afterSeq)
 	if err != nil {
 		return page, err
 	}
@@ -72,12 +92,41 @@ func (b *Backend) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.Upda
 			l.updatedAt[did] = time.Now()
 		}
 	}
-	l.cursor, l.hasCursor, l.isUnreachable, l.isStandardDirectory = page.Seq, true, false, page.IsFromExport
-	if len(page.DIDs) < plc.MaxExportCount && startedAt.After(l.startedAt) {
-		l.startedAt = startedAt
+	l.hasCursor, l.isUnreachable, l.isStandardDirectory = true, false, page.IsFromExport
+	if page.IsFromExport && page.IsFull && l.checkedInBacklog == nil {
+		l.checkedInBacklog = make(map[ids.DID]struct{})
+	}
+	// The updates of a Mumble directory are read to their end at once. A standard one's backlog is read behind the cursor.
+	if !page.IsFromExport || page.Seq >= l.cursor {
+		l.cursor = page.Seq
+		if (page.IsFromExport || !page.IsFull) && startedAt.After(l.startedAt) {
+			l.startedAt = startedAt
+		}
 	}
 	l.notifyWaiters()
 	return page, nil
+}
+
+// SkipBacklog makes the lease continue from recentSeq. Until EndBacklog, the first write of each account checks its identity.
+func (b *Backend) SkipBacklog(recentSeq int64) {
+	l := &b.lease
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cursor, l.checkedInBacklog, l.skippedAt = max(l.cursor, recentSeq), make(map[ids.DID]struct{}), time.Now()
+}
+
+// EndBacklog is called once every update up to the end of the log has been read, or its account has been checked.
+func (b *Backend) EndBacklog() {
+	b.lease.mutex.Lock()
+	defer b.lease.mutex.Unlock()
+	b.lease.checkedInBacklog = nil
+}
+
+// HasStandardDirectory reports whether the last read of the updates found no extension.
+func (b *Backend) HasStandardDirectory() bool {
+	b.lease.mutex.Lock()
+	defer b.lease.mutex.Unlock()
+	return b.lease.isStandardDirectory
 }
 
 // ForgetUpdates is called once the account agrees with an identity that was requested at checkedAt.
@@ -87,6 +136,9 @@ func (b *Backend) ForgetUpdates(did ids.DID, checkedAt time.Time) {
 	if b.lease.updatedAt[did].Before(checkedAt) {
 		delete(b.lease.updatedAt, did)
 	}
+	if b.lease.checkedInBacklog != nil && !checkedAt.Before(b.lease.skippedAt) {
+		b.lease.checkedInBacklog[did] = struct{}{}
+	}
 }
 
 // hasUncheckedUpdate reports whether did may have a move that the directory acknowledged before the call, and that has not
@@ -95,8 +147,12 @@ func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, er
 	l, arrival := &b.lease, time.Now()
 	for {
 		l.mutex.Lock()
-		mustWait := arrival.Sub(l.startedAt) >= leaseDuration && !l.isStandardDirectory
-		if !l.isRenewing && !l.isStandardDirectory && (mustWait || min(arrival.Sub(l.startedAt), arrival.Sub(l.renewedAt)) >= leaseRenewalInterval) {
+		duration, renewalInterval := leaseDuration, leaseRenewalInterval
+		if l.isStandardDirectory {
+			duration, renewalInterval = standardLeaseDuration, standardRenewalInterval
+		}
+		mustWait := arrival.Sub(l.startedAt) >= duration
+		if !l.isRenewing && (mustWait || min(arrival.Sub(l.startedAt), arrival.Sub(l.renewedAt)) >= renewalInterval) {
 			l.isRenewing, l.renewedAt = true, time.Now()
 			timeout := leaseRenewalTimeout
 			if l.isUnreachable {
@@ -107,6 +163,10 @@ func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, er
 		if !mustWait {
 			defer l.mutex.Unlock()
 			_, isUpdated := l.updatedAt[did]
+			if l.checkedInBacklog != nil && !isUpdated {
+				_, isChecked := l.checkedInBacklog[did]
+				isUpdated = !isChecked
+			}
 			return isUpdated && !l.isUnreachable, nil
 		}
 		changed := l.getChangedChannel()

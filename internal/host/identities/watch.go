@@ -35,6 +35,7 @@ type Watcher struct {
 	updatedInRecovery map[ids.DID]struct{}
 	// pending holds the accounts whose update the cursor has passed and that are not reconciled yet.
 	pending map[ids.DID]struct{}
+	backlog backlog
 }
 
 // NewWatcher returns a Watcher that resumes from the stored cursor.
@@ -43,7 +44,12 @@ func (s *Service) NewWatcher() *Watcher {
 }
 
 // Poll reconciles each account whose identity has been updated since the last call.
-func (w *Watcher) Poll(ctx context.Context) error { return w.readUpdates(ctx, true) }
+func (w *Watcher) Poll(ctx context.Context) error {
+	if w.service.HasStandardDirectory() && !w.backlog.isPresent && time.Since(w.backlog.readAt) < standardPollInterval {
+		return nil
+	}
+	return w.readUpdates(ctx, true)
+}
 
 func (w *Watcher) readUpdates(ctx context.Context, savesCursor bool) error {
 	if !w.isLoaded {
@@ -57,7 +63,7 @@ func (w *Watcher) readUpdates(ctx context.Context, savesCursor bool) error {
 			return err
 		}
 		err = w.reconcilePending(ctx)
-		if err == nil && savesCursor && (w.cursor != w.savedSeq || w.digest != w.savedDigest) && time.Since(w.savedAt) > cursorSaveInterval {
+		if err == nil && savesCursor && len(w.backlog.uncheckedDIDs) == 0 && (w.cursor != w.savedSeq || w.digest != w.savedDigest) && time.Since(w.savedAt) > cursorSaveInterval {
 			var command state.Command
 			command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
 			command.Set(cursorDigestKey, []byte(w.digest))
@@ -66,7 +72,7 @@ func (w *Watcher) readUpdates(ctx context.Context, savesCursor bool) error {
 			}
 			w.savedSeq, w.savedDigest, w.savedAt = w.cursor, w.digest, time.Now()
 		}
-		if !hasMore {
+		if isPaced := savesCursor && w.service.HasStandardDirectory(); !hasMore || isPaced {
 			return err
 		}
 	}
@@ -150,6 +156,10 @@ func (w *Watcher) loadCursor(ctx context.Context) error {
 }
 
 func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
+	if unchecked := w.backlog.uncheckedDIDs; len(unchecked) > 0 {
+		w.pending[unchecked[0]], w.backlog.uncheckedDIDs = struct{}{}, unchecked[1:]
+		return true, nil
+	}
 	pageContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
 	defer cancel()
 	page, err := w.service.ListUpdatedDIDs(pageContext, w.cursor)
@@ -166,6 +176,10 @@ func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 		w.pending[did] = struct{}{}
 	}
 	hasMore, w.cursor, w.digest = page.Seq > w.cursor, page.Seq, page.Digest
+	if page.IsFromExport {
+		return page.IsFull, w.trackBacklog(ctx, page)
+	}
+	w.service.EndBacklog()
 	return hasMore, nil
 }
 
