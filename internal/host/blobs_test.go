@@ -65,8 +65,9 @@ func TestRecordMustDescribeAnOwnBlob(t *testing.T) {
 }
 
 func TestBlobSizeLimit(t *testing.T) {
-	f := newFixture(t)
-	content := make([]byte, blobs.MaxBlobBytes+1)
+	const maxBytes = 100 << 20
+	f := newFixture(t, func(h *hosttest.Host) { h.HostConfig.MaxBlobBytes = maxBytes })
+	content := make([]byte, maxBytes+1)
 	f.check(f.upload(f.alice.Client, "com.atproto.repo.uploadBlob", "", bytes.NewReader(content[1:]), nil))
 	withoutLength := io.MultiReader(bytes.NewReader(content))
 	f.expectError(f.upload(f.alice.Client, "com.atproto.repo.uploadBlob", "", withoutLength, nil), "PayloadTooLarge")

@@ -34,6 +34,8 @@ type Config struct {
 	// UsesWeakPasswordHash saves about 20 ms per sign-in. It is only for the simulation, and has no flag, because such a
 	// hash protects nothing. See journal/whole-system-simulation.md.
 	UsesWeakPasswordHash bool
+	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account. Package blobs has the defaults.
+	MaxBlobBytes, AccountStorageBytes int64
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64
 	// RecoveryTimeout is how long a host whose state may be old waits for relays that do not respond. Zero is no limit.

@@ -21,7 +21,11 @@ func checkDiskSpace(b *backend.Backend, r *http.Request) error {
 	case r.Method != http.MethodPost:
 		return nil
 	case growthMethods[method]:
-		return cmp.Or(b.Disk.CheckWrite(), b.Store.Group.CheckGrowth())
+		err := cmp.Or(b.Disk.CheckWrite(), b.Store.Group.CheckGrowth())
+		if err != nil {
+			backend.DiscardUpload(r)
+		}
+		return err
 	}
 	return b.Disk.CheckWrite()
 }

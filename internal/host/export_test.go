@@ -14,6 +14,11 @@ func (h *Host) CollectBlobs(ctx context.Context, now time.Time) error {
 	return blobs.CollectGarbage(ctx, h.backend, now)
 }
 
+// MarkOrphanedBlobs runs the daily search as of now.
+func (h *Host) MarkOrphanedBlobs(ctx context.Context, now time.Time) error {
+	return blobs.MarkOrphans(ctx, h.backend, now)
+}
+
 // GetGroup returns the host's replicated group.
 func (h *Host) GetGroup() *replication.Group { return h.backend.Store.Group }
 

@@ -51,7 +51,7 @@ type Host struct {
 
 // Open opens the host's state and registers its routes.
 func Open(node *daemon.Node, config Config) (*Host, error) {
-	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil} // To state.Format3 and state.Format4.
+	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil, nil} // To state.Format3, Format4 and Format5.
 	return open(node, config)
 }
 
@@ -90,6 +90,8 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		Resolver:    identity.NewResolver(node.Network, config.DirectoryURL),
 		Directory:   plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
 	}
+	b.MaxBlobBytes = cmp.Or(config.MaxBlobBytes, blobs.DefaultMaxBlobBytes)
+	b.AccountStorageBytes = cmp.Or(config.AccountStorageBytes, blobs.DefaultAccountStorageBytes)
 	if !config.DisableRateLimits {
 		b.Limits = backend.NewLimits()
 	}
@@ -170,6 +172,8 @@ func (h *Host) lead(ctx context.Context) error {
 		{"superseding lost commits", time.Second, h.relays.SupersedeLostCommits},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},
+		{"finding orphaned blobs in the archive", 24 * time.Hour, h.markOrphanedBlobs},
+		{"moving blobs to the archive", time.Second, blobs.NewMigrator(h.backend)},
 		{"erasing expired account data", time.Hour, h.eraseExpiredData},
 	} {
 		tasks.Go(func() error { return h.repeat(ctx, task.name, task.interval, task.run) })
@@ -213,6 +217,10 @@ func (h *Host) checkUnconfirmedRelays(ctx context.Context) error {
 
 func (h *Host) collectBlobs(ctx context.Context) error {
 	return blobs.CollectGarbage(ctx, h.backend, h.backend.Committer.Clock.Now())
+}
+
+func (h *Host) markOrphanedBlobs(ctx context.Context) error {
+	return blobs.MarkOrphans(ctx, h.backend, h.backend.Committer.Clock.Now())
 }
 
 // repeat calls run at once and then every interval, until ctx is canceled. It logs at most one failure a minute.

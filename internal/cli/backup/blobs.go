@@ -24,7 +24,7 @@ import (
 
 const (
 	mimeTypeSuffix         = ".type"
-	maxBlobBytes           = 1 << 30
+	maxBlobBytes           = 2 << 30
 	maxConcurrentTransfers = 4
 	blobPageSize           = "1000"
 	defaultMimeType        = "application/octet-stream"

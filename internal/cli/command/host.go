@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/hugepage"
 )
@@ -22,6 +24,8 @@ func newHostCommand() *cli.Command {
 		&cli.StringFlag{Name: "email-from", Usage: "sender `ADDRESS` of the host's email"},
 		&cli.BoolFlag{Name: "no-rate-limits", Usage: "disable the limits on signups, sign-ins, writes and uploads"},
 		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
+		newByteSizeFlag("max-blob-bytes", "`SIZE` of the largest blob", humanize.IBytes(blobs.DefaultMaxBlobBytes)),
+		newByteSizeFlag("account-storage-bytes", "`SIZE` of all blobs of one account", humanize.IBytes(blobs.DefaultAccountStorageBytes)),
 		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
@@ -59,6 +63,13 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		CacheBytes:        getByteSize(command, "cache-bytes"),
 		RecoveryTimeout:   command.Duration("recovery-timeout"),
 		Replication:       replicationConfig,
+	}
+	config.MaxBlobBytes, config.AccountStorageBytes = getByteSize(command, "max-blob-bytes"), getByteSize(command, "account-storage-bytes")
+	if config.MaxBlobBytes == 0 || config.MaxBlobBytes > blobs.HighestMaxBlobBytes {
+		return newUsageError("--max-blob-bytes=%s is not between 1 byte and %d MiB", command.String("max-blob-bytes"), blobs.HighestMaxBlobBytes>>20)
+	}
+	if config.AccountStorageBytes == 0 {
+		return newUsageError("--account-storage-bytes is 0, which would refuse every blob")
 	}
 	// The heap holds half of the caches and every account, and doubles between collections.
 	const maxAccountHeapBytes = 4 << 30

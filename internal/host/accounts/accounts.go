@@ -17,7 +17,6 @@ import (
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/pages"
 	"mumble.social/mumble/internal/host/state"
@@ -76,7 +75,7 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 
 func (s *Service) describeServer(w http.ResponseWriter, _ *http.Request) error {
 	return xrpc.WriteJSON(w, hostapi.ServerDescription{
-		DID: s.DID, AvailableUserDomains: []string{s.HandleDomain}, InviteCodeRequired: !s.OpenSignup, BlobUploadLimit: blobs.MaxBlobBytes,
+		DID: s.DID, AvailableUserDomains: []string{s.HandleDomain}, InviteCodeRequired: !s.OpenSignup, BlobUploadLimit: s.MaxBlobBytes,
 	})
 }
 

@@ -54,6 +54,8 @@ type Backend struct {
 	ProxyIfHostedElsewhere func(xrpc.HandlerFunc) xrpc.HandlerFunc
 	// Submissions has MaxConcurrentSubmissions units.
 	Submissions *semaphore.Weighted
+	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account.
+	MaxBlobBytes, AccountStorageBytes int64
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.
 	HandleDomain string
 	// Locks serializes operations that involve the directory, by DID, handle or invite code.

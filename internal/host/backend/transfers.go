@@ -50,6 +50,17 @@ func OpenUpload(w http.ResponseWriter, r *http.Request, maxBytes int64) (io.Read
 	return stallReader{http.MaxBytesReader(nil, r.Body, maxBytes), http.NewResponseController(w)}, nil
 }
 
+// DiscardUpload reads the rest of a refused body, for at most two seconds. Many clients read no response before they have sent
+// their request, and would otherwise report a broken connection instead of the reason.
+func DiscardUpload(r *http.Request) {
+	const timeout, stepBytes = 2 * time.Second, 32 << 10
+	for start := time.Now(); r.Header.Get("Expect") == "" && time.Since(start) < timeout; {
+		if _, err := io.CopyN(io.Discard, r.Body, stepBytes); err != nil {
+			return
+		}
+	}
+}
+
 type stallReader struct {
 	input      io.Reader
 	controller *http.ResponseController

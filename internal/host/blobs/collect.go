@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -17,56 +18,83 @@ import (
 // GracePeriod is how long after its upload a blob is kept without a record that refers to it.
 const GracePeriod = 6 * time.Hour
 
-// CollectGarbage deletes the blobs of deleted accounts, and those uploaded before now minus
-// GracePeriod that no record refers to. It must run on the leader.
+// CollectGarbage deletes the blobs of deleted accounts, and those uploaded before now minus GracePeriod that no record refers to.
+// It also deletes the objects that no restore needs any longer. It must run on the leader.
 func CollectGarbage(ctx context.Context, b *backend.Backend, now time.Time) error {
 	s := service{b}
-	return store.Scan(b.Store.Group.Reader(), store.PrefixBounds(state.BlobPrefix("")), func(key, _ []byte) error {
-		did, blob, err := state.ParseBlobKey(key)
-		if err != nil {
-			return err
-		}
-		if _, isGarbage, err := s.checkGarbage(b.Store.GetRepo(did), blob, now); err != nil || !isGarbage {
-			return cmp.Or(err, ctx.Err())
-		}
-		if err := s.deleteGarbage(did, blob, now); err != nil {
-			return err
-		}
-		return ctx.Err()
-	})
+	err := s.visitBatches(ctx, func(did ids.DID, blob cid.CID, stored metadata) (bool, error) {
+		return s.isGarbage(b.Store.GetRepo(did), blob, stored, now)
+	}, func(did ids.DID, batch []cid.CID) error { return s.deleteGarbage(did, batch, now) })
+	if err != nil {
+		return err
+	}
+	return s.deleteExpiredObjects(ctx, now)
 }
 
-func (s service) checkGarbage(repo *state.Repo, blob cid.CID, now time.Time) (stored metadata, isGarbage bool, err error) {
-	reader := s.Store.Group.Reader()
-	stored, _, err = readMetadata(reader, repo.DID, blob)
-	if xrpc.HasErrorName(err, errorBlobNotFound) { // Another collection has deleted it since the scan began.
-		return stored, false, nil
+// visitBatches passes the selected blobs to visit, up to maxBatchCount of one account at a time. No iterator is open during
+// visit, because it would keep the files of deleted rows.
+func (s service) visitBatches(ctx context.Context, isSelected func(ids.DID, cid.CID, metadata) (bool, error), visit func(ids.DID, []cid.CID) error) error {
+	for bounds := store.PrefixBounds(state.BlobPrefix("")); ; {
+		var owner ids.DID
+		var batch []cid.CID
+		err := store.Scan(s.Store.Group.Reader(), bounds, func(key, row []byte) error {
+			if len(batch) == maxBatchCount || len(batch) > 0 && !bytes.HasPrefix(key, state.BlobPrefix(owner)) {
+				return store.ErrStopScan
+			}
+			did, blob, keyErr := state.ParseBlobKey(key)
+			stored, rowErr := decodeMetadata(row)
+			if err := cmp.Or(keyErr, rowErr, ctx.Err()); err != nil {
+				return err
+			}
+			selected, err := isSelected(did, blob, stored)
+			if selected {
+				owner, batch = did, append(batch, blob)
+			}
+			return err
+		})
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		if err := visit(owner, batch); err != nil {
+			return err
+		}
+		bounds.LowerBound = append(state.BlobKey(owner, batch[len(batch)-1]), 0)
 	}
-	if err != nil {
-		return stored, false, err
-	}
+}
+
+func (s service) isGarbage(repo *state.Repo, blob cid.CID, stored metadata, now time.Time) (bool, error) {
 	if repo.Deleted {
-		return stored, true, nil
+		return true, nil
 	}
 	// The records of a deactivated account may be imported after its blobs.
 	if repo.Deactivated || now.Sub(stored.uploadedAt) < GracePeriod {
-		return stored, false, nil
+		return false, nil
 	}
-	referenced, err := isReferenced(reader, repo.Storage, blob)
-	return stored, !referenced, err
+	referenced, err := isReferenced(s.Store.Group.Reader(), repo.Storage, blob)
+	return !referenced, err
 }
 
 // deleteGarbage checks again while the account has no other change in flight.
-func (s service) deleteGarbage(did ids.DID, blob cid.CID, now time.Time) error {
+func (s service) deleteGarbage(did ids.DID, batch []cid.CID, now time.Time) error {
 	_, err := s.Committer.Update(did, func(change *commit.Change) error {
 		change.Account = nil
-		stored, isGarbage, err := s.checkGarbage(change.Current, blob, now)
-		if isGarbage {
-			change.Delete(state.BlobKey(did, blob))
-			change.DeletePrefix(stored.storage.Prefix())
-			change.DeletePrefix(change.Current.Storage.BlobReferenceKey(blob, ""))
+		change.Delete(buildUsageKey(did))
+		for _, blob := range batch {
+			stored, _, err := readMetadata(s.Store.Group.Reader(), did, blob)
+			if xrpc.HasErrorName(err, errorBlobNotFound) { // Another collection has deleted it since the scan.
+				continue
+			}
+			isGarbage, checkErr := s.isGarbage(change.Current, blob, stored, now)
+			if err := cmp.Or(err, checkErr); err != nil {
+				return err
+			}
+			if isGarbage {
+				change.Delete(state.BlobKey(did, blob))
+				s.releaseContent(change.Command, stored.location)
+				change.DeletePrefix(change.Current.Storage.BlobReferenceKey(blob, ""))
+			}
 		}
-		return err
+		return nil
 	})
 	return err
 }

@@ -10,13 +10,13 @@ import (
 )
 
 // decodeUpload undoes the Content-Encoding of an upload, which is not part of the blob.
-func decodeUpload(body io.Reader, encoding string) (io.Reader, error) {
+func decodeUpload(body io.Reader, encoding string, maxBytes int64) (io.Reader, error) {
 	switch strings.ToLower(encoding) {
 	case "", "identity":
 		return body, nil
 	case "gzip":
 		decoded, err := gzip.NewReader(body)
-		return http.MaxBytesReader(nil, gzipReader{decoded}, MaxBlobBytes), convertDecodingError(err)
+		return http.MaxBytesReader(nil, gzipReader{decoded}, maxBytes), convertDecodingError(err)
 	}
 	return nil, xrpc.NewError(http.StatusUnsupportedMediaType, "InvalidRequest", "Content-Encoding is %.40q, expected gzip or none", encoding)
 }

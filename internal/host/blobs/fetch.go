@@ -70,11 +70,17 @@ func (s service) fetchBlob(ctx context.Context, did ids.DID, storage state.Stora
 		return err
 	}
 	defer response.Body.Close()
-	_, _, err = s.storeBlob(ctx, did, http.MaxBytesReader(nil, response.Body, MaxBlobBytes), reference.MimeType, func(_ *state.Repo, received cid.CID, _ string) error {
-		if received != blob {
-			return errDamaged
-		}
-		return nil
+	if response.ContentLength > s.MaxBlobBytes {
+		return &http.MaxBytesError{Limit: s.MaxBlobBytes}
+	}
+	_, _, err = s.storeBlob(ctx, upload{
+		did: did, body: http.MaxBytesReader(nil, response.Body, s.MaxBlobBytes), declaredType: reference.MimeType, declaredBytes: response.ContentLength,
+		accept: func(_ *state.Repo, received cid.CID, _ string) error {
+			if received != blob {
+				return errDamaged
+			}
+			return nil
+		},
 	})
 	return err
 }

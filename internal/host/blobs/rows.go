@@ -20,9 +20,9 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 )
 
-// metadata is the row of an uploaded blob, whose chunks are under storage.
+// metadata is the row of an uploaded blob.
 type metadata struct {
-	storage    state.StorageID
+	location
 	size       int64
 	uploadedAt time.Time
 	mimeType   string
@@ -30,14 +30,20 @@ type metadata struct {
 
 func (m metadata) encode() []byte {
 	row := dagcbor.AppendInt(dagcbor.AppendInt(nil, int64(m.storage)), m.size)
-	return dagcbor.AppendText(dagcbor.AppendInt(row, m.uploadedAt.Unix()), m.mimeType)
+	if row = dagcbor.AppendText(dagcbor.AppendInt(row, m.uploadedAt.Unix()), m.mimeType); m.isObject() {
+		row = dagcbor.AppendBytes(row, m.object[:])
+	}
+	return row
 }
 
 func decodeMetadata(row []byte) (metadata, error) {
 	reader := dagcbor.NewReader(row)
 	decoded := metadata{
-		storage: state.StorageID(reader.ReadInt()), size: reader.ReadInt(),
+		location: location{storage: state.StorageID(reader.ReadInt())}, size: reader.ReadInt(),
 		uploadedAt: time.Unix(reader.ReadInt(), 0), mimeType: string(reader.ReadText()),
+	}
+	if decoded.storage == 0 {
+		copy(decoded.object[:], reader.ReadBytes())
 	}
 	return decoded, reader.Finish()
 }

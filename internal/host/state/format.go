@@ -8,6 +8,8 @@ const (
 	Format3 = daemon.FormatVersion + 1
 	// Format4 converts nothing. It adds rows and fields that members of format 3 would ignore or drop.
 	Format4 = daemon.FormatVersion + 2
+	// Format5 adds the archive, and the blobs in it.
+	Format5 = daemon.FormatVersion + 3
 )
 
 // HasFormat reports whether every member supports version.

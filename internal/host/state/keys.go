@@ -18,6 +18,7 @@ const (
 	tableGarbage     = 'g' // StorageID -> nothing; marks storage that nothing refers to
 	tableHead        = 'h' // DID -> Head
 	tableInvite      = 'i' // invite code -> remaining uses
+	tableBlobObject  = 'l' // ID of an object in the archive -> whether a blob refers to it
 	tableMetadata    = 'm' // name -> value
 	tableHandle      = 'n' // handle -> DID
 	tableExpiring    = 'o' // kind, 0, name -> time of expiry, JSON
@@ -84,6 +85,9 @@ func BlobPrefix(did ids.DID) []byte {
 
 // BlobKey returns the key of a blob's metadata.
 func BlobKey(did ids.DID, blob cid.CID) []byte { return blob.Append(BlobPrefix(did)) }
+
+// BlobObjectKey returns the key of the row of a blob's object, or the prefix of all such keys if id is empty.
+func BlobObjectKey(id []byte) []byte { return append([]byte{tableBlobObject}, id...) }
 
 // ParseBlobKey is the inverse of BlobKey.
 func ParseBlobKey(key []byte) (ids.DID, cid.CID, error) {

@@ -1,0 +1,73 @@
+package blobs
+
+import (
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/state"
+)
+
+const defaultListLimit = 500
+
+type blobReference struct {
+	CID       cid.CID `json:"cid"`
+	RecordURI string  `json:"recordUri"`
+}
+
+// readPage returns a page of the referenced blobs that are uploaded, or of those that are not.
+func readPage(r *http.Request, snapshot pebble.Reader, repo *state.Repo, selectUploaded bool) (page []blobReference, cursor cid.CID, err error) {
+	limit, err := xrpc.ParseLimit(r.URL.Query(), defaultListLimit, MaxListLimit)
+	if err != nil {
+		return nil, cursor, err
+	}
+	var after cid.CID
+	if err := after.UnmarshalText([]byte(r.URL.Query().Get("cursor"))); err != nil {
+		return nil, cursor, xrpc.InvalidRequest("cursor: %v", err)
+	}
+	page = []blobReference{}
+	err = scanReferences(r.Context(), snapshot, repo.Storage, after, func(blob cid.CID, path string) (bool, error) {
+		uploaded, err := isUploaded(snapshot, repo.DID, blob)
+		if uploaded == selectUploaded {
+			page = append(page, blobReference{CID: blob, RecordURI: "at://" + string(repo.DID) + "/" + path})
+		}
+		if len(page) == limit {
+			cursor = blob
+		}
+		return len(page) < limit, err
+	})
+	return page, cursor, err
+}
+
+// listBlobs ignores the since parameter, and so returns a superset.
+func (s service) listBlobs(w http.ResponseWriter, r *http.Request) error {
+	return s.ViewReadableRepo(r, r.URL.Query().Get("did"), func(snapshot pebble.Reader, repo *state.Repo) error {
+		page, cursor, err := readPage(r, snapshot, repo, true)
+		if err != nil {
+			return err
+		}
+		cids := make([]cid.CID, len(page))
+		for index, reference := range page {
+			cids[index] = reference.CID
+		}
+		return xrpc.WriteJSON(w, struct {
+			Cursor cid.CID   `json:"cursor,omitzero"`
+			CIDs   []cid.CID `json:"cids"`
+		}{cursor, cids})
+	})
+}
+
+func (s service) listMissingBlobs(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+	return s.ViewReadableRepo(r, string(account.DID), func(snapshot pebble.Reader, repo *state.Repo) error {
+		page, cursor, err := readPage(r, snapshot, repo, false)
+		if err != nil {
+			return err
+		}
+		return xrpc.WriteJSON(w, struct {
+			Cursor cid.CID         `json:"cursor,omitzero"`
+			Blobs  []blobReference `json:"blobs"`
+		}{cursor, page})
+	})
+}
