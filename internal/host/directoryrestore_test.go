@@ -58,6 +58,7 @@ func TestReturnOfALostOperationLiftsItsFence(t *testing.T) {
 	f.directory.Start()
 	f.directory.WaitUntilReady()
 	f.rotateAlicesKey()
+	f.expireRetainedOperations()
 	rotation, err := f.host.Service.GetBackend().FetchLastOperation(t.Context(), f.alice.DID)
 	f.check(err)
 	f.check(f.directory.Stop())
@@ -86,6 +87,7 @@ func TestFenceOfALostOperationDependsOnNoLaterAuditLog(t *testing.T) {
 			f.directory.Start()
 			f.directory.WaitUntilReady()
 			f.rotateAlicesKey()
+			f.expireRetainedOperations()
 			rotation, err := f.host.Service.GetBackend().FetchLastOperation(t.Context(), f.alice.DID)
 			f.check(err)
 			var store atomic.Pointer[state.Store] // While it is set, the reads that follow the fence fail, or have the operation.

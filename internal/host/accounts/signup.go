@@ -79,7 +79,7 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		return nil, err
 	}
 	defer releaseHandle()
-	account, err := s.prepareAccount(r.Context(), input, handle, existing)
+	account, genesis, err := s.prepareAccount(r.Context(), input, handle, existing)
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +99,8 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 			invite.consume(change.Command)
 		}
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
-		if existing.DID == "" {
-			return nil
+		if genesis != nil {
+			return s.RetainOperation(change.Command, account, genesis)
 		}
 		if session == nil {
 			return s.AddMovers(change)
@@ -145,7 +145,7 @@ func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, enc
 
 // prepareAccount generates the account's secrets. A new identity is published before the account
 // is stored, so that a consumer of its first event can resolve it.
-func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle string, existing identity.Identity) (*state.Account, error) {
+func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle string, existing identity.Identity) (_ *state.Account, genesis *plc.Operation, err error) {
 	account := &state.Account{DID: existing.DID, Handle: handle}
 	switch input.KeyType {
 	case "", signing.K256.String():
@@ -153,27 +153,29 @@ func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle 
 	case signing.P256.String():
 		account.SigningKey = signing.GenerateP256()
 	default:
-		return nil, xrpc.InvalidRequest("keyType=%.40q is neither k256 nor p256", input.KeyType)
+		return nil, nil, xrpc.InvalidRequest("keyType=%.40q is neither k256 nor p256", input.KeyType)
 	}
-	var err error
 	if account.Email, err = s.checkNewEmail(input.Email, existing.DID); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if input.Password != nil {
 		if account.PasswordHash, err = s.Passwords.Hash(ctx, *input.Password); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if existing.DID != "" {
 		account.Deactivated, account.Fenced = true, true
 		account.OtherHost, account.OtherKey = existing.Host, existing.SigningKey.DIDKey()
-		return account, nil
+		return account, nil, nil
 	}
-	account.DID, err = s.publishIdentity(ctx, account, input.RecoveryKey)
-	return account, err
+	if genesis, err = s.publishIdentity(ctx, account, input.RecoveryKey); err != nil {
+		return nil, nil, err
+	}
+	account.DID = genesis.DID()
+	return account, genesis, nil
 }
 
-func (s *Service) publishIdentity(ctx context.Context, account *state.Account, recoveryKey signing.PublicKey) (ids.DID, error) {
+func (s *Service) publishIdentity(ctx context.Context, account *state.Account, recoveryKey signing.PublicKey) (*plc.Operation, error) {
 	secrets := s.Store.GetSecrets()
 	rotationKeys := []signing.PublicKey{secrets.PublicRotationKey}
 	if recoveryKey.Defined() {
@@ -181,12 +183,12 @@ func (s *Service) publishIdentity(ctx context.Context, account *state.Account, r
 	}
 	genesis, err := plc.NewGenesis(plc.NewData(account.SigningKey.Public(), account.Handle, s.PublicURL, rotationKeys...), secrets.RotationKey)
 	if err != nil {
-		return "", xrpc.InvalidRequest("%v", err)
+		return nil, xrpc.InvalidRequest("%v", err)
 	}
 	if err := s.SubmitOperation(ctx, genesis.DID(), genesis); err != nil {
-		return "", err
+		return nil, err
 	}
-	return genesis.DID(), s.CheckDirectoryKey(ctx)
+	return genesis, s.CheckDirectoryKey(ctx)
 }
 
 func normalizeEmail(text string) string { return strings.ToLower(strings.TrimSpace(text)) }

@@ -237,6 +237,7 @@ func EraseAccount(change *commit.Change) {
 	change.DeletePrefix(state.DetailsKey(current.DID))
 	change.Delete(state.PreferencesKey(current.DID))
 	change.Delete(state.SeenAtKey(current.DID))
+	forgetOperations(change.Command)
 }
 
 // DeleteAccount is EraseAccount, but also keeps the takedowns of records and blobs, which apply if the DID is created here again.

@@ -1,6 +1,7 @@
 package identities
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -205,7 +206,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		if err := s.AdvanceMigrationVersion(change); err != nil {
 			return err
 		}
-		if err := recordWebOrigin(change); err != nil {
+		if err := cmp.Or(recordWebOrigin(change), s.RetainRecentOperations(change.Command, account.Account, o.History)); err != nil {
 			return err
 		}
 		change.ClearIncomplete()

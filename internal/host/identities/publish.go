@@ -62,7 +62,14 @@ func (s *Service) updateDocument(ctx context.Context, did ids.DID, modify func(*
 // publishOperation does not pass on the directory's text, which speaks only of the last attempt.
 func (s *Service) publishOperation(ctx context.Context, did ids.DID, operation *plc.Operation) error {
 	err := s.SubmitOperation(ctx, did, operation)
-	if err == nil || xrpc.ToError(err).Status < http.StatusInternalServerError {
+	if err == nil {
+		var command state.Command
+		if err := s.RetainOperation(&command, s.Store.GetRepo(did).Account, operation); err != nil {
+			return err
+		}
+		return convertErrorAfterEffect(s.Store.Execute(context.WithoutCancel(ctx), &command))
+	}
+	if xrpc.ToError(err).Status < http.StatusInternalServerError {
 		return err
 	}
 	s.Logger.Warn("the directory did not confirm an operation", "did", did, "error", err)

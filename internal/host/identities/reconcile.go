@@ -37,6 +37,13 @@ func findKey(account *state.Account, didKey string) signing.PrivateKey {
 func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, error) {
 	account := s.Store.GetRepo(did) // Before the identity, which then has every key that account has finished with.
 	resolved, history, err := s.resolveWithKeyHistory(ctx, account)
+	if err == nil && !s.findNamedKey(account.Account, resolved).Defined() {
+		var hasChanged bool
+		if hasChanged, err = s.resubmitLostOperations(ctx, did); hasChanged && err == nil {
+			account = s.Store.GetRepo(did)
+			resolved, history, err = s.resolveWithKeyHistory(ctx, account)
+		}
+	}
 	if err == nil {
 		account, err = s.resumeLostRotation(ctx, account, resolved)
 	}

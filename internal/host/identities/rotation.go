@@ -79,6 +79,13 @@ func (s *Service) setPendingKey(change *commit.Change, createKey func(current si
 
 // completeRotation signs the head with the pending key, which it first publishes unless isPublished.
 func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isPublished bool) (*state.Repo, error) {
+	var history plc.History
+	if isPublished && account.DID.IsPLC() { // The host may have missed the acknowledgement.
+		var err error
+		if history, err = s.FetchHistory(ctx, account.DID); err != nil {
+			return nil, err
+		}
+	}
 	if !isPublished {
 		err := s.updateDocument(ctx, account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
 			return data.WithSigningKey(account.PendingSigningKey.Public()), checkKeysUnchanged(change, account)
@@ -91,7 +98,7 @@ func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isP
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
 		change.Account.SigningKey, change.Account.PendingSigningKey = account.PendingSigningKey, signing.PrivateKey{}
 		change.AnnounceIdentity, change.SignHead = true, true
-		return nil
+		return s.RetainRecentOperations(change.Command, account.Account, history)
 	})
 }
 

@@ -36,6 +36,8 @@ type Watcher struct {
 	// pending holds the accounts whose update the cursor has passed and that are not reconciled yet.
 	pending map[ids.DID]struct{}
 	backlog backlog
+	// lastUnverified is where listUnverified continues.
+	lastUnverified backend.OperationID
 }
 
 // NewWatcher returns a Watcher that resumes from the stored cursor.
@@ -48,34 +50,55 @@ func (w *Watcher) Poll(ctx context.Context) error {
 	if w.service.HasStandardDirectory() && !w.backlog.isPresent && time.Since(w.backlog.readAt) < standardPollInterval {
 		return nil
 	}
-	return w.readUpdates(ctx, true)
+	unverified, err := w.listUnverified()
+	if err != nil {
+		return err
+	}
+	reconcileErr, err := w.readUpdates(ctx, true)
+	if err != nil || len(w.backlog.uncheckedDIDs) > 0 {
+		return cmp.Or(err, reconcileErr)
+	}
+	verified, err := w.service.verifyOperations(ctx, unverified)
+	if reconcileErr != nil {
+		return reconcileErr
+	}
+	return errors.Join(err, w.saveCursor(ctx, verified))
 }
 
-func (w *Watcher) readUpdates(ctx context.Context, savesCursor bool) error {
+// readUpdates reads the log to its end, or one page of a standard directory's if isPaced. reconcileErr is set if accounts stay pending.
+func (w *Watcher) readUpdates(ctx context.Context, isPaced bool) (reconcileErr, _ error) {
 	if !w.isLoaded {
 		if err := w.loadCursor(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for {
 		hasMore, err := w.readPage(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		err = w.reconcilePending(ctx)
-		if err == nil && savesCursor && len(w.backlog.uncheckedDIDs) == 0 && (w.cursor != w.savedSeq || w.digest != w.savedDigest) && time.Since(w.savedAt) > cursorSaveInterval {
-			var command state.Command
-			command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
-			command.Set(cursorDigestKey, []byte(w.digest))
-			if err := w.service.Store.Execute(ctx, &command); err != nil {
-				return err
-			}
-			w.savedSeq, w.savedDigest, w.savedAt = w.cursor, w.digest, time.Now()
-		}
-		if isPaced := savesCursor && w.service.HasStandardDirectory(); !hasMore || isPaced {
-			return err
+		if reconcileErr = w.reconcilePending(ctx); !hasMore || isPaced && w.service.HasStandardDirectory() {
+			return reconcileErr, nil
 		}
 	}
+}
+
+// saveCursor requires that every update up to the cursor has been reconciled.
+func (w *Watcher) saveCursor(ctx context.Context, verified []backend.OperationID) error {
+	if hasChanged := w.cursor != w.savedSeq || w.digest != w.savedDigest; len(verified) == 0 && !(hasChanged && time.Since(w.savedAt) > cursorSaveInterval) {
+		return nil
+	}
+	var command state.Command
+	command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
+	command.Set(cursorDigestKey, []byte(w.digest))
+	for _, id := range verified {
+		id.MarkVerified(&command)
+	}
+	if err := w.service.Store.Execute(ctx, &command); err != nil {
+		return err
+	}
+	w.savedSeq, w.savedDigest, w.savedAt = w.cursor, w.digest, time.Now()
+	return nil
 }
 
 // PollInRecovery is Poll for a state that may lack changes which the host has published. No request may be in progress.
@@ -84,7 +107,7 @@ func (w *Watcher) PollInRecovery(ctx context.Context) error {
 		w.updatedInRecovery = make(map[ids.DID]struct{})
 	}
 	// A recovery that is interrupted before the adoptions must read the same updates again.
-	if err := w.readUpdates(ctx, false); err != nil {
+	if err := cmp.Or(w.readUpdates(ctx, false)); err != nil {
 		return err
 	}
 	return w.adoptHandles(ctx)
@@ -167,8 +190,11 @@ func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 		return false, err
 	}
 	// The directory has lost the cursor's entry, so any earlier position may have another one too.
-	if w.digest != "" && page.Digest != "" && page.AfterDigest != w.digest {
+	if w.digest != "" && (page.Digest != "" || page.Seq < w.cursor) && page.AfterDigest != w.digest {
 		w.service.Logger.Warn("the directory's log has changed at this host's cursor, so its updates are read again", "cursor", w.cursor)
+		if err := w.service.MarkOperationsUnverified(ctx); err != nil {
+			return false, err
+		}
 		w.cursor, w.digest = 0, ""
 		return true, nil
 	}
@@ -201,14 +227,18 @@ func (w *Watcher) reconcilePending(ctx context.Context) (lastError error) {
 // lockTimeout keeps one account's long migration from delaying the reconciliation of the others.
 const lockTimeout = 250 * time.Millisecond
 
+func (s *Service) lockBriefly(ctx context.Context, did ids.DID) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	return s.Locks.Acquire(ctx, string(did))
+}
+
 // lockAndReconcile does nothing for a DID that the host does not have.
 func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
 	if account := s.Store.GetRepo(did); account == nil || account.Deleted {
 		return nil
 	}
-	lockContext, cancel := context.WithTimeout(ctx, lockTimeout)
-	defer cancel()
-	release, err := s.Locks.Acquire(lockContext, string(did))
+	release, err := s.lockBriefly(ctx, did)
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -35,8 +38,18 @@ func (s *Store) ReadExpiring(key []byte, now time.Time, value any) (condition Ro
 
 // ListExpiring returns the values of up to limit rows of a kind whose name sorts above after.
 func ListExpiring[Value any](s *Store, kind, after string, limit int, now time.Time) ([]Value, error) {
-	bounds, values := store.PrefixBounds(ExpiringKey(kind, "")), []Value{}
+	bounds := store.PrefixBounds(ExpiringKey(kind, ""))
 	bounds.LowerBound = append(ExpiringKey(kind, after), 0)
+	return scanExpiring[Value](s, bounds, limit, now)
+}
+
+// ListExpiringWithPrefix returns the values of the rows of a kind whose name starts with prefix.
+func ListExpiringWithPrefix[Value any](s *Store, kind, prefix string, now time.Time) ([]Value, error) {
+	return scanExpiring[Value](s, store.PrefixBounds(ExpiringKey(kind, prefix)), math.MaxInt, now)
+}
+
+func scanExpiring[Value any](s *Store, bounds *pebble.IterOptions, limit int, now time.Time) ([]Value, error) {
+	values := []Value{}
 	err := store.Scan(s.Group.Reader(), bounds, func(_, row []byte) error {
 		var value Value
 		if found, err := decodeExpiring(row, now, &value); err != nil || !found {
