@@ -37,7 +37,7 @@ that it has read that ID. This also replaced the two digests per session, and th
 **Rejected.** Storing only the last writer refuses a tool that signs in and imports a list, although its session is newer than every change. Storing each
 session's first read would keep every blind write working, but turns a read into a write, which a full disk refuses.
 
-**Cost.** A session that was open at another's change must read before it writes, and once more after a restart. `version` is now a keyed digest:
+**Cost.** A session that was open at another's change must read before it writes, and once more after a restart. `version` is a keyed digest if there is a birth date:
 an app that may not see the birth date could otherwise have found it by hashing 40,000 candidates.
 
 **Tests.** `TestRestartDoesNotLetASessionUndoAnUnreadChange`. Two tabs of one session remain a limit: `TestSessionReplacesItsOwnPreferencesUnlessItSendsSwapVersion`.

@@ -138,16 +138,19 @@ func (b *Backend) ReadViewerState(did ids.DID) (stored *ViewerState, err error) 
 	return stored, err
 }
 
-// readPreferences also returns a digest of the preferences. It is keyed, because it covers items that the reader may not see.
+// readPreferences also returns a digest of the preferences. It is keyed if it covers a birth date, which a reader could otherwise guess.
 func (b *Backend) readPreferences(did ids.DID) (preferences Preferences, version string, _ error) {
 	row, err := b.Store.ReadRow(state.PreferencesKey(did))
-	if preferences.Items = []map[string]json.RawMessage{}; row != nil {
-		err = json.Unmarshal(row, &preferences)
+	if row == nil {
+		row = []byte(`{"preferences":[]}`)
 	}
-	mac := hmac.New(sha256.New, b.Store.GetSecrets().TokenKey)
-	fmt.Fprintf(mac, "preferences of %s %s", did, row)
+	err, digest := cmp.Or(err, json.Unmarshal(row, &preferences)), sha256.New()
+	if preferences.findItem(personalDetailsType) >= 0 {
+		digest = hmac.New(sha256.New, fmt.Appendf(nil, "preferences of %s %s", did, b.Store.GetSecrets().TokenKey))
+	}
+	digest.Write(row)
 	const versionBytes = 16
-	return preferences, hex.EncodeToString(mac.Sum(nil)[:versionBytes]), err
+	return preferences, hex.EncodeToString(digest.Sum(nil)[:versionBytes]), err
 }
 
 // ReadPreference decodes an account's preference of itemType, if it has one, into value.
