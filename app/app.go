@@ -21,7 +21,9 @@ type App struct {
 	// Name is unique in a view: lowercase letters, digits and hyphens.
 	Name string
 	// Lexicons are JSON schema documents. A record of a collection that one of them defines reaches
-	// an index only if it is valid. Records of other collections can have any shape.
+	// an index only if it is valid. Records of other collections can have any shape. Every definition
+	// that such a lexicon refers to must be included, except com.atproto.repo.strongRef and the defs of
+	// com.atproto.repo, com.atproto.label and com.atproto.moderation.
 	Lexicons []string
 	Indexes  []Index
 	Feeds    []Feed

@@ -141,6 +141,9 @@ func TestEditedLexiconRebuildsTheIndexesOfItsApp(t *testing.T) {
 	for _, maxLength := range []int{1, 2} {
 		v.restartWithApps(newItemApp(maxLength))
 		v.waitForItemCount(maxLength)
+		if metrics, err := scrape.Fetch(t.Context(), v.Client().HTTP, v.URL); err != nil || metrics.Sum("indexer_invalid_records_total") < float64(3-maxLength) {
+			t.Errorf("indexer_invalid_records_total is below %d; error = %v", 3-maxLength, err)
+		}
 	}
 }
 

@@ -102,7 +102,7 @@ type Indexer struct {
 // Open opens the member's data directory and registers its routes.
 func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	metrics := newMetrics(node)
-	schema, err := repostore.NewSchema(config.Indexes, metrics.reportPanic)
+	schema, err := repostore.NewSchema(config.Indexes, metrics.reportExtractFailure)
 	if err != nil {
 		return nil, err
 	}

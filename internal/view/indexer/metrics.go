@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"time"
@@ -17,6 +18,8 @@ type metrics struct {
 	logger          *slog.Logger
 	panicLogs       rate.Sometimes
 	panics          *prometheus.CounterVec
+	rejectionLogs   rate.Sometimes
+	rejections      *prometheus.CounterVec
 	buildingIndexes prometheus.Gauge
 	indexSteps      prometheus.Counter
 	updates         prometheus.Counter
@@ -40,7 +43,10 @@ func newMetrics(node *daemon.Node) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(50e-6, 2, 17)})
 	}
 	return &metrics{
-		logger: node.Logger, panicLogs: rate.Sometimes{Interval: time.Second},
+		logger: node.Logger, panicLogs: rate.Sometimes{Interval: time.Second}, rejectionLogs: rate.Sometimes{Interval: time.Second},
+		rejections: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "indexer_invalid_records_total", Help: "Times that an app's index skipped a record that violates its lexicon, also when the record was replaced or deleted.",
+		}, []string{"index", "collection"}),
 		panics: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "indexer_extract_panics_total", Help: "Panics of an index's Extract function. The record then has no entry in that index.",
 		}, []string{"index"}),
@@ -72,8 +78,15 @@ func (m *metrics) observeFill(queryCount int, start time.Time) {
 	m.fillDuration.Observe(time.Since(start).Seconds())
 }
 
-// reportPanic implements repostore.PanicFunc.
-func (m *metrics) reportPanic(indexName string, record viewstate.Record, cause any) {
+// reportExtractFailure implements repostore.FailureFunc.
+func (m *metrics) reportExtractFailure(indexName string, record viewstate.Record, cause any, isPanic bool) {
+	if !isPanic {
+		m.rejections.WithLabelValues(indexName, record.Collection()).Inc()
+		m.rejectionLogs.Do(func() {
+			m.logger.Warn("record violates its lexicon, and is not indexed", "index", indexName, "did", record.DID, "path", record.Path, "error", fmt.Sprintf("%.300v", cause))
+		})
+		return
+	}
 	m.panics.WithLabelValues(indexName).Inc()
 	m.panicLogs.Do(func() {
 		m.logger.Error("index function panicked", "index", indexName, "did", record.DID, "path", record.Path, "error", cause, "stack", string(debug.Stack()))

@@ -91,8 +91,12 @@ type Record struct {
 	Memo *Memo
 }
 
-// Memo is shared by the Extract calls of one record, so that they parse it once. Its Value starts as nil.
-type Memo struct{ Value any }
+// Memo is shared by the Extract calls of one record, so that they parse it once.
+type Memo struct {
+	Value any // It starts as nil.
+	// Rejection may be set by an Extract call that skips an invalid record, for the indexer to log and count.
+	Rejection error
+}
 
 // Collection returns the NSID part of the record's path.
 func (r Record) Collection() string {

@@ -20,10 +20,10 @@ const maxIndexCollections = 126
 
 // Schema is a validated list of index definitions. It is immutable.
 type Schema struct {
-	indexes      []*indexSchema
-	byCollection map[string][]*indexSchema
-	fingerprints []string
-	reportPanic  PanicFunc
+	indexes       []*indexSchema
+	byCollection  map[string][]*indexSchema
+	fingerprints  []string
+	reportFailure FailureFunc
 }
 
 type indexSchema struct {
@@ -32,15 +32,16 @@ type indexSchema struct {
 	pathPrefixes []string // Each collection with its slash, sorted.
 }
 
-// PanicFunc receives the cause of a panic in the Extract function of an index. It must be safe for concurrent use.
-type PanicFunc func(indexName string, record viewstate.Record, cause any)
+// FailureFunc receives the cause of a panic in the Extract function of an index, or else the Rejection that it has set.
+// It must be safe for concurrent use.
+type FailureFunc func(indexName string, record viewstate.Record, cause any, isPanic bool)
 
-// NewSchema validates indexes. reportPanic may be nil.
-func NewSchema(indexes []viewstate.Index, reportPanic PanicFunc) (*Schema, error) {
+// NewSchema validates indexes. reportFailure may be nil.
+func NewSchema(indexes []viewstate.Index, reportFailure FailureFunc) (*Schema, error) {
 	if len(indexes) > viewstate.MaxIndexes {
 		return nil, fmt.Errorf("%d indexes are defined, more than %d", len(indexes), viewstate.MaxIndexes)
 	}
-	schema := &Schema{byCollection: make(map[string][]*indexSchema), reportPanic: reportPanic}
+	schema := &Schema{byCollection: make(map[string][]*indexSchema), reportFailure: reportFailure}
 	for id, definition := range indexes {
 		index, err := newIndexSchema(viewstate.IndexID(id), definition)
 		if err != nil {
@@ -202,12 +203,15 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 	collector.index, collector.start, collector.terms.hashes = index, len(collector.entries), collector.terms.hashes[:0]
 	defer func() {
 		if cause := recover(); cause != nil {
-			if collector.entries = collector.entries[:collector.start]; s.reportPanic != nil {
-				s.reportPanic(index.Name, *record, cause)
+			if collector.entries = collector.entries[:collector.start]; s.reportFailure != nil {
+				s.reportFailure(index.Name, *record, cause, true)
 			}
 		}
 	}()
-	index.Extract(*record, collector.emit)
+	collector.memo.Rejection = nil
+	if index.Extract(*record, collector.emit); collector.memo.Rejection != nil && s.reportFailure != nil {
+		s.reportFailure(index.Name, *record, collector.memo.Rejection, false)
+	}
 	if len(collector.terms.hashes) > 0 {
 		collector.entries = append(collector.entries, extractedEntry{index: index, value: collector.terms.takeTerms()})
 	}

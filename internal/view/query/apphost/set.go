@@ -4,17 +4,12 @@
 package apphost
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/bluesky-social/indigo/atproto/atdata"
-	"github.com/bluesky-social/indigo/atproto/lexicon"
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"mumble.social/mumble/app"
@@ -120,7 +115,7 @@ func validateApp(declared app.App, isTaken map[string]bool) error {
 }
 
 func (s *Set) addApp(declared app.App) error {
-	catalog, err := loadLexicons(declared.Lexicons)
+	schemas, err := loadLexicons(declared)
 	if err != nil {
 		return err
 	}
@@ -130,63 +125,16 @@ func (s *Set) addApp(declared app.App) error {
 		s.indexes = append(s.indexes, viewstate.Index{
 			Name:          declared.Name + "/" + index.Name,
 			Version:       index.Version,
-			Digest:        hashLexicons(declared.Lexicons),
+			Digest:        schemas.computeDigest(),
 			Collections:   index.Collections,
 			Distinct:      index.Distinct,
 			Uncounted:     index.Uncounted,
 			ReadsSortTime: true,
-			Extract:       bsky.ForValidPaths(newExtractor(index, catalog)),
+			Extract:       bsky.ForValidPaths(schemas.newExtractor(index)),
 		})
 	}
 	s.apps = append(s.apps, hosted)
 	return nil
-}
-
-// hashLexicons identifies valid JSON documents, whatever their order and formatting. They decide which
-// records reach an index, and any of them can be referenced by a record's schema.
-func hashLexicons(documents []string) string {
-	var canonical []string
-	for _, document := range documents {
-		var value any
-		_ = json.Unmarshal([]byte(document), &value) // loadLexicons has parsed it.
-		encoded, _ := json.Marshal(value)
-		canonical = append(canonical, string(encoded))
-	}
-	slices.Sort(canonical)
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(canonical, ""))))
-}
-
-func loadLexicons(documents []string) (*lexicon.BaseCatalog, error) {
-	catalog := lexicon.NewBaseCatalog()
-	for index, document := range documents {
-		var file lexicon.SchemaFile
-		err := json.Unmarshal([]byte(document), &file)
-		if err == nil {
-			err = catalog.AddSchemaFile(file)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("lexicon %d: %w", index, err)
-		}
-	}
-	return catalog, nil
-}
-
-func newExtractor(index app.Index, catalog *lexicon.BaseCatalog) func(viewstate.Record, func(string, []byte)) {
-	validated := slices.DeleteFunc(slices.Clone(index.Collections), func(collection string) bool {
-		_, err := catalog.Resolve(collection)
-		return err != nil
-	})
-	return func(record viewstate.Record, emit func(string, []byte)) {
-		if slices.Contains(validated, record.Collection()) && !isValidRecord(record, catalog) {
-			return
-		}
-		index.Extract(convertRecord(&record), func(key, value string) { emit(key, []byte(value)) })
-	}
-}
-
-func isValidRecord(record viewstate.Record, catalog *lexicon.BaseCatalog) bool {
-	value, err := atdata.UnmarshalCBOR(record.Value)
-	return err == nil && lexicon.ValidateRecord(catalog, value, record.Collection(), 0) == nil
 }
 
 func convertRecord(record *viewstate.Record) app.Record {

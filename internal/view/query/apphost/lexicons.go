@@ -1,0 +1,147 @@
+package apphost
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/bluesky-social/indigo/atproto/atdata"
+	"github.com/bluesky-social/indigo/atproto/lexicon"
+
+	"mumble.social/mumble/app"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// bundledLexicons are the protocol's definitions that records refer to, from github.com/bluesky-social/atproto (MIT or Apache-2.0).
+//
+//go:embed lexicons/*.json
+var bundledLexicons embed.FS
+
+// appLexicons holds an app's lexicons, and the bundled ones that they need.
+// Invariant: every reference that the validation of an indexed record can follow resolves.
+type appLexicons struct {
+	catalog   *lexicon.BaseCatalog
+	documents []string
+	// resolved has the references that have been followed.
+	resolved map[string]bool
+}
+
+func loadLexicons(declared app.App) (*appLexicons, error) {
+	l := &appLexicons{catalog: lexicon.NewBaseCatalog(), resolved: make(map[string]bool)}
+	for index, document := range declared.Lexicons {
+		if err := l.addDocument(document); err != nil {
+			return nil, fmt.Errorf("lexicon %d: %w", index, err)
+		}
+	}
+	for _, index := range declared.Indexes {
+		for _, collection := range l.listValidated(index) {
+			if err := l.resolveReference(collection, collection); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return l, nil
+}
+
+func (l *appLexicons) addDocument(document string) error {
+	var file lexicon.SchemaFile
+	if err := json.Unmarshal([]byte(document), &file); err != nil {
+		return err
+	}
+	l.documents = append(l.documents, document)
+	return l.catalog.AddSchemaFile(file)
+}
+
+// listValidated returns the collections of index that have a lexicon.
+func (l *appLexicons) listValidated(index app.Index) []string {
+	return slices.DeleteFunc(slices.Clone(index.Collections), func(collection string) bool {
+		_, err := l.catalog.Resolve(collection)
+		return err != nil
+	})
+}
+
+// resolveReference checks a reference in the lexicon sourceNSID, and those that its definition has.
+func (l *appLexicons) resolveReference(sourceNSID, reference string) error {
+	nsid, name, _ := strings.Cut(reference, "#")
+	nsid = cmp.Or(nsid, sourceNSID)
+	fullReference := nsid + "#" + cmp.Or(name, "main")
+	if l.resolved[fullReference] {
+		return nil
+	}
+	l.resolved[fullReference] = true
+	schema, err := l.catalog.Resolve(fullReference)
+	if err != nil {
+		if document, readErr := bundledLexicons.ReadFile("lexicons/" + nsid + ".json"); readErr == nil && l.addDocument(string(document)) == nil {
+			schema, err = l.catalog.Resolve(fullReference)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the lexicon %s refers to %s, which is not defined; add its lexicon to Lexicons", sourceNSID, strings.TrimSuffix(fullReference, "#main"))
+	}
+	for _, next := range listReferences(schema.Def) {
+		if err := l.resolveReference(nsid, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listReferences(definition any) (references []string) {
+	switch definition := definition.(type) {
+	case lexicon.SchemaRef:
+		return []string{definition.Ref}
+	case lexicon.SchemaUnion:
+		return definition.Refs
+	case lexicon.SchemaArray:
+		return listReferences(definition.Items.Inner)
+	case lexicon.SchemaRecord:
+		return listReferences(definition.Record)
+	case lexicon.SchemaObject:
+		for _, name := range slices.Sorted(maps.Keys(definition.Properties)) {
+			references = append(references, listReferences(definition.Properties[name].Inner)...)
+		}
+	}
+	return references
+}
+
+// computeDigest identifies the documents, whatever their order and formatting. They decide which records reach an index.
+func (l *appLexicons) computeDigest() string {
+	var canonical []string
+	for _, document := range l.documents {
+		var value any
+		_ = json.Unmarshal([]byte(document), &value) // addDocument has parsed it.
+		encoded, _ := json.Marshal(value)
+		canonical = append(canonical, string(encoded))
+	}
+	slices.Sort(canonical)
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(canonical, ""))))
+}
+
+// newExtractor returns the Extract function of index for the records that are valid. It reports the others in their Memo.
+func (l *appLexicons) newExtractor(index app.Index) func(viewstate.Record, func(string, []byte)) {
+	validated := l.listValidated(index)
+	return func(record viewstate.Record, emit func(string, []byte)) {
+		if slices.Contains(validated, record.Collection()) {
+			if err := l.validateRecord(record); err != nil {
+				if record.Memo != nil {
+					record.Memo.Rejection = err
+				}
+				return
+			}
+		}
+		index.Extract(convertRecord(&record), func(key, value string) { emit(key, []byte(value)) })
+	}
+}
+
+func (l *appLexicons) validateRecord(record viewstate.Record) error {
+	value, err := atdata.UnmarshalCBOR(record.Value)
+	if err != nil {
+		return err
+	}
+	return lexicon.ValidateRecord(l.catalog, value, record.Collection(), 0)
+}
