@@ -42,15 +42,22 @@ const (
 
 const subscribeMethod = "com.atproto.label.subscribeLabels"
 
-// labeler follows one label stream into its table.
+// errStreamSilent ends a subscription that may have delivered the whole history.
+var errStreamSilent = errors.New("the stream is silent")
+
+// labeler follows one label stream into its table. It has one subscription at a time, and repeats each one
+// that is refused, because a labeler may limit their number or rate.
 type labeler struct {
 	*table
 	did      ids.DID
 	node     *daemon.Node
 	logger   *slog.Logger
 	resolver *identity.Resolver
-	// isStarting is true until the first connection of this process has caught up or ended.
+	// isStarting is true until this process has received the labels that it missed, or startTimer has expired.
 	isStarting atomic.Bool
+	startTimer *activetime.Timer
+	openedAt   time.Time
+	isDefault  bool
 	// isFull is true while the stream is stopped at the size limit.
 	isFull    atomic.Bool
 	connected prometheus.Gauge
@@ -60,10 +67,12 @@ type labeler struct {
 	service     identity.Service
 	resolvedAt  time.Time // When the request for service began.
 	resolutions *rate.Limiter
-	// Since silentSince, no subscription has delivered an event after silentCursor.
-	silentSince  time.Time
-	silentCursor int64
-	// isRereading is true from a reset by checkHistory until the stream has caught up.
+	// hasReachedEnd is true once this process has read the stream to its end.
+	hasReachedEnd bool
+	// For silentDuration in all, no subscription has delivered an event after silentCursor.
+	silentDuration time.Duration
+	silentCursor   int64
+	// isRereading is true from a change of the history until the stream has caught up.
 	isRereading bool
 }
 
@@ -72,26 +81,56 @@ func (l *labeler) isComplete() bool { return l.progress.Load().HasCaughtUp }
 
 // run reconnects until ctx is canceled.
 func (l *labeler) run(ctx context.Context) {
+	l.startTimer.Reset(maxStartDelay)
+	defer l.startTimer.Stop()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		start := time.Now()
 		err := l.followStream(ctx)
-		l.isStarting.Store(false)
 		l.connected.Set(0)
+		if errors.Is(err, errStreamSilent) {
+			delay, err = minRetryDelay, l.checkEnd(ctx)
+		}
+		// A node that has never had the labels of an optional labeler does not wait for them.
+		if err != nil && !l.isDefault && !l.isComplete() {
+			l.isStarting.Store(false)
+		}
 		if errors.Is(err, errTableFull) {
 			l.isFull.Store(true)
+			l.isStarting.Store(false)
 		}
-		if ctx.Err() == nil && time.Since(start) < connectionLifetime {
+		if err != nil && ctx.Err() == nil && time.Since(start) < connectionLifetime {
 			l.logger.Warn("label stream failed", "error", err)
 		}
 		if time.Since(start) > maxRetryDelay {
 			delay = minRetryDelay
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep(ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 	}
+}
+
+// sleep returns false if ctx is canceled first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// markCaughtUp records that the table has the labeler's whole history.
+func (l *labeler) markCaughtUp() error {
+	state := l.progress.Load().streamState
+	state.HasCaughtUp = true
+	if err := l.applyLabels(nil, state); err != nil {
+		return err
+	}
+	l.hasReachedEnd, l.isRereading = true, false
+	l.isFull.Store(false)
+	l.isStarting.Store(false)
+	return nil
 }
 
 func (l *labeler) resolveService(ctx context.Context) error {
@@ -117,11 +156,7 @@ func (l *labeler) followStream(ctx context.Context) error {
 	defer reader.Wait()
 	ctx, cancel := context.WithTimeout(ctx, connectionLifetime)
 	defer cancel()
-	historyErr := l.checkHistory(ctx, probeSilence)
-	isHistoryUnknown := errors.Is(historyErr, errProbeSilent)
-	if historyErr != nil && !isHistoryUnknown && !errors.Is(historyErr, errHistoryChanged) {
-		return historyErr
-	}
+	history := l.newHistoryCheck()
 	batches, ended, connectedAt := make(chan [][]byte), make(chan error, 1), l.node.Now().UnixMicro()
 	sendBatch := func(frames [][]byte) error {
 		select {
@@ -131,12 +166,12 @@ func (l *labeler) followStream(ctx context.Context) error {
 		return ctx.Err()
 	}
 	request := stream.Request{
-		URL: l.service.URL, NSID: subscribeMethod, Cursor: &l.progress.Load().Cursor,
+		URL: l.service.URL, NSID: subscribeMethod, Cursor: new(history.cursor),
 		OnConnect: func(*stream.Window) { _ = sendBatch(nil) }, // The next read reports a cancellation.
 	}
 	reader.Go(func() { ended <- stream.Subscribe(ctx, l.node.Network, request, sendBatch) })
 	var silence <-chan struct{} // Nil before the connection, and once it has caught up.
-	stopSilence, hasCaughtUp := context.CancelFunc(func() {}), false
+	stopSilence := context.CancelFunc(func() {})
 	defer func() { stopSilence() }()
 	for keyChecks := time.Tick(maxKeyAge); ; {
 		select {
@@ -144,53 +179,46 @@ func (l *labeler) followStream(ctx context.Context) error {
 			if err := l.checkRefusal(ctx); err != nil {
 				return err
 			}
-			continue
 		case err := <-ended:
 			return err
 		case frames := <-batches:
 			l.connected.Set(1)
-			if isHistoryUnknown && slices.ContainsFunc(frames, isLabelsFrame) {
-				// The labeler has passed the cursor. A refused second connection must not stop the stream.
-				if err := l.checkHistory(ctx, backfillSilence); errors.Is(err, errHistoryChanged) {
-					return err
-				}
-				isHistoryUnknown = false
+			frames, err := l.checkHistory(&history, frames)
+			if err != nil {
+				return err
 			}
 			lastCreatedAt, err := l.applyFrames(ctx, frames)
 			if err != nil {
 				return err
 			}
-			if stopSilence(); !hasCaughtUp && (lastCreatedAt < connectedAt || lastCreatedAt > l.node.Now().Add(maxClockSkew).UnixMicro()) {
+			if lastCreatedAt != 0 && l.isDefault && time.Since(l.openedAt) < maxCatchUpDuration {
+				l.startTimer.Reset(maxStartDelay)
+			}
+			switch stopSilence(); {
+			case l.hasReachedEnd && l.isComplete() && !l.isRereading:
+				silence = nil
+			case lastCreatedAt < connectedAt || lastCreatedAt > l.node.Now().Add(maxClockSkew).UnixMicro():
 				silence, stopSilence = l.startSilenceTimer()
-				continue
+			default:
+				if silence, err = nil, l.markCaughtUp(); err != nil {
+					return err
+				}
 			}
 		case <-silence:
-			stopSilence()
-			if isAtEnd, err := l.checkEnd(ctx); err != nil {
-				return err
-			} else if !isAtEnd {
-				silence, stopSilence = l.startSilenceTimer()
-				continue
-			}
+			return errStreamSilent
 		}
-		if state := l.progress.Load().streamState; !state.HasCaughtUp {
-			state.HasCaughtUp = true
-			if err := l.applyLabels(nil, state); err != nil {
-				return err
-			}
-		}
-		silence, hasCaughtUp, l.isRereading = nil, true, false
-		l.isFull.Store(false)
-		l.isStarting.Store(false)
 	}
 }
 
-func (l *labeler) startSilenceTimer() (elapsed <-chan struct{}, stop context.CancelFunc) {
-	duration := backfillSilence
-	if l.progress.Load().HasCaughtUp {
-		duration = resumeSilence
+func (l *labeler) getSilenceTimeout() time.Duration {
+	if l.isComplete() {
+		return resumeSilence
 	}
-	ctx, stop := activetime.WithTimeout(context.Background(), duration)
+	return backfillSilence
+}
+
+func (l *labeler) startSilenceTimer() (elapsed <-chan struct{}, stop context.CancelFunc) {
+	ctx, stop := activetime.WithTimeout(context.Background(), l.getSilenceTimeout())
 	return ctx.Done(), stop
 }
 
@@ -253,7 +281,7 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 			if body.Get("error").Text() == "FutureCursor" { // The labeler has renumbered its stream, and a replay is harmless.
 				state.Cursor, state.Refusal = 0, refusal{}
 			}
-			return labels, fmt.Errorf("the labeler sent the error %.100q: %.300q", body.Get("error").Text(), body.Get("message").Text())
+			return labels, newStreamError(body)
 		case header.Get("t").Text() == "#labels":
 			labels, state.Cursor = slices.AppendSeq(labels, body.Get("labels").Items()), max(body.Get("seq").Int(), 0)
 			state.LastEvent = computeEventDigest(body)
@@ -264,6 +292,10 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 		}
 	}
 	return labels, nil
+}
+
+func newStreamError(body dagcbor.Value) error {
+	return fmt.Errorf("the labeler sent the error %.100q: %.300q", body.Get("error").Text(), body.Get("message").Text())
 }
 
 // verifyLabels returns the labels that the first or the last of keys signed, and the other well-formed ones.

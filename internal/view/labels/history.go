@@ -2,10 +2,8 @@ package labels
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,7 +15,7 @@ import (
 
 var (
 	errHistoryChanged = errors.New("the labeler no longer has the event at the stored cursor, so its stream is read again from the start")
-	errProbeFinished  = errors.New("the probe found no change of the history")
+	errEventTrimmed   = errors.New("the labeler has trimmed the event at the stored cursor, so the next subscription starts after it")
 )
 
 // eventDigest identifies an event by its last label. It is zero for an event without labels.
@@ -38,39 +36,52 @@ func hashLabel(encoded dagcbor.Value) uint64 {
 	return xxhash.Sum64(slices.Concat(encoded.Get("uri"), encoded.Get("val"), encoded.Get("cts")))
 }
 
-func isLabelsFrame(frame []byte) bool {
-	reader := dagcbor.NewReader(frame)
-	return reader.ReadValue().Get("t").Text() == "#labels"
+// historyCheck is the state of a subscription that starts one event before the stored cursor, to compare that event.
+type historyCheck struct {
+	cursor    int64 // Of the subscription.
+	isPending bool
 }
 
-// checkHistory requests the event at the stored cursor again. If the labeler sends another, it resets the cursor and
-// returns errHistoryChanged. It returns errProbeSilent if no event arrives within timeout.
-func (l *labeler) checkHistory(ctx context.Context, timeout time.Duration) error {
+func (l *labeler) newHistoryCheck() historyCheck {
 	state := l.progress.Load().streamState
 	if state.Cursor == 0 || state.LastEvent.Seq != state.Cursor || l.isRereading {
-		return nil
+		return historyCheck{cursor: state.Cursor}
 	}
-	err := l.probeStream(ctx, state.Cursor-1, timeout, func(header, body dagcbor.Value) error {
-		if header.Get("op").Int() == -1 || body.Get("name").Text() == "OutdatedCursor" {
-			return errProbeFinished // The subscription at the cursor handles these.
+	return historyCheck{cursor: state.Cursor - 1, isPending: true}
+}
+
+// checkHistory returns the frames after the stored cursor. If the labeler has another event there, it resets the cursor and fails.
+func (l *labeler) checkHistory(check *historyCheck, frames [][]byte) ([][]byte, error) {
+	state := l.progress.Load().streamState
+	for ; check.isPending && len(frames) > 0; frames = frames[1:] {
+		reader := dagcbor.NewReader(frames[0])
+		header, body := reader.ReadValue(), reader.ReadValue()
+		switch isEvent := header.Get("t").Text() == "#labels"; {
+		case body.Get("name").Text() == "OutdatedCursor":
+			state.LastEvent = eventDigest{}
+			return nil, cmp.Or(l.applyLabels(nil, state), errEventTrimmed)
+		case isEvent && body.Get("seq").Int() >= state.Cursor && hasLabel(body, state.LastEvent.LabelHash):
+			check.isPending = false
+		case isEvent && body.Get("seq").Int() >= state.Cursor, body.Get("error").Text() == "FutureCursor":
+			return nil, cmp.Or(l.restartStream(), errHistoryChanged)
+		case header.Get("op").Int() == -1:
+			return frames, nil
 		}
-		if header.Get("t").Text() != "#labels" || body.Get("seq").Int() < state.Cursor {
-			return nil
-		}
-		for encoded := range body.Get("labels").Items() {
-			if hashLabel(encoded) == state.LastEvent.LabelHash {
-				return errProbeFinished
-			}
-		}
-		return errHistoryChanged
-	})
-	switch {
-	case errors.Is(err, errProbeFinished):
-		return nil
-	case errors.Is(err, errHistoryChanged), errors.Is(err, errFutureCursor):
-		l.logger.Warn("label stream has changed, and is read again from the start", "cursor", state.Cursor)
-		l.isRereading = true
-		return cmp.Or(l.applyLabels(nil, streamState{HasCaughtUp: state.HasCaughtUp}), errHistoryChanged)
 	}
-	return err
+	return frames, nil
+}
+
+func hasLabel(event dagcbor.Value, hash uint64) bool {
+	for encoded := range event.Get("labels").Items() {
+		if hashLabel(encoded) == hash {
+			return true
+		}
+	}
+	return false
+}
+
+// restartStream moves the cursor to the start, and keeps the labels.
+func (l *labeler) restartStream() error {
+	l.isRereading = true
+	return l.applyLabels(nil, streamState{HasCaughtUp: l.isComplete()})
 }

@@ -61,6 +61,14 @@ func (l label) computeDigest() [sha256.Size]byte { return sha256.Sum256(l.encode
 
 func (l label) getURI() string { return l.Get("uri").Text() }
 
+// getVersion returns the CID to which the label is limited, or "". An account has no versions, and a negation ends the label of each.
+func (l label) getVersion() string {
+	if l.Get("neg").Bool() || !strings.HasPrefix(l.getURI(), "at://") {
+		return ""
+	}
+	return l.Get("cid").Text()
+}
+
 // getTime returns a timestamp of a parsed label in Unix microseconds. An absent one is later than any other.
 func (l label) getTime(name string) int64 {
 	if !l.Get(name).Exists() {
@@ -92,11 +100,19 @@ type renderedLabel struct {
 	json       []byte // Without the signature.
 	expiresAt  int64  // Unix microseconds.
 	isTakedown bool
+	// version is defined if the label applies only while the record at uri has that CID.
+	version cid.CID
+	uri     string
 	// isOfProfile distinguishes the labels of an account's profile record from those of the account.
 	isOfProfile bool
 }
 
 func (l label) render() renderedLabel {
 	json, _ := dagcbor.AppendJSON(nil, l.encodeUnsigned()) // The kinds in fieldKinds have a JSON form.
-	return renderedLabel{json: json, expiresAt: l.getTime("exp"), isTakedown: l.isTakedown()}
+	rendered := renderedLabel{json: json, expiresAt: l.getTime("exp"), isTakedown: l.isTakedown()}
+	if version := l.getVersion(); version != "" {
+		rendered.uri = l.getURI()
+		rendered.version, _ = cid.Parse(version) // parseLabel has checked it.
+	}
+	return rendered
 }

@@ -3,8 +3,6 @@ package labels
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -18,65 +16,65 @@ const (
 	// emptyTailTimeout is how long new subscriptions must deliver nothing before the sequence numbers that the
 	// labeler has issued after the cursor are taken to have no events, as after the removal of an expired label.
 	emptyTailTimeout = time.Minute
+	// maxProbeRetryDelay ends the attempts of a probe that is refused.
+	maxProbeRetryDelay = 4 * time.Second
 	// maxCursor is the largest integer of the data model.
 	maxCursor = 1<<53 - 1
 )
 
+// The answers to a probe.
 var (
-	errFutureCursor = errors.New("the cursor is beyond the end of the stream")
-	errProbeSilent  = errors.New("the labeler did not answer the cursor")
+	errFutureCursor    = errors.New("the cursor is beyond the end of the stream")
+	errStreamContinues = errors.New("the stream has an event after the cursor")
+	errProbeSilent     = errors.New("the labeler did not answer the cursor")
 )
 
-// checkEnd tells a silent stream that has delivered its history from one that has stalled. A labeler
+// checkEnd follows errStreamSilent, and calls markCaughtUp unless the stream may have stalled. A labeler
 // must refuse a cursor beyond its last event. Silence is the only evidence for one that refuses no cursor.
-// An error means that a new connection gets further than the silent one.
-func (l *labeler) checkEnd(ctx context.Context) (isAtEnd bool, err error) {
-	cursor := l.progress.Load().Cursor
-	var maxErr error
-	var probes sync.WaitGroup
-	probes.Go(func() { maxErr = l.probeCursor(ctx, maxCursor) })
-	nextErr := l.probeCursor(ctx, cursor+1)
-	probes.Wait()
-	if errors.Is(nextErr, errFutureCursor) || errors.Is(nextErr, errProbeSilent) && errors.Is(maxErr, errProbeSilent) {
-		return true, nil
+func (l *labeler) checkEnd(ctx context.Context) error {
+	cursor, start := l.progress.Load().Cursor, time.Now()
+	if l.silentCursor != cursor {
+		l.silentCursor, l.silentDuration = cursor, 0
 	}
-	if currentErr := l.probeCursor(ctx, cursor); !errors.Is(currentErr, errProbeSilent) {
-		l.silentSince = time.Time{}
-		return false, currentErr
+	answer := l.probeCursor(ctx, cursor+1)
+	isAtEnd := errors.Is(answer, errFutureCursor) || errors.Is(answer, errProbeSilent) && errors.Is(l.probeCursor(ctx, maxCursor), errProbeSilent)
+	if l.silentDuration += l.getSilenceTimeout() + time.Since(start); errors.Is(answer, errStreamContinues) || ctx.Err() != nil {
+		l.silentDuration = 0
 	}
-	if l.silentSince.IsZero() || l.silentCursor != cursor {
-		l.silentSince, l.silentCursor = time.Now(), cursor
+	if isAtEnd || l.silentDuration >= emptyTailTimeout {
+		return l.markCaughtUp()
 	}
-	return errors.Is(nextErr, errProbeSilent) && time.Since(l.silentSince) >= emptyTailTimeout, nil
+	return nil
 }
 
-// probeCursor returns errFutureCursor or errProbeSilent, or any other error if the labeler has sent
-// another frame or is unreachable.
+// probeCursor returns one of the answers to a probe, or else why the labeler has refused every attempt.
 func (l *labeler) probeCursor(ctx context.Context, cursor int64) error {
-	return l.probeStream(ctx, cursor, probeSilence, func(header, _ dagcbor.Value) error {
-		if header.Get("t").Text() != "#info" {
-			return fmt.Errorf("the stream continues after cursor=%d", cursor)
+	for delay := minRetryDelay; ; delay *= 2 {
+		err := l.subscribeOnce(ctx, cursor)
+		isAnswer := errors.Is(err, errFutureCursor) || errors.Is(err, errStreamContinues) || errors.Is(err, errProbeSilent)
+		if isAnswer || delay > maxProbeRetryDelay || !sleep(ctx, delay) {
+			return err
 		}
-		return nil
-	})
+	}
 }
 
-// probeStream visits the frames after cursor until visit fails. It returns errProbeSilent at timeout after the connection, and never nil.
-func (l *labeler) probeStream(ctx context.Context, cursor int64, timeout time.Duration, visit func(header, body dagcbor.Value) error) error {
+// subscribeOnce is one attempt of probeCursor.
+func (l *labeler) subscribeOnce(ctx context.Context, cursor int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := activetime.NewTimer(func() { cancel(errProbeSilent) })
 	defer timer.Stop()
-	request := stream.Request{URL: l.service.URL, NSID: subscribeMethod, Cursor: &cursor, OnConnect: func(*stream.Window) { timer.Reset(timeout) }}
+	request := stream.Request{URL: l.service.URL, NSID: subscribeMethod, Cursor: &cursor, OnConnect: func(*stream.Window) { timer.Reset(probeSilence) }}
 	return stream.Subscribe(ctx, l.node.Network, request, func(frames [][]byte) error {
 		for _, frame := range frames {
 			reader := dagcbor.NewReader(frame)
-			header, body := reader.ReadValue(), reader.ReadValue()
-			if body.Get("error").Text() == "FutureCursor" {
+			switch header, body := reader.ReadValue(), reader.ReadValue(); {
+			case body.Get("error").Text() == "FutureCursor":
 				return errFutureCursor
-			}
-			if err := visit(header, body); err != nil {
-				return err
+			case header.Get("op").Int() == -1:
+				return newStreamError(body)
+			case header.Get("t").Text() != "#info":
+				return errStreamContinues
 			}
 		}
 		return nil

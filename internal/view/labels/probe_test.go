@@ -25,8 +25,10 @@ func TestSequenceNumbersWithoutEventsDelayTheEndOfAStreamOnlyForATime(t *testing
 	if err := follower.resolveService(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	follower.silentSince = time.Now().Add(-emptyTailTimeout)
-	if isAtEnd, err := follower.checkEnd(t.Context()); !isAtEnd || err != nil {
-		t.Errorf("isAtEnd=%t, error = %v; expected the end after emptyTailTimeout", isAtEnd, err)
+	for _, follower.silentDuration = range []time.Duration{0, emptyTailTimeout} {
+		expected := follower.silentDuration > 0
+		if err := follower.checkEnd(t.Context()); follower.isComplete() != expected || err != nil {
+			t.Errorf("isComplete=%t, error = %v; expected the end only after emptyTailTimeout", follower.isComplete(), err)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -29,9 +30,17 @@ type subjectKey struct {
 	subject string
 }
 
+// VersionSource knows the current versions of records.
+type VersionSource interface {
+	// HasOtherVersion reports whether the record at uri is known to exist with another CID than version.
+	HasOtherVersion(uri string, version cid.CID) bool
+}
+
 // Selection gives one request the labels of the labelers that it accepts. Like the query cache, it does no
 // I/O during an assembly: it records a miss, and the assembly is repeated after LoadMisses. A nil Selection has no labels.
 type Selection struct {
+	// Versions must be set for each assembly.
+	Versions      VersionSource
 	choices       []choice
 	contentHeader string
 	now           int64 // Unix microseconds.
@@ -52,6 +61,8 @@ func (s *Set) Select(header http.Header) (*Selection, error) {
 	var elements []string
 	for _, chosen := range choices {
 		switch {
+		case chosen.redacts && chosen.isStarting.Load():
+			return nil, xrpc.Unavailable("this node has just started, and is fetching the takedowns of the labeler %s", chosen.did)
 		case !chosen.isComplete():
 		case chosen.redacts:
 			elements = append(elements, string(chosen.did)+";redact")
@@ -94,7 +105,7 @@ func (s *Set) parseHeader(values []string) (choices []choice, err error) {
 // although the labels that have arrived apply.
 func (s *Selection) ContentHeader() string { return s.contentHeader }
 
-// listLabels yields the unexpired labels of a DID or a record URI, and whether the request asks for their redaction.
+// listLabels yields the unexpired labels of a DID or of the current version of a record, and whether the request asks for their redaction.
 func (s *Selection) listLabels(subject string) iter.Seq2[*renderedLabel, bool] {
 	return func(yield func(*renderedLabel, bool) bool) {
 		hash := xxhash.Sum64String(subject)
@@ -104,7 +115,11 @@ func (s *Selection) listLabels(subject string) iter.Seq2[*renderedLabel, bool] {
 			}
 			labels := s.findLabels(subjectKey{chosen.labeler, subject})
 			for index := range labels {
-				if label := &labels[index]; s.now < label.expiresAt && !yield(label, chosen.redacts && label.isTakedown) {
+				label := &labels[index]
+				if s.now >= label.expiresAt || label.version.Defined() && s.Versions.HasOtherVersion(label.uri, label.version) {
+					continue
+				}
+				if !yield(label, chosen.redacts && label.isTakedown) {
 					return
 				}
 			}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/identity"
@@ -28,8 +29,10 @@ import (
 const (
 	// DefaultMaxBytes holds about ten million labels.
 	DefaultMaxBytes = 4 << 30
-	// maxStartDelay bounds how long a node that has the history of its default labelers stays unready.
-	maxStartDelay = 30 * time.Second
+	// maxStartDelay bounds how long a starting node waits for a labeler. Each label of a default one starts
+	// that time again, within maxCatchUpDuration of the start.
+	maxStartDelay      = 20 * time.Second
+	maxCatchUpDuration = 5 * time.Minute
 )
 
 // Config names the labelers to follow.
@@ -47,12 +50,11 @@ type Set struct {
 	labelers []*labeler // Sorted by DID.
 	defaults []choice
 	now      func() time.Time
-	openedAt time.Time
 }
 
 // Open opens a store under node.DataDir for each labeler.
 func Open(node *daemon.Node, resolver *identity.Resolver, config Config) (*Set, error) {
-	s := &Set{now: node.Now, openedAt: time.Now()}
+	s := &Set{now: node.Now}
 	dids := slices.Concat(config.Labelers, config.DefaultLabelers)
 	slices.Sort(dids)
 	for _, did := range slices.Compact(dids) {
@@ -63,11 +65,12 @@ func Open(node *daemon.Node, resolver *identity.Resolver, config Config) (*Set, 
 		}
 		l := &labeler{
 			table: table, did: did, node: node, logger: node.Logger.With("labeler", did),
-			resolver: resolver, resolutions: rate.NewLimiter(rate.Every(minResolveInterval), 1),
+			resolver: resolver, resolutions: rate.NewLimiter(rate.Every(minResolveInterval), 1), openedAt: time.Now(), isDefault: slices.Contains(config.DefaultLabelers, did),
 		}
+		l.startTimer = activetime.NewTimer(func() { l.isStarting.Store(false) })
 		l.isStarting.Store(true)
 		l.registerMetrics()
-		if s.labelers = append(s.labelers, l); slices.Contains(config.DefaultLabelers, did) {
+		if s.labelers = append(s.labelers, l); l.isDefault {
 			s.defaults = append(s.defaults, choice{labeler: l, redacts: true})
 		}
 	}
@@ -117,7 +120,7 @@ func (s *Set) Ready() error {
 		}
 	}
 	for _, l := range s.labelers {
-		if l.isStarting.Load() && time.Since(s.openedAt) < maxStartDelay {
+		if l.isStarting.Load() {
 			return fmt.Errorf("the labels of %s are being fetched", l.did)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// labelPrefix starts the key of a label. Its URI, a NUL and its value follow.
+	// labelPrefix starts the key of a label. Its URI, a NUL and its value follow, and then a NUL and its version, if it has one.
 	labelPrefix = "l"
 	progressKey = "p"
 
@@ -55,7 +56,7 @@ type streamState struct {
 	LastEvent eventDigest `json:",omitzero"`
 }
 
-// table holds the latest label of one labeler for each URI and value. It keeps negations and expired
+// table holds the latest label of one labeler for each URI, value and version. It keeps negations and expired
 // labels, so that a replay cannot restore what they ended. One goroutine writes, and any may read.
 type table struct {
 	db       *pebble.DB
@@ -79,7 +80,7 @@ func openTable(options store.Options, maxBytes int64) (*table, error) {
 		Weigher: func(subject string, labels []renderedLabel) uint32 {
 			byteCount := cacheEntryBytes + len(subject)
 			for _, label := range labels {
-				byteCount += cacheEntryBytes + cap(label.json)
+				byteCount += cacheEntryBytes + cap(label.json) + len(label.uri)
 			}
 			return uint32(byteCount)
 		},
@@ -125,26 +126,13 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 	defer batch.Close()
 	next.streamState = state
 	for _, received := range labels {
-		key := formatKey(received.getURI(), received.Get("val").Text())
-		stored, isFound, err := store.Get(batch, key)
-		if err != nil {
-			return err
-		}
-		addedRowCount, addedBytes := int64(0), int64(len(received.Value)-len(stored))
-		if !isFound {
-			addedRowCount, addedBytes = 1, addedBytes+int64(len(key))
-		} else if received.getTime("cts") < (label{stored}).getTime("cts") {
-			continue
-		}
-		if next.ByteCount+addedBytes > t.maxBytes {
+		if err := t.putLabel(batch, received, &next); errors.Is(err, errTableFull) {
 			next.streamState, limitErr = streamState{Cursor: previous.Cursor, Refusal: previous.Refusal}, errTableFull
 			break
-		}
-		next.RowCount, next.ByteCount = next.RowCount+addedRowCount, next.ByteCount+addedBytes
-		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
-		if err := batch.Set(key, received.Value, nil); err != nil {
+		} else if err != nil {
 			return err
 		}
+		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
 	}
 	encoded, _ := json.Marshal(next) // It has only integers, booleans and a string.
 	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.Sync)); err != nil {
@@ -159,6 +147,47 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 		return errors.Join(limitErr, t.buildFilter())
 	}
 	return limitErr
+}
+
+// putLabel stores received unless a later label supersedes it, deletes the rows that it supersedes, and updates the sizes in next.
+// A label for one version supersedes only another for that version.
+func (t *table) putLabel(batch *pebble.Batch, received label, next *progress) error {
+	valueKey := formatKey(received.getURI(), received.Get("val").Text())
+	key, version := valueKey, received.getVersion()
+	if version != "" {
+		key = slices.Concat(valueKey, []byte("\x00"+version))
+	}
+	addedRowCount, addedBytes, isSuperseded := int64(1), int64(len(key)+len(received.Value)), false
+	var deletedKeys [][]byte
+	err := store.Scan(batch, getVersionBounds(valueKey), func(storedKey, value []byte) error {
+		storedVersion := (label{value}).getVersion()
+		isLater := (label{value}).getTime("cts") > received.getTime("cts")
+		// Earlier releases stored a label for one version at valueKey.
+		hasSameKey := bytes.Equal(storedKey, key)
+		if isLater {
+			isSuperseded = isSuperseded || hasSameKey || storedVersion == "" || storedVersion == version
+		} else if version == "" || storedVersion == version {
+			deletedKeys = append(deletedKeys, bytes.Clone(storedKey))
+			addedRowCount, addedBytes = addedRowCount-1, addedBytes-int64(len(storedKey)+len(value))
+		}
+		return nil
+	})
+	if err != nil || isSuperseded {
+		return err
+	}
+	if next.ByteCount+addedBytes > t.maxBytes {
+		return errTableFull
+	}
+	next.RowCount, next.ByteCount = next.RowCount+addedRowCount, next.ByteCount+addedBytes
+	for _, deletedKey := range deletedKeys {
+		err = errors.Join(err, batch.Delete(deletedKey, nil))
+	}
+	return errors.Join(err, batch.Set(key, received.Value, nil))
+}
+
+// getVersionBounds selects the row at valueKey, and those of the same value for single versions.
+func getVersionBounds(valueKey []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: valueKey, UpperBound: slices.Concat(valueKey, []byte{1})}
 }
 
 // loadSubject reads and caches the labels of a DID or a record URI that are active at now.
@@ -178,7 +207,7 @@ func (t *table) loadSubject(subject string, now int64) (labels []renderedLabel, 
 			}
 		}
 		for _, value := range takedownValues {
-			if _, err := store.View(t.db, formatKey(uri, value), func(stored []byte) error { addLabel(label{stored}); return nil }); err != nil {
+			if err := store.Scan(t.db, getVersionBounds(formatKey(uri, value)), func(_, stored []byte) error { addLabel(label{stored}); return nil }); err != nil {
 				return nil, err
 			}
 		}

@@ -216,7 +216,8 @@ func (x *exchange) FinishWait(ctx context.Context) error { return x.beginLaterTu
 func (x *exchange) Assemble(reader *cache.Reader) error {
 	x.acquireBody(reader.IsLong())
 	x.call.Reset(reader, x.request.params)
-	x.call.Labels, x.viewerRev, x.identityAge = x.labels, 0, reader.IdentityAge()
+	x.call.SetLabels(x.labels)
+	x.viewerRev, x.identityAge = 0, reader.IdentityAge()
 	isAllMet := x.checkMinRevs(reader)
 	if x.token != nil {
 		if err := x.applyViewer(reader); err != nil {

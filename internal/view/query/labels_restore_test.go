@@ -31,9 +31,10 @@ func TestRestoredLabelerThatPassesTheCursorIsReadAgain(t *testing.T) {
 			labeler.ResetStream()
 			if name == "no FutureCursor" {
 				labeler.WaitForFutureCursors()
+				subscriptionCount := len(labeler.ListCursors())
 				labeler.SetDown(false)
 				daemontest.WaitUntil(t, "the node has resumed", func() error {
-					if cursors := labeler.ListCursors(); !slices.Contains(cursors, 3) {
+					if cursors := labeler.ListCursors(); !slices.Contains(cursors[subscriptionCount:], 2) {
 						return fmt.Errorf("cursors are %v", cursors)
 					}
 					return nil

@@ -203,7 +203,7 @@ func TestLabelsFollowTheStreamThroughFaults(t *testing.T) {
 
 	labeler.SetDown(false) // It closes the subscription.
 	daemontest.WaitUntil(t, "the node has connected again", func() error {
-		if cursors := slices.Compact(labeler.ListCursors()); len(cursors) < 4 {
+		if cursors := slices.Compact(labeler.ListCursors()); len(cursors) < 3 {
 			return fmt.Errorf("cursors are %v", cursors)
 		}
 		return nil
@@ -213,7 +213,7 @@ func TestLabelsFollowTheStreamThroughFaults(t *testing.T) {
 	labeler.Publish(labeler.SignLabel(post, "d"))
 	labeler.SetDown(false)
 	waitForLabels(client, post, "a", "b", "c", "d", "expiring")
-	expectEqual(t, "cursors", slices.Compact(labeler.ListCursors()), []int{0, 10, 11, 12, 0}) // A probe at cursor-1 precedes each resumption.
+	expectEqual(t, "cursors", slices.Compact(labeler.ListCursors()), []int{0, 10, 11, 0}) // Each resumption repeats the event at the stored cursor.
 
 	labeler.Publish(labeler.SignLabel(post, "expiring", formatExpiry(2*time.Second)))
 	waitForLabels(client, post, "a", "b", "c", "d")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -43,6 +44,10 @@ type Labeler struct {
 	acceptsFutureCursors bool
 	// connectionCursors is nil before WaitForFutureCursors.
 	connectionCursors map[net.Conn]int
+	// These describe LimitSubscriptions.
+	minInterval             time.Duration
+	maxOpenCount, openCount int
+	lastAcceptedAt          time.Time
 }
 
 // Start returns a labeler without labels.
@@ -67,7 +72,11 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			"verificationMethod": []object{{"id": l.DID + "#atproto_label", "type": "Multikey", "publicKeyMultibase": cmp.Or(l.formerKey, l.key.Public().Multibase())}},
 			"service":            []object{{"id": "#atproto_labeler", "type": "AtprotoLabeler", "serviceEndpoint": l.server.URL}},
 		})
+	} else if time.Since(l.lastAcceptedAt) < l.minInterval || l.maxOpenCount > 0 && l.openCount >= l.maxOpenCount {
+		w.WriteHeader(http.StatusTooManyRequests)
 	} else if connection, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
+		l.lastAcceptedAt, l.openCount = time.Now(), l.openCount+1
+		go l.countClosure(connection)
 		cursor, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
 		if l.connectionCursors != nil && cursor > len(l.frames) {
 			l.connections, l.cursors, l.connectionCursors[connection] = append(l.connections, connection), append(l.cursors, cursor), cursor
@@ -92,6 +101,21 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			_ = wsutil.WriteServerBinary(connection, frame) // The subscriber may have left.
 		}
 	}
+}
+
+// countClosure returns when either side has closed connection.
+func (l *Labeler) countClosure(connection net.Conn) {
+	_, _ = io.Copy(io.Discard, connection) // Any result means that it is closed.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.openCount--
+}
+
+// LimitSubscriptions refuses a subscription within minInterval of the last accepted one, or while maxOpenCount are open. Zero is no limit.
+func (l *Labeler) LimitSubscriptions(minInterval time.Duration, maxOpenCount int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.minInterval, l.maxOpenCount = minInterval, maxOpenCount
 }
 
 func (l *Labeler) encode(values ...object) (encoded []byte) {

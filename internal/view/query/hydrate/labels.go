@@ -4,11 +4,26 @@ import (
 	"bytes"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/render"
 	"mumble.social/mumble/internal/view/viewstate"
 )
+
+// SetLabels makes the views include the labels of selection, which may be nil.
+func (b *Builder) SetLabels(selection *labels.Selection) {
+	if b.Labels = selection; selection != nil {
+		selection.Versions = b
+	}
+}
+
+// HasOtherVersion implements labels.VersionSource.
+func (b *Builder) HasOtherVersion(uri string, version cid.CID) bool {
+	record := b.Reader.Record(uri)
+	return record != nil && record.Found && record.CID != version
+}
 
 // IsShown reports whether an account is visible, and not redacted by a labeler of the request.
 // If the account IsUnknown, it marks the response as incomplete.
