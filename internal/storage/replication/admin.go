@@ -238,6 +238,12 @@ func (g *Group) changeMembership(ctx context.Context, changeType raftpb.ConfChan
 	if err != nil {
 		return err
 	}
+	// The record must follow the membership, or a former sole voter could restore itself beside the group.
+	if g.archiver.service.Load().IsRegistered {
+		if _, err := (archiveSource{g}).SyncRecord(ctx); err != nil {
+			return ErrArchiveUnavailable
+		}
+	}
 	g.membershipMutex.Lock()
 	defer g.membershipMutex.Unlock()
 	for ctx.Err() == nil {
@@ -249,7 +255,10 @@ func (g *Group) changeMembership(ctx context.Context, changeType raftpb.ConfChan
 		if isDone, err := check(members, index); err != nil {
 			return err
 		} else if isDone {
-			return g.persistCommitIndex(ctx)
+			if err := g.persistCommitIndex(ctx); err != nil {
+				return err
+			}
+			return g.WaitUntilArchived(ctx)
 		}
 		proposal := g.enqueueProposal(&Proposal{entryType: raftpb.EntryConfChange, command: command})
 		if _, err := proposal.Wait(context.WithoutCancel(ctx)); err != nil {

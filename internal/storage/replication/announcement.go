@@ -24,6 +24,8 @@ type announcement struct {
 	Members         []Member `json:"members,omitempty"`
 	MembershipIndex uint64   `json:"membershipIndex,omitempty"`
 	WallClockMs     int64    `json:"wallClockMs,omitempty"`
+	HasArchive      bool     `json:"hasArchive,omitempty"`
+	ArchivedIndex   uint64   `json:"archivedIndex,omitempty"`
 	IsDiskFull      bool     `json:"diskFull,omitempty"`
 
 	receivedAt time.Time
@@ -37,6 +39,7 @@ func (g *Group) buildAnnouncement() announcement {
 		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
 	built.IsDiskFull = g.isDiskFull.Load()
+	built.HasArchive, built.ArchivedIndex = g.archiver.log != nil, g.archiver.progress.GetArchivedIndex()
 	if g.isQuiescent.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term
 	}
@@ -68,6 +71,9 @@ func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
 	g.announcements[deriveMemberID(senderURL)] = received
 	if deriveMemberID(senderURL) == g.status.Lead || g.status.Lead == raft.None {
 		g.replicatedIndex = received.ReplicatedIndex
+	}
+	if deriveMemberID(senderURL) == g.status.Lead && received.ArchivedIndex > g.archiver.progress.GetArchivedIndex() {
+		g.archiver.progress.SetArchivedIndex(received.ArchivedIndex)
 	}
 	g.mergeRollbacks(received.Rollbacks)
 	if _, isMember := g.membership.findMember(deriveMemberID(senderURL)); isMember {

@@ -30,6 +30,8 @@ type applyTask struct {
 type appliedBatch struct {
 	state      storedState
 	entryCount int
+	// released and canceled are the proposals of ProposeArchived that it has decided. Each may be nil.
+	released, canceled []*Proposal
 }
 
 // applyTasks applies the committed entries of tasks, and then any snapshot, which is valid in either order.
@@ -131,6 +133,7 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 		startedAt := time.Now()
 		batch, err := g.applyBatch(state, entries, proposals)
 		if err != nil {
+			g.proposals.resolve(append(batch.released, batch.canceled...), ErrOutcomeUnknown)
 			return err
 		}
 		duration := time.Since(startedAt)
@@ -157,18 +160,24 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		case err != nil || entry.GetType() == raftpb.EntryConfChange:
 		case entry.GetType() == entryMigration:
 			err = g.applyMigration(tx, entry.GetData())
+		case entry.GetType() == entryService:
+			tx.AdvanceSeq(result.state.Membership.Service.FirstSeq)
+		case entry.GetType() == entryPrepare:
+			err, proposals[result.entryCount] = g.applyPrepare(tx, entry, proposals[result.entryCount]), nil
+		case entry.GetType() == entryRelease || entry.GetType() == entryCancel:
+			err = g.applyDecision(tx, entry, &result)
 		case len(entry.GetData()) > 0: // A new leader appends an empty entry.
 			err = g.applyCommand(tx, entry.GetData(), proposals[result.entryCount])
 		}
 		if err != nil {
-			return appliedBatch{}, fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
+			return result, fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
 		}
 		tx.position.Index, tx.position.Term = entry.GetIndex(), entry.GetTerm()
 		result.entryCount++
 	}
 	result.state.Position = tx.position
 	if err := tx.commit(); err != nil {
-		return appliedBatch{}, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
+		return result, fmt.Errorf("commit log entries up to %d: %w", tx.position.Index, err)
 	}
 	return result, nil
 }
@@ -199,15 +208,17 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 		g.eventSignal.notify()
 	}
 	g.metrics.appliedEntries.Add(float64(batch.entryCount))
-	var cachedBytes int64
-	if len(batch.state.Membership.Members) > 1 {
-		cachedBytes = followerCacheBytes
+	g.evictLogCache(batch.state)
+	if g.isArchived() && g.IsLeader() {
+		g.archiver.progress.NoteApplied(batch.state.Position.Index, g.node.Now())
+		defer g.archiver.progress.RequestUpload()
 	}
-	g.log.EvictCache(batch.state.Position.Index, cachedBytes)
 
 	g.updateRaft(func() {
 		g.setAppliedState(batch.state)
 		g.reconfigureRaft(entries)
 	})
 	g.proposals.resolve(proposals, nil)
+	g.proposals.resolve(batch.released, nil)
+	g.proposals.resolve(batch.canceled, ErrArchiveUnavailable)
 }

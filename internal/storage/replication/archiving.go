@@ -2,51 +2,279 @@ package replication
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync/atomic"
+	"time"
 
-	"mumble.social/mumble/internal/platform/durable"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
+	"mumble.social/mumble/internal/storage/replication/startup"
 )
 
-// Restoration describes the restore that began the present incarnation.
-type Restoration struct {
-	// IsFromArchive means that the state has every command of ProposeArchived up to the point of the restore, and that
-	// sequence numbers continue above all that were issued. It is false after a restore from a backup file alone.
-	IsFromArchive bool `json:"fromArchive,omitempty"`
-	// IsPointInTime means that the operator chose a point before the archive's end.
-	IsPointInTime bool `json:"pointInTime,omitempty"`
+// These are multiples of logarchive.Options.PollInterval.
+const (
+	// archiveWaitPolls is how long a request waits for the archive.
+	archiveWaitPolls = 5
+	// archiveGracePolls is how long a start or a shutdown that can do without the archive waits for it.
+	archiveGracePolls = 2
+)
+
+// archiver is a member's link to the log archive. Every Group has one; log is nil without an archive.
+type archiver struct {
+	log      *logarchive.Log
+	progress *logarchive.Progress
+	service  atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
+	prepared preparedQueue
+	run      runState
+	uploader *logarchive.Uploader // Of the last leadership.
+	// recordFailure is set while the last request for the record has failed.
+	recordFailure atomic.Pointer[recordFailure]
+
+	// Protected by Group.mutex.
+	serviceIndex   uint64 // The log index that service reflects.
+	announcedIndex uint64
+	isRecoveryDue  bool // The driver must stop Raft, and decide again how to start.
 }
 
-// ProposeArchived is Propose for a command that is applied, on any member, only once the archive has it. Later commands
-// of Propose can be applied before it. While the archive is unreachable, it fails with ErrArchiveUnavailable.
-// It is Propose for a service without an archive, and during the upgrade that precedes a service's first snapshot.
-func (g *Group) ProposeArchived(command []byte, local any) *Proposal {
-	return g.Propose(command, local)
+type recordFailure struct {
+	err   error
+	since time.Time
 }
+
+func (g *Group) openArchiver() {
+	g.archiver = &archiver{progress: logarchive.NewProgress(), run: runState{id: rand.Text()}}
+	g.archiver.service.Store(new(serviceState))
+	if g.config.ArchivesLog && g.node.Archive != nil {
+		g.archiver.log = logarchive.New(g.node.Archive.OpenService(g.node.Role, g.node.PublicURL, ""), g.config.Archive, g.node.Now)
+	}
+}
+
+// Archive returns the service's part of the archive, or nil unless it has one and Config.ArchivesLog is set.
+// The names under "log/" and "snapshots/" belong to the group.
+func (g *Group) Archive() *archive.Archive {
+	if g.archiver.log == nil {
+		return nil
+	}
+	return g.archiver.log.Archive()
+}
+
+// ArchiveRetention returns how far back a restore can go, and so how long an object that the state referred to must stay.
+func (g *Group) ArchiveRetention() time.Duration { return g.config.Archive.Retention }
 
 // WaitUntilArchived returns once the archive has every command that this member had applied before the call, or at once
-// for a service without an archive. It returns ErrNotArchived after a few seconds.
-func (g *Group) WaitUntilArchived(context.Context) error {
+// for a service that has not begun to register in one. It returns ErrNotArchived after a few seconds.
+func (g *Group) WaitUntilArchived(ctx context.Context) error {
+	if !g.isArchived() {
+		return nil
+	}
+	g.mutex.Lock()
+	index := g.applied.Index
+	g.mutex.Unlock()
+	if g.waitForArchive(ctx, index, 0) != nil {
+		return ErrNotArchived
+	}
 	return nil
 }
 
-// Incarnation returns a number that each restore of the service raises. It is zero until the service has been
-// registered in an archive or restored.
-func (g *Group) Incarnation() uint64 {
-	return 0
+// isArchived reports whether commands can wait for the archive.
+func (g *Group) isArchived() bool {
+	return g.archiver.log != nil && g.archiver.service.Load().ID != ""
 }
 
-// GetRestoration is meaningful while Continuity is StateRestored.
-func (g *Group) GetRestoration() Restoration {
-	return Restoration{}
+// waitForArchive allows more time for byteCount bytes.
+func (g *Group) waitForArchive(ctx context.Context, index uint64, byteCount int) error {
+	timeout := time.Duration(archiveWaitPolls+byteCount>>20) * g.config.Archive.PollInterval
+	ctx, cancel := activetime.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: no upload was confirmed within %v", archive.ErrUnavailable, timeout))
+	defer cancel()
+	return g.archiver.progress.Wait(ctx, index)
 }
 
-// IsRestoredFromArchive returns GetRestoration().IsFromArchive.
-func (g *Group) IsRestoredFromArchive() bool {
-	return g.GetRestoration().IsFromArchive
+// getArchiveLag returns the age of a leader's oldest unarchived entry, or how long the archive has been unreachable.
+func (g *Group) getArchiveLag() time.Duration {
+	lag := g.archiver.progress.GetLag(g.node.Now())
+	if failure := g.archiver.recordFailure.Load(); failure != nil {
+		lag = max(lag, time.Since(failure.since))
+	}
+	return lag
 }
 
-// Supersede stops this member, and keeps its data directory from starting again, because reason shows that the service
-// has a later incarnation.
-func (g *Group) Supersede(reason error) {
-	g.stop(errors.Join(reason, durable.WriteFile(g.fs, g.fs.PathJoin(g.directory, divergenceFileName), []byte(reason.Error()))))
+// getUnarchivedLimit returns the highest index that the archive does not need in this member's Raft log. After a very
+// long outage, a snapshot replaces the entries.
+func (g *Group) getUnarchivedLimit(keptBytes int64) uint64 {
+	if !g.isArchived() {
+		return math.MaxUint64
+	}
+	return max(g.archiver.progress.GetArchivedIndex(), g.log.FindTrimIndex(keptBytes))
+}
+
+// isAwaitingArchive reports whether the Lead function must wait: a new or restored service serves only what a
+// restore would find.
+func (g *Group) isAwaitingArchive() bool {
+	service := g.archiver.service.Load()
+	return service.IsNew || g.isArchived() && g.Continuity() == StateRestored && g.archiver.progress.GetArchivedIndex() < service.StartIndex
+}
+
+// runArchiver uploads the log, and releases prepared commands, while this member leads.
+func (g *Group) runArchiver(ctx context.Context) error {
+	var current *leadership
+	for {
+		previous := current
+		if g.waitUntil(ctx, func() bool { current = g.leadership; return current != nil && current != previous }) != nil {
+			return nil
+		}
+		uploader := g.archiver.log.NewUploader(archiveSource{g}, g.archiver.progress, g.logger)
+		g.archiver.uploader = uploader
+		tasks, ctx := errgroup.WithContext(current.ctx)
+		tasks.Go(func() error { return g.releasePrepared(ctx) })
+		tasks.Go(func() error {
+			if err := uploader.Repeat(ctx, func(ctx context.Context) error { return g.register(ctx, uploader) }); err != nil {
+				return err
+			}
+			return uploader.Run(ctx)
+		})
+		if err := tasks.Wait(); err != nil {
+			return g.noteSuperseded(err)
+		}
+		g.archiver.progress.SetFailure(nil)
+	}
+}
+
+// watchRecord answers challenges of the lease, and notices a restore elsewhere or the loss of a majority.
+func (g *Group) watchRecord(ctx context.Context) error {
+	warnings, leaderlessCount := rate.Sometimes{Interval: time.Minute}, 0
+	for ; ctx.Err() == nil; sleep(ctx, g.config.Archive.PollInterval) {
+		err := g.waitUntil(ctx, func() bool {
+			if leaderlessCount++; g.status.Lead != raft.None || g.isSoleVoter() {
+				leaderlessCount = 0
+			}
+			return g.raft != nil && g.archiver.service.Load().IsRegistered
+		})
+		if err == nil {
+			_, err = archiveSource{g}.SyncRecord(ctx)
+		}
+		switch {
+		case logarchive.IsFatal(err):
+			return g.noteSuperseded(err)
+		case err != nil && ctx.Err() == nil:
+			warnings.Do(func() { g.logger.Warn("the service's record in the archive is unavailable", "error", err) })
+		case err == nil && leaderlessCount > 1 && g.mustRestoreGroup(ctx):
+			g.updateRaft(g.requestRecovery)
+		}
+	}
+	return nil
+}
+
+// mustRestoreGroup reports whether this running member is the one to restore a group that has lost its majority.
+func (g *Group) mustRestoreGroup(ctx context.Context) bool {
+	state := g.readArchive(ctx)
+	g.mutex.Lock()
+	newest := g.getCommittedState().membership.mergeRecord(state)
+	g.mutex.Unlock()
+	poll := g.fetchStatuses(ctx, newest.listVoterURLs(), statusRequest{})
+	return g.excludeAbandonedDisks(poll) == nil && startup.Decide(g.buildStartInput(state, poll, newest)).Action == startup.Restore
+}
+
+// requestRecovery requires mutex.
+func (g *Group) requestRecovery() {
+	g.archiver.isRecoveryDue = true
+	g.driverSignal.notify()
+}
+
+// archiveSource implements logarchive.Source.
+type archiveSource struct{ *Group }
+
+func (s archiveSource) Describe() logarchive.Member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	service := s.archiver.service.Load()
+	return logarchive.Member{
+		URL: s.config.MemberURL, RunID: s.archiver.run.id, EarlierRunIDs: s.archiver.run.file.IDs, IsLeader: s.leadership != nil,
+		ServiceID: service.ID, Incarnation: service.Incarnation, AppliedIndex: s.applied.Index, NextSeq: s.applied.NextSeq,
+		GroupID: s.membership.GroupID, MembershipIndex: s.membership.Index, Voters: s.membership.listVoterURLs(),
+	}
+}
+
+func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, error) {
+	failure := recordFailure{since: time.Now()}
+	manifest, err := s.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {
+		return manifest.Reconcile(new(s.Describe())) // After the read, so the record has nothing later from this process.
+	})
+	if previous := s.archiver.recordFailure.Load(); previous != nil {
+		failure.since = previous.since
+	}
+	if failure.err = err; err == nil {
+		s.archiver.recordFailure.Store(nil)
+	} else if ctx.Err() == nil {
+		s.archiver.recordFailure.Store(&failure)
+	}
+	return manifest, err
+}
+
+func (s archiveSource) ReadEntries(ctx context.Context, afterID entryID, maxBytes uint64) ([]*raftpb.Entry, error) {
+	// Without a valid record, no restore could use more segments.
+	if failure := s.archiver.recordFailure.Load(); failure != nil && !errors.Is(failure.err, archive.ErrUnavailable) {
+		return nil, fmt.Errorf("the service's record is unusable: %v", failure.err)
+	}
+	if afterID.Index > s.Describe().AppliedIndex { // Either this leader is deposed, or its group has old disks.
+		if err := s.ReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.mutex.Lock()
+	appliedIndex, boundaries := s.applied.Index, s.membership.Boundaries
+	s.mutex.Unlock()
+	if afterID.Index > appliedIndex || !s.containsEntry(afterID, boundaries) {
+		return nil, fmt.Errorf("%w, which ends at entry %d of term %d", logarchive.ErrBehind, afterID.Index, afterID.Term)
+	}
+	entries, err := s.log.ReadEntries(afterID.Index+1, appliedIndex+1, maxBytes)
+	if errors.Is(err, raft.ErrCompacted) {
+		return nil, logarchive.ErrTrimmed
+	}
+	return entries, err
+}
+
+func (s archiveSource) WriteSnapshot(ctx context.Context, output io.Writer, afterSeq int64) (entryID, time.Time, error) {
+	snapshot := s.committer.newSnapshot()
+	defer snapshot.Close()
+	takenAt := s.node.Now()
+	applied, err := s.writeStateFile(ctx, output, snapshot, BackupOptions{AfterSeq: afterSeq, skipsDamage: true})
+	return entryID{Term: applied.Term, Index: applied.Index}, takenAt, err
+}
+
+func (s archiveSource) NoteArchived() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.notifyWaiters()
+	s.maintenanceSignal.notify()
+}
+
+// containsEntry reports whether the history of this disk, whose epochs have boundaries, has a committed entry.
+func (r *replica) containsEntry(id entryID, boundaries []epochBoundary) bool {
+	term, err := r.log.Term(id.Index)
+	if errors.Is(err, raft.ErrCompacted) {
+		return !areIncompatible(id, r.log.GetBaseID()) && !isAbandoned(id, boundaries)
+	}
+	return err == nil && term == id.Term
+}
+
+// evictLogCache releases the applied entries that neither a follower nor the archive is about to need.
+func (g *Group) evictLogCache(state storedState) {
+	index, cachedBytes := state.Position.Index, int64(0)
+	if len(state.Membership.Members) > 1 {
+		cachedBytes = followerCacheBytes
+	}
+	if g.isArchived() && g.IsLeader() {
+		index = min(index, g.archiver.progress.GetArchivedIndex())
+	}
+	g.log.EvictCache(index, cachedBytes)
 }

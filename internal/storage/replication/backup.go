@@ -2,19 +2,13 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/statefile"
 	"mumble.social/mumble/internal/storage/store"
@@ -68,28 +62,34 @@ type BackupOptions struct {
 func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOptions) error {
 	snapshot := g.committer.newSnapshot()
 	defer snapshot.Close()
+	_, err := g.writeStateFile(ctx, output, snapshot, options)
+	return err
+}
+
+// writeStateFile returns the position of snapshot.
+func (g *Group) writeStateFile(ctx context.Context, output io.Writer, snapshot pebble.Reader, options BackupOptions) (position, error) {
 	state, err := readStoredState(snapshot)
 	if err != nil {
-		return err
+		return position{}, err
 	}
 	header := stateFileHeader{Format: getStateFileFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges(), Origin: options.origin}
 	writer, err := statefile.NewWriter(output, header)
 	if err != nil {
-		return err
+		return position{}, err
 	}
 	if err := writer.WriteEvents(ctx, g.events, options.AfterSeq, state.Position.EmittedSeq, options.skipsDamage); err != nil {
-		return err
+		return position{}, err
 	}
-	err = store.Scan(snapshot, &pebble.IterOptions{UpperBound: []byte{ReservedPrefix}}, func(key, value []byte) error {
-		if options.IncludeKey != nil && !options.IncludeKey(key, value) {
+	err = store.Scan(snapshot, &pebble.IterOptions{UpperBound: preparedEnd}, func(key, value []byte) error {
+		if options.IncludeKey != nil && !isPreparedKey(key) && !options.IncludeKey(key, value) {
 			return ctx.Err()
 		}
 		return writer.WriteKey(key, value)
 	})
 	if err != nil {
-		return err
+		return position{}, err
 	}
-	return writer.Finish()
+	return state.Position, writer.Finish()
 }
 
 func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
@@ -131,48 +131,4 @@ func VerifyBackup(input io.Reader) error {
 		err = reader.ReadRecord()
 	}
 	return err
-}
-
-// Restore creates a member's state in dataDir from the output of Group.Backup, atomically, and returns the role that
-// wrote the backup. dataDir must hold no such state. The result belongs to no group: it runs standalone, or forms a new
-// group with members whose data directories are empty. Its Continuity is StateRestored.
-func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (role string, err error) {
-	source, err := newStateFileReader(input)
-	if err != nil {
-		return "", err
-	}
-	source.header.State.Membership = membership{}
-	lock, err := daemon.OpenDataDirectory(fs, dataDir, source.header.Role)
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	finalPath := fs.PathJoin(dataDir, directoryName)
-	if _, err := fs.Stat(finalPath); !errors.Is(err, os.ErrNotExist) {
-		return "", errors.Join(fmt.Errorf("%s already holds data; restore into an empty directory", dataDir), err)
-	}
-	temporaryPath := finalPath + ".tmp"
-	if err := restoreReplica(ctx, fs, temporaryPath, source); err != nil {
-		return "", errors.Join(err, fs.RemoveAll(temporaryPath))
-	}
-	if err := fs.Rename(temporaryPath, finalPath); err != nil {
-		return "", err
-	}
-	return source.header.Role, durable.SyncDirectory(fs, dataDir)
-}
-
-func restoreReplica(ctx context.Context, fs vfs.FS, directory string, source *stateFileReader) error {
-	if err := fs.RemoveAll(directory); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	restored, err := openReplica(fs, directory, Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), cancel)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(restored.installStateFile(ctx, source), restored.closeFiles()); err != nil {
-		return err
-	}
-	return writeRollbacks(fs, directory, rollbackRecord{LastSuspected: 1, LastRestored: 1})
 }

@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 	// CanArchive, if set, delays the registration and the first snapshot of an existing service until it returns true.
 	// The leader calls it repeatedly, also while its Lead function runs.
 	CanArchive func() bool
+	// Archive has the retention and the timing of the log archive.
+	Archive logarchive.Options
 
 	// GetBackupOrigin returns a public name that the state keeps through restarts and restores, and that a start from
 	// empty disks changes. It fails while the state is incomplete. It is called after a read barrier.
@@ -105,6 +108,7 @@ func (c Config) applyDefaults(publicURL string) Config {
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes, 64<<20), 256<<20))
 	c.MaxReplayTime = cmp.Or(c.MaxReplayTime, defaultMaxReplayTime)
 	c.ErasureInterval = cmp.Or(c.ErasureInterval, defaultErasureInterval)
+	c.Archive = c.Archive.WithDefaults()
 	return c
 }
 
@@ -112,6 +116,8 @@ func (c Config) validate() error {
 	switch {
 	case c.ElectionTimeout < MinElectionTimeout:
 		return fmt.Errorf("--election-timeout=%v is below the minimum of %v", c.ElectionTimeout, MinElectionTimeout)
+	case c.ArchivesLog && c.UsesBranches:
+		return errors.New("ArchivesLog excludes UsesBranches, because one entry can release several commands")
 	case len(c.Members) == 0:
 		return nil
 	case len(c.Members) > MaxMembers:

@@ -23,7 +23,7 @@ const (
 	// StateUnverified means that the disks may be old copies, for example after a reboot of a majority.
 	// It is also the value until the member has joined its group.
 	StateUnverified Continuity = iota
-	// StateRestored means that the state is from a backup.
+	// StateRestored means that the state is from a backup or the archive; see GetRestoration.
 	StateRestored
 	// StateCurrent means that nothing is missing, or that the role has called ConfirmCurrent.
 	StateCurrent
@@ -34,7 +34,7 @@ const rollbacksFileName = "rollbacks.json"
 // rollbackRecord numbers the suspected rollbacks. Each field only rises, so members merge records in any order.
 type rollbackRecord struct {
 	LastSuspected uint64 `json:"lastSuspected"`
-	LastRestored  uint64 `json:"lastRestored"` // The last one that Restore caused.
+	LastRestored  uint64 `json:"lastRestored"` // The last one that a restore caused.
 	LastRecovered uint64 `json:"lastRecovered"`
 }
 
@@ -110,9 +110,9 @@ func (g *Group) publishContinuity() {
 }
 
 // assessContinuity suspects a rollback, and starts a new epoch, unless the answers of the other voters exclude one.
-// It requires mutex.
-func (g *Group) assessContinuity(poll pollResult, voterURLs []string) {
-	if g.witness.IsDiskCurrent() {
+// With isVouched, the archive has excluded it, but the epoch still tells this history from any other. It requires mutex.
+func (g *Group) assessContinuity(poll pollResult, voterURLs []string, isVouched bool) {
+	if g.IsDiskCurrent() {
 		return // Any member whose disk is not current does this itself.
 	}
 	var highestTerm, leaderTerm uint64
@@ -130,7 +130,9 @@ func (g *Group) assessContinuity(poll pollResult, voterURLs []string) {
 	// A leader has every committed entry, unless one of its voters has already told it of a suspicion.
 	hasLeader, isNewHistory := leaderTerm > 0 && leaderTerm == highestTerm, lastIndex <= 1
 	if !hasLeader && !isNewHistory && !meetsEveryMajority(currentCount, len(voterURLs)) {
-		g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
+		if !isVouched {
+			g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
+		}
 		if len(voterURLs) > 1 {
 			g.log.HardState.Term = getNextEpochTerm(g.log.HardState.Term, g.node.Now())
 		}

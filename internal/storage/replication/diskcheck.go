@@ -43,6 +43,9 @@ func (g *Group) runDiskCheck(leadCtx context.Context) error {
 		if g.pendingDiskCheck = nil; isOld {
 			g.logger.Warn("another service has later state than this disk, so this node catches up before it answers")
 			g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
+			if g.archiver.service.Load().IsRegistered {
+				g.requestRecovery()
+			}
 		}
 		g.publishContinuity()
 	})

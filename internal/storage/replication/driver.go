@@ -21,20 +21,55 @@ const (
 	maxInflightAppends = 4096
 )
 
-// runDriver starts Raft, and then submits proposals and reads and advances Raft's logical clock.
+// runDriver starts Raft, and again whenever this member has to restore its service.
 func (g *Group) runDriver(ctx context.Context) error {
-	if err := g.recoverState(ctx); err != nil || ctx.Err() != nil {
-		return err
+	for {
+		if err := g.recoverState(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		if err := g.driveRaft(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		if err := g.suspendRaft(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
 	}
+}
+
+// suspendRaft leaves the member as if its process had just started.
+func (g *Group) suspendRaft(ctx context.Context) error {
+	g.mutex.Lock()
+	g.startTerm, g.startupErr = max(g.startTerm, g.status.GetTerm()), errDecideAgain
+	g.mutex.Unlock()
+	g.stopRaft()
+	for ctx.Err() == nil && !(g.appendQueue.isIdle() && g.applyQueue.isIdle()) {
+		sleep(ctx, time.Millisecond)
+	}
+	g.mutex.Lock()
+	g.archiver.isRecoveryDue, g.isDownloading = false, false
+	g.continuity.Store(int32(StateUnverified))
+	g.isQuiescent.Store(false)
+	g.updateRoute()
+	g.mutex.Unlock()
+	g.logWriteMutex.Lock()
+	defer g.logWriteMutex.Unlock()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return g.reloadDisk(false)
+}
+
+// driveRaft submits proposals and reads and advances Raft's logical clock, until ctx ends or a recovery is due.
+func (g *Group) driveRaft(ctx context.Context) error {
 	clock := newRaftClock(g.config.ElectionTimeout / ticksPerElection)
 	defer clock.ticker.Stop()
-	g.clock = clock
-	if err := g.startRaft(); err != nil {
+	if err := g.startRaft(clock); err != nil {
 		return err
 	}
 	for {
-		ticks := clock.ticker.C
+		ticks, isRecoveryDue := clock.ticker.C, false
 		g.updateRaft(func() {
+			isRecoveryDue = g.archiver.isRecoveryDue
 			g.submitProposals()
 			g.submitReads()
 			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
@@ -44,6 +79,9 @@ func (g *Group) runDriver(ctx context.Context) error {
 				clock.setStride(1)
 			}
 		})
+		if isRecoveryDue {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -54,7 +92,7 @@ func (g *Group) runDriver(ctx context.Context) error {
 	}
 }
 
-func (g *Group) startRaft() error {
+func (g *Group) startRaft(clock *raftClock) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	node, err := raft.NewRawNode(&raft.Config{
@@ -77,11 +115,12 @@ func (g *Group) startRaft() error {
 	if err != nil || g.lifetime.Err() != nil {
 		return err
 	}
-	g.raft = node
-	if !g.isSoleVoter() || g.rollbacks.getContinuity() != StateCurrent || !g.witness.IsDiskCurrent() {
+	g.raft, g.clock = node, clock
+	if !g.isSoleVoter() || g.rollbacks.getContinuity() != StateCurrent || !g.IsDiskCurrent() || g.archiver.run.skipsDiskCheck {
 		g.pendingDiskCheck = nil
 	}
 	g.publishContinuity()
+	g.broadcastAnnouncement()
 	g.connectMembers()
 	if g.isSoleVoter() {
 		return node.Campaign()
@@ -94,7 +133,7 @@ func (g *Group) stopRaft() {
 	defer g.mutex.Unlock()
 	g.raft, g.status = nil, raft.BasicStatus{}
 	g.updateLeadership()
-	g.proposals.failSubmitted(ErrOutcomeUnknown)
+	g.failProposals(ErrOutcomeUnknown)
 }
 
 // updateRaft runs change under mutex and dispatches the work that Raft produces as a result.
@@ -202,6 +241,7 @@ func (g *Group) setAppliedState(state storedState) {
 	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
 	hasNewEpoch := len(g.membership.Boundaries) != len(state.Membership.Boundaries)
 	g.applied, g.membership = state.Position, state.Membership
+	g.publishService(state.Membership.Service, state.Position.Index)
 	if g.pendingDiskCheck != nil && !g.isSoleVoter() { // The store was behind the log, and this member may never lead.
 		g.pendingDiskCheck = nil
 		g.publishContinuity()

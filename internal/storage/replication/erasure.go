@@ -94,6 +94,7 @@ func (g *Group) eraseMarkedRanges(ctx context.Context, pending []logErasure) (_ 
 	if err != nil || len(ranges) == 0 {
 		return pending, 0, err
 	}
+	ranges = append(ranges, pebble.KeyRange{Start: preparedPrefix, End: preparedEnd})
 	if err := store.WaitForOpenSnapshots(ctx, g.db); err != nil {
 		return nil, 0, err
 	}

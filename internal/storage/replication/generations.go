@@ -89,8 +89,9 @@ func (g *Group) recordGeneration(ctx context.Context, url string, generation uin
 func (g *Group) mergeGenerations(poll pollResult) error {
 	for peerURL, status := range poll.statuses {
 		for url, generation := range status.Generations {
-			if url == g.config.MemberURL && generation > g.generations.getAll()[url] && g.witness.IsDiskCurrent() {
+			if url == g.config.MemberURL && generation > g.generations.getAll()[url] && g.IsDiskCurrent() {
 				g.logger.Warn("this member has run with another disk since it last used this one", "reportedBy", peerURL)
+				g.archiver.run.isProven.Store(false)
 				if err := g.witness.Revoke(); err != nil {
 					return err
 				}

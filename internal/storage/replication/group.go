@@ -10,6 +10,7 @@ package replication
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,7 @@ import (
 	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/forward"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -52,6 +54,7 @@ type Group struct {
 	witnessFloor entryID
 	groupID      string // Set before Raft starts.
 	generations  generationTable
+	archiver     *archiver
 
 	// lifetime ends when the member stops. Its cause is errStopped or the failure.
 	lifetime context.Context
@@ -159,16 +162,15 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 }
 
 func (g *Group) initialize() error {
-	g.applied, g.membership, g.lastID = g.initial.Position, g.initial.Membership, g.log.GetLastID()
-	g.startTerm = g.log.HardState.Term
+	g.openArchiver()
 	g.metrics = registerMetrics(g)
-	err := g.checkMigrationCount(g.applied.MigrationCount)
+	err := g.checkMigrationCount(g.initial.Position.MigrationCount)
 	if err == nil {
-		err = errors.Join(g.checkDivergenceFile(), g.loadCommittedState(), g.generations.load(g.fs, g.directory),
-			readJSONFile(g.fs, g.fs.PathJoin(g.directory, rollbacksFileName), &g.rollbacks))
+		err = errors.Join(g.checkDivergenceFile(), g.loadState(g.initial), g.generations.load(g.fs, g.directory),
+			readJSONFile(g.fs, g.fs.PathJoin(g.directory, rollbacksFileName), &g.rollbacks),
+			readJSONFile(g.fs, g.fs.PathJoin(g.directory, runFileName), &g.archiver.run.file))
 		g.savedRollbacks = g.rollbacks
 	}
-	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	switch {
 	case err != nil:
 	case len(g.config.Members) > 0:
@@ -177,7 +179,7 @@ func (g *Group) initialize() error {
 	case g.membership.GroupID != "":
 		err = fmt.Errorf("%s belongs to the group of %v; pass --member, --member-url and --group-secret-file",
 			g.node.DataDir, g.membership.listVoterURLs())
-	case g.applied.Index == 0:
+	case g.applied.Index == 0 && g.archiver.log == nil:
 		err = g.writeInitialState(membership{})
 	}
 	if err != nil {
@@ -194,17 +196,20 @@ func (g *Group) initialize() error {
 // writeInitialState durably stores a membership before Raft starts. A new history starts at index 1, so that a member
 // with an empty disk always gets a snapshot, which has the membership. It needs no migration.
 func (g *Group) writeInitialState(initial membership) error {
-	state := storedState{Position: g.applied, Membership: initial}
+	state := storedState{Position: g.applied, Membership: g.membership.withMembersOf(initial)}
 	isNew := state.Position.Index == 0
 	if isNew {
 		if g.events.AppendedSeq() > 0 {
 			return fmt.Errorf("%s holds part of a group's snapshot; empty it, or let it rejoin that group", g.node.DataDir)
 		}
 		state.Position.Index, state.Position.Term, state.Position.MigrationCount = 1, 1, int64(len(g.config.Migrations))
+		if g.archiver.log != nil {
+			state.Membership.Service = serviceState{ID: cryptorand.Text(), IsNew: true, Incarnation: 1}
+		}
 	}
 	batch := g.db.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(writePosition(batch, state.Position), writeMembership(batch, initial)); err != nil {
+	if err := errors.Join(writePosition(batch, state.Position), writeMembership(batch, state.Membership)); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
@@ -219,9 +224,7 @@ func (g *Group) writeInitialState(initial membership) error {
 	if isNew {
 		err = g.log.AlignWithStore(entryID{Term: 1, Index: 1})
 	}
-	g.applied, g.membership, g.lastID = state.Position, initial, g.log.GetLastID()
-	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
-	return errors.Join(err, g.loadCommittedState())
+	return errors.Join(err, g.loadState(state))
 }
 
 // Run takes part in the group until ctx is canceled, which returns nil, or until storage or the state machine fails.
@@ -236,6 +239,10 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(g.runMigrations)
 	g.startTask(g.runErasure)
 	g.startTask(g.runDiskWatch)
+	if g.archiver.log != nil {
+		g.startTask(g.runArchiver)
+		g.startTask(g.watchRecord)
+	}
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.Run)
 	}
@@ -277,7 +284,8 @@ func (g *Group) Close() error {
 	}
 	g.stop(errStopped)
 	var err error
-	if errors.Is(context.Cause(g.lifetime), errStopped) {
+	isClean := errors.Is(context.Cause(g.lifetime), errStopped)
+	if isClean {
 		ctx, cancel := activetime.WithTimeout(context.Background(), stallTimeout)
 		defer cancel()
 		if err = g.flushStore(ctx); errors.Is(err, context.DeadlineExceeded) {
@@ -285,12 +293,15 @@ func (g *Group) Close() error {
 			err = nil
 		}
 	}
+	if isClean || errors.Is(context.Cause(g.lifetime), logarchive.ErrSuperseded) {
+		err = errors.Join(err, g.leaveArchive(isClean && err == nil))
+	}
 	return errors.Join(err, g.closeFiles(), g.witness.Close())
 }
 
 // IsDiskCurrent reports whether this member's disk had, at Open, everything that its previous process stored.
 func (g *Group) IsDiskCurrent() bool {
-	return g.witness.IsDiskCurrent()
+	return g.witness.IsDiskCurrent() || g.archiver.run.isProven.Load()
 }
 
 // Reader returns this member's store, which must not be closed. Call ReadBarrier first for a linearizable read.

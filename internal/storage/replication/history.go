@@ -63,10 +63,14 @@ type committedState struct {
 	membership membership
 }
 
-// loadCommittedState reads the committed entries that the store lacks. It requires mutex, before Raft starts.
-func (g *Group) loadCommittedState() error {
-	state := committedState{membership: g.membership}
-	for _, index := range g.log.ListTransitions(g.applied.Index, g.log.HardState.Commit) {
+// loadState takes over the state of the store, and reads the transitions that only the log has. It requires mutex,
+// before Raft starts.
+func (g *Group) loadState(stored storedState) error {
+	g.applied, g.membership, g.lastID = stored.Position, stored.Membership, g.log.GetLastID()
+	g.startTerm = max(g.startTerm, g.log.HardState.Term)
+	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
+	committed, logged, serviceIndex := g.membership, g.membership, uint64(0)
+	for _, index := range g.log.ListTransitions(g.applied.Index, raftpb.EntryConfChange, entryService) {
 		entry, err := g.log.ReadEntry(index)
 		if err != nil {
 			return err
@@ -75,14 +79,21 @@ func (g *Group) loadCommittedState() error {
 		if err != nil {
 			return err
 		}
-		if state.membership, _, err = state.membership.applyEntry(previousTerm, entry); err != nil {
+		if logged, _, err = logged.applyEntry(previousTerm, entry); err != nil {
 			return err
 		}
+		if entry.GetType() == entryService {
+			serviceIndex = index
+		}
+		if index <= g.log.HardState.Commit {
+			committed = logged
+		}
 	}
+	g.archiver.serviceIndex = serviceIndex
+	g.publishService(logged.Service, serviceIndex)
 	term, err := g.log.Term(g.log.HardState.Commit)
-	state.id = entryID{Term: term, Index: g.log.HardState.Commit}
-	g.loggedState = state
-	return err
+	g.loggedState = committedState{id: entryID{Term: term, Index: g.log.HardState.Commit}, membership: committed}
+	return errors.Join(err, g.archiver.prepared.load(g.db))
 }
 
 // getCommittedState requires mutex.

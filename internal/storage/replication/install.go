@@ -61,7 +61,7 @@ func (r *replica) stageRecords(source *stateFileReader, tables *tableStager) err
 		switch {
 		case err != nil || source.Kind == statefile.RecordEnd:
 			return err
-		case source.Kind == statefile.RecordKey && source.Name[0] == ReservedPrefix:
+		case source.Kind == statefile.RecordKey && source.Name[0] == ReservedPrefix && !isPreparedKey(source.Name):
 			err = fmt.Errorf("%w: key %.32q is reserved", statefile.ErrInvalid, source.Name)
 		case source.Kind == statefile.RecordKey:
 			err = tables.Set(source.Name, source.Value, nil)

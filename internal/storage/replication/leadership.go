@@ -70,7 +70,7 @@ func (g *Group) IsLeader() bool {
 }
 
 // Lead calls run each time this member becomes the leader, after every earlier command and every possible migration is
-// applied, with a context that is canceled when leadership ends. Calls never overlap. Lead returns nil when ctx is
+// applied or canceled, with a context that is canceled when leadership ends. Calls never overlap. Lead returns nil when ctx is
 // canceled or the member stops, and returns an error that run returned before its context was canceled.
 func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) error {
 	var previous *leadership
@@ -81,7 +81,8 @@ func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) e
 			if current != g.leadership { // The previous call may have proposed commands after its context ended.
 				current, lastIndex = g.leadership, g.lastID.Index+uint64(g.proposals.countQueued())
 			}
-			return current != nil && current != previous && g.applied.Index >= lastIndex && !g.canMigrate()
+			return current != nil && current != previous && g.applied.Index >= lastIndex && !g.canMigrate() &&
+				!g.archiver.prepared.hasCommandThrough(lastIndex) && !g.isAwaitingArchive() && !g.archiver.isRecoveryDue
 		})
 		if err != nil || ctx.Err() != nil {
 			return nil

@@ -83,10 +83,14 @@ func (g *Group) trimRaftLog(ctx context.Context) error {
 	return g.log.TrimThrough(min(flushedIndex, g.findDispensableIndex(true)))
 }
 
-// findDispensableIndex returns the highest index that need not be kept for Raft or, if isKeptForOthers, for another member.
+// findDispensableIndex returns the highest index that need not be kept for Raft or, if isKeptForOthers, for another member
+// or the archive.
 func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
 	g.updateRaft(func() {
 		index = g.status.Applied
+		if isKeptForOthers {
+			index = min(index, g.getUnarchivedLimit(g.config.CatchUpBytes*catchUpFactor))
+		}
 		switch {
 		case !isKeptForOthers:
 		case g.status.RaftState != raft.StateLeader:
@@ -98,7 +102,7 @@ func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
 	return index
 }
 
-// findIndexUnneededByFollowers also announces the index that all members have. It requires mutex, on the leader.
+// findIndexUnneededByFollowers also announces the indexes that all members and the archive have. It requires mutex, on the leader.
 func (g *Group) findIndexUnneededByFollowers() uint64 {
 	index, replicatedIndex := g.status.Applied, g.status.Applied
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -108,8 +112,8 @@ func (g *Group) findIndexUnneededByFollowers() uint64 {
 		}
 		index, replicatedIndex = min(index, max(progress.Match, g.log.FindTrimIndex(keptBytes))), min(replicatedIndex, progress.Match)
 	})
-	if replicatedIndex != g.replicatedIndex {
-		g.replicatedIndex = replicatedIndex
+	if archivedIndex := g.archiver.progress.GetArchivedIndex(); replicatedIndex != g.replicatedIndex || archivedIndex != g.archiver.announcedIndex {
+		g.replicatedIndex, g.archiver.announcedIndex = replicatedIndex, archivedIndex
 		g.broadcastAnnouncement()
 	}
 	return index

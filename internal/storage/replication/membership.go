@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,7 +28,7 @@ func deriveMemberID(url string) uint64 {
 	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62 // Avoids standaloneID and the IDs that Raft reserves.
 }
 
-// membership is replicated state. It is empty for a standalone member and for one that has not joined yet.
+// membership is replicated state. It has no members for a standalone member and for one that has not joined yet.
 // Values are immutable.
 type membership struct {
 	GroupID string   `json:"groupId,omitempty"` // Random; tells unrelated histories apart.
@@ -35,6 +36,13 @@ type membership struct {
 	Members []Member `json:"members,omitempty"`
 	// Boundaries lacks those that a release without epochs has applied.
 	Boundaries []epochBoundary `json:"boundaries,omitempty"`
+	Service    serviceState    `json:"service,omitzero"`
+}
+
+// withMembersOf returns the history of m, continued by another group.
+func (m membership) withMembersOf(other membership) membership {
+	m.GroupID, m.Index, m.Members = other.GroupID, other.Index, other.Members
+	return m
 }
 
 func newMembership(urls []string) membership {
@@ -81,6 +89,10 @@ func (m membership) applyEntry(previousTerm uint64, entry *raftpb.Entry) (_ memb
 	if entry.GetTerm()/termsPerEpoch != previousTerm/termsPerEpoch {
 		boundary := epochBoundary{LastID: entryID{Term: previousTerm, Index: entry.GetIndex() - 1}, FirstID: raftlog.GetEntryID(entry)}
 		m.Boundaries, isChanged = append(slices.Clip(m.Boundaries), boundary), true
+	}
+	if entry.GetType() == entryService {
+		m.Service = serviceState{}
+		return m, true, json.Unmarshal(entry.GetData(), &m.Service)
 	}
 	if entry.GetType() != raftpb.EntryConfChange {
 		return m, isChanged, nil

@@ -40,6 +40,11 @@ func registerMetrics(g *Group) *metrics {
 	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
 	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.Files.SizeBytes)
 	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
+	if g.archiver.log != nil {
+		promauto.With(g.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "mumble_archive_lag_seconds", Help: "Age of the oldest change that is not archived, or how long the archive has been unreachable.",
+		}, func() float64 { return g.getArchiveLag().Seconds() })
+	}
 	return &metrics{
 		appliedEntries:     newCounter("applied_entries_total", "Log entries applied."),
 		leaderChanges:      newCounter("leader_changes_total", "Leaders that this member has learned of."),

@@ -133,7 +133,7 @@ func (g *Group) submitProposals() {
 func (g *Group) expireProposals(elapsed time.Duration) {
 	g.proposals.orphanedTime += elapsed
 	if g.status.RaftState != raft.StateLeader && g.proposals.orphanedTime > g.config.LeaderTimeout {
-		g.proposals.failSubmitted(ErrOutcomeUnknown)
+		g.failProposals(ErrOutcomeUnknown)
 	}
 }
 
@@ -153,7 +153,8 @@ type proposalQueue struct {
 func (q *proposalQueue) tryEnqueue(proposal *Proposal) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !q.isOpen || q.pendingBytes.Load() >= maxPendingBytes {
+	isDecision := proposal.entryType == entryRelease || proposal.entryType == entryCancel // The pending ones may wait for it.
+	if !q.isOpen || q.pendingBytes.Load() >= maxPendingBytes && !isDecision {
 		return false
 	}
 	q.pendingBytes.Add(int64(len(proposal.command) + proposalOverheadBytes))

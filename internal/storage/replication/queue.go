@@ -23,6 +23,7 @@ func (s signal) notify() {
 type workQueue[T any] struct {
 	mutex    sync.Mutex
 	items    []T
+	isBusy   bool // The consumer has a batch.
 	nonEmpty signal
 }
 
@@ -41,7 +42,7 @@ func (q *workQueue[T]) takeAll() []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	items := q.items
-	q.items = nil
+	q.items, q.isBusy = nil, len(items) > 0
 	return items
 }
 
@@ -51,7 +52,7 @@ func (q *workQueue[T]) consume(ctx context.Context, process func(context.Context
 		select {
 		case <-ctx.Done():
 		case <-q.nonEmpty:
-			if items := q.takeAll(); len(items) > 0 {
+			for items := q.takeAll(); len(items) > 0 && ctx.Err() == nil; items = q.takeAll() {
 				if err := process(ctx, items); err != nil {
 					return err
 				}
@@ -59,6 +60,12 @@ func (q *workQueue[T]) consume(ctx context.Context, process func(context.Context
 		}
 	}
 	return nil
+}
+
+func (q *workQueue[T]) isIdle() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items) == 0 && !q.isBusy
 }
 
 func (q *workQueue[T]) length() int {

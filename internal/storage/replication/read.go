@@ -155,6 +155,9 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 // Ready returns nil while this member has a leader and is at most a few seconds behind it, and otherwise the reason.
 // It stays nil through a handover of leadership. Requests should call ReadBarrier, which waits, instead of Ready.
 func (g *Group) Ready() error {
+	if g.archiver.service.Load().IsNew && g.lifetime.Err() == nil && g.Continuity() == StateCurrent {
+		return errors.Join(errors.New("this new service is registering in its archive"), g.archiver.progress.GetFailure())
+	}
 	if g.isSoleLeader.Load() {
 		return nil
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"mumble.social/mumble/internal/storage/replication/startup"
 )
 
 // A member cannot tell whether its disk is current, so at every start it learns from its peers what it may have
@@ -27,56 +29,113 @@ const (
 // conflictError is a recovery failure that waiting cannot resolve.
 type conflictError struct{ error }
 
+func (e conflictError) Unwrap() error { return e.error }
+
 // recoverState returns once this member may start Raft, with what it has learned on disk, or when ctx ends.
 func (g *Group) recoverState(ctx context.Context) error {
-	if g.id == standaloneID {
-		g.mutex.Lock()
-		g.assessContinuity(pollResult{}, []string{g.config.MemberURL})
-		g.mutex.Unlock()
-	} else if err := g.recoverFromPeers(ctx); err != nil || ctx.Err() != nil {
-		return err
-	}
-	if err := g.saveRollbacks(); err != nil {
-		return err
-	}
-	return g.commitLog()
-}
-
-// recoverFromPeers returns once this member may start Raft, or when ctx ends.
-func (g *Group) recoverFromPeers(ctx context.Context) error {
-	startedAt, warnedAt := time.Now(), time.Now()
-	newest := g.loggedState.membership
-	hasNewGeneration := false
-	for delay := minRecoveryDelay; ctx.Err() == nil; delay = min(delay*5/4, maxRecoveryDelay) {
-		elapsed, knownURLs := time.Since(startedAt), slices.Concat(g.config.Members, g.listLaterVoterURLs(newest))
-		poll := g.pollMembers(ctx, slices.Concat(knownURLs, newest.listVoterURLs()))
-		err := g.selectMembership(poll, &newest, elapsed)
-		if err == nil {
-			if err := g.mergeGenerations(poll); err != nil {
-				return err
-			}
-			err = g.checkPoll(poll, newest.listVoterURLs(), knownURLs, elapsed)
-		}
-		if err == nil && (hasNewGeneration || g.witness.IsDiskCurrent()) {
-			g.adoptRecovery(poll, newest)
-			return nil
-		}
-		if err == nil { // The next poll stores the generation, here and on the peers.
-			hasNewGeneration = true
-			g.generations.raise(g.config.MemberURL, g.generations.getAll()[g.config.MemberURL]+1)
-			continue
-		}
+	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.loggedState.membership}
+	for delay, warnedAt := minRecoveryDelay, time.Now(); ; delay = min(delay*5/4, maxRecoveryDelay) {
+		err := attempts.attemptStart(ctx)
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
 			return err
 		}
-		g.mutex.Lock()
-		g.startupErr = err
-		g.mutex.Unlock()
-		if time.Since(warnedAt) > recoveryWarningInterval {
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil:
+			return errors.Join(g.saveRollbacks(), g.commitLog())
+		case errors.Is(err, errDecideAgain):
+			continue
+		case time.Since(warnedAt) > recoveryWarningInterval:
 			warnedAt = time.Now()
-			g.logger.Warn("this member cannot join its group yet", "reason", err)
+			g.logger.Warn("this member cannot start yet", "reason", err)
 		}
+		g.setStartupError(err)
 		sleep(ctx, delay)
+	}
+}
+
+func (g *Group) setStartupError(err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.startupErr = err
+}
+
+// recovery is what a member keeps between its attempts to start.
+type recovery struct {
+	*Group
+	startedAt        time.Time
+	newest           membership // The latest that this disk or a peer has.
+	hasNewGeneration bool
+}
+
+// attemptStart reads the archive, asks the peers, and acts on the result. It returns nil if Raft may start.
+func (r *recovery) attemptStart(ctx context.Context) error {
+	state := r.awaitArchive(ctx) // Before the poll, so that its end is not beyond the logs of a healthy group.
+	if err := r.checkRecordedRun(state); err != nil {
+		return conflictError{err}
+	}
+	elapsed, knownURLs := time.Since(r.startedAt), slices.Concat(r.config.Members, r.listLaterVoterURLs(r.newest))
+	var poll pollResult
+	if r.id != standaloneID {
+		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.newest.mergeRecord(state).listVoterURLs()))
+		if err := r.mergeMemberships(poll, &r.newest); err != nil {
+			return err
+		}
+		if err := r.mergeGenerations(poll); err != nil {
+			return conflictError{err}
+		}
+	}
+	current, decision := r.newest.mergeRecord(state), startup.Decision{Action: startup.StartUnverified}
+	if r.config.ArchivesLog {
+		input := r.buildStartInput(state, poll, current)
+		decision = startup.Decide(input)
+		if err := r.executeDecision(ctx, decision, input, poll); err != nil {
+			return err
+		}
+	}
+	if err := r.joinOrFormGroup(poll, &current, elapsed); err != nil {
+		return err
+	}
+	if r.id != standaloneID {
+		if err := r.checkPoll(poll, current.listVoterURLs(), knownURLs, elapsed); err != nil {
+			return err
+		}
+		if !r.hasNewGeneration && !r.IsDiskCurrent() { // The next poll stores it, here and on the peers.
+			r.hasNewGeneration = true
+			r.generations.raise(r.config.MemberURL, r.generations.getAll()[r.config.MemberURL]+1)
+			return errDecideAgain
+		}
+	}
+	if err := r.enterRecord(ctx, state); err != nil {
+		return err
+	}
+	r.adoptRecovery(poll, current, decision.Action != startup.StartUnverified)
+	return nil
+}
+
+// joinOrFormGroup returns nil if this member is in the group of current, which it may first create.
+func (r *recovery) joinOrFormGroup(poll pollResult, current *membership, elapsed time.Duration) error {
+	if r.id == standaloneID {
+		if r.applied.Index > 0 {
+			return nil
+		}
+		if err := r.writeInitialState(membership{}); err != nil {
+			return conflictError{err}
+		}
+		return nil
+	}
+	if current.GroupID == "" {
+		if err := r.checkSoleFounder(poll, elapsed); err != nil {
+			return err
+		}
+		if err := r.formGroup(poll); err != nil {
+			return err
+		}
+		r.newest, *current = r.membership, r.membership
+	}
+	if _, isMember := current.findMember(r.id); !isMember {
+		return fmt.Errorf("%s is not a member of the group of %v; add it with `mumble member add`", r.config.MemberURL, current.listVoterURLs())
 	}
 	return nil
 }
@@ -88,7 +147,6 @@ type pollResult struct {
 }
 
 func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
-	result := pollResult{statuses: make(map[string]memberStatus), failures: make(map[string]error)}
 	g.mutex.Lock()
 	urls = slices.AppendSeq(urls, maps.Keys(g.callerURLs))
 	own := g.getCommittedState().membership
@@ -97,6 +155,11 @@ func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(),
 		GroupID: own.GroupID, MembershipIndex: own.Index, Generation: g.generations.getAll()[g.config.MemberURL],
 	}
+	return g.fetchStatuses(ctx, urls, request)
+}
+
+func (g *Group) fetchStatuses(ctx context.Context, urls []string, request statusRequest) pollResult {
+	result := pollResult{statuses: make(map[string]memberStatus), failures: make(map[string]error)}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, url := range slices.Compact(slices.Sorted(slices.Values(urls))) {
@@ -118,8 +181,8 @@ func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 	return result
 }
 
-// selectMembership advances newest to the latest membership that anyone has. If nobody has one, it may form the group.
-func (g *Group) selectMembership(poll pollResult, newest *membership, elapsed time.Duration) error {
+// mergeMemberships advances newest to the latest membership that anyone has.
+func (g *Group) mergeMemberships(poll pollResult, newest *membership) error {
 	if err := g.excludeAbandonedDisks(poll); err != nil {
 		return err
 	}
@@ -134,24 +197,14 @@ func (g *Group) selectMembership(poll pollResult, newest *membership, elapsed ti
 				"empty the one that is not wanted, or correct --member", url)}
 		}
 	}
-	if newest.GroupID == "" {
-		if err := g.checkSoleFounder(poll, elapsed); err != nil {
-			return err
-		}
-		if err := g.formGroup(poll); err != nil {
-			return err
-		}
-		*newest = g.membership
-	}
-	if _, isMember := newest.findMember(g.id); !isMember {
-		return fmt.Errorf("%s is not a member of the group of %v; add it with `mumble member add`", g.config.MemberURL, newest.listVoterURLs())
-	}
 	return nil
 }
 
 // excludeAbandonedDisks counts each member with an abandoned history as failed. It returns an error if this one has one.
 func (g *Group) excludeAbandonedDisks(poll pollResult) error {
-	own := g.loggedState
+	g.mutex.Lock()
+	own := g.getCommittedState()
+	g.mutex.Unlock()
 	boundaries := slices.Clone(own.membership.Boundaries)
 	for url, status := range poll.statuses {
 		// A wrong clock can give the abandoned history the later epoch. The one that has a leader then continues.
@@ -204,7 +257,7 @@ func (g *Group) checkPoll(poll pollResult, voterURLs, knownURLs []string, elapse
 	switch {
 	case g.config.TrustDisk:
 		return nil
-	case g.witness.IsDiskCurrent():
+	case g.IsDiskCurrent():
 		if missing := poll.listMissing(ownURL, voterURLs); 2*len(missing) >= len(voterURLs) {
 			return errors.Join(fmt.Errorf("the group has no leader that this member can reach: too many of %v do not answer", missing), poll.joinFailures())
 		}
@@ -258,13 +311,24 @@ func meetsEveryMajority(count, voterCount int) bool {
 	return count > (voterCount-1)/2
 }
 
+func (p pollResult) getHighestTerm() (term uint64) {
+	for _, status := range p.statuses {
+		term = max(term, status.Term)
+	}
+	return term
+}
+
 func (p pollResult) joinFailures() error {
 	return errors.Join(slices.Collect(maps.Values(p.failures))...)
 }
 
-func (g *Group) adoptRecovery(poll pollResult, newest membership) {
+func (g *Group) adoptRecovery(poll pollResult, newest membership, isVouched bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if g.id == standaloneID {
+		g.assessContinuity(poll, []string{g.config.MemberURL}, isVouched)
+		return
+	}
 	g.groupID = newest.GroupID
 	state := &g.log.HardState
 	for url, status := range poll.statuses {
@@ -273,11 +337,11 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership) {
 	}
 	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
 	voterURLs, lastSuspected := newest.listVoterURLs(), g.rollbacks.LastSuspected
-	g.assessContinuity(poll, voterURLs)
+	g.assessContinuity(poll, voterURLs, isVouched)
 	// Only a voter can lead, so no log would reach a floor beyond all of theirs. The role recovers such entries from its copies.
 	skipsNonVoters := g.rollbacks.LastSuspected > lastSuspected && len(poll.listMissing(g.config.MemberURL, voterURLs)) == 0
 	for url, status := range poll.statuses {
-		isSkipped := g.witness.IsDiskCurrent() || skipsNonVoters && !slices.Contains(voterURLs, url)
+		isSkipped := g.IsDiskCurrent() || skipsNonVoters && !slices.Contains(voterURLs, url)
 		if !isSkipped && g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
 			g.voteFloor = status.LastID
 		}

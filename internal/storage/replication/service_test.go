@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,16 @@ import (
 // the new list, so a lost, repeated or reordered command changes every later answer.
 type listService struct {
 	*replication.Group
+	lead func(context.Context) error // Optional.
+}
+
+func (s *listService) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	if s.lead != nil {
+		tasks.Go(func() { _ = s.Lead(ctx, s.lead) }) // It fails only with its leadership.
+	}
+	return s.Group.Run(ctx)
 }
 
 type listInstance = daemontest.Instance[*listService]

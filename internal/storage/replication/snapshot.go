@@ -54,12 +54,18 @@ func (g *Group) installSnapshot(ctx context.Context, sourceURL string, offer *ra
 		if err := g.machine.Reload(g.db); err != nil {
 			return fmt.Errorf("load state from snapshot: %w", err)
 		}
+		g.mutex.Lock()
+		err = g.archiver.prepared.load(g.db)
+		g.mutex.Unlock()
+		if err != nil {
+			return err
+		}
 		g.events.Publish(state.Position.EmittedSeq)
 		g.metrics.installedSnapshots.Inc()
 		g.logger.Info("installed snapshot", "member", sourceURL, "index", state.Position.Index)
 	}
 	g.updateRaft(func() {
-		g.proposals.failSubmitted(ErrOutcomeUnknown)
+		g.failProposals(ErrOutcomeUnknown)
 		g.setAppliedState(state)
 		offer.Snapshot = newRaftSnapshot(state)
 		g.stepRaft(offer)

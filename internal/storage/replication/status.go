@@ -37,6 +37,7 @@ type memberStatus struct {
 	IsDiskCurrent bool              `json:"diskCurrent,omitempty"`
 	CommittedID   entryID           `json:"committedId,omitzero"` // Membership is as of this entry.
 	Generations   map[string]uint64 `json:"generations,omitempty"`
+	Service       serviceState      `json:"service,omitzero"` // As of its last entry.
 }
 
 func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
@@ -73,14 +74,15 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	status := memberStatus{
 		announcement:  g.buildAnnouncement(),
 		MemberURL:     g.config.MemberURL,
-		IsDiskCurrent: g.witness.IsDiskCurrent(),
+		IsDiskCurrent: g.IsDiskCurrent(),
+		Service:       *g.archiver.service.Load(),
 		Generations:   g.generations.getAll(),
 		Membership:    committed.membership,
 		CommittedID:   committed.id,
 		Term:          max(g.startTerm, g.status.GetTerm()),
 		LastID:        g.log.GetDurableID(),
 		IsLeader:      g.status.RaftState == raft.StateLeader,
-		IsRecovered:   g.raft != nil && g.voteFloor == entryID{},
+		IsRecovered:   g.isRecovered(),
 	}
 	if g.committedID.Index > status.LastID.Index { // Followers can commit an entry before their leader has synced it.
 		status.LastID = g.committedID
@@ -91,6 +93,9 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	}
 	return transport.SendJSON(writer, status)
 }
+
+// isRecovered requires mutex.
+func (g *Group) isRecovered() bool { return g.raft != nil && g.voteFloor == entryID{} }
 
 // fenceMember discards the undelivered messages from and to the previous process of a restarted member. If that
 // process acknowledged entries which the member no longer has, the leader starts a new term, because Raft cannot take

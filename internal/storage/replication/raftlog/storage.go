@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -64,14 +65,46 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
-// ListTransitions returns the indexes in (afterIndex, lastIndex] of the entries that change the membership or start a term.
-func (l *Log) ListTransitions(afterIndex, lastIndex uint64) (indexes []uint64) {
+// ReadEntries is Entries for a caller other than Raft. It returns a Failure as an error, and leaves the writer a turn
+// between its reads of files.
+func (l *Log) ReadEntries(low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			failure, isFailure := value.(Failure)
+			if !isFailure {
+				panic(value)
+			}
+			entries, err = nil, failure
+		}
+	}()
+	for byteCount := uint64(0); low < high && byteCount < maxBytes; {
+		batch, err := l.Entries(low, high, readBatchBytes/4)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range batch {
+			byteCount += uint64(recordFieldsBytes + len(entry.GetData()))
+		}
+		entries, low = append(entries, batch...), low+uint64(len(batch))
+	}
+	return entries, nil
+}
+
+// GetBaseID returns the entry that precedes the first one.
+func (l *Log) GetBaseID() EntryID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.base
+}
+
+// ListTransitions returns the indexes above afterIndex of the entries that start a term or have one of entryTypes.
+func (l *Log) ListTransitions(afterIndex uint64, entryTypes ...raftpb.EntryType) (indexes []uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previousTerm := l.base.Term
 	for offset, slot := range l.slots {
 		index := l.base.Index + 1 + uint64(offset)
-		if index > afterIndex && index <= lastIndex && (slot.term != previousTerm || slot.entryType == raftpb.EntryConfChange) {
+		if index > afterIndex && (slot.term != previousTerm || slices.Contains(entryTypes, slot.entryType)) {
 			indexes = append(indexes, index)
 		}
 		previousTerm = slot.term
@@ -111,3 +144,7 @@ func decodeEntry(payload []byte) *raftpb.Entry {
 type Failure struct {
 	Err error
 }
+
+func (f Failure) Error() string { return f.Err.Error() }
+
+func (f Failure) Unwrap() error { return f.Err }

@@ -1,0 +1,138 @@
+package logarchive
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxMarks bounds the memory of a long outage. Later entries then share the time of the newest.
+const maxMarks = 1 << 18
+
+// Progress tracks how much of a member's log is archived. It is safe for concurrent use.
+type Progress struct {
+	archivedIndex atomic.Uint64
+	applied       chan struct{} // Wakes the uploader.
+	awaited       chan struct{} // Makes it skip its delay.
+
+	mutex   sync.Mutex
+	marks   []mark        // The batches that this member applied as leader, and that are not archived.
+	changed chan struct{} // Closed when archivedIndex or failure change; nil without waiters.
+	failure error         // Why waiting is pointless, until the next upload succeeds.
+}
+
+type mark struct {
+	lastIndex uint64
+	appliedAt time.Time
+}
+
+// NewProgress returns the progress of a log of which nothing is known to be archived.
+func NewProgress() *Progress {
+	return &Progress{applied: make(chan struct{}, 1), awaited: make(chan struct{}, 1)}
+}
+
+func notify(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// GetArchivedIndex returns an index up to which the archive has the log.
+func (p *Progress) GetArchivedIndex() uint64 { return p.archivedIndex.Load() }
+
+// NoteApplied is called by a leader before it publishes the entries up to lastIndex.
+func (p *Progress) NoteApplied(lastIndex uint64, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.marks = append(p.marks[:min(len(p.marks), maxMarks)], mark{lastIndex, now})
+}
+
+// RequestUpload tells the uploader that there are new entries.
+func (p *Progress) RequestUpload() { notify(p.applied) }
+
+// SetArchivedIndex also ends a failure.
+func (p *Progress) SetArchivedIndex(index uint64) {
+	p.update(func() {
+		p.archivedIndex.Store(index)
+		p.marks, p.failure = p.marks[p.findMark(index+1):], nil
+	})
+}
+
+// SetFailure fails all waits until the next SetArchivedIndex.
+func (p *Progress) SetFailure(err error) { p.update(func() { p.failure = err }) }
+
+func (p *Progress) update(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if change(); p.changed != nil {
+		close(p.changed)
+		p.changed = nil
+	}
+}
+
+// GetFailure returns nil unless the archive is considered unreachable.
+func (p *Progress) GetFailure() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failure
+}
+
+// findMark returns the position of the mark that covers index. It requires mutex.
+func (p *Progress) findMark(index uint64) int {
+	return sort.Search(len(p.marks), func(position int) bool { return p.marks[position].lastIndex >= index })
+}
+
+// GetLag returns the age of the oldest entry that this member applied as leader, and that is not archived.
+func (p *Progress) GetLag(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.marks) == 0 {
+		return 0
+	}
+	return max(now.Sub(p.marks[0].appliedAt), 0)
+}
+
+// listTimes returns for each entry a time in microseconds by which it was applied.
+func (p *Progress) listTimes(entries []*raftpb.Entry, now time.Time) []int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	times, marks := make([]int64, len(entries)), p.marks
+	for index, entry := range entries {
+		for len(marks) > 0 && marks[0].lastIndex < entry.GetIndex() {
+			marks = marks[1:]
+		}
+		if times[index] = now.UnixMicro(); len(marks) > 0 {
+			times[index] = marks[0].appliedAt.UnixMicro()
+		}
+	}
+	return times
+}
+
+// Wait has the entries up to index uploaded without delay, and returns once they are archived.
+func (p *Progress) Wait(ctx context.Context, index uint64) error {
+	for {
+		p.mutex.Lock()
+		if p.changed == nil {
+			p.changed = make(chan struct{})
+		}
+		archivedIndex, failure, changed := p.archivedIndex.Load(), p.failure, p.changed
+		p.mutex.Unlock()
+		if archivedIndex >= index {
+			return nil
+		}
+		if failure != nil {
+			return failure
+		}
+		notify(p.awaited)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,314 @@
+package logarchive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/storage/replication/raftlog"
+)
+
+const (
+	maxConcurrentReads = 16
+	maxFences          = 16
+	// maxStall is how long the transfer of a snapshot may make no progress.
+	maxStall = time.Minute
+)
+
+// Target is the disk that a restore brings up to date.
+type Target interface {
+	// InstallSnapshot replaces the state by a snapshot, unless the disk has the entry id already.
+	InstallSnapshot(ctx context.Context, id EntryID, open func() (io.Reader, error)) error
+	// AppendEntries stores the consecutive entries that follow the snapshot, or checks that the disk has them.
+	AppendEntries(entries []*raftpb.Entry) error
+}
+
+// Restore is one attempt to continue the archived log on a disk. Download changes nothing in the archive, so an
+// archive that cannot be restored leaves a running service alone. TakeOver then ends the former incarnation.
+type Restore struct {
+	log      *Log
+	manifest Manifest
+	target   Target
+	at       time.Time
+	ancestry []Timeline // Those that remain to be read.
+
+	// Position and Time are those of the last entry that the target has received.
+	Position Position
+	Time     time.Time
+	isAtTime bool // An entry after at was reached.
+}
+
+// NewRestore prepares a restore of the state at a time. The zero time means the end of the log.
+func (l *Log) NewRestore(manifest Manifest, at time.Time, target Target) *Restore {
+	return &Restore{log: l, manifest: manifest, at: at, target: target}
+}
+
+// SkipTo replaces Download for a target that has every entry up to end.
+func (r *Restore) SkipTo(end End) {
+	r.Position, r.ancestry = end.Position, []Timeline{r.manifest.getLastTimeline()}
+}
+
+// Download passes a snapshot and the later log to the target. It replaces a damaged snapshot by an earlier one.
+func (r *Restore) Download(ctx context.Context) error {
+	snapshots := r.manifest.ListSnapshots(r.at)
+	if len(snapshots) == 0 {
+		return fmt.Errorf("the archive has no state from %s; its oldest is from %s", FormatTime(r.at), FormatTime(r.manifest.Snapshots[0].TakenAt))
+	}
+	var failures error
+	for _, snapshot := range snapshots {
+		err := r.log.retryRequest(ctx, func() error { return r.installSnapshot(ctx, snapshot) })
+		if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNotFound) || errors.Is(err, archive.ErrWrongKey) {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		r.Position, r.Time = snapshot.Position, snapshot.TakenAt
+		r.ancestry = slices.DeleteFunc(r.manifest.listAncestry(r.at), func(timeline Timeline) bool { return timeline.Number < snapshot.Timeline })
+		return r.readLog(ctx)
+	}
+	return fmt.Errorf("no snapshot in the archive is readable: %w", failures)
+}
+
+// FormatTime returns t in the form that selects exactly that point of the log.
+func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+func (r *Restore) installSnapshot(ctx context.Context, snapshot Snapshot) error {
+	ctx, progress := newProgressMonitor(ctx)
+	defer progress.stop()
+	var stream *archive.Stream
+	defer func() {
+		if stream != nil {
+			_ = stream.Close() // It was only read.
+		}
+	}()
+	return r.target.InstallSnapshot(ctx, snapshot.ID, func() (_ io.Reader, err error) {
+		if stream, err = r.log.archive.OpenStream(ctx, snapshot.Name); err != nil {
+			return nil, err
+		}
+		progress.expectedBytes = stream.Size()
+		return io.TeeReader(stream, progress), nil
+	})
+}
+
+// readLog continues from Position to the present end of the log, or to the chosen time.
+func (r *Restore) readLog(ctx context.Context) error {
+	for !r.isAtTime {
+		timeline, lastIndex := r.ancestry[0], uint64(math.MaxUint64)
+		if len(r.ancestry) > 1 {
+			lastIndex = r.ancestry[1].Start.ID.Index
+		}
+		var endSegment uint64
+		err := r.log.retryRequest(ctx, func() (err error) {
+			if next := slices.IndexFunc(r.manifest.Timelines, func(other Timeline) bool { return other.Number > timeline.Number }); next >= 0 {
+				endSegment = r.manifest.Timelines[next].Start.Segment
+			} else {
+				endSegment, err = r.log.findNextSegment(ctx, max(r.Position.Segment, r.manifest.SegmentHint))
+			}
+			return err
+		})
+		for err == nil && r.Position.Segment < endSegment && r.Position.ID.Index < lastIndex && !r.isAtTime {
+			err = r.readSegments(ctx, min(endSegment-r.Position.Segment, maxConcurrentReads), lastIndex)
+		}
+		switch {
+		case errors.Is(err, archive.ErrDamaged) && !r.at.IsZero() && !r.at.After(r.Time):
+			r.isAtTime = true
+		case errors.Is(err, archive.ErrDamaged):
+			return fmt.Errorf("%w; `mumble restore --at %s` restores the state before it, and gives up the later changes", err, FormatTime(r.Time))
+		case err != nil || len(r.ancestry) == 1 || r.isAtTime:
+			return err
+		case r.Position.ID != r.ancestry[1].Start.ID:
+			return fmt.Errorf("%w: timeline %d ends at entry %v, expected %v", archive.ErrDamaged, timeline.Number, r.Position.ID, r.ancestry[1].Start.ID)
+		default:
+			r.ancestry = r.ancestry[1:]
+			r.Position = r.ancestry[0].Start
+		}
+	}
+	return nil
+}
+
+// readSegments reads count segments concurrently, and passes on their entries up to lastIndex.
+func (r *Restore) readSegments(ctx context.Context, count, lastIndex uint64) error {
+	segments, failures := make([]*segment, count), make([]error, count)
+	var reads sync.WaitGroup
+	for index := range count {
+		reads.Go(func() {
+			failures[index] = r.log.retryRequest(ctx, func() (err error) {
+				segments[index], err = r.log.readSegment(ctx, r.Position.Segment+index)
+				return err
+			})
+		})
+	}
+	reads.Wait()
+	for index := 0; index < len(segments) && r.Position.ID.Index < lastIndex && !r.isAtTime; index++ {
+		if failures[index] != nil {
+			return failures[index]
+		}
+		if err := r.deliverSegment(segments[index], lastIndex); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Restore) deliverSegment(content *segment, lastIndex uint64) error {
+	if content.incarnation > r.manifest.Incarnation {
+		return ErrChanged
+	}
+	var entries []*raftpb.Entry
+	for index, entry := range content.entries {
+		appliedAt := time.UnixMicro(content.timesMicros[index])
+		if entry.GetIndex() <= r.Position.ID.Index || entry.GetIndex() > lastIndex {
+			continue
+		}
+		if r.isAtTime = len(r.ancestry) == 1 && !r.at.IsZero() && appliedAt.After(r.at); r.isAtTime {
+			break
+		}
+		if entry.GetIndex() != r.Position.ID.Index+1 {
+			return fmt.Errorf("%w: segment %d continues with entry %d after entry %d", archive.ErrDamaged, r.Position.Segment, entry.GetIndex(), r.Position.ID.Index)
+		}
+		entries, r.Position.ID, r.Position.Offset, r.Time = append(entries, entry), raftlog.GetEntryID(entry), content.offset, appliedAt
+	}
+	r.Position.Segment++
+	return r.target.AppendEntries(entries)
+}
+
+// IsPartial reports whether the archive has entries that the restore gives up.
+func (r *Restore) IsPartial() bool {
+	return r.isAtTime || r.ancestry[0].Number != r.manifest.getLastTimeline().Number
+}
+
+// Claim describes the process that takes the service over.
+type Claim struct {
+	Member
+	// IsByOperator ends the former incarnation even if it runs. Otherwise the lease must not have changed.
+	IsByOperator bool
+	// IsStopped leaves the lease released, for a later process with the same disk.
+	IsStopped bool
+	// SelectTerm returns the first term of the new incarnation, above the given one.
+	SelectTerm func(highestTerm uint64) uint64
+}
+
+// Grant is the new incarnation.
+type Grant struct {
+	ServiceID   string
+	Incarnation uint64
+	Term        uint64
+	FirstSeq    int64 // Above every sequence number of the earlier incarnations.
+}
+
+// TakeOver raises the incarnation, fences the log, passes its remainder to the target, and starts a timeline there.
+func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
+	former := r.manifest
+	isRunning := slices.ContainsFunc(slices.Collect(maps.Values(former.Runs)), func(run Run) bool { return !run.IsStopped })
+	grant := Grant{ServiceID: former.ServiceID, Incarnation: former.Incarnation + 1}
+	err := r.updateManifest(ctx, func(manifest *Manifest) error {
+		switch {
+		case manifest.Incarnation == grant.Incarnation && manifest.Lease.Holder == claim.RunID: // The response was lost.
+			return nil
+		case manifest.Incarnation != former.Incarnation, manifest.getLastTimeline().Number != former.getLastTimeline().Number,
+			!claim.IsByOperator && (!manifest.HasLease(former.Lease) || manifest.MembershipIndex != former.MembershipIndex):
+			return ErrChanged
+		case claim.IsByOperator:
+			manifest.ReplacedIncarnation, manifest.Runs = former.Incarnation, nil
+		}
+		grant.FirstSeq = max(manifest.ReservedSeq+1, claim.NextSeq)
+		manifest.Incarnation, manifest.ReservedSeq, manifest.Lease = grant.Incarnation, grant.FirstSeq+2*reservedSeqCount, archive.Lease{Holder: claim.RunID}
+		if claim.GroupID != manifest.GroupID {
+			manifest.GroupID, manifest.MembershipIndex, manifest.Voters = claim.GroupID, claim.MembershipIndex, claim.Voters
+		}
+		manifest.SetRun(claim.URL, Run{ID: claim.RunID, IsStopped: claim.IsStopped})
+		return nil
+	})
+	if err == nil && claim.IsByOperator && isRunning { // It stops, and archives its last entries.
+		sleep(ctx, r.log.GetLeaseDuration())
+	}
+	var fence uint64
+	if err == nil {
+		fence, err = r.writeFence(ctx)
+	}
+	if err == nil {
+		err = r.readLog(ctx)
+	}
+	if err != nil {
+		return Grant{}, err
+	}
+	grant.Term = claim.SelectTerm(max(r.manifest.Term, r.Position.ID.Term))
+	timeline := Timeline{Number: former.getLastTimeline().Number + 1, Parent: r.ancestry[0].Number, Start: r.Position, StartedAt: r.log.now()}
+	timeline.Start.Segment = fence + 1
+	return grant, r.log.retryRequest(ctx, func() error {
+		_, err := r.log.UpdateManifest(ctx, func(manifest *Manifest) error {
+			if manifest.Incarnation != grant.Incarnation {
+				return ErrChanged
+			}
+			if manifest.getLastTimeline().Number < timeline.Number {
+				manifest.Timelines, manifest.Term = append(manifest.Timelines, timeline), grant.Term
+				manifest.Fences = append(manifest.Fences[max(len(manifest.Fences)+1-maxFences, 0):], fence)
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+func (r *Restore) updateManifest(ctx context.Context, update func(*Manifest) error) error {
+	return r.log.retryRequest(ctx, func() (err error) {
+		r.manifest, err = r.log.UpdateManifest(ctx, update)
+		return err
+	})
+}
+
+// writeFence takes the next segment, and returns its number.
+func (r *Restore) writeFence(ctx context.Context) (number uint64, err error) {
+	number = max(r.Position.Segment, r.manifest.getLastTimeline().Start.Segment, r.manifest.getLastSnapshot().Segment, r.manifest.SegmentHint)
+	for err = archive.ErrExists; errors.Is(err, archive.ErrExists); {
+		err = r.log.retryRequest(ctx, func() (err error) {
+			number, err = r.log.findNextSegment(ctx, number)
+			return err
+		})
+		if err == nil {
+			err = r.log.retryRequest(ctx, func() error { return r.log.createSegment(ctx, number, &segment{incarnation: r.manifest.Incarnation}) })
+		}
+	}
+	return number, err
+}
+
+// progressMonitor counts the bytes of a transfer, and ends its context if they stall.
+type progressMonitor struct {
+	timer         *activetime.Timer
+	cancel        context.CancelCauseFunc
+	byteCount     int64
+	expectedBytes int64 // If known.
+}
+
+func newProgressMonitor(ctx context.Context) (context.Context, *progressMonitor) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := activetime.NewTimer(func() { cancel(fmt.Errorf("%w: a transfer made no progress for %v", archive.ErrUnavailable, maxStall)) })
+	timer.Reset(maxStall)
+	return ctx, &progressMonitor{timer: timer, cancel: cancel}
+}
+
+func (p *progressMonitor) Write(data []byte) (int, error) {
+	if p.byteCount += int64(len(data)); p.byteCount == p.expectedBytes {
+		p.timer.Stop()
+	} else {
+		p.timer.Reset(maxStall)
+	}
+	return len(data), nil
+}
+
+func (p *progressMonitor) stop() {
+	p.timer.Stop()
+	p.cancel(nil)
+}

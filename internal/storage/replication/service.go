@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
+)
+
+// entryService is the type of a log entry that holds the next serviceState, as JSON.
+const entryService raftpb.EntryType = 17
+
+// serviceState is the replicated counterpart of the service's record in the archive.
+type serviceState struct {
+	// ID is set from the start of the registration, and binds the service to an archive.
+	ID           string `json:"id,omitempty"`
+	IsRegistered bool   `json:"registered,omitempty"` // The archive has the record.
+	IsNew        bool   `json:"new,omitempty"`        // It was created with an archive, and is not registered yet.
+	Incarnation  uint64 `json:"incarnation,omitempty"`
+	// The incarnation began at the entry StartIndex, and numbers its events from FirstSeq.
+	StartIndex  uint64      `json:"startIndex,omitempty"`
+	FirstSeq    int64       `json:"firstSeq,omitempty"`
+	Restoration Restoration `json:"restoration,omitzero"`
+}
+
+func (s serviceState) encode() []byte {
+	encoded, _ := json.Marshal(s) // Strings and integers always encode.
+	return encoded
+}
+
+// Restoration describes the restore that began the present incarnation.
+type Restoration struct {
+	// IsFromArchive means that the state has every command of ProposeArchived up to the point of the restore, and that
+	// sequence numbers continue above all that were issued. It is false after a restore from a backup file alone.
+	IsFromArchive bool `json:"fromArchive,omitempty"`
+	// IsPointInTime means that the operator chose a point before the archive's end.
+	IsPointInTime bool `json:"pointInTime,omitempty"`
+}
+
+// Incarnation returns a number that each restore of the service raises. It is zero until the service has been
+// registered in an archive or restored.
+func (g *Group) Incarnation() uint64 { return g.archiver.service.Load().Incarnation }
+
+// GetRestoration is meaningful while Continuity is StateRestored.
+func (g *Group) GetRestoration() Restoration { return g.archiver.service.Load().Restoration }
+
+// IsRestoredFromArchive returns GetRestoration().IsFromArchive.
+func (g *Group) IsRestoredFromArchive() bool { return g.GetRestoration().IsFromArchive }
+
+// Supersede stops this member, and keeps its data directory from starting again, because reason shows that another
+// process has taken the service over.
+func (g *Group) Supersede(reason error) {
+	reason = fmt.Errorf("%w; %s must not serve again, so move it away", reason, g.node.DataDir)
+	g.stop(errors.Join(reason, durable.WriteFile(g.fs, g.fs.PathJoin(g.directory, divergenceFileName), []byte(reason.Error()))))
+}
+
+func (g *Group) noteSuperseded(err error) error {
+	if errors.Is(err, logarchive.ErrSuperseded) {
+		g.Supersede(err)
+	}
+	return err
+}
+
+// publishService requires mutex.
+func (g *Group) publishService(service serviceState, index uint64) {
+	if index >= g.archiver.serviceIndex && service != *g.archiver.service.Load() {
+		g.archiver.service.Store(new(service))
+	}
+}
+
+// register returns nil once the archive has the service's record and its first snapshot. It runs on the leader.
+func (g *Group) register(ctx context.Context, uploader *logarchive.Uploader) error {
+	service := *g.archiver.service.Load()
+	if service.IsRegistered && !g.node.IsNewService {
+		return nil
+	}
+	proposeService := func() error {
+		_, err := g.enqueueProposal(&Proposal{entryType: entryService, command: service.encode()}).Wait(ctx)
+		return err
+	}
+	if service.ID == "" {
+		if err := g.waitUntilRegistrable(ctx); err != nil {
+			return err
+		}
+		service.ID, service.Incarnation = rand.Text(), max(service.Incarnation, 1)
+		if err := proposeService(); err != nil {
+			return err
+		}
+	}
+	if err := uploader.Register(ctx, g.getOrigin(), g.node.IsNewService && !service.IsNew); err != nil || service.IsRegistered {
+		return err
+	}
+	g.logger.Info("registered the service in the archive", "serviceId", service.ID)
+	service.IsRegistered, service.IsNew = true, false
+	return proposeService()
+}
+
+// waitUntilRegistrable returns once an existing service can bind itself to the archive.
+func (g *Group) waitUntilRegistrable(ctx context.Context) error {
+	for isChecked := false; ctx.Err() == nil; sleep(ctx, g.config.Archive.PollInterval/50) {
+		g.mutex.Lock()
+		isReady := g.applied.MigrationCount == int64(len(g.config.Migrations)) && g.Continuity() == StateCurrent
+		for _, member := range g.membership.Members {
+			isReady = isReady && (member.URL == g.config.MemberURL || g.announcements[deriveMemberID(member.URL)].HasArchive)
+		}
+		g.mutex.Unlock()
+		if isReady = isReady && (g.config.CanArchive == nil || g.config.CanArchive()); isChecked && !isReady {
+			continue
+		}
+		switch _, err := g.archiver.log.ReadManifest(ctx); {
+		case err == nil:
+			return fmt.Errorf("%w: the service has registered there from another disk", logarchive.ErrBehind)
+		case !errors.Is(err, archive.ErrNotFound):
+			return err
+		case isReady:
+			return g.node.Archive.CheckStore(ctx)
+		}
+		isChecked = true
+	}
+	return ctx.Err()
+}
+
+// getOrigin returns "" if the role has no origin, or cannot tell it yet.
+func (g *Group) getOrigin() (origin string) {
+	if g.config.GetBackupOrigin != nil {
+		origin, _ = g.config.GetBackupOrigin()
+	}
+	return origin
+}
