@@ -67,6 +67,14 @@ type SignedHead struct {
 	HasArrived bool `json:"hasArrived,omitempty"`
 	// LastImport is sent by a host in getHeads, for an active account.
 	LastImport Import `json:"lastImport,omitzero"`
+	// LostRevs, which a host sends in getHeads, holds revisions that it may have signed, and has skipped since a restore.
+	LostRevs []RevRange `json:"lostRevs,omitempty"`
+}
+
+// RevRange holds the revisions from First to Last, both included.
+type RevRange struct {
+	First ids.TID `json:"first"`
+	Last  ids.TID `json:"last"`
 }
 
 // Import is the point at which a host continued an imported repository. Its history has no revision between Rev and NextRev.

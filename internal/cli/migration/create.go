@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -299,7 +300,11 @@ func (m *migration) revokeOldHost(ctx context.Context, history plc.History) erro
 	}
 	base := findRecoveryBase(m.observation, m.getOwnerKey())
 	data := base.Data.WithSigningKey(interimKey).WithHost(m.state.Destination.Host).WithRotationKeys(m.listUserKeys()...)
-	operation, err := plc.NewUpdate(base.CID, data, m.RotationKey)
+	kept, err := backup.ReadHead(m.BackupDirectory)
+	if err != nil {
+		return err
+	}
+	operation, err := plc.NewUpdate(base.CID, data.WithKeptRev(kept.Commit.Rev), m.RotationKey)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -65,7 +66,7 @@ func (m *migration) chooseMove(ctx context.Context) error {
 		if err := m.copyHandleChange(ctx); err != nil {
 			return err
 		}
-		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.buildData(base.Data), m.PLCToken, m.ReadSourcePassword)
+		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.buildData(base.Data, 0), m.PLCToken, m.ReadSourcePassword)
 		if err != nil {
 			return err
 		}
@@ -81,7 +82,7 @@ func (m *migration) signMove() (operation, base *plc.Operation, err error) {
 		return nil, nil, fmt.Errorf("the move follows operation %s, which the directory has not reported", m.state.Move.Prev)
 	}
 	if m.state.Move.Signer == m.getOwnerKey() {
-		operation, err = plc.NewUpdate(base.CID, m.buildData(base.Data), m.RotationKey)
+		operation, err = plc.NewUpdate(base.CID, m.buildData(base.Data, m.state.ImportedRev), m.RotationKey)
 	} else if operation = m.state.Operation; operation == nil {
 		err = fmt.Errorf("the move must be signed with the rotation key %s", m.state.Move.Signer)
 	}
@@ -126,11 +127,11 @@ func (m *migration) publishMove(ctx context.Context) error {
 			return err
 		}
 	}
-	operation, base, err := m.signMove()
-	if err != nil {
+	if err := m.copyUntilUnchanged(ctx); err != nil {
 		return err
 	}
-	if err := m.copyUntilUnchanged(ctx); err != nil {
+	operation, base, err := m.signMove()
+	if err != nil {
 		return err
 	}
 	if err := m.recordLateDeactivation(ctx); err != nil {
@@ -154,7 +155,8 @@ func (m *migration) publishMove(ctx context.Context) error {
 }
 
 // buildData returns the identity's state after the move. Entries that belong to neither host are kept.
-func (m *migration) buildData(current plc.Data) plc.Data {
+// keptRev is zero for an operation that is signed before the last copy.
+func (m *migration) buildData(current plc.Data, keptRev ids.TID) plc.Data {
 	data, recommended := current.WithRotationKeys(m.listUserKeys()...), m.recommended
 	for _, key := range recommended.RotationKeys {
 		if !slices.Contains(data.RotationKeys, key) {
@@ -167,7 +169,7 @@ func (m *migration) buildData(current plc.Data) plc.Data {
 	if handle := recommended.Handle(); handle != "" {
 		data = data.WithHandle(handle)
 	}
-	return data
+	return data.WithKeptRev(keptRev)
 }
 
 func (m *migration) listUserKeys() []signing.PublicKey {

@@ -2,7 +2,9 @@ package identity
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -30,6 +32,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	var seed record
 	for _, host := range []string{"https://one.example", "https://two.example"} {
 		key := signing.DerivePrivateKey(signing.K256, []byte(host)).Public()
+		seed.noteMove(Identity{Host: host}, 1, time.Unix(1, 0))
 		seed.advance(cid.SumCBOR([]byte(host)), Identity{SigningKey: key, Host: host, Handle: "alice.test"})
 	}
 	f.Add(seed.encode(hosts))
@@ -38,7 +41,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		if first.decode(encoded, hosts) != nil {
 			return
 		}
-		if err := second.decode(first.encode(hosts), hosts); err != nil || second.Identity != first.Identity {
+		if err := second.decode(first.encode(hosts), hosts); err != nil || second.Identity != first.Identity || !slices.Equal(second.moves, first.moves) {
 			t.Fatalf("record %+v round-trips to %+v, error %v", first.Identity, second.Identity, err)
 		}
 	})

@@ -95,7 +95,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		return nil, errors.New("identity mirror needs a DirectoryURL")
 	}
 	// An earlier release would merge entries without extending the tree. extendTree and completeCopy convert the data.
-	if err := node.MigrateFormat(directoryName, nil); err != nil {
+	if err := node.MigrateFormat(directoryName, nil, nil); err != nil {
 		return nil, err
 	}
 	m := &Mirror{

@@ -44,6 +44,7 @@ const (
 	flagKeyReused
 	flagRotated
 	flagInlineHost
+	flagMoves
 )
 
 var errCorruptRecord = errors.New("identity record is corrupt")
@@ -52,6 +53,7 @@ var errCorruptRecord = errors.New("identity record is corrupt")
 type record struct {
 	history
 	chain plc.Chain // Empty for a did:web.
+	moves []Move
 }
 
 func makeRecordKey(did ids.DID) []byte {
@@ -65,7 +67,7 @@ func makeChangeKey(seq int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixChange}, uint64(seq))
 }
 
-// encode returns the summary, the former bindings with their count, and the chain.
+// encode returns the summary, the former bindings with their count, any moves, and the chain.
 func (r *record) encode(hosts *hostTable) []byte {
 	encoded := make([]byte, 1, 384)
 	if r.Tombstoned {
@@ -84,6 +86,10 @@ func (r *record) encode(hosts *hostTable) []byte {
 	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(r.formerBindings)))
 	for _, former := range r.formerBindings {
 		encoded = appendBinding(encoded, former, hosts)
+	}
+	if len(r.moves) > 0 {
+		encoded[offsetFlags] |= flagMoves
+		encoded = appendMoves(encoded, r.moves)
 	}
 	return r.chain.Encode(encoded)
 }
@@ -135,6 +141,7 @@ func (r *record) decode(encoded []byte, hosts *hostTable) (err error) {
 	if r.Identity, err = decodeSummary(r.DID, encoded, hosts); err != nil || encoded[offsetFlags]&flagInlineHost != 0 {
 		return err
 	}
+	hasMoves := encoded[offsetFlags]&flagMoves != 0
 	encoded = encoded[len(cutSummary(encoded)):]
 	if len(encoded) < 4 {
 		return errCorruptRecord
@@ -149,6 +156,11 @@ func (r *record) decode(encoded []byte, hosts *hostTable) (err error) {
 			return err
 		}
 		r.formerBindings, encoded = append(r.formerBindings, former), encoded[bindingBytes:]
+	}
+	if hasMoves {
+		if r.moves, encoded, err = decodeMoves(encoded); err != nil {
+			return err
+		}
 	}
 	r.chain, err = plc.DecodeChain(encoded)
 	return err

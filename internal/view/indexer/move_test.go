@@ -137,3 +137,26 @@ func TestWriteAfterTheBackupIsLostAlthoughTheFormerHostDeletedTheAccount(t *test
 	account.moveFromBackup()
 	account.expectLostRevs(map[ids.TID]bool{keptRev: false, lostRev: true})
 }
+
+func TestMovesThatTheViewMissedLoseExactlyTheWritesAfterEachBackup(t *testing.T) {
+	account := startMovingAccount(t)
+	uri, createdRev := account.createRecord()
+	account.expectLostRevs(nil)
+	requireNoError(t, account.group.Members[0].Stop())
+	_, err := account.session.DeleteRecord(t.Context(), uri)
+	requireNoError(t, err)
+	expected := map[ids.TID]bool{createdRev: false, account.readHostRev(): false}
+	for _, losesWrite := range []bool{true, false, true} {
+		_, keptRev := account.createRecord()
+		account.updateBackup()
+		if expected[keptRev] = false; losesWrite {
+			_, lostRev := account.createRecord()
+			expected[lostRev] = true
+		}
+		account.moveFromBackup()
+	}
+	account.group.Start()
+	account.expectLostRevs(expected)
+	account.group = account.view.startGroup(ids.AllSlots, 1, false) // It has an empty disk.
+	account.expectLostRevs(expected)
+}

@@ -173,9 +173,7 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	if s.indexer.hasFormat7() {
 		update.Signature = repostore.NewSignature(change.Block)
 	}
-	if (change.Previous.State == reposync.AwaitingHost || change.LastImport != nil) && change.Head.Active() {
-		update.LostRevs = findLostRevs(change)
-	}
+	update.LostRevs = s.findLostRevs(change)
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
 		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
 		return update
@@ -190,32 +188,6 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 		update.Writes[index] = s.indexer.schema.NewPut(record, op.Action == repo.ActionCreate)
 	}
 	return update
-}
-
-// findLostRevs returns the revisions of the former epoch whose writes the first head of the next one may lack.
-func findLostRevs(change *reposync.Change) viewstate.RevSet {
-	lastImport, previousRev := change.LastImport, change.Previous.Rev
-	if lastImport == nil {
-		return inferLostRevs(change)
-	}
-	skipped := viewstate.NewRevSet(viewstate.RevRange{First: lastImport.Rev + 1, Last: lastImport.NextRev - 1})
-	if lastImport.SourceStart != 0 && lastImport.SourceStart <= previousRev && previousRev < lastImport.NextRev {
-		return skipped // No other move lies between the two heads.
-	}
-	return skipped.Union(inferLostRevs(change))
-}
-
-// inferLostRevs is findLostRevs without a report from the host.
-func inferLostRevs(change *reposync.Change) viewstate.RevSet {
-	snapshot, isSnapshot := change.Snapshot.(*preparedSnapshot)
-	switch {
-	case change.ChildRev != 0: // Only a former host can have issued a revision in between.
-		return viewstate.NewRevSet(viewstate.RevRange{First: change.Previous.Rev + 1, Last: change.ChildRev - 1})
-	case !change.IsDescendant && isSnapshot:
-		return snapshot.reversion.FindLostRevs(change.Head.Rev)
-	default:
-		return viewstate.RevSet{}
-	}
 }
 
 func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {

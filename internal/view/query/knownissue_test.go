@@ -2,11 +2,9 @@ package query_test
 
 import (
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/testing/knownissue"
@@ -49,22 +47,6 @@ func TestKnownIssueStalledLabelerThatRefusesNoCursorCountsAsComplete(t *testing.
 		if instance.Service.Ready() == nil && len(client.Get(getPosts, "uris", post).Items("posts")) > 0 {
 			violation = errors.New("a ready node shows a post that its default labeler has taken down")
 		}
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueMinRevOfALostWriteThatTheViewNeverReceivedIsMet(t *testing.T) {
-	t.Parallel()
-	network, client := startNode(t, 1, 0)
-	alice := network.CreateAccount("alice")
-	lostRev := network.NextTID()
-	alice.Epoch = cid.SumCBOR([]byte("migration"))
-	alice.Commit()
-	client.Synchronize()
-	var violation error
-	waiting := client.WithHeader("Mumble-Min-Rev", string(alice.DID)+"="+lostRev.String()).WithHeader("Mumble-Min-Rev-Timeout-Ms", "5000")
-	if waiting.Send(getAuthorFeed, "actor", alice.Handle).Status == http.StatusOK {
-		violation = errors.New("a revision that only the former host issued is met without its write")
 	}
 	knownissue.ExpectFailure(t, violation)
 }

@@ -1,14 +1,12 @@
 package repostore
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/reposync"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -62,17 +60,4 @@ func TestRevisionBetweenTwoLossesIsNotLost(t *testing.T) {
 	if !published.Contains(10) || published.Contains(20) || !published.Contains(30) {
 		t.Errorf("LostRevs = %v, expected 10 and 30", published.ListRanges())
 	}
-}
-
-func TestKnownIssueDeletionBeforeACompleteMoveCountsAsALoss(t *testing.T) {
-	previous := reposync.Head{Rev: ids.NewTID(time.Unix(200, 0), 0), Data: cid.SumCBOR(nil), State: reposync.AwaitingHost}
-	reversion := NewReversion(previous) // That revision wrote the profile, which the snapshot keeps.
-	for range reversion.ObserveRecords(yieldRecords([]viewstate.Record{{Path: "app.bsky.actor.profile/self"}})) {
-		reversion.AddWrite(new(NewDelete("app.bsky.feed.post/" + ids.NewTID(time.Unix(100, 0), 0).String())))
-	}
-	var violation error
-	if reversion.FindLostRevs(ids.NewTID(time.Unix(300, 0), 0)).Contains(previous.Rev) {
-		violation = errors.New("the revision of a write that the move has kept counts as lost")
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -1,0 +1,62 @@
+package identity
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+const (
+	// maxMoves bounds the moves of one record. Beyond it, the oldest two are joined.
+	maxMoves  = 16
+	moveBytes = 16
+)
+
+// Move is an operation after which the account's repository continues from a copy.
+type Move struct {
+	Time    ids.TID // When the directory accepted it.
+	KeptRev ids.TID // The revision of that copy, or zero if the operation does not name it.
+}
+
+// ListMoves returns the moves of a did:plc, nullified ones included, oldest first. It lacks those that an earlier release has merged.
+func (m *Mirror) ListMoves(did ids.DID) []Move {
+	stored, err := m.database.getRecord(did)
+	m.reportStorageError(err)
+	return stored.moves
+}
+
+// noteMove precedes advance. keptRev is that of the operation's data, which may only repeat an earlier move's.
+func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time) {
+	if slices.ContainsFunc(r.moves, func(move Move) bool { return move.KeptRev == keptRev }) {
+		keptRev = 0
+	}
+	if !r.Epoch.Defined() || next.Host == r.Host && (keptRev == 0 || next.SigningKey == r.SigningKey) {
+		return
+	}
+	r.moves = append(slices.Clip(r.moves), Move{Time: ids.NewTID(createdAt, 0), KeptRev: keptRev})
+	if len(r.moves) > maxMoves {
+		r.moves[1].KeptRev = min(r.moves[0].KeptRev, r.moves[1].KeptRev)
+		r.moves = r.moves[1:]
+	}
+}
+
+func appendMoves(dst []byte, moves []Move) []byte {
+	dst = append(dst, byte(len(moves)))
+	for _, move := range moves {
+		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(move.Time)), uint64(move.KeptRev))
+	}
+	return dst
+}
+
+func decodeMoves(encoded []byte) (moves []Move, rest []byte, err error) {
+	if len(encoded) == 0 || encoded[0] == 0 || len(encoded) <= int(encoded[0])*moveBytes {
+		return nil, nil, errCorruptRecord
+	}
+	end := 1 + int(encoded[0])*moveBytes
+	for fields := range slices.Chunk(encoded[1:end], moveBytes) {
+		moves = append(moves, Move{ids.TID(binary.BigEndian.Uint64(fields)), ids.TID(binary.BigEndian.Uint64(fields[moveBytes/2:]))})
+	}
+	return moves, encoded[end:], nil
+}
