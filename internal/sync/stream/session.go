@@ -82,6 +82,9 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 	case afterSeq > 0 && afterSeq < trimmedSeq:
 		s.appendFrame((&firehose.Info{Name: "OutdatedCursor",
 			Message: fmt.Sprintf("cursor=%d is older than retention; events through %d are no longer available", afterSeq, trimmedSeq)}).Append(nil))
+	case afterSeq > trimmedSeq && afterSeq < lastSeq && s.isSkippedSeq(afterSeq):
+		s.appendFrame((&firehose.Info{Name: "OutdatedCursor",
+			Message: fmt.Sprintf("no event has cursor=%d; it is from another service, or from events that were lost", afterSeq)}).Append(nil))
 	}
 	cursor := s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
 	for s.flush() == nil {
@@ -99,6 +102,12 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 		s.appendEvents(events)
 	}
 	return nil
+}
+
+// isSkippedSeq reports whether the log's sequence numbers jump over seq, as they do after a restore or a restart.
+func (s *session) isSkippedSeq(seq int64) bool {
+	_, err := s.server.config.Log.Read(seq)
+	return errors.Is(err, eventlog.ErrNotFound)
 }
 
 func newErrorFrame(name, format string, args ...any) []byte {

@@ -248,3 +248,16 @@ func TestCompressedSubscriptionDeliversTheSameFrames(t *testing.T) {
 		t.Errorf("received %d bytes that differ from the %d published", len(frame), len(payload))
 	}
 }
+
+func TestCursorThatWasNeverIssuedIsOutdated(t *testing.T) {
+	p := startPublisher(t, 0)
+	p.publish(t, 10, 20)
+	if err := p.Append(eventlog.Event{Seq: 100, Payload: binary.BigEndian.AppendUint64([]byte{0}, 100)}); err != nil {
+		t.Fatal(err)
+	}
+	p.publish(t, 1, 20)
+	subscribe(t, stream.Request{URL: p.url, Cursor: new(int64(10))}).expectRange(100, 101)
+	foreign := subscribe(t, stream.Request{URL: p.url, Cursor: new(int64(50))})
+	foreign.expectNotice(<-foreign.frames, "OutdatedCursor")
+	foreign.expectRange(100, 101)
+}
