@@ -107,6 +107,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 	router.HandleFunc("GET /export", d.serveExport)
 	router.HandleFunc("GET /export/updates", d.serveUpdates)
 	router.HandleFunc("GET /export/stream", d.serveStream)
+	d.registerIncarnations(router)
 	router.HandleFunc("GET /checkpoint", d.serveCheckpoint)
 	router.HandleFunc("GET /checkpoint/frontier", d.serveFrontier)
 	router.HandleFunc("GET /checkpoint/proof", d.servePrefixProof)

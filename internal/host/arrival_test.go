@@ -39,7 +39,7 @@ func startArrival(t *testing.T) arrival {
 		return false
 	})
 	a.restartWith(func() { a.host.HostConfig.DirectoryURL = gatewayURL })
-	a.newHost = hosttest.Start(t, gatewayURL)
+	a.newHost = hosttest.Start(t, gatewayURL, func(h *hosttest.Host) { h.Config.IsNewService = true })
 	a.source, a.rotationKey = a.signUpWithKey("bob")
 	a.post(a.source)
 	a.destination = a.createIncomingAccount(a.source, a.newHost)

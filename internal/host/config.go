@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"time"
 
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity"
@@ -16,9 +15,9 @@ const DefaultCacheBytes = 512 << 20
 // Config configures one member of a host. URLs are normalized, and only DirectoryURL is required.
 type Config struct {
 	DirectoryURL string
-	// RelayURLs are asked to subscribe, and are the source of recovery from an old disk.
+	// RelayURLs are asked to subscribe, and return the last commits after a restore.
 	RelayURLs []string
-	// ViewURL receives the app.bsky requests that name no other service.
+	// ViewURL receives the app.bsky requests that name no other service. A restore also asks it for commits.
 	ViewURL string
 	// HandleDomain is the domain under which the host assigns handles. Default: the public URL's
 	// host name, or a name under .test if that URL has a port or an IP address.
@@ -38,8 +37,6 @@ type Config struct {
 	MaxBlobBytes, AccountStorageBytes int64
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64
-	// RecoveryTimeout is how long a host whose state may be old waits for relays that do not respond. Zero is no limit.
-	RecoveryTimeout time.Duration
 	// Replication configures the group and the retention of the stream. Its CacheBytes is ignored.
 	Replication replication.Config
 }

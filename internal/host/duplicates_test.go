@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
@@ -112,21 +111,4 @@ func TestRestoredHostRemembersTheRequestsOfRecoveredCommits(t *testing.T) {
 	if _, records := f.verifyExport(f.alice); len(records) != 0 {
 		t.Errorf("records = %v after the retry, expected none", records)
 	}
-}
-
-func TestRestoredHostRemembersTheRequestsThatAnExportHasReplaced(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelayCursor()
-	f.saveBackup()
-	f.check(f.relayInstance.Stop())
-	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
-	f.writeItem(f.alice, "deleteRecord", "key", "")
-	f.post(f.alice)
-	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
-	last := f.post(f.alice)
-	f.relayInstance.Start()
-	f.waitForExport(f.alice, last)
-	f.restore()
-	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
-	f.expectHead(f.alice, last)
 }

@@ -29,3 +29,6 @@ func (h *Host) GetBackend() *backend.Backend { return h.backend }
 func (h *Host) CheckWebIdentities(ctx context.Context) error {
 	return h.identities.CheckWebIdentities(ctx)
 }
+
+// CompleteRecovery runs the periodic task of that name.
+func (h *Host) CompleteRecovery(ctx context.Context) error { return h.recovery.CompleteRecovery(ctx) }

@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -178,6 +176,7 @@ func TestOldDiskRecoversCommitsFromRelay(t *testing.T) {
 	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
 
 	f.restartWith(func() { f.host.Config.FS = oldDisk })
+	f.resetPasswords(f.alice)
 	next := f.post(f.alice).Commit.CID
 	f.expectCommits(append(expected, next))
 	f.waitForRelay(relayClient, f.alice.DID, next)
@@ -206,6 +205,7 @@ func TestOldDiskRefusesToForkWhenCommitsAreLost(t *testing.T) {
 	expiredRelay := httptest.NewServer(router)
 	defer expiredRelay.Close()
 	f.restartWith(func() { f.host.Config.FS, f.host.HostConfig.RelayURLs = oldDisk, []string{expiredRelay.URL} })
+	f.resetPasswords(f.alice, bob)
 	f.post(bob)
 	f.expectError(f.tryPost(f.alice), "AccountMigrated")
 	f.check(errors.Join(f.call(f.alice.Client, deactivateAccount, object{}), f.importArchive(f.alice, archive), f.call(f.alice.Client, activateAccount, nil)))
@@ -231,10 +231,7 @@ func TestOperatorSeesSubscribedRelays(t *testing.T) {
 
 // The restored host writes past the old cursor, so comparing sequence numbers would not reveal the restore.
 func TestOldDiskWithoutRelayResetsAuditCursors(t *testing.T) {
-	f := newFixture(t, useCrashableDisk, func(h *hosttest.Host) {
-		unreachable := hosttest.New(t, "")
-		h.HostConfig.RelayURLs, h.HostConfig.RecoveryTimeout = []string{unreachable.URL}, time.Millisecond
-	})
+	f := newFixture(t, useCrashableDisk)
 	bob := f.host.CreateAccount("bob")
 	earlyCursor, oldDisk := f.listChanges("", 0, ids.AllSlots).Cursor, f.cloneDisk(vfs.CrashCloneCfg{})
 	f.post(f.alice)
@@ -302,26 +299,16 @@ func (f *fixture) readLastSeq() int64 {
 // The relay is unreachable while the host starts from an old disk, restarts, and accepts a write of bob.
 func TestOldDiskIsComparedWithRelayThatRespondsLater(t *testing.T) {
 	f := newFixture(t, useCrashableDisk)
-	bob, relayClient := f.host.CreateAccount("bob"), f.attachRelay()
+	bob := f.host.CreateAccount("bob")
+	relayClient, isReachable := f.attachRelayThroughGateway()
 	oldDisk := f.cloneDisk(vfs.CrashCloneCfg{})
 	lostCommit := f.post(f.alice).Commit.CID
 	f.waitForRelay(relayClient, f.alice.DID, lostCommit)
 	f.waitForRelay(relayClient, bob.DID, f.post(bob).Commit.CID)
 	lostSeq := f.readLastSeq()
 
-	var isReachable atomic.Bool
-	relayURL, err := url.Parse(relayClient.XRPC.BaseURL)
-	f.check(err)
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isReachable.Load() {
-			xrpc.AbortResponse()
-		}
-		httputil.NewSingleHostReverseProxy(relayURL).ServeHTTP(w, r)
-	}))
-	defer gateway.Close()
-	f.restartWith(func() {
-		f.host.Config.FS, f.host.HostConfig.RelayURLs, f.host.HostConfig.RecoveryTimeout = oldDisk, []string{gateway.URL}, time.Millisecond
-	})
+	isReachable.Store(false)
+	f.restartWith(func() { f.host.Config.FS, f.host.HostConfig.RelayURLs = oldDisk, nil })
 	f.host.Restart()
 	f.post(bob)
 	if seq := f.readLastSeq(); seq <= lostSeq {
@@ -334,6 +321,9 @@ func TestOldDiskIsComparedWithRelayThatRespondsLater(t *testing.T) {
 		}
 		return nil
 	})
+	f.waitForDisabledCredentials(f.alice)
+	f.check(f.host.Service.CompleteRecovery(t.Context()))
+	f.resetPasswords(f.alice)
 	next := f.post(f.alice).Commit.CID
 	head, records := f.verifyExport(f.alice)
 	// The relay's cursor is from the lost history, so the host may have signed lostCommit's records again.
@@ -357,15 +347,16 @@ func TestForkOnOldDiskIsReported(t *testing.T) {
 	router.Procedure(hostapi.MethodGetCommits, func(w http.ResponseWriter, _ *http.Request) error {
 		output, header := hostapi.NewSectionWriter(w), hostapi.SectionHeader{}
 		header.Head = hostapi.Head{DID: f.alice.DID, Rev: lost.Commit.Rev, Commit: lost.Commit.CID, Active: true}
+		header.Block = lost.Commit.Block
 		return errors.Join(output.BeginSection(header), output.EndSection(), output.Flush())
 	})
 	lateRelay := httptest.NewServer(router)
 	defer lateRelay.Close()
-	f.restartWith(func() {
-		f.host.Config.FS, f.host.HostConfig.RelayURLs, f.host.HostConfig.RecoveryTimeout = oldDisk, []string{lateRelay.URL}, time.Millisecond
-	})
+	f.restartWith(func() { f.host.Config.FS = oldDisk })
 	f.post(f.alice)
 	isReachable.Store(true)
+	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{lateRelay.URL} })
+	f.waitForLostCommits(f.alice.DID, lost)
 	daemontest.WaitUntil(t, "the fork is counted", func() error {
 		response := httptest.NewRecorder()
 		f.host.Node.Router.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/store"
@@ -40,7 +41,6 @@ func TestSingleHostOnItsFormerMachineCatchesUp(t *testing.T) {
 func TestSingleHostOnItsFormerMachineCatchesUpFromALateRelay(t *testing.T) {
 	for _, subscribesFirst := range []bool{false, true} {
 		t.Run(fmt.Sprintf("subscribesFirst=%t", subscribesFirst), func(t *testing.T) {
-			const newPassword = "a later password"
 			f := newRestoreFixture(t, 1)
 			bob, member := f.host.CreateAccount("bob"), f.cluster.Members[0]
 			f.check(member.Stop())
@@ -49,7 +49,6 @@ func TestSingleHostOnItsFormerMachineCatchesUpFromALateRelay(t *testing.T) {
 			f.check(os.CopyFS(member.Config.DataDir, os.DirFS(formerMachine.DataDir)))
 			f.cluster.Start()
 			last := f.post(f.alice)
-			f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
 			f.waitForRelayCursor()
 			f.check(member.Stop())
 			f.check(f.relayInstance.Stop())
@@ -62,14 +61,22 @@ func TestSingleHostOnItsFormerMachineCatchesUpFromALateRelay(t *testing.T) {
 			f.relayInstance.Start()
 			f.waitForRelay(f.relay, bob.DID, interim.Commit.CID)
 			f.intercept.Store(nil)
-			daemontest.WaitUntil(t, "the later password is recovered", func() error {
-				return f.call(f.host.API.XRPC, "com.atproto.server.createSession", object{"identifier": f.alice.DID, "password": newPassword})
-			})
-			f.waitForMetadataDeletion("seal deferral")
+			f.waitForLateComparisons()
+			f.waitForDisabledCredentials(f.alice)
 			f.expectHead(f.alice, last)
 			f.expectHead(bob, interim)
 		})
 	}
+}
+
+func (f *fixture) waitForDisabledCredentials(account *hosttest.Account) {
+	f.Helper()
+	daemontest.WaitUntil(f, "the session has ended", func() error {
+		if err := account.Client.Query(f.Context(), "com.atproto.server.getSession", nil, nil); !xrpc.HasErrorName(err, "ExpiredToken") {
+			return fmt.Errorf("getSession returned the error %v, expected ExpiredToken", err)
+		}
+		return nil
+	})
 }
 
 // runOnSecondMachine calls write on a copy of the host's disk, stops the relay, and starts the host on its former disk.
@@ -90,20 +97,16 @@ func (f *restoreFixture) runOnSecondMachine(write func()) {
 
 // A relay stores its cursor up to a second after the events, so a stop can leave the state that this test writes.
 func TestHostOnItsFormerMachineCatchesUpFromARelayWithAnEarlierCursor(t *testing.T) {
-	const newPassword = "a later password"
 	f := newRestoreFixture(t, 1)
 	last := f.post(f.alice)
 	earlierSeq := f.waitForRelayCursor()
 	f.runOnSecondMachine(func() {
 		last = f.post(f.alice)
-		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
 	})
 	f.writeRelayCursor(earlierSeq)
 	f.relayInstance.Start()
-	daemontest.WaitUntil(t, "the later password is recovered", func() error {
-		return f.call(f.host.API.XRPC, "com.atproto.server.createSession", object{"identifier": f.alice.DID, "password": newPassword})
-	})
-	f.waitForMetadataDeletion("seal deferral")
+	f.waitForLateComparisons()
+	f.waitForDisabledCredentials(f.alice)
 	f.expectHead(f.alice, last)
 }
 
@@ -116,7 +119,7 @@ func TestBusyHostOnItsFormerMachineCatchesUp(t *testing.T) {
 	f.relayInstance.Start()
 	store := f.host.Service.GetBackend().Store
 	daemontest.WaitUntil(t, "the later commit is recovered", func() error {
-		f.post(bob)
+		_ = f.tryPost(bob) // The proof that the disk is old ends the session.
 		if rev := store.GetRepo(f.alice.DID).Rev; rev != last.Commit.Rev {
 			return fmt.Errorf("rev = %s, expected %s", rev, last.Commit.Rev)
 		}
@@ -124,28 +127,6 @@ func TestBusyHostOnItsFormerMachineCatchesUp(t *testing.T) {
 	})
 	if seq := store.Group.GetNextSeq(); seq < minimumSeq {
 		t.Errorf("next seq = %d, expected at least %d", seq, minimumSeq)
-	}
-}
-
-func TestHostOnItsFormerMachineDefersALostRotation(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	initialCount := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).RecordCount
-	last := f.post(f.alice)
-	f.runOnSecondMachine(func() {
-		f.check(f.call(f.alice.Client, "social.mumble.server.rotateSigningKey", nil))
-		last = f.post(f.alice)
-		f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
-	})
-	f.check(f.call(f.host.API.XRPC, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID}))
-	store := f.host.Service.GetBackend().Store
-	if rev := store.GetRepo(f.alice.DID).Rev; rev > last.Commit.Rev {
-		t.Fatalf("rev = %s, which supersedes the relay's %s", rev, last.Commit.Rev)
-	}
-	f.relayInstance.Start()
-	f.waitForMetadataDeletion("seal deferral")
-	daemontest.WaitUntil(t, "the account accepts writes", func() error { return f.tryPost(f.alice) })
-	if recordCount := store.GetRepo(f.alice.DID).RecordCount; recordCount != initialCount+3 {
-		t.Errorf("RecordCount = %d, expected %d", recordCount, initialCount+3)
 	}
 }
 
@@ -167,36 +148,14 @@ func (f *restoreFixture) writeRelayCursor(seq int64) {
 	})
 }
 
-func TestRelayCopiesTheSealsBeforeASeqJump(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	bob := f.host.CreateAccount("bob")
-	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
-	f.saveBackup()
-	var relaySeq int64
-	f.runOnSecondMachine(func() {
-		for range 10 {
-			f.post(bob)
-		}
-		relaySeq = f.waitForRelayCursor()
-		f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
-	})
-	f.writeRelayCursor(relaySeq) // The stored cursor can lag by a second.
-	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": "a later password"})
-	f.check(f.cluster.Members[0].Stop())
-	f.relayInstance.Start()
-	f.cluster.Start() // Recovery advances the seq past relaySeq before the relay subscribes.
-	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
-	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
-	f.restore()
-	f.expectPassword("a later password", testPassword)
-}
-
 func TestHostOnItsFormerMachineCatchesUpFromARelayThatRestartsAfterFutureCursor(t *testing.T) {
-	const newPassword = "a later password"
 	f := newRestoreFixture(t, 1)
 	bob := f.host.CreateAccount("bob")
+	var last hosttest.WriteResult
 	f.runOnSecondMachine(func() {
-		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
+		f.post(f.alice)
+		last = f.post(f.alice)
+		f.post(f.host.CreateAccount("carol"))
 	})
 	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
 	for range 2 { // The second process has the later seq only from its store.
@@ -211,23 +170,5 @@ func TestHostOnItsFormerMachineCatchesUpFromARelayThatRestartsAfterFutureCursor(
 	f.relayInstance.Start()
 	f.intercept.Store(nil)
 	f.cluster.Start()
-	f.expectPassword(newPassword, testPassword)
-}
-
-// The relay's store has the seal, and the rows of the previous batch, as after a kill between their fsyncs.
-func TestHostOnItsFormerMachineCatchesUpFromARelayThatStoredOnlyASeal(t *testing.T) {
-	const newPassword = "a later password"
-	f := newRestoreFixture(t, 1)
-	earlierSeq := f.waitForRelayCursor()
-	f.runOnSecondMachine(func() {
-		f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": newPassword})
-	})
-	f.check(f.cluster.Members[0].Stop())
-	f.writeRelayCursor(earlierSeq)
-	f.updateRelayStore(func(db *pebble.DB) error {
-		return db.Set([]byte("ch/"+f.cluster.URL), strconv.AppendInt(nil, earlierSeq, 10), pebble.Sync)
-	})
-	f.relayInstance.Start()
-	f.cluster.Start()
-	f.expectPassword(newPassword, testPassword)
+	f.expectHead(f.alice, last)
 }

@@ -31,6 +31,7 @@ import (
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/proxy"
 	"mumble.social/mumble/internal/host/records"
+	"mumble.social/mumble/internal/host/recovery"
 	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/syncapi"
@@ -47,6 +48,7 @@ type Host struct {
 	config     Config
 	identities *identities.Service
 	relays     *relays.Service
+	recovery   *recovery.Service
 }
 
 // Open opens the host's state and registers its routes.
@@ -102,18 +104,19 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	node.Router.AddGuard(func(r *http.Request) error { return checkDiskSpace(b, r) })
 	records.Register(b)
 	blobs.Register(b)
-	relayService := relays.Register(b, config.RelayURLs)
-	syncapi.Register(b, config.DisableRateLimits, relayService.CheckCursor)
+	recoveryService := recovery.Register(b, config.RelayURLs, config.ViewURL)
+	relayService := relays.Register(b, config.RelayURLs, recoveryService.CheckCursor)
+	syncapi.Register(b, config.DisableRateLimits, recoveryService.CheckCursor)
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
 	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
 		func() float64 { return float64(store.CountRepos()) })
-	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL, relayService.FailDiskCheck), relays: relayService}, nil
+	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL), relays: relayService, recovery: recoveryService}, nil
 }
 
 // Ready implements daemon.Service.
-func (h *Host) Ready() error { return cmp.Or(h.relays.GetRecoveryError(), h.backend.Store.Ready()) }
+func (h *Host) Ready() error { return h.recovery.Ready() }
 
 // IsLeader implements daemon.Replicated.
 func (h *Host) IsLeader() bool { return h.backend.Store.Group.IsLeader() }
@@ -157,7 +160,7 @@ func (h *Host) lead(ctx context.Context) error {
 	store.AllowWrites(true)
 	defer store.AllowWrites(false)
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return h.relays.WatchGeneration(ctx) })
+	tasks.Go(func() error { return h.recovery.WatchIncarnation(ctx) })
 	for _, task := range []struct {
 		name     string
 		interval time.Duration
@@ -167,9 +170,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"completing key rotations", time.Second, h.identities.CompleteRotations},
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
-		{"comparing this disk with a relay", time.Second, h.checkUnconfirmedRelays},
-		{"renewing seals", time.Second, h.relays.RenewSeals},
-		{"superseding lost commits", time.Second, h.relays.SupersedeLostCommits},
+		{"completing a recovery", time.Second, h.recovery.CompleteRecovery},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},
 		{"finding orphaned blobs in the archive", 24 * time.Hour, h.markOrphanedBlobs},
@@ -185,23 +186,7 @@ const startRetryInterval = 20 * time.Millisecond
 
 // startTerm first catches up from the relays and the directory if the group's state may be old.
 func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error {
-	store := h.backend.Store
-	if continuity := store.Group.Continuity(); continuity != replication.StateCurrent || !store.HasSecrets() {
-		recovery := relays.Recovery{IsRestored: continuity == replication.StateRestored, Timeout: h.config.RecoveryTimeout, FollowDirectory: watcher.PollInRecovery}
-		if err := h.relays.Recover(ctx, recovery); err != nil {
-			return err
-		}
-		if recovery.IsRestored {
-			if err := h.backend.RevokeRestoredCredentials(ctx); err != nil {
-				return err
-			}
-		}
-		return store.Group.ConfirmCurrent(ctx)
-	}
-	if err := h.relays.CheckNotSuperseded(); err != nil {
-		return err
-	}
-	if err := store.StartTerm(ctx, &state.Command{}); err != nil || store.Group.CountMembers() > 1 {
+	if err := h.recovery.StartTerm(ctx, watcher.PollInRecovery); err != nil || h.backend.Store.Group.CountMembers() > 1 {
 		return err
 	}
 	// Accounts may have moved while the only member was down. The periodic task reports and retries a failure.
@@ -209,10 +194,6 @@ func (h *Host) startTerm(ctx context.Context, watcher *identities.Watcher) error
 	defer cancel()
 	_ = watcher.Poll(pollContext)
 	return nil
-}
-
-func (h *Host) checkUnconfirmedRelays(ctx context.Context) error {
-	return h.relays.CheckUnconfirmedRelays(ctx, h.identities.FollowIdentities)
 }
 
 func (h *Host) collectBlobs(ctx context.Context) error {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -42,25 +42,19 @@ func TestKnownIssueRestoreLosesReportsSinceTheBackup(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-// An earlier seal is authentic, and nothing that the only relay returns contradicts it.
-func TestKnownIssueOnlyRelayCanWithholdAPasswordChange(t *testing.T) {
+func TestBackupDoesNotReviveAReplacedPassword(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
 	f.saveBackup()
 	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword + " later"})
-	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-		return strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) && xrpc.WriteJSON(w, hostapi.SealList{Seals: []hostapi.ListedSeal{}}) == nil
-	}))
-	f.restore()
-	var violation error
-	if _, err := f.signIn(f.alice.Handle, testPassword); err == nil {
-		violation = errors.New("the replaced password signs in")
-	}
-	knownissue.ExpectFailure(t, violation)
+	f.replaceDisks()
+	f.cluster.Start()
+	_, err := f.signIn(f.alice.Handle, testPassword)
+	f.expectError(err, "AuthenticationRequired")
 }
 
 // A partition separates the former group from the relay, and the operator restores a backup on the relay's side.
-func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *testing.T) {
+func TestFormerGroupWithoutARelayLearnsOfARestoreFromTheDirectory(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.waitForRelayCursor()
 	f.saveBackup()
@@ -76,11 +70,15 @@ func TestKnownIssueFormerGroupWithoutARelayAcknowledgesWritesAfterARestore(t *te
 		_, err := replication.Restore(t.Context(), vfs.Default, restored.Config.DataDir, bytes.NewReader(f.backup))
 		f.check(err)
 	})
-	var violation error
-	if f.tryPost(f.alice) == nil {
-		violation = errors.New("the former group acknowledged a post that the restored host lacks")
+	daemontest.WaitUntil(t, "the former group has stopped", func() error {
+		if f.tryPost(f.alice) == nil {
+			return errors.New("it acknowledged a post that the restored host lacks")
+		}
+		return nil
+	})
+	if err := f.host.Stop(); !strings.Contains(fmt.Sprint(err), "restored elsewhere") {
+		t.Errorf("the former group ended with the error %v, expected one that names the restore", err)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRestoreKeepsTheRequestIDOfAWriteThatChangedNothing(t *testing.T) {
@@ -131,7 +129,7 @@ func TestKnownIssueRestoreLosesARandomSigningKey(t *testing.T) {
 	hostKey := f.host.Service.GetBackend().Store.GetSecrets().RotationKey
 	f.replaceDisksAtOnce()
 	f.publishUpdate(f.alice, hostKey, func(data plc.Data) plc.Data { return data.WithSigningKey(signing.GenerateK256().Public()) })
-	f.cluster.Start()
+	f.startRestored()
 	violation := f.tryPost(f.alice)
 	f.check(f.call(f.alice.Client, activateAccount, nil)) // The workaround.
 	f.post(f.alice)

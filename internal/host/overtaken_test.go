@@ -57,6 +57,7 @@ func TestOvertakenChangeOfAnAccountWaitsForAnotherCheckOfItsClient(t *testing.T)
 	}
 	const putPreferences, updateStatus = "app.bsky.actor.putPreferences", "com.atproto.admin.updateSubjectStatus"
 	f := newFixtureWithPassword(t)
+	bob := f.host.CreateAccount("bob")
 	preferences := call{putPreferences, object{"preferences": []object{}}}
 	reinstatement := call{updateStatus, object{"subject": object{"did": f.alice.DID}, "takedown": object{"applied": false}}}
 	activation, deactivation := call{activateAccount, object{}}, call{deactivateAccount, object{}}
@@ -77,13 +78,13 @@ func TestOvertakenChangeOfAnAccountWaitsForAnotherCheckOfItsClient(t *testing.T)
 		}
 		body, err := json.Marshal(pair[0].input)
 		f.check(err)
-		firstSeq := f.readLastSeq()
+		f.post(bob) // Without an event, the previous pair would overtake the request too.
 		sendSecond := sync.OnceFunc(func() { f.check(f.call(client, pair[1].nsid, pair[1].input)) })
 		request, response := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+pair[0].nsid, delayedBody{bytes.NewReader(body), sendSecond}), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+client.Token)
 		f.host.Node.Router.ServeHTTP(response, request)
-		if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
-			t.Errorf("%d, %s: status %d as of seq %d, expected 200 after %d", index, pair[0].nsid, response.Code, confirmedSeq, firstSeq)
+		if ticket := replication.GetTicket(request); response.Code != http.StatusOK || ticket == "" {
+			t.Errorf("%d, %s: status %d with ticket %q, expected 200 after another attempt", index, pair[0].nsid, response.Code, ticket)
 		}
 	}
 }
@@ -138,13 +139,13 @@ func TestFifthAttemptOfAnOvertakenRequestDoesNotUndoALaterWrite(t *testing.T) {
 func TestOvertakenFormDoesNotUndoALaterChange(t *testing.T) {
 	f := newFixtureWithPassword(t)
 	form := url.Values{"identifier": {f.alice.Handle}, "password": {testPassword}, "action": {"change-email"}, "value": {"first@example.test"}}
-	firstSeq := f.readLastSeq()
+	f.post(f.alice)
 	request := httptest.NewRequest(http.MethodPost, "/account", delayedBody{bytes.NewReader([]byte(form.Encode())), sync.OnceFunc(func() {
 		f.check(f.call(f.alice.Client, "com.atproto.server.updateEmail", object{"email": "later@example.test", "token": testPassword}))
 	})})
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	f.host.Node.Router.ServeHTTP(httptest.NewRecorder(), request)
-	if email := f.query(f.alice.Client, "com.atproto.server.getSession", nil)["email"]; email != "later@example.test" && replication.GetConfirmedSeq(request) <= firstSeq {
+	if email := f.query(f.alice.Client, "com.atproto.server.getSession", nil)["email"]; email != "later@example.test" && replication.GetTicket(request) == "" {
 		t.Errorf("the address became %s without another check of the form's client", email)
 	}
 }
@@ -156,7 +157,7 @@ func TestEachOvertakenFormSucceedsAfterAnotherCheckOfItsClient(t *testing.T) {
 		t.Run(action, func(t *testing.T) {
 			f := newFixtureWithPassword(t)
 			form := url.Values{"identifier": {f.alice.Handle}, "password": {testPassword}, "action": {action}, "value": {cmp.Or(value, f.alice.Handle)}}
-			firstSeq := f.readLastSeq()
+			f.post(f.alice)
 			overtake := sync.OnceFunc(func() { f.check(f.putEmptyPreferences(f.alice)) })
 			var pages [2]string
 			for index := range pages { // A double click.
@@ -164,8 +165,8 @@ func TestEachOvertakenFormSucceedsAfterAnotherCheckOfItsClient(t *testing.T) {
 				request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 				response := httptest.NewRecorder()
 				f.host.Node.Router.ServeHTTP(response, request)
-				if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
-					t.Errorf("status %d as of seq %d, expected 200 after %d", response.Code, confirmedSeq, firstSeq)
+				if ticket := replication.GetTicket(request); response.Code != http.StatusOK || ticket == "" && index == 0 {
+					t.Errorf("status %d with ticket %q, expected 200 after another attempt", response.Code, ticket)
 				}
 				pages[index] = response.Body.String()
 			}
@@ -212,13 +213,12 @@ func TestDeactivationOvertakesAnActivationThatWaitsForTheDirectory(t *testing.T)
 	t.Cleanup(proxy.Close)
 	f.host = hosttest.Start(t, proxy.URL)
 	f.alice = f.host.CreateAccount("bob")
-	firstSeq := f.readLastSeq()
 	body := delayedBody{bytes.NewReader([]byte("{}")), sync.OnceFunc(func() { isArmed.Store(true) })}
 	request, response := httptest.NewRequest(http.MethodPost, xrpc.PathPrefix+activateAccount, body), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+f.alice.AccessToken)
 	f.host.Node.Router.ServeHTTP(response, request)
-	if confirmedSeq := replication.GetConfirmedSeq(request); response.Code != http.StatusOK || confirmedSeq <= firstSeq {
-		t.Errorf("status %d as of seq %d, expected 200 after %d", response.Code, confirmedSeq, firstSeq)
+	if ticket := replication.GetTicket(request); response.Code != http.StatusOK || ticket == "" {
+		t.Errorf("status %d with ticket %q, expected 200 after another attempt", response.Code, ticket)
 	}
 }
 

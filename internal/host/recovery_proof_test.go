@@ -11,10 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -52,7 +53,7 @@ func TestCommitAfterAGapInAStandardRelaysStreamPreventsAFork(t *testing.T) {
 	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
 	f.simulateStandardRelay()
 	retained, archive := f.post(f.alice), f.export(f.alice)
-	f.restore()
+	f.restore(bob)
 	f.post(bob)
 	f.expectError(f.tryPost(f.alice), "AccountMigrated")
 	f.check(errors.Join(f.call(f.alice.Client, deactivateAccount, object{}), f.importArchive(f.alice, archive), f.call(f.alice.Client, activateAccount, nil)))
@@ -75,27 +76,8 @@ func TestRestoredHostDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
 	f.post(f.alice)
 }
 
-func TestUnsignedRevisionOfALateRelayFencesOnlyAHostedAccount(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	bob, _ := f.signUpWithKey("bob")
-	f.saveBackup()
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	otherHost := hosttest.Start(t, f.directory.URL, func(other *hosttest.Host) { other.HostConfig.RelayURLs = []string{f.relayInstance.URL} })
-	moved := f.moveAccount(bob, f.createIncomingAccount(bob, otherHost))
-	f.waitForRelay(f.relay, bob.DID, f.post(moved).Commit.CID)
-	f.replaceDisks()
-	f.restartRelayWithoutKeys("ke")
-	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
-	f.recoveryTimeout = time.Millisecond
-	f.cluster.Start()
-	f.withholdCommits()
-	f.waitForMetadataDeletion("seal deferral")
-	f.expectStatus(f.alice.DID, hostapi.StatusDesynchronized)
-	f.expectStatus(bob.DID, "")
-}
-
 func TestDiskThatIsProvenOldDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
-	for _, proof := range []string{"commit", "seal"} {
+	for _, proof := range []string{"commit", "account"} {
 		t.Run(proof, func(t *testing.T) {
 			f := newRestoreFixture(t, 1)
 			bob := f.host.CreateAccount("bob")
@@ -108,13 +90,16 @@ func TestDiskThatIsProvenOldDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
 				f.simulateStandardRelay()
 				f.post(bob)
 			} else {
-				f.callAsAdministrator("updateAccountPassword", object{"did": bob.DID, "password": testPassword})
+				carol := f.host.CreateAccount("carol")
+				f.waitForRelay(f.relay, carol.DID, f.post(carol).Commit.CID)
 			}
 			f.waitForRelayCursor()
 			f.check(f.host.Stop())
 			f.host.SimulateReboot()
-			if f.host.Config.DataDir = oldDirectory; proof == "seal" {
-				f.restartRelayWithoutKeys("k")
+			if f.host.Config.DataDir = oldDirectory; proof == "account" {
+				f.check(f.relayInstance.Stop())
+				f.updateRelayStore(func(db *pebble.DB) error { return db.Delete([]byte("k"+f.alice.DID), pebble.Sync) })
+				f.relayInstance.Start()
 				f.withholdCommits()
 			}
 			f.cluster.Start()

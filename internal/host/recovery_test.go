@@ -2,7 +2,6 @@ package host_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,16 +18,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/replication"
 )
@@ -45,6 +39,14 @@ func (f *fixture) startRelayGateway(relayClient hostapi.Client, isReachable *ato
 	}))
 	f.Cleanup(gateway.Close)
 	return gateway.URL
+}
+
+// attachRelayThroughGateway is attachRelay with startRelayGateway, which starts reachable.
+func (f *fixture) attachRelayThroughGateway() (relayClient hostapi.Client, isReachable *atomic.Bool) {
+	relayClient, isReachable = f.startRelay(), new(atomic.Bool)
+	isReachable.Store(true)
+	f.restartWith(func() { f.host.HostConfig.RelayURLs = []string{f.startRelayGateway(relayClient, isReachable)} })
+	return relayClient, isReachable
 }
 
 // waitForRecoveryError fails if the host becomes ready first.
@@ -102,15 +104,12 @@ func TestHostOnAnOldDiskWaitsForEveryRelay(t *testing.T) {
 
 func TestForkIsCountedAfterTheRelayHasAdoptedTheNewHistory(t *testing.T) {
 	f := newFixture(t, useCrashableDisk)
-	relayClient := f.attachRelay()
+	relayClient, isReachable := f.attachRelayThroughGateway()
 	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
 	oldDisk := f.cloneDisk(vfs.CrashCloneCfg{})
 	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
-	var isReachable atomic.Bool
-	f.restartWith(func() {
-		f.host.Config.FS, f.host.HostConfig.RecoveryTimeout = oldDisk, time.Millisecond
-		f.host.HostConfig.RelayURLs = []string{f.startRelayGateway(relayClient, &isReachable)}
-	})
+	isReachable.Store(false)
+	f.restartWith(func() { f.host.Config.FS, f.host.HostConfig.RelayURLs = oldDisk, nil })
 	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
 	isReachable.Store(true)
 	daemontest.WaitUntil(t, "the fork is counted", func() error {
@@ -200,54 +199,10 @@ func TestHostOnAnOldDiskDoesNotRelyOnARelayThatIsBehindABan(t *testing.T) {
 	}
 }
 
-func TestRestoredHostRefusesASealThatItsRelayContradicts(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.saveBackup()
-	f.callAsAdministrator("updateAccountPassword", object{"did": f.alice.DID, "password": testPassword})
-	f.waitForRelayCursor()
-	oldSeals, err := f.relay.ListSeals(t.Context(), netclient.Hostname(f.cluster.URL), "")
-	f.check(err)
-	f.callAsAdministrator("updateSubjectStatus", object{"subject": object{"did": f.alice.DID}, "takedown": object{"applied": true}})
-	daemontest.WaitUntil(t, "the relay has the takedown", func() error {
-		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusTakendown {
-			return fmt.Errorf("status = %+v, error = %v", status, err)
-		}
-		return nil
-	})
-	f.replaceDisks()
-	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-		return strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) && xrpc.WriteJSON(w, oldSeals) == nil
-	}))
-	f.host.Start()
-	f.waitForRecoveryError(string(f.alice.DID))
-}
-
-func TestRestoredHostAcceptsAnActivationThatItsRelayHasNotConfirmed(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.saveBackup()
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	daemontest.WaitUntil(t, "the relay has the deactivation", func() error {
-		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusDeactivated {
-			return fmt.Errorf("status = %+v, error = %v", status, err)
-		}
-		return nil
-	})
-	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
-	f.beforeHostRequest.Store(new(func(r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) {
-			xrpc.AbortResponse()
-		}
-	}))
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	f.restore()
-	f.post(f.alice)
-}
-
-// withholdCommits makes the relay return only seals and heads.
+// withholdCommits makes the relay return only heads.
 func (f *restoreFixture) withholdCommits() {
 	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-		isWithheld := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData) || strings.HasSuffix(r.URL.Path, "subscribeRepos")
+		isWithheld := strings.HasSuffix(r.URL.Path, "subscribeRepos")
 		if isWithheld {
 			xrpc.WriteError(w, xrpc.NotImplemented(r.URL.Path))
 		}
@@ -262,8 +217,9 @@ func TestRepositoryThatLacksCommitsIsNeitherServedNorMoved(t *testing.T) {
 	f.saveBackup()
 	carol := f.host.CreateAccount("carol")
 	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
+	f.waitForRelay(f.relay, carol.DID, f.post(carol).Commit.CID)
 	f.withholdCommits()
-	f.restore()
+	f.restore(bob, carol)
 	f.expectStatus(bob.DID, "desynchronized")
 	_, err := f.host.API.GetLatestCommit(t.Context(), bob.DID)
 	f.expectError(err, "RepoDesynchronized")
@@ -278,68 +234,6 @@ func TestRepositoryThatLacksCommitsIsNeitherServedNorMoved(t *testing.T) {
 	f.waitForRelay(f.relay, bob.DID, f.post(bob).Commit.CID)
 }
 
-func TestRestoreRecoversPreferences(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.saveBackup()
-	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "app.bsky.actor.defs#adultContentPref"}}}))
-	expected := fmt.Sprint(f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil))
-	f.restore()
-	if actual := fmt.Sprint(f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)); actual != expected {
-		t.Errorf("preferences = %s, expected %s", actual, expected)
-	}
-}
-
-func TestRestoreRecoversTheLargestPreferences(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.saveBackup()
-	f.check(f.relayInstance.Stop())
-	accounts := []*hosttest.Account{f.alice}
-	for index := range 20 { // Their seals need a second page.
-		accounts = append(accounts, f.host.CreateAccount(fmt.Sprint("user", index)))
-	}
-	var dids []ids.DID
-	for _, account := range accounts {
-		dids = append(dids, account.DID)
-		f.check(f.call(account.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{
-			{"$type": "app.bsky.actor.defs#examplePref", "text": strings.Repeat("x", backend.MaxPreferencesBytes-200)},
-			{"$type": backend.MutesType, "dids": []ids.DID{f.alice.DID}},
-		}}))
-	}
-	selected, err := f.host.API.GetSeals(t.Context(), "", dids)
-	f.check(err)
-	page, err := f.host.API.ListSeals(t.Context(), "", "")
-	if f.check(err); len(selected) != len(dids) || len(page.Seals) == len(dids) || page.Cursor == "" {
-		t.Errorf("%d seals were selected and the first page has %d, expected %d and fewer", len(selected), len(page.Seals), len(dids))
-	}
-	readState := func() (text string) {
-		for _, account := range accounts {
-			row, err := f.host.Service.GetBackend().Store.ReadRow(state.ViewerStateKey(account.DID))
-			f.check(err)
-			text += fmt.Sprint(f.query(account.Client, "app.bsky.actor.getPreferences", nil), row)
-		}
-		return text
-	}
-	expected := readState()
-	f.relayInstance.Start()
-	f.restore()
-	if actual := readState(); actual != expected {
-		t.Errorf("the restored private state has %d bytes, and differs from the %d before", len(actual), len(expected))
-	}
-}
-
-func TestRestoreAfterARotationWhileDeactivatedLacksNothing(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.saveBackup()
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
-	f.waitForRelayCursor()
-	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.PendingGaps == 0 })
-	f.restore()
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	f.verifyExport(f.alice)
-}
-
 func TestFormerDiskDoesNotServeAfterARestore(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.saveBackup()
@@ -352,6 +246,7 @@ func TestFormerDiskDoesNotServeAfterARestore(t *testing.T) {
 	f.host.SimulateReboot()
 	f.host.Start()
 	f.waitForRecoveryError("restored elsewhere")
+	_ = f.host.Stop() // It has ended with that error.
 }
 
 func TestHostRenewsItsCrawlRequestWhenTheRelayHasForgottenIt(t *testing.T) {
@@ -394,7 +289,8 @@ func TestRestoreIgnoresTheStatusOfAnAccountThatLeftMeanwhile(t *testing.T) {
 		}
 		return nil
 	})
-	f.cluster.Start()
+	f.startRestored()
+	f.expectStatus(bob.DID, "")
 	f.post(f.alice)
 }
 
@@ -407,7 +303,7 @@ func TestRestoredHostTakesAHandleThatOnlyTheDirectoryHas(t *testing.T) {
 	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": handle}))
 	f.replaceDisksAtOnce()
 	f.relayInstance.Start()
-	f.cluster.Start()
+	f.startRestored()
 	if actual := f.query(f.alice.Client, "com.atproto.server.getSession", nil)["handle"]; actual != handle {
 		t.Errorf("the host has the handle %s, and the directory %s", actual, handle)
 	}
@@ -430,50 +326,6 @@ func TestRelayDoesNotDemoteAHostForTheEventsThatItsRestorePublishesAgain(t *test
 		}
 		return true
 	})
-}
-
-// A relay of format 3 ignores a seal above 32 KiB, whether it is streamed or listed.
-func TestAccountWithLargePreferencesAlsoHasASealForEarlierRelays(t *testing.T) {
-	f := newFixture(t)
-	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "app.bsky.example", "text": strings.Repeat("x", 40<<10)}}}))
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	var streamed []byte
-	for _, event := range f.readStream(f.host) {
-		if account, isAccount := event.(*firehose.Account); isAccount && len(account.Seal) <= 32<<10 {
-			streamed = account.Seal
-		}
-	}
-	var page hostapi.SealList
-	f.check(f.host.API.XRPC.Query(t.Context(), hostapi.MethodListSeals, nil, &page))
-	for _, encrypted := range [][]byte{streamed, page.Seals[0].Seal} {
-		seal, err := f.host.Service.GetBackend().Store.GetSecrets().DecryptSeal(f.alice.DID, encrypted)
-		if f.check(err); len(encrypted) > 32<<10 || !seal.Account.Deactivated {
-			t.Errorf("a seal has %d bytes and Deactivated = %t, expected a small one with the deactivation", len(encrypted), seal.Account.Deactivated)
-		}
-	}
-}
-
-func TestRestoredHostAcceptsAnActivationAfterADeactivationWhoseSealWasOnlyStreamed(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.saveBackup()
-	var isActivating atomic.Bool
-	f.beforeHostRequest.Store(new(func(r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) || strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) && isActivating.Load() {
-			xrpc.AbortResponse()
-		}
-	}))
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	daemontest.WaitUntil(t, "the relay has the deactivation", func() error {
-		if status, err := f.relay.GetRepoStatus(t.Context(), f.alice.DID); status.Status != hostapi.StatusDeactivated {
-			return fmt.Errorf("status = %+v, error = %v", status, err)
-		}
-		return nil
-	})
-	isActivating.Store(true)
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	f.restore()
-	f.post(f.alice)
 }
 
 func TestRebootedHostWaitsForARelaysPendingAnswerOnlyIfItsDiskLacksThat(t *testing.T) {
@@ -522,7 +374,7 @@ func TestRestoredHostTakesPublishedHandlesThatOtherAccountsHaveReleased(t *testi
 	}
 	f.replaceDisksAtOnce()
 	f.relayInstance.Start()
-	f.cluster.Start()
+	f.startRestored(accounts...)
 	for _, account := range accounts {
 		if actual := f.query(account.Client, "com.atproto.server.getSession", nil)["handle"]; actual != account.Handle {
 			t.Errorf("the host has the handle %s, and the directory %s", actual, account.Handle)
@@ -553,7 +405,7 @@ func TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged(t *testing.T
 	}
 	f.replaceDisksAtOnce()
 	f.relayInstance.Start()
-	f.cluster.Start()
+	f.startRestored(append(cycles[0], cycles[1]...)...)
 	for _, account := range append(cycles[0], cycles[1]...) {
 		if actual := f.query(account.Client, "com.atproto.server.getSession", nil)["handle"]; actual != account.Handle {
 			t.Errorf("the host has the handle %s, and the directory %s", actual, account.Handle)
@@ -561,75 +413,10 @@ func TestRestoredHostTakesPublishedHandlesThatAccountsHaveExchanged(t *testing.T
 	}
 }
 
-// A stream can end after any event, and a relay keeps the latest seal that it has received.
-func TestSealWithOnlyADigestIsNeverTheLatestOfAStream(t *testing.T) {
-	f := newFixture(t)
-	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "app.bsky.example", "text": strings.Repeat("x", 40<<10)}}}))
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	var latest []byte
-	for _, event := range f.readStream(f.host) {
-		if account, isAccount := event.(*firehose.Account); isAccount && bytes.Compare(account.Seal, latest) > 0 {
-			latest = account.Seal
-			seal, err := f.host.Service.GetBackend().Store.GetSecrets().DecryptSeal(f.alice.DID, latest)
-			if f.check(err); len(seal.Extension.PreferencesDigest) > 0 {
-				t.Errorf("after seq %d, a relay has only a digest of the preferences", account.Seq)
-			}
-		}
-	}
-}
-
-// restartWithoutRelay starts an old disk under a recovery timeout, and then lets the host compare itself with its relay.
-// The relay has seen a new password and changeWithRelay, and has missed changeWithoutRelay.
-func (f *fixture) restartWithoutRelay(changeWithRelay, changeWithoutRelay func()) {
-	f.Helper()
-	relayInstance := daemontest.Start(f, "relay", func(node *daemon.Node) (*relay.Relay, error) {
-		return relay.Open(node, relay.Config{DirectoryURL: f.directory.URL})
-	})
-	relayClient := hostapi.NewClient(&http.Client{}, relayInstance.URL)
-	oldDirectory := f.TempDir()
-	f.restartWith(func() {
-		f.host.HostConfig.RelayURLs = []string{relayInstance.URL}
-		f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir)))
-	})
-	f.waitForRelay(relayClient, f.alice.DID, f.post(f.alice).Commit.CID)
-	changeWithRelay()
-	f.check(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": testPassword}))
-	sealedAt, err := f.host.Service.GetBackend().Store.ReadSealTime(f.alice.DID)
-	f.check(err)
-	daemontest.WaitUntil(f, "the relay has the password's seal", func() error {
-		page, err := relayClient.ListSeals(f.Context(), netclient.Hostname(f.host.URL), "")
-		if err == nil && (len(page.Seals) == 0 || ids.TID(binary.BigEndian.Uint64(page.Seals[0].Seal)) < sealedAt) {
-			return errors.New("it has no such seal")
-		}
-		return err
-	})
-	f.check(relayInstance.Stop())
-	changeWithoutRelay()
-	f.restartWith(func() {
-		f.host.SimulateReboot()
-		f.host.Config.DataDir, f.host.HostConfig.RecoveryTimeout = oldDirectory, time.Millisecond
-	})
-	relayInstance.Start()
-	daemontest.WaitUntil(f, "the host has compared itself with the relay", func() error {
-		row, err := f.host.Service.GetBackend().Store.ReadRow(state.MetadataKey("unconfirmed " + relayInstance.URL))
-		if row != nil {
-			return errors.New("the relay is unconfirmed")
-		}
-		return err
-	})
-}
-
 func (f *fixture) renameAlice() {
 	f.Helper()
 	f.alice.Handle = f.host.FormatHandle("renamed")
 	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": f.alice.Handle}))
-}
-
-func TestAdoptedHandleDoesNotSupersedeTheSealOfALateRelay(t *testing.T) {
-	f := newFixture(t)
-	f.restartWithoutRelay(f.renameAlice, func() {})
-	_, err := f.signIn(f.alice.Handle, testPassword)
-	f.check(err)
 }
 
 // The directory fails after the account's reconciliation, which precedes the adoption of its handle.

@@ -20,7 +20,7 @@ func TestRestartedRelayLearnsTheMembersOfAHostAgain(t *testing.T) {
 	checkConnection := func() error {
 		var status relay.HostStatus
 		err := secondRelay.Client().Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {f.cluster.URL}}, &status)
-		if err == nil && (status.Status != "active" || status.AccountCount == 0 || status.PendingGaps > 0) {
+		if err == nil && (status.Status != "active" || status.AccountCount == 0) {
 			return fmt.Errorf("status = %+v", status)
 		}
 		return err

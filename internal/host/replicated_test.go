@@ -19,6 +19,7 @@ import (
 
 func startReplicatedHost(t *testing.T, directoryURL string) (*replicationtest.Cluster[*host.Host], []*hosttest.Host) {
 	cluster := replicationtest.Start(t, "host", 3, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+		node.IsNewService = true // Some tests hide the directory's log.
 		return host.Open(node, host.Config{DirectoryURL: directoryURL, OpenSignup: true, DisableRateLimits: true, CacheBytes: 16 << 20, Replication: config})
 	})
 	var members []*hosttest.Host

@@ -1,7 +1,6 @@
 package host_test
 
 import (
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -11,8 +10,6 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 // expectNoActivity fails if an event after lostSeq announces an active account or has a commit.
@@ -47,27 +44,6 @@ func TestRestoreDoesNotAnnounceAnInactiveAccountAsActive(t *testing.T) {
 	}
 }
 
-func TestRestoreDoesNotAnnounceAnInactiveSignUpAsActive(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	f.saveBackup()
-	accounts := []*hosttest.Account{f.host.CreateAccount("bob"), f.host.CreateAccount("carol")}
-	f.post(accounts[0])
-	for _, account := range accounts {
-		f.waitForRelay(f.relay, account.DID, f.host.Service.GetBackend().Store.GetRepo(account.DID).Commit)
-		f.check(f.call(account.Client, deactivateAccount, object{}))
-	}
-	lostSeq := f.waitForRelayCursor()
-	f.restore()
-	f.expectNoActivity(lostSeq)
-	for _, account := range accounts {
-		f.expectStatus(account.DID, hostapi.StatusDeactivated)
-		f.check(f.call(account.Client, activateAccount, nil))
-		f.waitForRelay(f.relay, account.DID, f.post(account).Commit.CID)
-	}
-}
-
 // A recovery waits for a relay's open request, which the relay sends to one member after another.
 func TestRecoveringMemberRefusesARelaysRequest(t *testing.T) {
 	f := newFixture(t)
@@ -79,62 +55,5 @@ func TestRecoveringMemberRefusesARelaysRequest(t *testing.T) {
 		if duration := time.Since(startedAt); duration > 4*time.Second || err == nil || xrpc.ToError(err).Status != http.StatusServiceUnavailable {
 			t.Errorf("%s ended after %s with the error %v, expected an immediate 503", method, duration, err)
 		}
-	}
-}
-
-// The first restore lacks a commit, and renews the seal with a revision below that.
-func TestSecondRestoreKeepsATakedownAfterACommitThatTheFirstLacked(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.saveBackup()
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.callAsAdministrator("updateSubjectStatus", hostapi.SubjectStatus{Subject: hostapi.Subject{DID: f.alice.Handle}, Takedown: &hostapi.StatusFlag{Applied: true}})
-	takenDownAt, err := f.host.Service.GetBackend().Store.ReadSealTime(f.alice.DID)
-	f.check(err)
-	f.withholdCommits()
-	f.restore()
-	daemontest.WaitUntil(t, "the seal is renewed", func() error {
-		if sealedAt, err := f.host.Service.GetBackend().Store.ReadSealTime(f.alice.DID); sealedAt <= takenDownAt {
-			return fmt.Errorf("seal time = %s, error = %v", sealedAt, err)
-		}
-		return nil
-	})
-	f.intercept.Store(nil)
-	f.restore()
-	f.expectStatus(f.alice.DID, hostapi.StatusTakendown)
-}
-
-func TestRestorePublishesAnExportsHeadAfterItsStatusAndOnlyIfActive(t *testing.T) {
-	t.Run("active", func(t *testing.T) { checkStreamOfRestoredExport(t, false) })
-	t.Run("deactivated", func(t *testing.T) { checkStreamOfRestoredExport(t, true) })
-}
-
-func checkStreamOfRestoredExport(t *testing.T, isDeactivated bool) {
-	f := newRestoreFixture(t, 1)
-	otherHost := hosttest.Start(t, f.directory.URL)
-	f.saveBackup()
-	source, err := otherHost.OpenSession(t.Context(), createAccount, "", object{"handle": otherHost.FormatHandle("bob"), "password": testPassword})
-	f.check(err)
-	f.post(source)
-	account := f.moveAccount(source, f.createIncomingAccount(source, f.host))
-	f.waitForExport(account, f.post(account))
-	if isDeactivated {
-		f.check(f.call(account.Client, deactivateAccount, object{}))
-	}
-	lostSeq := f.waitForRelayCursor()
-	f.restore()
-	isActive, syncCount := make(map[ids.DID]bool), 0
-	for _, event := range f.readStream(f.host) {
-		if account, isAccount := event.(*firehose.Account); isAccount {
-			isActive[account.DID] = account.Active
-		}
-		if head, isSync := event.(*firehose.Sync); isSync && head.Seq > lostSeq {
-			if syncCount++; !isActive[head.DID] {
-				t.Errorf("seq %d has the head of an account that is not announced as active", head.Seq)
-			}
-		}
-	}
-	if syncCount == 0 && !isDeactivated {
-		t.Error("the stream lacks the active account's head")
 	}
 }

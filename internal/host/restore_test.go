@@ -5,15 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +32,7 @@ import (
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
+	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -42,9 +45,9 @@ type restoreFixture struct {
 	// intercept, if set, reports whether it has answered a request in the relay's place.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	backup    []byte
-	// recoveryTimeout and otherRelayURLs apply from the next start of the host.
-	recoveryTimeout time.Duration
-	otherRelayURLs  []string
+	// isRelayRemoved and otherRelayURLs apply from the next start of the host.
+	isRelayRemoved bool
+	otherRelayURLs []string
 
 	relayInstance *daemontest.Instance[*relay.Relay]
 	// isStreamStalled makes new subscriptions to the host deliver nothing.
@@ -78,9 +81,12 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 				xrpc.AbortResponse()
 			}
 		})
+		relayURLs := append([]string{proxy.URL}, f.otherRelayURLs...)
+		if f.isRelayRemoved {
+			relayURLs = relayURLs[1:]
+		}
 		return host.Open(node, host.Config{
-			DirectoryURL: f.directory.URL, RelayURLs: append([]string{proxy.URL}, f.otherRelayURLs...), OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
-			RecoveryTimeout: f.recoveryTimeout,
+			DirectoryURL: f.directory.URL, RelayURLs: relayURLs, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
 		})
 	})
 	f.host = hosttest.Wrap(t, f.cluster.Members[memberCount-1])
@@ -134,10 +140,63 @@ func (f *restoreFixture) replaceDisksAtOnce() {
 	f.check(err)
 }
 
-func (f *restoreFixture) restore() {
+// restore also gives alice and accounts a new session.
+func (f *restoreFixture) restore(accounts ...*hosttest.Account) {
 	f.Helper()
 	f.replaceDisks()
+	f.startRestored(accounts...)
+}
+
+func (f *restoreFixture) startRestored(accounts ...*hosttest.Account) {
+	f.Helper()
 	f.cluster.Start()
+	f.resetPasswords(append(accounts, f.alice)...)
+}
+
+// resetPasswords has the administrator set testPassword, and replaces each account's session.
+func (f *fixture) resetPasswords(accounts ...*hosttest.Account) {
+	f.Helper()
+	for _, account := range accounts {
+		f.callAsAdministrator("updateAccountPassword", object{"did": account.DID, "password": testPassword})
+		session, err := f.signIn(string(account.DID), testPassword)
+		f.check(err)
+		account.AccessToken, account.RefreshToken, account.Client = session.AccessToken, session.RefreshToken, session.Client
+	}
+}
+
+func (f *restoreFixture) moveAccount(source, destination *hosttest.Account) *hosttest.Account {
+	f.Helper()
+	f.check(errors.Join(f.submitMove(destination, f.signMove(source, destination)), f.call(destination.Client, activateAccount, nil)))
+	return destination
+}
+
+func (f *fixture) rotateAlicesKey() {
+	f.Helper()
+	f.check(f.call(f.alice.Client, hostapi.MethodRotateSigningKey, nil))
+}
+
+func (f *restoreFixture) restartRelayWithoutKeys(prefixes string) {
+	f.Helper()
+	f.check(f.relayInstance.Stop())
+	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.Default(), CacheBytes: 1 << 20})
+	f.check(err)
+	for _, prefix := range []byte(prefixes) {
+		f.check(db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
+	}
+	f.check(db.Close())
+	f.relayInstance.Start()
+}
+
+func (f *restoreFixture) expectPassword(valid string, invalid ...string) {
+	f.Helper()
+	if _, err := f.signIn(f.alice.Handle, valid); err != nil {
+		f.Errorf("the password %q is refused: %v", valid, err)
+	}
+	for _, password := range invalid {
+		if _, err := f.signIn(f.alice.Handle, password); err == nil {
+			f.Errorf("the password %q signs in", password)
+		}
+	}
 }
 
 func (f *fixture) expectHead(account *hosttest.Account, expected hosttest.WriteResult) {
@@ -187,64 +246,6 @@ func TestRestoredGroupRecoversCommitsAndReusesNoSeq(t *testing.T) {
 	}
 }
 
-func TestRestoreKeepsLaterStatusChanges(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	deleted, deactivated, takendown := f.host.CreateAccount("deleted"), f.host.CreateAccount("deactivated"), f.host.CreateAccount("takendown")
-	f.post(deleted)
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	f.saveBackup()
-	f.callAsAdministrator("deleteAccount", object{"did": deleted.DID})
-	f.callAsAdministrator("updateSubjectStatus", hostapi.SubjectStatus{Subject: hostapi.Subject{DID: takendown.Handle}, Takedown: &hostapi.StatusFlag{Applied: true}})
-	lastOfDeactivated := f.post(deactivated)
-	f.check(f.call(deactivated.Client, deactivateAccount, object{}))
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	lastOfAlice := f.post(f.alice)
-	f.waitForRelay(f.relay, f.alice.DID, lastOfAlice.Commit.CID)
-
-	f.restore()
-	f.expectStatus(deleted.DID, hostapi.StatusDeleted)
-	f.expectStatus(takendown.DID, hostapi.StatusTakendown)
-	f.expectStatus(deactivated.DID, hostapi.StatusDeactivated)
-	f.expectHead(deactivated, lastOfDeactivated)
-	f.expectStatus(f.alice.DID, "")
-	f.expectHead(f.alice, lastOfAlice)
-	f.post(f.alice)
-}
-
-func TestRestoreRecoversAccountsKeysHandlesAndPasswords(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	bob := f.host.CreateAccount("bob")
-	f.saveBackup()
-	var lastOfAlice hosttest.WriteResult
-	for range 2 {
-		f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-		var rotated hostapi.RotatedKey
-		f.check(f.alice.Client.Procedure(t.Context(), hostapi.MethodRotateSigningKey, nil, &rotated))
-		f.waitForRelay(f.relay, f.alice.DID, rotated.Commit.CID)
-		lastOfAlice = f.post(f.alice)
-	}
-	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": f.host.FormatHandle("renamed")}))
-	successor := f.host.CreateAccount("alice")
-	f.createItems(successor, 0, 300)
-	lastOfSuccessor := f.post(successor)
-	f.callAsAdministrator("updateAccountPassword", object{"did": bob.DID, "password": testPassword})
-
-	for range 2 { // The second restore also meets the events that the first has published again.
-		f.restore()
-		f.expectHead(f.alice, lastOfAlice)
-		f.expectHead(successor, lastOfSuccessor)
-		lastOfAlice, lastOfSuccessor = f.post(f.alice), f.post(successor)
-		for name, expected := range map[string]ids.DID{"renamed": f.alice.DID, "alice": successor.DID} {
-			if actual := f.query(f.host.API.XRPC, "com.atproto.identity.resolveHandle", url.Values{"handle": {f.host.FormatHandle(name)}})["did"]; actual != string(expected) {
-				t.Errorf("the handle %s belongs to %s, expected %s", name, actual, expected)
-			}
-		}
-		f.expectError(f.tryPost(bob), "ExpiredToken")
-		_, err := f.signIn(bob.Handle, testPassword)
-		f.check(err)
-	}
-}
-
 func TestRestoreRecoversCommitsAfterARotationWhileDeactivated(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
@@ -260,12 +261,14 @@ func TestRestoreRecoversCommitsAfterARotationWhileDeactivated(t *testing.T) {
 	}
 	f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
 	f.restore()
-	f.expectHead(f.alice, last)
+	if head, records := f.verifyExport(f.alice); head.Commit.Prev != last.Commit.CID || len(records) != 3 { // The rotation is repeated.
+		t.Errorf("the head follows %s and has %d records, expected %s and 3", head.Commit.Prev, len(records), last.Commit.CID)
+	}
 	f.post(f.alice)
 }
 
 func TestRestoredHostAnswersNothingWhileTheRelayFails(t *testing.T) {
-	for _, nsid := range []string{"com.atproto.sync.getHostStatus", hostapi.MethodListSeals, hostapi.MethodGetCommits, stream.NSID} {
+	for _, nsid := range []string{"com.atproto.sync.getHostStatus", hostapi.MethodGetCommits, stream.NSID} {
 		t.Run(nsid, func(t *testing.T) {
 			f := newRestoreFixture(t, 3)
 			f.saveBackup()
@@ -296,61 +299,10 @@ func TestRestoredHostAnswersNothingWhileTheRelayFails(t *testing.T) {
 			})
 			f.intercept.Store(nil)
 			f.host.WaitUntilReady()
+			f.resetPasswords(f.alice)
 			f.expectHead(f.alice, lost)
 			f.post(f.alice)
 		})
-	}
-}
-
-func TestRelayCannotHideAnAccountOfARestoredHost(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	bob, carol := f.host.CreateAccount("bob"), f.host.CreateAccount("carol")
-	f.saveBackup()
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	events := f.readStream(f.host)
-	deactivation := events[len(events)-1].(*firehose.Account).Seal
-	f.check(f.call(f.alice.Client, activateAccount, nil))
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-		forged := []hostapi.ListedSeal{{DID: f.alice.DID, Seal: deactivation}, {DID: bob.DID, Seal: deactivation}, {DID: carol.DID, Seal: []byte{0xff}}}
-		return strings.HasSuffix(r.URL.Path, hostapi.MethodListSeals) && xrpc.WriteJSON(w, hostapi.SealList{Seals: forged}) == nil
-	}))
-	f.restore()
-	for _, account := range []*hosttest.Account{f.alice, bob, carol} {
-		f.expectStatus(account.DID, "")
-		f.post(account)
-	}
-}
-
-func TestRestoreKeepsMigrationsInBothDirections(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	otherHost := hosttest.Start(t, f.directory.URL)
-	bob, err := otherHost.OpenSession(t.Context(), createAccount, "", object{"handle": otherHost.FormatHandle("bob"), "password": testPassword})
-	f.check(err)
-	carol, err := f.signUp(object{"handle": f.host.FormatHandle("carol"), "password": testPassword})
-	f.check(err)
-	f.post(bob)
-	f.saveBackup()
-	move := func(source *hosttest.Account, destinationHost *hosttest.Host) *hosttest.Account {
-		return f.moveAccount(source, f.createIncomingAccount(source, destinationHost))
-	}
-	move(carol, otherHost)
-	movedBob := move(bob, f.host)
-	archive := f.export(movedBob)
-	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-		isRefused := strings.HasSuffix(r.URL.Path, hostapi.MethodGetRecoveryData)
-		if isRefused {
-			http.NotFound(w, r)
-		}
-		return isRefused
-	}))
-	f.restore()
-	f.expectError(f.tryPost(carol), "AccountMigrated")
-	// No stream has an imported repository, and an empty one must not replace it.
-	f.expectStatus(bob.DID, hostapi.StatusDeactivated)
-	f.check(errors.Join(f.importArchive(movedBob, archive), f.call(movedBob.Client, activateAccount, nil)))
-	if _, records := f.verifyExport(movedBob); len(records) != 1 {
-		t.Errorf("the imported repository has %d records, expected 1", len(records))
 	}
 }
 
@@ -368,26 +320,6 @@ func TestRestoreRecoversCommitsFromARelayWithoutExtensions(t *testing.T) {
 	}))
 	f.restore()
 	f.expectCommits([]cid.CID{lost.Commit.CID, f.post(f.alice).Commit.CID})
-}
-
-func TestRelayThatSubscribedLaterReturnsEarlierStatusesAndSignOuts(t *testing.T) {
-	f := newFixture(t, useCrashableDisk)
-	bob, oldDisk := f.host.CreateAccount("bob"), f.cloneDisk(vfs.CrashCloneCfg{})
-	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
-	signOut := bob.Client
-	signOut.Token = bob.RefreshToken
-	f.check(f.call(signOut, "com.atproto.server.deleteSession", nil))
-	relayClient := f.attachRelay()
-	daemontest.WaitUntil(t, "the relay has both seals", func() error {
-		page, err := relayClient.ListSeals(t.Context(), netclient.Hostname(f.host.URL), "")
-		if err == nil && len(page.Seals) != 2 {
-			return fmt.Errorf("it has %d", len(page.Seals))
-		}
-		return err
-	})
-	f.restartWith(func() { f.host.Config.FS = oldDisk })
-	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
-	f.expectError(f.tryPost(bob), "ExpiredToken")
 }
 
 func TestRestoredHostDoesNotRelyOnARelayThatBannedIt(t *testing.T) {

@@ -148,15 +148,17 @@ func TestRestoreRevivesNoSpentCredential(t *testing.T) {
 	f.callAsAdministrator("disableInviteCodes", object{"codes": []string{invite.Code}})
 	refreshTwice(bob)
 	withoutPassword := refreshTwice(f.alice)
-	f.restore()
+	formerSession := *bob
+	f.restore(bob)
 
 	f.expectError(f.call(bob.Client, signOperation, object{"token": code}), "InvalidToken")
-	_, err := refresh(bob)
-	f.expectError(err, "ExpiredToken")
+	for _, session := range []*hosttest.Account{&formerSession, withoutPassword} {
+		_, err := refresh(session)
+		f.expectError(err, "ExpiredToken")
+	}
 	if row, err := f.host.Service.GetBackend().Store.ReadRow(state.InviteKey(invite.Code)); row != nil || err != nil {
 		t.Errorf("the revoked invite code has %s uses (error %v)", row, err)
 	}
-	refreshTwice(withoutPassword)
 	signedIn, err := f.signIn(bob.Handle, testPassword)
 	f.check(err)
 	f.restartWith(func() {})

@@ -30,7 +30,7 @@ func (f *fixture) newOvertaker(account *hosttest.Account) func() {
 		changes.Go(func() {
 			defer close(done)
 			_, err := committer.UpdateWithTicket(account.DID, commit.Ticket{}, func(change *commit.Change) error {
-				change.RenewSeal = true
+				change.IsAssignment = true
 				return nil
 			})
 			if err != nil {

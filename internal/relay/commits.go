@@ -9,7 +9,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/sync/reposync"
 )
 
 // maxCollectedCommits bounds the memory of one getCommits request.
@@ -33,9 +32,6 @@ func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) e
 	}
 	if len(batch.Repos) > hostapi.MaxBatchSize {
 		return xrpc.InvalidRequest("repos has %d elements; the limit is %d", len(batch.Repos), hostapi.MaxBatchSize)
-	}
-	if err := r.storage.recovery.flushFrames(); err != nil {
-		return err
 	}
 	runs, incomplete := make([]*commitRun, len(batch.Repos)), make(map[ids.DID]*commitRun)
 	for index, requested := range batch.Repos {
@@ -75,25 +71,7 @@ func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 	if !run.header.Active || requested.HeadOnly {
 		run.lastRev = head.Rev
 	}
-	if err == nil {
-		run.header.SkippedRev, err = r.storage.recovery.findSkippedRev(requested.DID, head.Rev)
-	}
-	if err == nil && head.Exists() && !head.Active() {
-		run.header.SealedAt, err = r.readStatusSealTime(requested.DID, head.Host)
-	}
 	return run, err
-}
-
-// readStatusSealTime returns SignedHead.SealedAt for a head that the caller has already read.
-func (r *Relay) readStatusSealTime(did ids.DID, host reposync.HostID) (ids.TID, error) {
-	resolved, _ := r.identities.Lookup(did)
-	if reposync.NewHostID(resolved.Host) != host {
-		return 0, nil
-	}
-	if r.storage.gaps.lacksSeal(did) || r.storage.backfills.isPending(resolved.Host) {
-		return r.storage.loadSealTime(did, r.engine.GetAnsweredSealTime(host, did))
-	}
-	return r.storage.seals.readSealTime(resolved.Host, did)
 }
 
 func (run *commitRun) isComplete() bool { return run.lastRev >= run.header.Rev }

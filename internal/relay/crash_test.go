@@ -19,7 +19,6 @@ import (
 func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	s := openTestStorage(t, filesystem, time.Now())
-	s.addSeal("https://host.test", 1, testDID, []byte("seal"), true)
 	if _, err := s.Submit(t.Context(), &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "marker", Value: []byte{1}}}}); err != nil {
 		t.Fatal(err)
 	}
@@ -34,9 +33,6 @@ func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 	head, _ := s.LoadHead(testDID)
 	if markers, _ := s.ScanCheckpoint("", "z", 1); head.Exists() && len(markers) == 0 {
 		t.Error("the crash kept the second batch and lost the first")
-	}
-	if hasSeal, err := s.seals.hasStreamedSeal("https://host.test", testDID); !hasSeal {
-		t.Errorf("the seal is lost; error = %v", err)
 	}
 }
 
@@ -81,26 +77,5 @@ func TestFramesOfATornBatchAreNotPublishedTwice(t *testing.T) {
 	})
 	if expected := []ids.TID{1, 2, 9, 3}; err != nil || !slices.Equal(revs, expected) {
 		t.Errorf("the log has the revisions %d, error = %v; expected %d", revs, err, expected)
-	}
-}
-
-func TestLostEventsRequireASealBackfillAcrossACrash(t *testing.T) {
-	const hostURL = "https://host.test"
-	filesystem := vfs.NewCrashableMem()
-	s := openTestStorage(t, filesystem, time.Now())
-	for _, losesEventsMeanwhile := range []bool{true, false} {
-		s.backfills.findState(hostURL).retryAt = time.Time{}
-		finish, isDue := s.backfills.beginBackfill(hostURL)
-		if losesEventsMeanwhile {
-			s.backfills.noteLostEvents(hostURL)
-		}
-		if !isDue || finish(nil) != nil || s.backfills.isPending(hostURL) != losesEventsMeanwhile {
-			t.Fatalf("isDue = %t, isPending = %t after a backfill with losesEventsMeanwhile=%t", isDue, s.backfills.isPending(hostURL), losesEventsMeanwhile)
-		}
-	}
-	s.backfills.noteLostEvents(hostURL)
-	submitBatch(t, s, &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "cursor", Value: []byte{1}}}})
-	if s = openTestStorage(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), time.Now()); !s.backfills.isPending(hostURL) {
-		t.Error("no backfill is pending after the crash")
 	}
 }

@@ -29,7 +29,7 @@ const (
 )
 
 // HostStatus is an element of listHosts and the output of getHostStatus.
-// URL, AccountLimit, Reason, PendingBytes, PendingSeq, PendingGaps, ExchangeCount and PendingRev are extensions.
+// All but Hostname, Seq, AccountCount and Status are extensions.
 type HostStatus struct {
 	Hostname     string `json:"hostname"`
 	URL          string `json:"url,omitempty"`
@@ -42,9 +42,6 @@ type HostStatus struct {
 	PendingBytes int `json:"pendingBytes,omitempty"`
 	// PendingSeq is reposync.SourceStatus.PendingSeq.
 	PendingSeq int64 `json:"pendingSeq,omitempty"`
-	// PendingGaps counts the accounts whose seal or export the relay has yet to copy for a restore of the host.
-	// An outstanding copy of all of its seals counts as one.
-	PendingGaps int `json:"pendingGaps,omitempty"`
 	// ExchangeCount is a value for the parameter drain: the subscriptions and repair requests that this process has begun.
 	ExchangeCount int64 `json:"exchangeCount,omitempty"`
 	// PendingRev, in getHostStatus, is the highest revision that the relay has fetched from the host and not verified yet.
@@ -53,6 +50,8 @@ type HostStatus struct {
 	SubscribedSeq int64 `json:"subscribedSeq,omitempty"`
 	// InitialSeq, in getHostStatus, is reposync.SourceStatus.InitialSeq.
 	InitialSeq *int64 `json:"initialSeq,omitempty"`
+	// Incarnation, in getHostStatus, is the highest one that the host has announced.
+	Incarnation *hostapi.Incarnation `json:"incarnation,omitempty"`
 }
 
 // HostList is one page of listHosts.
@@ -89,7 +88,8 @@ func (r *Relay) resolveHostname(hostname string) (string, error) {
 
 func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request) error {
 	var input struct {
-		Hostname string `json:"hostname"`
+		Hostname    string  `json:"hostname"`
+		Incarnation ids.TID `json:"incarnation"`
 	}
 	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
 		return err
@@ -108,6 +108,9 @@ func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request)
 		}
 	}
 	if err := r.hosts.updateHost(hostURL, func(*reposync.HostPolicy) {}); err != nil {
+		return err
+	}
+	if err := r.updateIncarnation(request.Context(), hostURL, input.Incarnation); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, struct{}{})
@@ -193,6 +196,9 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 	}
 	status := r.describeHost(source)
 	status.PendingRev, status.SubscribedSeq, status.InitialSeq = pendingRev, source.SubscribedSeq, source.InitialSeq
+	if status.Incarnation, err = r.loadIncarnation(hostURL); err != nil {
+		return err
+	}
 	return xrpc.WriteJSON(w, status)
 }
 
@@ -200,11 +206,8 @@ func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
 	policy, _ := r.hosts.getPolicy(source.URL)
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), URL: source.URL, Seq: source.Seq, AccountCount: source.AccountCount,
-		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes, PendingGaps: r.storage.gaps.countPending(source.URL),
+		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes,
 		ExchangeCount: source.ExchangeCount, PendingSeq: source.PendingSeq,
-	}
-	if r.storage.backfills.isPending(source.URL) {
-		status.PendingGaps++
 	}
 	switch {
 	case policy.Banned:

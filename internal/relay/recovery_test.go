@@ -5,15 +5,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -23,36 +20,6 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/stream"
 )
-
-func (n *network) waitForSeal(did ids.DID) {
-	n.t.Helper()
-	daemontest.WaitUntil(n.t, "the relay has the seal", func() error {
-		page, err := n.getAPI().ListSeals(n.t.Context(), netclient.Hostname(n.host.URL), "")
-		if err == nil && !slices.ContainsFunc(page.Seals, func(listed hostapi.ListedSeal) bool { return listed.DID == did }) {
-			return fmt.Errorf("none of %d seals is of %s", len(page.Seals), did)
-		}
-		return err
-	})
-}
-
-func TestSealThatAQuotaRefusedIsCopiedOnceItIsLifted(t *testing.T) {
-	n := startNetwork(t, 1)
-	alice := n.host.CreateAccount("alice")
-	n.waitForHead(alice.DID, n.post(alice))
-	daemontest.WaitUntil(t, "the first copy of the seals has ended", func() error {
-		var status relay.HostStatus
-		err := n.relay.Client().Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(n.host.URL)}}, &status)
-		if err == nil && status.PendingGaps > 0 {
-			return fmt.Errorf("status = %+v", status)
-		}
-		return err
-	})
-	bob := n.host.CreateAccount("bob")
-	n.waitForHead(alice.DID, n.post(alice))
-	n.waitForHostStatus("throttled")
-	n.updateHost(relay.HostUpdate{AccountLimit: new(int64(0))})
-	n.waitForSeal(bob.DID)
-}
 
 func TestGetCommitsReturnsTheSignedHead(t *testing.T) {
 	n := startNetwork(t, 0)
@@ -109,31 +76,6 @@ func TestRequestCrawlRefusesALargeDescription(t *testing.T) {
 	if err := startNetwork(t, 0).requestCrawl(server.URL); !xrpc.HasErrorName(err, "InvalidRequest") {
 		t.Errorf("error = %v, expected InvalidRequest", err)
 	}
-}
-
-func TestSkippedCommitsOfAnInactiveAccountAreNotPublic(t *testing.T) {
-	n := startNetwork(t, 0)
-	alice := n.host.CreateAccount("alice")
-	n.waitForHead(alice.DID, n.post(alice))
-	if err := n.relay.Stop(); err != nil {
-		t.Fatal(err)
-	}
-	n.post(alice)
-	for _, nsid := range []string{hostapi.MethodRotateSigningKey, "com.atproto.server.deactivateAccount"} {
-		if err := alice.Client.Procedure(t.Context(), nsid, struct{}{}, nil); err != nil {
-			t.Fatal(err)
-		}
-	}
-	n.relay.Start()
-	daemontest.WaitUntil(t, "the frames are withheld", func() error {
-		skipSection := func(hostapi.SectionHeader, *hostapi.SectionReader) error { return nil }
-		return n.getAPI().GetRecoveryData(t.Context(), hostapi.RecoveryRange{DID: alice.DID}, skipSection, func(header hostapi.SectionHeader, frames *hostapi.SectionReader) error {
-			if _, err := frames.NextChunk(); err != io.EOF || header.Error != hostapi.ErrorInactive {
-				return fmt.Errorf("header = %+v; reading a frame: error = %v", header, err)
-			}
-			return nil
-		})
-	})
 }
 
 func TestMirrorAcceptsACursorThatItsRelayMayHaveIssued(t *testing.T) {

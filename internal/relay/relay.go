@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,8 @@ type Relay struct {
 	stream     *stream.Server
 	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
 
+	incarnationMutex sync.Mutex // Held from the comparison with a stored incarnation until its replacement.
+
 	config          Config
 	unknownAccounts reposync.UnknownAccounts
 }
@@ -65,10 +68,9 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
 		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
-		OnSeal: r.storage.addSeal, OnLostEvents: r.storage.backfills.noteLostEvents, OnSkippedFrame: r.storage.recovery.addFrame, IsSinkCurrent: r.storage.isCurrent,
+		IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {
-		r.storage.getAnsweredSealTime = r.engine.GetAnsweredSealTime
 		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
 	}
 	if err != nil {
@@ -97,9 +99,7 @@ func (r *Relay) Run(ctx context.Context) error {
 			return !source.Banned // A stored listing does not suffice, because provisional members are not stored.
 		})
 	})
-	tasks.Go(func() error { return r.runSealBackfills(ctx) })
-	tasks.Go(func() error { return r.runGapFills(ctx) })
-	tasks.Go(func() error { return r.storage.recovery.run(ctx) })
+	tasks.Go(func() error { return r.expireSeals(ctx) })
 	tasks.Go(func() error { return expireEvents(ctx, r.storage.log) })
 	tasks.Go(func() error {
 		select {
@@ -121,7 +121,7 @@ func (r *Relay) Close() error {
 	if r.engine != nil {
 		err = r.storage.storeCheckpoint(r.engine.BuildFinalCheckpoint())
 	}
-	return errors.Join(err, r.identities.Close(), r.storage.seals.flush(), r.storage.recovery.flushFrames(), r.storage.close())
+	return errors.Join(err, r.identities.Close(), r.storage.close())
 }
 
 func (r *Relay) registerEndpoints() {
@@ -136,7 +136,6 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
 	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
 	router.Query(hostapi.MethodListSeals, r.handleListSeals)
-	router.Procedure(hostapi.MethodGetRecoveryData, r.handleGetRecoveryData)
 	inspection.RegisterEndpoints(r.node, r)
 	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))

@@ -29,10 +29,8 @@ const (
 	headPrefix       = "h" // Followed by the DID.
 	commitPrefix     = "k" // Followed by the DID. The value is the signed commit of its head.
 	hostPrefix       = "s" // Followed by the host's URL.
-	// copiedCommitPrefix is commitPrefix for backfillSignedHeads, which must not overwrite the commit of a later head.
+	// copiedCommitPrefix is commitPrefix for the heads of e71e2c6, whose commits 68e91c97 has copied from their hosts.
 	copiedCommitPrefix = "K"
-	// sealTimePrefix is followed by the DID of an inactive account. The value is the hostapi.SignedHead.SealedAt of its status.
-	sealTimePrefix = "T"
 	// provisionalSeqKey is present until the first sequence number has been compared with the directory's time.
 	provisionalSeqKey = "F"
 )
@@ -45,14 +43,8 @@ type storage struct {
 	log       *eventlog.Log
 	db        *pebble.DB
 	failures  chan error // Receives the store's first background error.
-	seals     *sealStore
-	backfills *backfillTable
-	recovery  *recoveryStore
-	gaps      *gapQueue
-	createdAt time.Time // Of the store; zero if an earlier release created it.
+	createdAt time.Time  // Of the store; zero if an earlier release created it.
 	witness   *witness.Witness
-	// getAnsweredSealTime is reposync.Engine.GetAnsweredSealTime, or nil without an engine.
-	getAnsweredSealTime func(reposync.HostID, ids.DID) ids.TID
 	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
 	isCurrent bool
 
@@ -89,9 +81,6 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	if s.witness, err = node.OpenWitness("events", uint64(s.log.LastSeq())); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.db.Close())
 	}
-	if s.recovery, err = openRecoveryStore(node, s.db, config.Retention); err != nil {
-		return nil, errors.Join(err, s.log.Close(), s.db.Close(), s.witness.Close())
-	}
 	createdAt, startTime := time.Time{}, node.Now()
 	if s.log.LastSeq() == 0 {
 		var isFinal bool
@@ -103,16 +92,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		}
 	}
 	s.isCurrent = s.witness.IsDiskCurrent()
-	if err := errors.Join(s.loadCreationTime(createdAt), s.storeUpgradeTime(node.Now()), s.recover(startTime.UnixMicro())); err != nil {
-		return nil, errors.Join(err, s.close())
-	}
-	s.seals = &sealStore{db: s.db}
-	s.backfills, err = loadBackfillTable(s.db)
-	var minBackfillTime time.Time
-	if config.Retention.Age > 0 {
-		minBackfillTime = node.Now().Add(-config.Retention.Age)
-	}
-	if err := errors.Join(err, s.loadGapQueue(createdAt, minBackfillTime)); err != nil {
+	if err := errors.Join(s.loadCreationTime(createdAt), deleteRecoveryStores(node, s.db), s.recover(startTime.UnixMicro())); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
@@ -198,7 +178,7 @@ func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventl
 }
 
 func (s *storage) close() error {
-	return errors.Join(s.log.Close(), s.recovery.log.Close(), s.recovery.backfillLog.Close(), s.db.Close(), s.witness.Close())
+	return errors.Join(s.log.Close(), s.db.Close(), s.witness.Close())
 }
 
 // LoadHead implements reposync.Sink.
@@ -227,12 +207,6 @@ func (s *storage) loadSignedHead(did ids.DID) (head reposync.Head, block []byte,
 	return head, nil, nil
 }
 
-// addSeal implements reposync.Config.OnSeal.
-func (s *storage) addSeal(hostURL string, seq int64, did ids.DID, seal []byte, isAdmitted bool) {
-	s.seals.addSeal(hostURL, seq, did, seal, isAdmitted || s.backfills.takeAllowance(hostURL))
-	s.gaps.reopenGap(hostURL, did)
-}
-
 // ScanCheckpoint implements reposync.Sink.
 func (s *storage) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {
 	return reposync.ReadCheckpoint(s.db, []byte(checkpointPrefix), start, end, limit)
@@ -257,13 +231,6 @@ func addCheckpoint(update *pebble.Batch, entries reposync.Checkpoint) error {
 // Submit implements reposync.Sink. It does not compare Change.Previous,
 // because the lock on the data directory rules out a second writer.
 func (s *storage) Submit(ctx context.Context, batch *reposync.Batch) (wait func(context.Context) error, err error) {
-	// What the batch's cursors pass must be durable before them.
-	if err = s.seals.flush(); err == nil && len(batch.Checkpoint) > 0 {
-		err = s.recovery.flushFrames()
-	}
-	if err != nil {
-		return nil, err
-	}
 	batch = s.orphans.removePublished(batch)
 	update, frameCount, err := s.buildUpdate(batch)
 	if err != nil {
@@ -323,9 +290,6 @@ func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, opti
 
 func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
-	if err := errors.Join(s.backfills.addLosses(update), s.addInactiveGaps(update), s.gaps.observeChanges(batch.Changes, update), s.addSealTimes(batch.Changes, update)); err != nil {
-		return nil, 0, err
-	}
 	var key, value []byte
 	for index := range batch.Changes {
 		change := &batch.Changes[index]

@@ -112,14 +112,3 @@ func TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers(t *testi
 	}
 	knownissue.ExpectFailure(t, violation)
 }
-
-func TestSealsOfOneBatchMayExceedTheSizeOfAnEvent(t *testing.T) {
-	s, seal := openTestStorage(t, vfs.NewMem(), time.Now()), make([]byte, firehose.MaxSealSize)
-	for index := range 130 << 20 / len(seal) {
-		s.addSeal("https://host.test", 1, ids.DID(fmt.Sprintf("did:web:%d.test", index)), seal, true)
-	}
-	storeRevision(t, s, 1, 1)
-	if isStored, err := s.seals.hasStreamedSeal("https://host.test", "did:web:0.test"); !isStored {
-		t.Errorf("hasStreamedSeal() = false, %v", err)
-	}
-}

@@ -116,10 +116,6 @@ func TestRestoreKeepsAccountChangesFromBeforeTheRelayWasEmptied(t *testing.T) {
 		}
 	}
 	o.restartNodes(func() { o.requireNoError(os.RemoveAll(relay.DataDir)) }, relay)
-	o.waitForValue("number of seals at the relay", fmt.Sprint(len(o.accounts)), func() string {
-		entry := o.callMethod(relay, &Entry{Method: "social.mumble.relay.listSeals", Query: "hostname=" + host.URL}, "", nil)
-		return fmt.Sprint(len(decodeObject(entry.Body).getList("seals")))
-	})
 	o.restartNodes(restoreHost, host)
 
 	expected := []string{"status=deleted signIn=401", "status=deactivated signIn=200", "status= signIn=401"}

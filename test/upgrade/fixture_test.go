@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +29,7 @@ import (
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
@@ -87,7 +89,11 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 				}
 				topology, err := cluster.ReadSavedTopology(dataDir)
 				requireNoError(t, err)
-				checkNetwork(startNetwork(t, binary, dataDir, topology), manifest)
+				n := startNetwork(t, binary, dataDir, topology)
+				if source == "backups" {
+					manifest = resetDisabledCredentials(n, manifest)
+				}
+				checkNetwork(n, manifest)
 			})
 		}
 	}
@@ -99,6 +105,27 @@ func extractFixture(t *testing.T, path, dataDir string) (manifest fixtureManifes
 	defer archive.Close()
 	content, err := fs.ReadFile(archive, manifestFileName)
 	requireNoError(t, errors.Join(err, json.Unmarshal(content, &manifest), os.CopyFS(dataDir, archive)))
+	return manifest
+}
+
+// resetDisabledCredentials requires that a restore from a file has disabled every password, sets the accounts' own again,
+// and returns manifest without the app passwords.
+func resetDisabledCredentials(n *network, manifest fixtureManifest) fixtureManifest {
+	token, err := daemon.ReadSecretFile(n.plan.AdminTokenFile)
+	requireNoError(n.t, err)
+	admin := n.newClient(n.Manifest().SelectRole(cluster.RoleHost)[0].URL)
+	admin.Token = token
+	for _, handle := range append(manifest.OtherHandles, manifest.Handle) {
+		if _, err := n.signIn(handle, password); !xrpc.HasErrorName(err, "AuthenticationRequired") {
+			n.t.Errorf("signing in as %s before the reset: error = %v, expected AuthenticationRequired", handle, err)
+		}
+		var resolved struct{ DID string }
+		requireNoError(n.t, admin.Query(n.t.Context(), "com.atproto.identity.resolveHandle", url.Values{"handle": {handle}}, &resolved))
+		requireNoError(n.t, admin.Procedure(n.t.Context(), "com.atproto.admin.updateAccountPassword", map[string]any{"did": resolved.DID, "password": password}, nil))
+	}
+	manifest.RevokedPasswords = slices.Concat(manifest.RevokedPasswords, manifest.OtherAppPasswords, []string{cmp.Or(manifest.AppPassword, "none")})
+	manifest.AppPassword, manifest.OtherAppPasswords = "", nil
+	delete(manifest.PrivateResponses, "com.atproto.server.listAppPasswords")
 	return manifest
 }
 

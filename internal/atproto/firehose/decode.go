@@ -1,7 +1,6 @@
 package firehose
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -196,9 +195,6 @@ func parsePayload(frameType Type, payload dagcbor.Value) (Event, error) {
 		event := &Account{Seq: summary.Seq, DID: summary.DID, Time: timestamp, Active: active.Bool(), Status: payload.Get("status").Text()}
 		if rev, err := ids.ParseTID(payload.Get("rev").TextBytes()); err == nil {
 			event.Rev = rev
-		}
-		if seal := payload.Get("seal").Bytes(); len(seal) > 0 && len(seal) <= MaxSealSize {
-			event.Seal = bytes.Clone(seal)
 		}
 		return event, nil
 	default:

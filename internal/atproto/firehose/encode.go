@@ -105,15 +105,12 @@ func (e *Identity) Append(dst []byte) []byte {
 
 // Append implements Event.
 func (e *Account) Append(dst []byte) []byte {
-	dst = appendStart(dst, TypeAccount, 4+countIf(e.Status != "")+countIf(e.Rev != 0)+countIf(len(e.Seal) > 0))
+	dst = appendStart(dst, TypeAccount, 4+countIf(e.Status != "")+countIf(e.Rev != 0))
 	dst = dagcbor.AppendText(appendKey(dst, "did"), e.DID)
 	if e.Rev != 0 {
 		dst = appendTID(appendKey(dst, "rev"), e.Rev)
 	}
 	dst = dagcbor.AppendInt(appendKey(dst, "seq"), e.Seq)
-	if len(e.Seal) > 0 {
-		dst = dagcbor.AppendBytes(appendKey(dst, "seal"), e.Seal)
-	}
 	dst = appendTime(dst, e.Time)
 	dst = dagcbor.AppendBool(appendKey(dst, "active"), e.Active)
 	return appendOptionalText(dst, "status", e.Status)

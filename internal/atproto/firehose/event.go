@@ -18,13 +18,6 @@ const (
 	MaxSeq            = 1<<53 - 1
 )
 
-// MaxSealSize is the length of the longest Account.Seal. Decode ignores a longer one, like any unknown field.
-// It holds the merge of two seals, each with 64 KiB beside an account's largest preferences.
-const MaxSealSize = 640 << 10
-
-// MaxSmallSealSize is MaxSealSize in the releases of format 3.
-const MaxSmallSealSize = 32 << 10
-
 // Type is the type of a frame.
 type Type uint8
 
@@ -118,9 +111,6 @@ type Account struct {
 
 	// The remaining fields are extensions, and zero in a standard host's events.
 	Rev ids.TID // The revision of the head when the status was set.
-	// Seal is the account's state, encrypted and authenticated with a key that only its host has. A relay stores it
-	// for that host's recovery. Of two seals of one account, the later is greater bytewise.
-	Seal []byte
 }
 
 // Info is an #info message, which has no sequence number.

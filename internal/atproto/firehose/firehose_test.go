@@ -149,15 +149,9 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func TestAccountExtensionsSurviveDecodingUnlessOversized(t *testing.T) {
-	for _, sealSize := range []int{1, MaxSealSize, MaxSealSize + 1} {
-		expected := &Account{Seq: 1, DID: testDID, Time: testTime, Status: "deleted", Rev: 1 << 40, Seal: make([]byte, sealSize)}
-		decoded, err := Decode(expected.Append(nil))
-		if sealSize > MaxSealSize {
-			expected.Seal = nil
-		}
-		if err != nil || !reflect.DeepEqual(decoded, expected) {
-			t.Errorf("sealSize=%d: the decoded event differs, with error %v", sealSize, err)
-		}
+func TestAccountRevisionSurvivesDecoding(t *testing.T) {
+	expected := &Account{Seq: 1, DID: testDID, Time: testTime, Status: "deleted", Rev: 1 << 40}
+	if decoded, err := Decode(expected.Append(nil)); err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
 	}
 }

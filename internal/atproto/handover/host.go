@@ -41,7 +41,7 @@ func (h Hosting) Deactivate() (Hosting, error) {
 	return h, nil
 }
 
-// maxPendingMoves keeps an account's seal within its size limit, beside the largest preferences.
+// maxPendingMoves bounds the row of an account's moves.
 const maxPendingMoves = 64
 
 // Fence stops writes for as long as move can take effect.

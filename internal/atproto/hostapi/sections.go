@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -44,10 +43,6 @@ type SectionHeader struct {
 	SignedHead
 	// RecordCount is the number of records at Head, if the server knows it.
 	RecordCount int64 `json:"recordCount,omitempty"`
-	// SkippedRev, in a relay's getCommits, is the highest revision above Head for which getRecoveryData has an unverified frame.
-	SkippedRev ids.TID `json:"skippedRev,omitzero"`
-	// Requests, with an export for a recovery, holds the digests of the account's recent request IDs, as in a #commit.
-	Requests []byte `json:"requests,omitempty"`
 	// Error is empty if the section has all of the requested data, and otherwise it has none.
 	Error string `json:"error,omitempty"`
 }

@@ -60,9 +60,6 @@ type Head struct {
 type SignedHead struct {
 	Head
 	Block Bytes `json:"block,omitempty"`
-	// SealedAt, for an inactive account, is the time of a seal that is no older than Status. A host sends it in getHeads,
-	// and a relay in getCommits, if it knows one.
-	SealedAt ids.TID `json:"sealedAt,omitzero"`
 	// HasArrived, which a host sends in getHeads for an inactive account, says that no move to this host is pending.
 	HasArrived bool `json:"hasArrived,omitempty"`
 	// LastImport is sent by a host in getHeads, for an active account.
@@ -114,8 +111,6 @@ type RepoBatch struct {
 	// MaxRecords, if positive, omits each repository with more records (ErrorTooLarge), so that
 	// a large repository does not delay the rest of the batch.
 	MaxRecords int64 `json:"maxRecords,omitempty"`
-	// SealsInactive asks for an inactive repository too, encrypted so that only its host can read it after a restore.
-	SealsInactive bool `json:"sealsInactive,omitempty"`
 }
 
 // CommitRange selects the commits of a repository with a revision above Since, up to its head.

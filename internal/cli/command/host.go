@@ -29,10 +29,6 @@ func newHostCommand() *cli.Command {
 		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
-		&cli.DurationFlag{
-			Name:  "recovery-timeout",
-			Usage: "`DURATION` after which a host whose disk may be old starts without the relays that do not respond, and may lose commits; 0 is no limit",
-		},
 	)
 	return &cli.Command{
 		Name:     "host",
@@ -61,7 +57,6 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		LocalMailbox:      command.Bool("loopback-only"),
 		DisableRateLimits: command.Bool("no-rate-limits"),
 		CacheBytes:        getByteSize(command, "cache-bytes"),
-		RecoveryTimeout:   command.Duration("recovery-timeout"),
 		Replication:       replicationConfig,
 	}
 	config.MaxBlobBytes, config.AccountStorageBytes = getByteSize(command, "max-blob-bytes"), getByteSize(command, "account-storage-bytes")

@@ -67,7 +67,7 @@ func (s *Service) updateAccountPassword(_ http.ResponseWriter, r *http.Request) 
 	if err := s.CheckNotOvertaken(r, account); err != nil {
 		return err
 	}
-	return s.replacePassword(r, backend.Confirmation{Account: account}, input.Password, noSessionID, state.AuthorityAdministrator)
+	return s.replacePassword(r, backend.Confirmation{Account: account}, input.Password, noSessionID)
 }
 
 func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Request) error {

@@ -18,7 +18,7 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-// Limits of app passwords, which keep state.Details small enough for a state.Seal.
+// Limits of app passwords, which keep state.Details small.
 const (
 	MaxAppPasswords         = 50
 	maxAppPasswordNameBytes = 128
@@ -84,14 +84,8 @@ func (s *Service) addAppPassword(r *http.Request, account *state.Repo, view *app
 		if created.ID > MaxAppPasswords {
 			return xrpc.InvalidRequest("the account has %d app passwords, which is the limit", MaxAppPasswords)
 		}
-		mayLackSeal, err := s.Store.MayLackSeal(account.DID)
-		if claims := s.Auth.FindClaims(r); mayLackSeal && claims != nil {
-			if index := change.Current.FindSession(claims.SessionID); index >= 0 {
-				created.Creator = new(change.Current.Sessions[index])
-			}
-		}
 		details.AppPasswords = slices.Insert(details.AppPasswords, created.ID-1, created)
-		return err
+		return nil
 	})
 	return err
 }
@@ -119,7 +113,6 @@ func (s *Service) revokeAppPassword(_ http.ResponseWriter, r *http.Request, acco
 
 func (s *Service) removeAppPassword(r *http.Request, account *state.Repo, name string) error {
 	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, details *state.Details) error {
-		change.AssignedFields = append(change.AssignedFields, state.FormatAppPasswordField(name))
 		if index := slices.IndexFunc(details.AppPasswords, func(stored state.AppPassword) bool { return stored.Name == name }); index >= 0 {
 			change.Account.EndSessions(func(id int64) bool { return auth.GetAppPasswordID(id) == details.AppPasswords[index].ID })
 			details.AppPasswords = slices.Delete(details.AppPasswords, index, index+1)

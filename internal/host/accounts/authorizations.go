@@ -50,7 +50,7 @@ func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, ac
 }
 
 // endAuthorizations ends the OAuth sessions that match, and the sessions of the same client whose authorization code has not
-// been redeemed. It rewrites the details so that the change is sealed, and a restore cannot undo it.
+// been redeemed.
 func (s *Service) endAuthorizations(r *http.Request, account *state.Repo, matches func(sessionID int64, clientID string) bool) error {
 	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, _ *state.Details) error {
 		pendingClientIDs, endedClientID := make(map[int64]string), ""

@@ -76,8 +76,7 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmation, text string) error {
 	if normalizeEmail(text) == confirmation.Account.Email {
 		_, err := s.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
-			change.RenewSeal = true // For CheckNotOvertaken.
-			change.AssignedFields = append(change.AssignedFields, state.FieldEmail)
+			change.IsAssignment = true
 			return s.Redeem(change, confirmation)
 		})
 		return err

@@ -117,7 +117,7 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 		if err := pages.CheckNewPassword(value); err != nil {
 			return err
 		}
-		page.Notice, err = "Your password has been changed, and every app has been signed out.", s.replacePassword(r, confirmation, value, noSessionID, state.AuthorityPassword)
+		page.Notice, err = "Your password has been changed, and every app has been signed out.", s.replacePassword(r, confirmation, value, noSessionID)
 	case "change-email":
 		page.Notice, err = "Your email address has been changed.", s.replaceEmail(r, confirmation, value)
 	case "request-confirmation":

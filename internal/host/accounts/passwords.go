@@ -17,7 +17,7 @@ const (
 
 // replacePassword ends all access that the old password may have given someone: app passwords, and every
 // session other than keptSessionID.
-func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirmation, newPassword string, keptSessionID int64, authority state.Authority) error {
+func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirmation, newPassword string, keptSessionID int64) error {
 	resumeExpiry := s.ExtendReservation(r, confirmation.Account.DID)
 	hash, err := s.Passwords.Hash(r.Context(), newPassword)
 	resumeExpiry()
@@ -25,7 +25,7 @@ func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirma
 		return err
 	}
 	_, err = s.UpdateDetailsUnlessOvertaken(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
-		change.Account.PasswordHash, details.AppPasswords, change.Authority = hash, nil, authority
+		change.Account.PasswordHash, details.AppPasswords = hash, nil
 		change.Account.EndSessions(func(id int64) bool { return id != keptSessionID })
 		return s.Redeem(change, confirmation)
 	})
@@ -45,7 +45,7 @@ func (s *Service) changePassword(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.replacePassword(r, confirmation, input.NewPassword, claims.SessionID, state.AuthorityPassword)
+	return s.replacePassword(r, confirmation, input.NewPassword, claims.SessionID)
 }
 
 func (s *Service) requestPasswordReset(_ http.ResponseWriter, r *http.Request) error {
@@ -86,5 +86,5 @@ func (s *Service) ResetPassword(r *http.Request, code, newPassword string) (*sta
 	if err != nil {
 		return nil, err
 	}
-	return confirmation.Account, s.replacePassword(r, confirmation, newPassword, noSessionID, state.AuthorityEmail)
+	return confirmation.Account, s.replacePassword(r, confirmation, newPassword, noSessionID)
 }

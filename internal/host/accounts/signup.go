@@ -95,7 +95,7 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		case isReturn || exists:
 			return newAccountExists(account.DID)
 		default:
-			change.Account, change.SignHead, change.IsCreation = account, true, existing.DID != ""
+			change.Account, change.SignHead = account, true
 			invite.consume(change.Command)
 		}
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown

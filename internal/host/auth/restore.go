@@ -1,21 +1,14 @@
 package auth
 
 import (
-	"math"
-	"math/rand/v2"
 	"strconv"
 
 	"mumble.social/mumble/internal/host/state"
 )
 
-// restoreIDKey holds a random number that each restore replaces, and that refresh tokens carry. It is absent before the first.
+// restoreIDKey holds a random number that refresh tokens carry. A restore by 68e91c97 replaced it, and left the sessions
+// in place. Later releases end the sessions themselves.
 var restoreIDKey = state.MetadataKey("restore ID")
-
-// RevokeRefreshTokens makes command end all refresh tokens, because an old state cannot tell the current one of a session from
-// one that was replaced. An account without a password is exempt, since it could not sign in again.
-func RevokeRefreshTokens(command *state.Command) {
-	command.Set(restoreIDKey, strconv.AppendInt(nil, 1+rand.Int64N(math.MaxInt64), 10))
-}
 
 func (a *Authenticator) readRestoreID() (int64, error) {
 	row, err := a.store.ReadRow(restoreIDKey)

@@ -243,11 +243,10 @@ func EraseAccount(change *commit.Change) {
 // DeleteAccount is EraseAccount, but also keeps the takedowns of records and blobs, which apply if the DID is created here again.
 func (b *Backend) DeleteAccount(change *commit.Change) error {
 	details, err := b.Store.ReadDetails(change.DID)
-	wasHosted := !change.DID.IsPLC() && !change.Current.Fenced
-	if EraseAccount(change); err != nil || len(details.Takedowns) == 0 && !wasHosted {
+	if EraseAccount(change); err != nil || len(details.Takedowns) == 0 {
 		return err
 	}
-	return change.SetDetails(state.Details{Takedowns: details.Takedowns, WasHosted: wasHosted})
+	return change.SetDetails(state.Details{Takedowns: details.Takedowns})
 }
 
 // SubmitOperation publishes an operation. An error named InvalidRequest means that it had no effect.

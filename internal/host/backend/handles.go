@@ -62,7 +62,7 @@ func (b *Backend) releaseReassignedHandle(ctx context.Context, handle string, ho
 	}
 	_, err = b.UpdateAccount(holder, func(change *commit.Change) error {
 		if change.Account.Handle == handle {
-			change.Account.Handle, change.IsDerived = "", true
+			change.Account.Handle = ""
 		}
 		return nil
 	})

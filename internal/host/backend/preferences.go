@@ -21,7 +21,7 @@ import (
 
 // Limits of preferences.
 const (
-	MaxPreferencesBytes = state.MaxPreferencesBytes
+	MaxPreferencesBytes = 256 << 10
 	// MaxMutes covers accounts and threads.
 	MaxMutes = 2000
 	// MaxMutedLists is low, because each proxied request names them.
@@ -162,9 +162,8 @@ func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error 
 var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
 
 // UpdatePreference stores what modify makes of the preference of itemType, for a request that was authenticated as account.
-// assignedFields is commit.Change.AssignedFields.
-func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error, assignedFields ...state.Field) error {
-	return b.storePreferences(r, account, assignedFields, func(preferences *Preferences, change *commit.Change) error {
+func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error) error {
+	return b.storePreferences(r, account, func(preferences *Preferences, change *commit.Change) error {
 		if err := b.CheckNotMoving(change.Current); err != nil {
 			return err
 		}
@@ -185,7 +184,7 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 		return xrpc.InvalidRequest("%s needs a session that was opened with the account's own password", personalDetailsType)
 	}
 	replacement.removeItems(append(forbiddenTypes, declaredAgeType))
-	return b.storePreferences(r, account, nil, func(preferences *Preferences, change *commit.Change) error {
+	return b.storePreferences(r, account, func(preferences *Preferences, change *commit.Change) error {
 		current := change.Current
 		if swapVersion != "" {
 			if _, version, err := b.readPreferences(account.DID); err != nil || version != swapVersion {
@@ -260,7 +259,7 @@ func newMovingError(account *state.Repo) error {
 		"account %s has moved or is moving; write to the host in its DID document, call activateAccount to resume here, or call importRepo first to return", account.DID)
 }
 
-func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assignedFields []state.Field, modify func(*Preferences, *commit.Change) error) error {
+func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify func(*Preferences, *commit.Change) error) error {
 	did := account.DID
 	if err := CountRequest(r, b.Limits.RecordWrites, did, 1); err != nil {
 		return err
@@ -284,7 +283,6 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, assigne
 		if err := modify(&preferences, change); err != nil {
 			return err
 		}
-		change.AssignedFields = assignedFields
 		b.setPreferencesTime(r, change)
 		return setPreferences(change.Command, preferences, previousUsage)
 	})
@@ -301,7 +299,7 @@ func (p *Preferences) measureUsage(byteCount int) (preferenceUsage, error) {
 	return preferenceUsage{byteCount, len(mutes.DIDs) + len(mutes.RepostDIDs) + len(mutes.QuoteDIDs) + len(mutes.Threads), len(mutes.Lists)}, err
 }
 
-// setPreferences lets preferences shrink that the merge of two seals has taken above a limit.
+// setPreferences lets preferences shrink that are above a limit since an upgrade.
 func setPreferences(command *state.Command, preferences Preferences, previous preferenceUsage) error {
 	row, encodingErr := xrpc.MarshalUnescaped(preferences)
 	usage, err := preferences.measureUsage(len(row))

@@ -2,11 +2,9 @@ package backend
 
 import (
 	"bytes"
-	"context"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -58,21 +56,15 @@ func (b *Backend) RevokeFormerAccess(r *http.Request, account *state.Repo) error
 	}
 	claims := b.Auth.FindClaims(r)
 	_, err := b.UpdateDetailsAsOwner(r, account, func(change *commit.Change, details *state.Details) error {
-		details.AppPasswords, change.AssignedFields = nil, []state.Field{state.FieldAppPasswords}
+		details.AppPasswords = nil
 		change.Account.EndSessions(func(id int64) bool { return claims == nil || id != claims.SessionID })
 		return nil
 	})
 	return err
 }
 
-// RevokeRestoredCredentials ends every credential whose use or revocation no seal records: invite codes, confirmation
-// codes, authorization codes and refresh tokens. A leader whose state is known to be old must call it before it serves.
-func (b *Backend) RevokeRestoredCredentials(ctx context.Context) error {
-	var command state.Command
-	for _, prefix := range [][]byte{state.InviteKey(""), state.ExpiringKey(codeKind, ""), state.ExpiringKey(auth.ApprovalKind, "")} {
-		command.DeletePrefix(prefix)
-	}
-	auth.RevokeRefreshTokens(&command)
-	b.Logger.Warn("the state is from an earlier time, so invite codes, confirmation codes and refresh tokens are revoked")
-	return b.Store.Execute(ctx, &command)
+// RevokeCodes makes command delete every invite code and confirmation code, because an old state cannot tell which are used.
+func RevokeCodes(command *state.Command) {
+	command.DeletePrefix(state.InviteKey(""))
+	command.DeletePrefix(state.ExpiringKey(codeKind, ""))
 }

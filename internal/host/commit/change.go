@@ -23,30 +23,24 @@ const maxImportedRevisionLead = 5 * time.Minute
 // A change of status or handle is announced by itself.
 type Change struct {
 	*state.Command
-	state.Intent
 	// Current is the state before the change. For a new account, only its DID is set.
 	Current *state.Repo
 	// AnnounceIdentity emits an #identity event even if the handle is the same.
 	AnnounceIdentity bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
+	// MinRev is a lower bound of that commit's revision.
+	MinRev ids.TID
 	// SourceStart is stored as that of hostapi.Import if SignHead continues an import.
 	SourceStart ids.TID
 	// PublishHead emits a #sync event for Head, after the account's status.
 	PublishHead bool
-	// RenewSeal issues a seal even if nothing in it has changed.
-	RenewSeal bool
-	// IsRecovery issues no seal, which would supersede those that other relays hold. RecoveredSeal, if set, is published
-	// again instead.
-	IsRecovery    bool
-	RecoveredSeal *state.Seal
-}
-
-// MarkArrival assigns state.FieldArrival if the account comes from a host other than publicURL.
-func (c *Change) MarkArrival(publicURL string) {
-	if c.Current.OtherHost != "" && c.Current.OtherHost != publicURL {
-		c.AssignedFields = append(c.AssignedFields, state.FieldArrival)
-	}
+	// IsAssignment overtakes the account's earlier requests, even if the stored values stay the same.
+	IsAssignment bool
+	// IsDeactivation overtakes an earlier activation, even if the status stays the same.
+	IsDeactivation bool
+	// IsRecovery marks a change that repeats what a restored state has lost. It signs no head that SignHead does not ask for.
+	IsRecovery bool
 }
 
 // Update applies the change that modify makes, unless modify fails, and returns the new state.
@@ -81,7 +75,7 @@ func (c *Committer) applyChange(p *pipeline, ticket Ticket, modify func(*Change)
 	if err := c.completeChange(change); err != nil {
 		return nil, err
 	}
-	if len(change.Events) > 0 {
+	if len(change.Events) > 0 || change.isAccountChange() {
 		c.changedPaths.add(p.did, accountWrites, c.store.Group.Events().LastSeq()+1, c.getFirstTime(ticket))
 	}
 	if change.IsDeactivation {
@@ -122,16 +116,31 @@ func (c *Committer) completeChange(change *Change) error {
 		}
 		change.emit(head.NewSyncEvent(0, now))
 	}
-	seals, err := c.sealAccount(change)
-	status := after.Status()
-	if len(seals) == 0 && (before.Version == 0 || status != before.Status()) {
-		seals = [][]byte{nil}
+	if status := after.Status(); before.Version == 0 || status != before.Status() || change.IsDeactivation {
+		event := firehose.Account{DID: after.DID, Time: now, Active: status == "", Status: status, Rev: change.Current.Rev}
+		change.Events = slices.Insert(change.Events, statusIndex, state.Event{Frame: event.Append(nil)})
 	}
-	for index, seal := range seals {
-		event := firehose.Account{DID: after.DID, Time: now, Active: status == "", Status: status, Rev: change.Current.Rev, Seal: seal}
-		change.Events = slices.Insert(change.Events, statusIndex+index, state.Event{Frame: event.Append(nil)})
+	if change.IsRecovery || !change.isAccountChange() {
+		return nil
 	}
+	changedAt, err := c.store.ReadChangeTime(change.DID)
+	change.SetChangeTime(c.Clock.NewRevision(changedAt))
 	return err
+}
+
+// isAccountChange reports whether c does more to the account than a commit, a sign-in or a refresh.
+func (c *Change) isAccountChange() bool {
+	_, hasNewDetails := c.FindRow(state.DetailsKey(c.DID))
+	_, hasNewPreferences := c.FindRow(state.PreferencesKey(c.DID))
+	return c.IsAssignment || c.IsDeactivation || hasNewDetails || hasNewPreferences || c.Account != nil && c.Account.HasChangedSince(c.Current.Account)
+}
+
+// readChangedRow returns the value that key has after change.
+func (c *Committer) readChangedRow(change *Change, key []byte) ([]byte, error) {
+	if row, isWritten := change.FindRow(key); isWritten {
+		return row, nil
+	}
+	return c.store.ReadRow(key)
 }
 
 // activatesUnpublishedHead reports whether the account becomes active at a head that has no #commit event, as after a
@@ -173,10 +182,7 @@ func (c *Committer) signHead(change *Change) error {
 		}
 		change.Account.RevisionFloor = 0
 	}
-	rev, err := c.store.MarkRevision(c.Clock.NewRevision(base.Rev))
-	if err != nil {
-		return err
-	}
+	rev := max(c.Clock.NewRevision(base.Rev), change.MinRev)
 	if isFirst && change.IsRecovery {
 		base.Rev, rev = 0, max(state.PlaceholderRev, base.Rev) // The commits of a deleted account must not return.
 	}

@@ -250,11 +250,7 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	if request.SwapCommit.Defined() && request.SwapCommit != base.Commit {
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
-	rev, err := c.store.MarkRevision(c.Clock.NewRevision(base.Rev))
-	if err != nil {
-		return nil, err
-	}
-	built, err := c.sign(tree, base, rev, request.Writes, buffers)
+	built, err := c.sign(tree, base, c.Clock.NewRevision(base.Rev), request.Writes, buffers)
 	if errors.Is(err, repo.ErrRecordExists) || errors.Is(err, repo.ErrRecordNotFound) {
 		if isRetry, err := c.isInEffect(tree, base.Head, request.Writes); isRetry || err != nil {
 			return nil, err

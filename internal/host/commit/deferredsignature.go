@@ -7,15 +7,14 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
+// buildDeferredSignatureKey returns the key at which an earlier release stored Details.OutdatedRev.
 func buildDeferredSignatureKey(did ids.DID) []byte {
 	return state.MetadataKey("deferred signature " + string(did))
 }
 
 // DeferSignature moves SignHead to the account's next activation, because no relay receives an inactive account's head.
-// The mark in details is sealed. Earlier builds read only the row.
 func (c *Change) DeferSignature(details state.Details) error {
 	c.SignHead, details.OutdatedRev = false, c.Current.Rev
-	c.Set(buildDeferredSignatureKey(c.DID), []byte(c.Current.Rev.String()))
 	return c.SetDetails(details)
 }
 

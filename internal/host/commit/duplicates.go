@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash/maphash"
+	"math"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -119,10 +120,12 @@ func (c *Committer) HasLaterDeactivation(current *state.Repo, confirmedSeq int64
 	return current.Deactivated && current.ChangeSeq > confirmedSeq && c.isOvertaken(current.DID, deactivationWrites, confirmedSeq, ticket)
 }
 
-// CheckAccountOvertaken returns ErrOvertaken if a later request's Update of current may have emitted an event.
+// CheckAccountOvertaken returns ErrOvertaken if a later request's Update of current may have changed the account.
 // confirmedSeq and ticket are as in Origin.
 func (c *Committer) CheckAccountOvertaken(current *state.Repo, confirmedSeq int64, ticket Ticket) error {
-	if current.ChangeSeq <= confirmedSeq || !c.isOvertaken(current.DID, accountWrites, confirmedSeq, ticket) {
+	// A private change has no event, so only a seq of this term shows that the request follows those of earlier leaders.
+	precedesTerm := confirmedSeq < c.store.GetTermStart() && !c.isTicketValid(ticket)
+	if confirmedSeq == math.MaxInt64 || !precedesTerm && !c.isOvertaken(current.DID, accountWrites, confirmedSeq, ticket) {
 		return nil
 	}
 	p := c.cache.acquire(current.DID)
@@ -146,17 +149,17 @@ func authorizeParts(parts []Request, base *state.Repo) error {
 func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 	for _, part := range parts {
 		if part.Origin.ID != "" {
-			command.MarkExecuted(command.DID, part.digest, c.Clock.Now())
+			command.MarkExecuted(part.digest, c.Clock.Now())
 		}
 	}
 }
 
-// MarkReplayedRequests adds the IDs that the #commit in frame has executed, as of its revision, to command.
-func MarkReplayedRequests(command *state.Command, frame []byte) {
+// markReplayedRequests adds the IDs that the #commit in frame has executed, as of its revision, to command.
+func markReplayedRequests(command *state.Command, frame []byte) {
 	const digestBytes = len(state.RequestDigest{})
 	decoded, _ := firehose.Decode(frame)
 	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests) <= (firehose.MaxOps+maxUnpublishedRequests)*digestBytes {
-		command.MarkAllExecuted(event.DID, event.Requests, event.Rev.Time())
+		command.MarkAllExecuted(event.Requests, event.Rev.Time())
 	}
 }
 

@@ -127,7 +127,7 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 		change.Set(state.BuildFirstCommitKey(change.DID), []byte(checked.CID.String()))
 	}
 	if r.Publish || r.IsOwn {
-		MarkReplayedRequests(change.Command, event.Frame)
+		markReplayedRequests(change.Command, event.Frame)
 	}
 	return p.propose(c.store, base, change.Command), nil
 }

@@ -3,10 +3,15 @@
 package hosttest
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"io"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -61,12 +66,17 @@ func Start(t testing.TB, directoryURL string, options ...func(*Host)) *Host {
 // NewAdminClient returns a client that sends the administration token.
 func (h *Host) NewAdminClient() xrpc.Client {
 	h.t.Helper()
-	token, err := daemon.ReadSecretFile(filepath.Join(h.Config.DataDir, daemon.AdminTokenFileName))
+	file, err := cmp.Or(h.Config.FS, vfs.Default).Open(filepath.Join(h.Config.DataDir, daemon.AdminTokenFileName))
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	defer file.Close()
+	token, err := io.ReadAll(file)
 	if err != nil {
 		h.t.Fatal(err)
 	}
 	client := h.API.XRPC
-	client.Token = token
+	client.Token = string(bytes.TrimSpace(token))
 	return client
 }
 

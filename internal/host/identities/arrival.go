@@ -78,7 +78,6 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 			change.Account.OtherHost, change.Account.OtherKey = "", ""
 		}
 		change.AnnounceIdentity = true
-		change.MarkArrival(s.PublicURL)
 		return nil
 	})
 	return convertErrorAfterEffect(err)
@@ -211,9 +210,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		}
 		change.ClearIncomplete()
 		backend.ClearMovers(change)
-		change.MarkArrival(s.PublicURL)
-		change.AssignedFields = append(change.AssignedFields, state.FieldDeactivated)
-		change.RenewSeal = true // For CheckNotOvertaken.
+		change.IsAssignment = true
 		updated := change.Account
 		change.AnnounceIdentity = updated.Fenced
 		change.SourceStart = s.findSourceStart(o.History)

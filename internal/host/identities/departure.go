@@ -118,7 +118,7 @@ func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, acco
 		return s.withTicket(s.withAccountLock(s.retireAccount))(w, r, account)
 	}
 	_, err := s.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		change.RenewSeal, change.IsDeactivation = true, true
+		change.IsDeactivation = true
 		return cmp.Or(s.CheckNotOvertaken(r, change.Current), s.applyTransition(change, handover.Hosting.Deactivate))
 	})
 	return err

@@ -46,9 +46,6 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 		return err
 	}
 	defer release()
-	if mayLackSeal, err := s.Store.MayLackSeal(did); mayLackSeal || err != nil { // That seal may show a move to this host.
-		return err
-	}
 	account := s.Store.GetRepo(did)
 	isErasable := s.isPLCCopyErasable
 	if !did.IsPLC() {
@@ -86,10 +83,10 @@ func (s *Service) isPLCCopyErasable(ctx context.Context, account *state.Repo, no
 	return isExpired, err
 }
 
-// isWebCopyErasable dates the move by the account's seal, which recordDeparture renews. No change of a did:web is final,
+// isWebCopyErasable dates the move by the account's last change, which is at least that of recordDeparture. No change of a did:web is final,
 // so the copy is kept for AbandonedMoveRetention.
 func (s *Service) isWebCopyErasable(ctx context.Context, account *state.Repo, now time.Time) (bool, error) {
-	changedAt, err := s.Store.ReadSealTime(account.DID)
+	changedAt, err := s.Store.ReadChangeTime(account.DID)
 	if err != nil || changedAt == 0 || now.Sub(changedAt.Time()) <= AbandonedMoveRetention || account.OtherHost == "" || account.OtherHost == s.PublicURL {
 		return false, err
 	}
@@ -108,7 +105,7 @@ func (s *Service) isWebCopyErasable(ctx context.Context, account *state.Repo, no
 
 // hasExpired reports whether nobody is moving the account here. wasHosted means that its identity once named this host.
 func (s *Service) hasExpired(account *state.Repo, wasHosted bool, now time.Time) (bool, error) {
-	changedAt, err := s.Store.ReadSealTime(account.DID)
+	changedAt, err := s.Store.ReadChangeTime(account.DID)
 	if err != nil {
 		return false, err
 	}
@@ -116,7 +113,7 @@ func (s *Service) hasExpired(account *state.Repo, wasHosted bool, now time.Time)
 		isRecent := func(session state.Session) bool {
 			return now.Sub(time.Unix(session.RefreshedAt, 0)) <= AbandonedMoveRetention
 		}
-		isKnown := changedAt != 0 || len(account.Sessions) > 0 // Format 2 has no seals.
+		isKnown := changedAt != 0 || len(account.Sessions) > 0 // Format 2 has no change times.
 		return isKnown && now.Sub(changedAt.Time()) > AbandonedMoveRetention && !slices.ContainsFunc(account.Sessions, isRecent), nil
 	}
 	// A return starts with a sign-in. A refresh says nothing, since apps keep their old sessions.

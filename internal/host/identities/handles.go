@@ -184,7 +184,6 @@ func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, publish
 			if change.Current.Handle != account.Handle {
 				return state.ErrConflict
 			}
-			change.IsDerived = true
 			return setHandle(change, published)
 		})
 	}

@@ -63,7 +63,7 @@ func (s *Service) applyTransition(change *commit.Change, transition func(handove
 }
 
 // lacksCommits is Store.LacksCommits, and also true if the directory has a move to this host and nothing has been imported
-// for it. A restore from before the move leaves that state if no relay has a later seal.
+// for it. A restore from before the move leaves that state unless it is from the archive.
 func (s *Service) lacksCommits(account *state.Repo, o handover.Observation) (bool, error) {
 	isWithoutImport := account.Fenced && account.RevisionFloor == 0 && account.OtherHost != "" && account.OtherHost != s.PublicURL
 	if isWithoutImport && o.IsNamed && account.DID.IsPLC() {

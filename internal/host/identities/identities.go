@@ -4,7 +4,6 @@
 package identities
 
 import (
-	"context"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
@@ -25,13 +24,11 @@ type Service struct {
 	viewURL string
 	// operations has one unit acquired by each request that holds or waits for an account's lock.
 	operations *semaphore.Weighted
-	// failDiskCheck begins a seal deferral if a relay has not responded since the host's restart.
-	failDiskCheck func(context.Context) error
 }
 
 // Register adds the package's routes. viewURL, if not empty, resolves the handles of other hosts.
-func Register(b *backend.Backend, viewURL string, failDiskCheck func(context.Context) error) *Service {
-	s, read := &Service{b, viewURL, semaphore.NewWeighted(operationUnits), failDiskCheck}, b.Store.ServeRead
+func Register(b *backend.Backend, viewURL string) *Service {
+	s, read := &Service{b, viewURL, semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
 	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
 	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))

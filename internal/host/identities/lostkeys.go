@@ -1,12 +1,9 @@
 package identities
 
 import (
-	"context"
 	"crypto/hmac"
 	"crypto/sha512"
-	"errors"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -16,7 +13,7 @@ import (
 // maxLostRotations is the number of consecutive rotations that resumeLostRotation can repeat.
 const maxLostRotations = 32
 
-// deriveNextKey returns the result of a rotation of key. It needs the secret that also opens seals, which hold that result too.
+// deriveNextKey returns the result of a rotation of key. A host that is restored from a backup can therefore repeat a rotation.
 func (s *Service) deriveNextKey(key signing.PrivateKey) signing.PrivateKey {
 	mac := hmac.New(sha512.New, s.Store.GetSecrets().RotationKey.Bytes())
 	mac.Write(append([]byte("mumble next signing key 1 "), key.Bytes()...))
@@ -42,8 +39,7 @@ func (s *Service) findLostKey(account *state.Repo, resolved identity.Identity) s
 }
 
 // resumeLostRotation makes the result of findLostKey the pending key, and lifts a fence that has no other reason.
-// It does not while a relay that has not been compared may have commits, which a new head would supersede.
-func (s *Service) resumeLostRotation(ctx context.Context, account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
+func (s *Service) resumeLostRotation(account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
 	mustStayFenced := func(account *state.Repo) bool {
 		return account.Fenced && (account.OtherHost != s.PublicURL || needsActivation(account) || s.hasPlaceholderHead(account))
 	}
@@ -51,16 +47,9 @@ func (s *Service) resumeLostRotation(ctx context.Context, account *state.Repo, r
 	if !key.Defined() || mustStayFenced(account) {
 		return account, nil
 	}
-	if err := s.failDiskCheck(ctx); err != nil { // The key is evidence of an old disk.
-		return nil, err
-	}
-	if mayLackSeal, err := s.Store.MayLackSeal(account.DID); mayLackSeal || err != nil {
-		return account, err
-	}
 	if account.Fenced {
-		mark, readErr := s.Store.ReadRow(state.BuildLostRotationKey(account.DID)) // Without it, the comparisons took the fence for a move.
-		if lacksCommits, err := s.Store.LacksCommits(account); mark == nil || lacksCommits || err != nil {
-			return account, errors.Join(readErr, err)
+		if lacksCommits, err := s.Store.LacksCommits(account); lacksCommits || err != nil {
+			return account, err
 		}
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
@@ -77,26 +66,4 @@ func (s *Service) resumeLostRotation(ctx context.Context, account *state.Repo, r
 		change.Account.Fenced, change.Account.OtherHost, change.Account.OtherKey = false, "", ""
 		return nil
 	})
-}
-
-// markLostRotation completes a change that records a departure.
-func (s *Service) markLostRotation(change *commit.Change, resolved identity.Identity) error {
-	mayLackSeal, err := s.Store.MayLackSeal(change.DID)
-	if (mayLackSeal || !change.Current.Fenced) && s.findLostKey(change.Current, resolved).Defined() {
-		change.Set(state.BuildLostRotationKey(change.DID), []byte{1})
-	}
-	return err
-}
-
-// completeLostRotation reconciles an account of state.Store.ListLostRotations, once every relay has been compared.
-func (s *Service) completeLostRotation(ctx context.Context, did ids.DID) error {
-	if mayLackSeal, err := s.Store.MayLackSeal(did); mayLackSeal || err != nil {
-		return err
-	}
-	if err := s.lockAndReconcile(ctx, did); err != nil {
-		return err
-	}
-	var command state.Command
-	command.Delete(state.BuildLostRotationKey(did))
-	return s.Store.Execute(ctx, &command)
 }

@@ -2,7 +2,6 @@ package identities
 
 import (
 	"context"
-	"errors"
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -45,7 +44,7 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 		}
 	}
 	if err == nil {
-		account, err = s.resumeLostRotation(ctx, account, resolved)
+		account, err = s.resumeLostRotation(account, resolved)
 	}
 	if err != nil {
 		return nil, err
@@ -88,7 +87,6 @@ func (s *Service) updateUnchangedKeys(observed *state.Repo, modify func(*commit.
 		if err := checkKeysUnchanged(change, observed); err != nil {
 			return err
 		}
-		change.IsDerived = true
 		return modify(change)
 	})
 }
@@ -112,7 +110,7 @@ func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identit
 				return err
 			}
 		}
-		if err := errors.Join(s.markLostRotation(change, resolved), s.markRollback(change, history)); err != nil {
+		if err := s.markRollback(change, history); err != nil {
 			return err
 		}
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {

@@ -15,11 +15,8 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-var (
-	directoryCursorKey = state.MetadataKey("directory-cursor")
-	// cursorDigestKey holds plc.UpdatePage.Digest of the stored cursor.
-	cursorDigestKey = state.MetadataKey("directory-cursor-digest")
-)
+// cursorDigestKey holds plc.UpdatePage.Digest of the stored cursor.
+var cursorDigestKey = state.MetadataKey("directory-cursor-digest")
 
 // cursorSaveInterval bounds both the commands of an idle host and the updates that a new leader reads again.
 const cursorSaveInterval = 30 * time.Second
@@ -89,7 +86,7 @@ func (w *Watcher) saveCursor(ctx context.Context, verified []backend.OperationID
 		return nil
 	}
 	var command state.Command
-	command.Set(directoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
+	command.Set(state.DirectoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
 	command.Set(cursorDigestKey, []byte(w.digest))
 	for _, id := range verified {
 		id.MarkVerified(&command)
@@ -102,28 +99,18 @@ func (w *Watcher) saveCursor(ctx context.Context, verified []backend.OperationID
 }
 
 // PollInRecovery is Poll for a state that may lack changes which the host has published. No request may be in progress.
-func (w *Watcher) PollInRecovery(ctx context.Context) error {
-	if w.updatedInRecovery == nil {
-		w.updatedInRecovery = make(map[ids.DID]struct{})
-	}
-	// A recovery that is interrupted before the adoptions must read the same updates again.
-	if err := cmp.Or(w.readUpdates(ctx, false)); err != nil {
-		return err
-	}
-	return w.adoptHandles(ctx)
-}
-
-// FollowIdentities does for dids what PollInRecovery does for updated accounts. It ignores each did:web, which
-// CheckWebIdentities covers.
-func (s *Service) FollowIdentities(ctx context.Context, dids []ids.DID) error {
-	w := s.NewWatcher()
-	w.updatedInRecovery = make(map[ids.DID]struct{})
+// It also compares dids, whose updates may precede the cursor. CheckWebIdentities covers each did:web.
+func (w *Watcher) PollInRecovery(ctx context.Context, dids []ids.DID) error {
 	for _, did := range dids {
 		if did.IsPLC() {
 			w.pending[did] = struct{}{}
 		}
 	}
-	if err := w.reconcilePending(ctx); err != nil {
+	if w.updatedInRecovery == nil {
+		w.updatedInRecovery = make(map[ids.DID]struct{})
+	}
+	// A recovery that is interrupted before the adoptions must read the same updates again.
+	if err := cmp.Or(w.readUpdates(ctx, false)); err != nil {
 		return err
 	}
 	return w.adoptHandles(ctx)
@@ -155,7 +142,7 @@ func (w *Watcher) adoptHandles(ctx context.Context) error {
 
 func (w *Watcher) loadCursor(ctx context.Context) error {
 	store := w.service.Store
-	stored, err := store.ReadRow(directoryCursorKey)
+	stored, err := store.ReadRow(state.DirectoryCursorKey)
 	if err != nil {
 		return err
 	}
@@ -250,17 +237,13 @@ func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
 	return err
 }
 
-// CompleteRotations finishes the key rotations that a crash or a directory failure interrupted, or that a restore lost.
+// CompleteRotations finishes the key rotations that a crash or a directory failure interrupted.
 func (s *Service) CompleteRotations(ctx context.Context) error {
 	dids, err := s.Store.ListRotations()
 	for _, did := range dids {
 		err = errors.Join(err, s.lockAndReconcile(ctx, did))
 	}
-	dids, listErr := s.Store.ListLostRotations()
-	for _, did := range dids {
-		err = errors.Join(err, s.completeLostRotation(ctx, did))
-	}
-	return errors.Join(err, listErr)
+	return err
 }
 
 // CheckWebIdentities reconciles every did:web account, since those have no feed of updates.

@@ -19,7 +19,6 @@ import (
 )
 
 // MaxTakedownBytes bounds the paths and CIDs that are taken down in one account, which is about 350 posts.
-// They must fit in a state.Seal.
 const MaxTakedownBytes = 12 << 10
 
 type service struct{ *backend.Backend }
@@ -110,7 +109,6 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	t.account, err = s.UpdateDetailsAsAdministrator(r, t.account.DID, func(change *commit.Change, details *state.Details) error {
-		change.AssignedFields, change.Authority = listAssignedFields(t, input), state.AuthorityAdministrator
 		if t.item == "" {
 			change.IsDeactivation = input.Deactivated != nil && input.Deactivated.Applied
 			return updateAccountStatus(change.Account, input)
@@ -124,19 +122,6 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	return s.writeStatus(w, t)
-}
-
-func listAssignedFields(t target, input hostapi.SubjectStatus) (fields []state.Field) {
-	if t.item != "" {
-		return []state.Field{state.FormatTakedownField(t.item)}
-	}
-	if input.Takedown != nil {
-		fields = append(fields, state.FieldTakendown)
-	}
-	if input.Deactivated != nil {
-		fields = append(fields, state.FieldDeactivated)
-	}
-	return fields
 }
 
 func updateAccountStatus(account *state.Account, input hostapi.SubjectStatus) error {

@@ -9,7 +9,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/host/state"
 )
 
 func (x exchange) createBookmark(ctx context.Context) error { return x.setBookmarked(ctx, true) }
@@ -38,7 +37,7 @@ func (x exchange) setBookmarked(ctx context.Context, isBookmarked bool) error {
 			stored.Items = slices.Delete(stored.Items, index, index+1)
 		}
 		return nil
-	}, state.FormatPreferenceField(backend.BookmarksType, "items", uri))
+	})
 }
 
 func getBookmarkID(bookmark backend.Bookmark) syntax.TID { return bookmark.ID }

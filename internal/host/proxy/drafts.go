@@ -11,7 +11,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/host/state"
 )
 
 // MaxDrafts is the number of drafts of one account.
@@ -82,7 +81,7 @@ func (x exchange) deleteDraft(context.Context) error {
 	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
 		stored.Items = slices.DeleteFunc(stored.Items, func(other draft) bool { return other.ID == deleted.ID })
 		return nil
-	}, state.FormatPreferenceField(backend.DraftsType, "items", deleted.ID.String()))
+	})
 }
 
 func (x exchange) getDrafts(context.Context) error {

@@ -4,14 +4,12 @@ import (
 	"context"
 	"net/url"
 	"slices"
-	"strconv"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
-	"mumble.social/mumble/internal/host/state"
 )
 
 // Mutes are private, so the host keeps them and applies them to the responses of views.
@@ -24,16 +22,11 @@ func setMembership(set []string, member string, isMember bool) []string {
 	return set
 }
 
-// updateMutes requires that modify sets the membership of subject in the arrays with the JSON names arrayNames.
-func (x exchange) updateMutes(subject string, arrayNames []string, modify func(*backend.Mutes)) error {
-	var fields []state.Field
-	for _, name := range arrayNames {
-		fields = append(fields, state.FormatPreferenceField(backend.MutesType, name, strconv.Quote(subject)))
-	}
+func (x exchange) updateMutes(modify func(*backend.Mutes)) error {
 	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.MutesType, func(mutes *backend.Mutes) error {
 		modify(mutes)
 		return nil
-	}, fields...)
+	})
 }
 
 // resolveActor returns the DID of a DID or a handle.
@@ -71,7 +64,7 @@ func (x exchange) setActorMuted(ctx context.Context, isMuted bool) error {
 	if err != nil {
 		return err
 	}
-	return x.updateMutes(did, []string{"dids", "repostDids", "quoteDids"}, func(mutes *backend.Mutes) {
+	return x.updateMutes(func(mutes *backend.Mutes) {
 		mutes.DIDs = setMembership(mutes.DIDs, did, isMuted && !input.OnlyReposts && !input.OnlyQuoteposts)
 		mutes.RepostDIDs = setMembership(mutes.RepostDIDs, did, isMuted && input.OnlyReposts)
 		mutes.QuoteDIDs = setMembership(mutes.QuoteDIDs, did, isMuted && input.OnlyQuoteposts)
@@ -106,7 +99,7 @@ func (x exchange) setRecordMuted(ctx context.Context, field, collection, arrayNa
 	if err != nil {
 		return err
 	}
-	return x.updateMutes(uri, []string{arrayName}, func(mutes *backend.Mutes) { modify(mutes, uri) })
+	return x.updateMutes(func(mutes *backend.Mutes) { modify(mutes, uri) })
 }
 
 func (x exchange) getMutes(ctx context.Context) error {

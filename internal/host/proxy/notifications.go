@@ -206,7 +206,7 @@ func (x exchange) putNotificationPreferences(ctx context.Context) error {
 	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	err := x.updateMutes("", nil, func(mutes *backend.Mutes) {
+	err := x.updateMutes(func(mutes *backend.Mutes) {
 		changed := make(map[string]backend.NotificationPreference)
 		for _, name := range preferenceNames {
 			preference, isGiven := input[name]

@@ -200,7 +200,8 @@ func (a *Account) encode(dst []byte) []byte {
 	return dst
 }
 
-func readAccount(reader *dagcbor.Reader) *Account {
+// DecodeAccount reads an account in the encoding of its row.
+func DecodeAccount(reader *dagcbor.Reader) *Account {
 	account := &Account{
 		DID:     ids.DID(reader.ReadText()),
 		Version: reader.ReadInt(), RevisionFloor: ids.TID(reader.ReadInt()),
@@ -246,7 +247,7 @@ func readAccountVersion(reader *dagcbor.Reader) int64 {
 // decodeRepo returns a Repo that shares memory with the rows.
 func decodeRepo(accountRow, headRow []byte) (*Repo, error) {
 	accountReader, headReader := dagcbor.NewReader(accountRow), dagcbor.NewReader(headRow)
-	decoded := &Repo{Account: readAccount(&accountReader), Head: readHead(&headReader)}
+	decoded := &Repo{Account: DecodeAccount(&accountReader), Head: readHead(&headReader)}
 	if len(decoded.Block) > 0 {
 		signed, err := repo.DecodeHead(decoded.Block)
 		headReader.Fail(err)

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -66,6 +67,16 @@ func (c *Command) DeletePrefix(prefix []byte) {
 	c.Rows = append(c.Rows, Row{Key: prefix, End: store.PrefixEnd(prefix)})
 }
 
+// FindRow returns the value that the command last writes at key, which is empty for a deletion.
+func (c *Command) FindRow(key []byte) (value []byte, isWritten bool) {
+	for _, row := range slices.Backward(c.Rows) {
+		if bytes.Equal(row.Key, key) {
+			return row.Value, true
+		}
+	}
+	return nil, false
+}
+
 // encode puts the events first, so that the rows can refer to the first frame.
 func (c *Command) encode(dst []byte) []byte {
 	dst = dagcbor.AppendArrayHeader(dst, len(c.Events))
@@ -103,7 +114,7 @@ func (c *Command) decode(encoded []byte) error {
 	c.DID, c.ExpectedCommit = ids.DID(reader.ReadText()), reader.ReadNullableLink()
 	c.ExpectedVersion, c.expectedRev, c.TermID, c.MinSeq = reader.ReadInt(), ids.TID(reader.ReadInt()), reader.ReadInt(), reader.ReadInt()
 	if reader.ReadBool() {
-		c.Account = readAccount(&reader)
+		c.Account = DecodeAccount(&reader)
 	}
 	if reader.ReadBool() {
 		c.Head = new(readHead(&reader))

@@ -56,10 +56,9 @@ func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, er
 }
 
 // FindRevBefore returns the last revision below limit in the history of head, or 0 if the retained commits do not reach one.
-// skipsInterim leaves out those with IsInterimRevision.
-func (s *Store) FindRevBefore(head Head, limit ids.TID, skipsInterim bool) (_ ids.TID, err error) {
+func (s *Store) FindRevBefore(head Head, limit ids.TID) (_ ids.TID, err error) {
 	link := commitLink{previousSeq: head.CommitSeq, previousRev: head.Rev}
-	for (link.previousRev >= limit || skipsInterim && IsInterimRevision(link.previousRev)) && err == nil {
+	for link.previousRev >= limit && err == nil {
 		link, err = s.readCommitLink(link.previousSeq)
 	}
 	if err == ErrNotRetained {

@@ -26,11 +26,6 @@ type Details struct {
 	OutdatedRev ids.TID `json:"outdatedRev,omitzero"`
 	// PendingImport is zero unless the head is an import that has not been signed again.
 	PendingImport PendingImport `json:"pendingImport,omitzero"`
-	// Interim is nil unless the latest seal was issued while MayLackSeal.
-	Interim       *Interim       `json:"changes,omitempty"`
-	LegacyInterim *legacyInterim `json:"interim,omitempty"`
-	// WasHosted marks a deleted did:web account that accepted writes until then, as opposed to a former or an incoming copy.
-	WasHosted bool `json:"wasHosted,omitempty"`
 }
 
 // PendingImport shows a restored host that it lacks an import, which is in no event.
@@ -48,20 +43,6 @@ type AppPassword struct {
 	Hash       []byte    `json:"hash"`
 	CreatedAt  time.Time `json:"createdAt"`
 	Privileged bool      `json:"privileged,omitempty"` // It also allows direct messages.
-	// Creator is the session that has created it, if that was while Store.MayLackSeal.
-	Creator *Session `json:"creator,omitempty"`
-	// OriginalName is set if CombineSeals has changed Name.
-	OriginalName string `json:"originalName,omitempty"`
-}
-
-// ClearInterim removes what only a merge needs, and reports whether there was any.
-func (d *Details) ClearInterim() bool {
-	hasInterim := d.Interim != nil || d.LegacyInterim != nil
-	d.Interim, d.LegacyInterim = nil, nil
-	for index := range d.AppPasswords {
-		d.AppPasswords[index].Creator, d.AppPasswords[index].OriginalName = nil, ""
-	}
-	return hasInterim
 }
 
 // IsTakendown reports whether a record path or a blob CID is among the Takedowns.

@@ -4,7 +4,7 @@ import "mumble.social/mumble/internal/platform/daemon"
 
 // Format versions of the host's group. See replication.Migration.
 const (
-	// Format3 adds seals, private state, app passwords and takedowns of items.
+	// Format3 adds private state, app passwords and takedowns of items.
 	Format3 = daemon.FormatVersion + 1
 	// Format4 converts nothing. It adds rows and fields that members of format 3 would ignore or drop.
 	Format4 = daemon.FormatVersion + 2

@@ -59,17 +59,11 @@ func (s *Store) LacksCommits(account *Repo) (bool, error) {
 	return string(row) == account.Commit.String(), nil
 }
 
-// ListIncomplete returns the accounts that may lack commits.
-func (s *Store) ListIncomplete() ([]ids.DID, error) { return s.listDIDs(buildIncompleteKey("")) }
+// ListIncomplete returns the accounts for which LacksCommits may be true.
+func (s *Store) ListIncomplete() ([]ids.DID, error) { return s.ListDIDs(buildIncompleteKey("")) }
 
-// BuildLostRotationKey returns the key that is present while the repetition of a key rotation waits for a relay.
-func BuildLostRotationKey(did ids.DID) []byte { return MetadataKey("lost rotation " + string(did)) }
-
-// ListLostRotations returns the accounts that have a BuildLostRotationKey.
-func (s *Store) ListLostRotations() ([]ids.DID, error) { return s.listDIDs(BuildLostRotationKey("")) }
-
-// listDIDs returns the DID that follows prefix in each key.
-func (s *Store) listDIDs(prefix []byte) (dids []ids.DID, err error) {
+// ListDIDs returns the DID that follows prefix in each key.
+func (s *Store) ListDIDs(prefix []byte) (dids []ids.DID, err error) {
 	err = store.Scan(s.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {
 		dids = append(dids, ids.DID(key[len(prefix):]))
 		return nil

@@ -25,6 +25,7 @@ const (
 	tablePreferences = 'p' // DID -> JSON
 	tableRotation    = 'r' // DID -> nothing; marks a key rotation in progress
 	tableStorage     = 's' // StorageID, then one of the subtables below
+	tableChangeTime  = 'u' // DID -> the TID of the account's last change other than a commit, a sign-in or a refresh
 	tableSeenAt      = 'v' // DID -> the time up to which notifications have been read
 	tableTerm        = 't' // first event seq -> term ID
 )
@@ -110,6 +111,9 @@ func InviteKey(code string) []byte { return buildTextKey(tableInvite, code) }
 
 // MetadataKey returns the key of a value that belongs to the whole host.
 func MetadataKey(name string) []byte { return buildTextKey(tableMetadata, name) }
+
+// DirectoryCursorKey holds, in decimal, the sequence number up to which the host has followed the directory.
+var DirectoryCursorKey = MetadataKey("directory-cursor")
 
 // PreferencesKey returns the key of an account's preferences.
 func PreferencesKey(did ids.DID) []byte { return buildTextKey(tablePreferences, did) }

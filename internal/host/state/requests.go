@@ -2,8 +2,6 @@ package state
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
 	"slices"
 	"time"
 
@@ -17,10 +15,7 @@ import (
 const RequestRetention = 2 * time.Hour
 
 // tableRequest is keyed by the period of execution, so that one range deletion removes what has expired.
-const tableRequest = 'q' // period, RequestDigest -> nothing; and period, digest of the DID, RequestDigest -> nothing
-
-// maxListedRequests exceeds what the rate limit lets one account execute in two periods.
-const maxListedRequests = 65_536
+const tableRequest = 'q' // period, RequestDigest -> nothing
 
 // RequestDigest identifies a request by its ID, its account and its effect. The zero value stands for no ID.
 type RequestDigest [16]byte
@@ -29,46 +24,23 @@ func buildRequestPrefix(now time.Time) []byte {
 	return buildIntegerKey(tableRequest, uint64(now.Unix()/int64(RequestRetention.Seconds())), len(RequestDigest{}))
 }
 
-func buildAccountRequestPrefix(did ids.DID, now time.Time) []byte {
-	digest := sha256.Sum256([]byte(did))
-	return append(buildRequestPrefix(now), digest[:8]...)
-}
-
 // BuildUnpublishedRequestsKey returns the key of the concatenated digests of the account's requests that have changed nothing
 // since its last commit.
 func BuildUnpublishedRequestsKey(did ids.DID) []byte { return append(DetailsKey(did), 'q') }
 
 // MarkExecuted makes HasExecuted true for RequestRetention after now.
-func (c *Command) MarkExecuted(did ids.DID, digest RequestDigest, now time.Time) {
-	c.Set(append(buildAccountRequestPrefix(did, now), digest[:]...), present)
+func (c *Command) MarkExecuted(digest RequestDigest, now time.Time) {
 	c.Set(append(buildRequestPrefix(now), digest[:]...), present)
 }
 
 // MarkAllExecuted is MarkExecuted for concatenated digests from a relay. It ignores an invalid length.
-func (c *Command) MarkAllExecuted(did ids.DID, digests []byte, now time.Time) {
+func (c *Command) MarkAllExecuted(digests []byte, now time.Time) {
 	const digestBytes = len(RequestDigest{})
-	if len(digests)%digestBytes == 0 && len(digests) <= maxListedRequests*digestBytes {
+	if len(digests)%digestBytes == 0 {
 		for digest := range slices.Chunk(digests, digestBytes) {
-			c.MarkExecuted(did, RequestDigest(digest), now)
+			c.MarkExecuted(RequestDigest(digest), now)
 		}
 	}
-}
-
-// ListExecuted returns the concatenated digests of the account's retained requests.
-func ListExecuted(snapshot pebble.Reader, did ids.DID, now time.Time) (digests []byte, err error) {
-	for _, period := range []time.Time{now.Add(RequestRetention), now, now.Add(-RequestRetention)} {
-		prefix := buildAccountRequestPrefix(did, period)
-		err = errors.Join(err, store.Scan(snapshot, store.PrefixBounds(prefix), func(key, _ []byte) error {
-			if len(digests) == maxListedRequests*len(RequestDigest{}) {
-				return store.ErrStopScan
-			}
-			if digest := key[len(prefix):]; len(digest) == len(RequestDigest{}) {
-				digests = append(digests, digest...)
-			}
-			return nil
-		}))
-	}
-	return digests, err
 }
 
 // HasExecuted reports whether a command with MarkExecuted has been applied.

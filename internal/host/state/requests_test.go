@@ -26,7 +26,7 @@ func storeRequests(t *testing.T, requestCount int, executedAt time.Time) *pebble
 	t.Cleanup(func() { _ = db.Close() })
 	var command Command
 	for index := range requestCount {
-		command.MarkExecuted("did:web:alice.test", computeTestDigest(index), executedAt)
+		command.MarkExecuted(computeTestDigest(index), executedAt)
 	}
 	for _, row := range command.Rows {
 		if err := db.Set(row.Key, row.Value, pebble.NoSync); err != nil {

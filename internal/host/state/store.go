@@ -8,6 +8,7 @@ package state
 import (
 	"context"
 	"errors"
+	"iter"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -121,6 +122,19 @@ func (s *Store) ListRepos(after string, limit int) ([]*Repo, error) {
 		return nil
 	})
 	return repos, err
+}
+
+// IterateRepoPages yields every account that is not deleted, pageSize at a time. Each page is read when it is needed.
+func (s *Store) IterateRepoPages(pageSize int) iter.Seq2[[]*Repo, error] {
+	return func(yield func([]*Repo, error) bool) {
+		for after := ""; ; {
+			page, err := s.ListRepos(after, pageSize)
+			if len(page) == 0 && err == nil || !yield(page, err) || err != nil {
+				return
+			}
+			after = string(page[len(page)-1].DID)
+		}
+	}
 }
 
 // ListRotations returns the accounts whose key rotation is incomplete.

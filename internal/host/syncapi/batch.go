@@ -112,13 +112,12 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 		head, repo := &output.Heads[index], s.Store.GetRepo(did)
 		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
 			head.HasArrived = !repo.Fenced
-			var err error
-			if head.SealedAt, err = s.Store.ReadInactiveSealTime(did); err != nil {
-				return err
-			}
 		} else if head.Active {
 			var err error
 			if head.LastImport, err = s.Store.ReadLastImport(did); err != nil {
+				return err
+			}
+			if head.LostRevs, err = s.Store.ReadLostRevs(did); err != nil {
 				return err
 			}
 		}
@@ -209,23 +208,11 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 				return err
 			}
 			header := describeRepo(input.DIDs[index], repo)
-			isSealed := input.SealsInactive && !header.Active && header.Commit.Defined()
-			if isSealed {
-				header.Error = ""
-			}
 			if input.MaxRecords > 0 && header.RecordCount > input.MaxRecords {
 				header.Error = hostapi.ErrorTooLarge
 			}
-			if input.SealsInactive && header.Error == "" {
-				if header.Requests, err = state.ListExecuted(snapshot, repo.DID, s.Committer.Clock.Now()); err != nil {
-					return err
-				}
-			}
 			if err := output.BeginSection(header); err != nil || header.Error != "" {
 				return err
-			}
-			if isSealed {
-				return s.Store.GetSecrets().WriteSealedExport(output, repo.DID, func(sealed io.Writer) error { return reader.WriteExport(sealed, repo.Head) })
 			}
 			return reader.WriteExport(output, repo.Head)
 		})

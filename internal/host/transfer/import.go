@@ -76,7 +76,6 @@ func checkNotDelayed(b *backend.Backend, r *http.Request, change *commit.Change,
 func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error) error {
 	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
-		change.MarkArrival(b.PublicURL)
 		change.Account.Deactivated = true
 		if err := cmp.Or(checkImportable(change.Current), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
 			return err

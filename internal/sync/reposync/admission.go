@@ -90,7 +90,6 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 			g.notePosition(src, head.Host, event.summary.Rev, now, wallTime)
 			if event.isDuplicate(head) {
 				duplicateCount++
-				g.reportOvertakenFrame(src, head, event.summary.DID, event.summary.Rev, event.frame)
 				stream.RecycleFrame(event.frame)
 				continue
 			}

@@ -2,7 +2,6 @@ package reposync
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -30,12 +29,6 @@ type deferral struct {
 	isPaused bool
 	// prefersBulk alternates background turns between the lanes.
 	prefersBulk bool
-}
-
-// SkippedFrameSink is a Sink that buffers what Config.OnSkippedFrame receives. A backlog can be skipped faster than it is stored.
-type SkippedFrameSink interface {
-	// FlushSkippedFrames is called after each batch of deferred commits, and blocks until the buffer has room for another.
-	FlushSkippedFrames() error
 }
 
 // deferralLane is the repositories whose next frame is small, or bulk. The background workers serve both, and wait for
@@ -193,11 +186,10 @@ func (d *deferral) wakeWorkers() {
 	}
 }
 
-// canDropFront reports whether the next frame is a duplicate that need not be read. A worker reads one that a relay has
-// spooled, because Config.OnSkippedFrame may need its content.
+// canDropFront reports whether the next frame is a duplicate that need not be read.
 func (q *deferredQueue) canDropFront(head *Head) bool {
 	frame := &q.frames.all()[0]
-	return isDuplicate(head, frame.rev, frame.commit) && (q.source.host == nil || frame.spooled.file == nil)
+	return isDuplicate(head, frame.rev, frame.commit)
 }
 
 // deferredRun is consecutive frames of one queue, which one worker verifies together.
@@ -243,11 +235,6 @@ func (d *deferral) runWorker(ctx context.Context, class scheduler.Class) error {
 		}
 		if err := w.deliverBatch(ctx); err != nil {
 			return err
-		}
-		if sink, ok := d.sink.(SkippedFrameSink); ok {
-			if err := sink.FlushSkippedFrames(); err != nil {
-				return fmt.Errorf("store the skipped frames: %w", err)
-			}
 		}
 	}
 }
@@ -402,7 +389,6 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
 		for pending.frames.len() > 0 && pending.canDropFront(&entry.head) {
-			d.ingestion.reportOvertakenFrame(pending.source, &entry.head, entry.did, pending.frames.front().rev, pending.frames.front().data)
 			d.dropFrame(pending)
 			d.metrics.duplicates.Inc()
 		}

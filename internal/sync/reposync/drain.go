@@ -9,12 +9,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
-// maxAnsweredSealTimes bounds exchangeTable.sealTimes, which is needed only until the relay has copied those seals.
-const maxAnsweredSealTimes = 1024
-
-// NotFoundSealTime precedes every seal. A host that answers notFound has lost the account, and has no seal of a deletion.
-const NotFoundSealTime ids.TID = 1
-
 // exchangeTable numbers the subscriptions and repair requests to one host, from 1. core.mu guards it.
 type exchangeTable struct {
 	count int64
@@ -23,15 +17,13 @@ type exchangeTable struct {
 	drainCount int
 	// answeredRevs holds the highest revision in the answers of a request. They are pending while it is in host.requests.
 	answeredRevs map[*repairRequest]ids.TID
-	// sealTimes holds hostapi.SignedHead.SealedAt of recent answers that an account is inactive.
-	sealTimes map[ids.DID]ids.TID
 }
 
 // beginExchange returns the function that ends the exchange, which may be called again. Both require core.mu.
 func (e *core) beginExchange(h *host) (end func()) {
 	table := &h.exchanges
 	if table.open == nil {
-		table.open, table.answeredRevs, table.sealTimes = make(map[int64]struct{}), make(map[*repairRequest]ids.TID), make(map[ids.DID]ids.TID)
+		table.open, table.answeredRevs = make(map[int64]struct{}), make(map[*repairRequest]ids.TID)
 	}
 	table.count++
 	number := table.count
@@ -51,17 +43,8 @@ func (r *repairRequest) noteAnswers(rev ids.TID, heads []hostapi.SignedHead, isL
 	if h.source == nil {
 		return
 	}
-	for index, head := range heads {
-		if rev = max(rev, head.Rev, 1); !head.Active {
-			if len(table.sealTimes) >= maxAnsweredSealTimes {
-				clear(table.sealTimes)
-			}
-			did := r.jobs[index].entry.did
-			if head.Status == hostapi.StatusNotFound {
-				head.SealedAt = max(table.sealTimes[did], NotFoundSealTime)
-			}
-			table.sealTimes[did] = head.SealedAt
-		}
+	for _, head := range heads {
+		rev = max(rev, head.Rev, 1)
 	}
 	if table.answeredRevs[r] = max(rev, table.answeredRevs[r]); isLast {
 		r.endExchange()
@@ -112,16 +95,6 @@ func (h *host) pruneAnswers() {
 		_, isPending := h.requests[request]
 		return !isPending
 	})
-}
-
-// GetAnsweredSealTime returns hostapi.SignedHead.SealedAt of a host's last answer that did is inactive, or 0 if it is forgotten.
-func (e *Engine) GetAnsweredSealTime(hostID HostID, did ids.DID) (sealedAt ids.TID) {
-	e.withLock(func() {
-		if h := e.hosts.byID[hostID]; h != nil {
-			sealedAt = h.exchanges.sealTimes[did]
-		}
-	})
-	return sealedAt
 }
 
 // GetPendingRev returns the highest revision in a host's answers that have not passed their barrier, or 0 if there are none.

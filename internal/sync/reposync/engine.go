@@ -63,14 +63,6 @@ type Config struct {
 	MaxHosts int
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
-	// OnSeal, if set, receives each firehose.Account.Seal of a host's stream before the stream's cursor passes it.
-	// isAdmitted means that this is the account's current host, and within its quota. It must not block.
-	OnSeal func(hostURL string, seq int64, did ids.DID, seal []byte, isAdmitted bool)
-	// OnLostEvents, if set, is called before a host's cursor passes events that its stream can no longer deliver. It must not block.
-	OnLostEvents func(hostURL string)
-	// OnSkippedFrame, if set, receives each #commit and #sync of an account's current host that is not applied on
-	// delivery, valid or not, and each that an adopted head may have overtaken. It must not block, or retain frame.
-	OnSkippedFrame func(did ids.DID, rev ids.TID, frame []byte)
 }
 
 // Engine verifies and orders the repositories of one slot range, and writes them to a Sink.

@@ -1,7 +1,6 @@
 package reposync
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,18 +37,4 @@ func TestOversizedFrameDoesNotBlockTheStream(t *testing.T) {
 	n.waitUntilConsumed()
 	n.publish(accounts[1].commit(newPost()))
 	n.waitUntilSynchronized(accounts[1])
-}
-
-func TestLostEventsOfAHostAreReported(t *testing.T) {
-	var lossCount atomic.Int64
-	n, account := startWithAccount(t, asRelay, func(n *testNetwork) { n.config.OnLostEvents = func(string) { lossCount.Add(1) } })
-	n.publish(account.commit(newPost()))
-	n.waitUntilConsumed()
-	n.stop()
-	n.publish(account.commit(newPost()), account.commit(newPost()))
-	account.host.stream.update(func() { account.host.stream.trimmedSeq = 2 })
-	n.start()
-	if n.waitUntilConsumed(); lossCount.Load() != 1 {
-		t.Errorf("OnLostEvents was called %d times, expected 1", lossCount.Load())
-	}
 }

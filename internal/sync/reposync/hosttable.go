@@ -36,8 +36,7 @@ type host struct {
 	requestCount  int
 	requests      map[*repairRequest]struct{} // Those in progress.
 	exchanges     exchangeTable
-	adoptedRev    ids.TID // The highest head of its accounts that a relay has taken without the commits before it.
-	unstoredBytes int     // Of its accounts' frames that a relay has queued and not stored.
+	unstoredBytes int // Of its accounts' frames that a relay has queued and not stored.
 	failureCount  int
 	retryAt       time.Time // Only urgent requests start before it.
 	repairWake    signal

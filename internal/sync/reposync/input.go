@@ -84,9 +84,6 @@ func (g *ingestion) admit(in *input) bool {
 	entry := in.entry
 	isWeb := !entry.did.IsPLC()
 	if isWeb && !g.admitWebInput(in) {
-		if in.summary.Type == firehose.TypeAccount && in.source.host != nil && g.config.OnLostEvents != nil {
-			g.config.OnLostEvents(in.source.url) // It may have a seal.
-		}
 		g.reject(entry.did, in.source.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
 		g.finish(in.receipt)
 		g.releaseIfIdle(entry)
@@ -229,7 +226,6 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 			return
 		case entry.isLoaded && in.isDuplicate(&entry.head):
 			g.metrics.duplicates.Inc()
-			g.reportOvertakenFrame(in.source, &entry.head, entry.did, in.summary.Rev, in.frame)
 		case in.state == inputStandby:
 			g.queueVerification(in)
 			return
@@ -280,11 +276,6 @@ func (g *ingestion) deliver(in *input, now time.Time) bool {
 	entry, src, result := in.entry, in.source, &in.verification
 	entry.lacksDocument = in.barrierError != nil
 	isKnown := in.barrierError == nil && g.refreshIdentity(entry, now)
-	if event, isAccount := result.hint.(*firehose.Account); isAccount && event.Seal != nil && src.host != nil && g.config.OnSeal != nil {
-		isStored := entry.head.Exists() && entry.head.Host == src.host.id
-		isAdmitted := isKnown && getHostURL(&entry.identity) == src.url && g.hosts.hasAccountCapacity(src.host)
-		g.config.OnSeal(src.url, in.summary.Seq, entry.did, event.Seal, isStored || isAdmitted)
-	}
 	switch {
 	case in.barrierError != nil:
 		g.reject(entry.did, src.url, reasonUnconfirmedIdentity, in.barrierError.Error())
@@ -321,7 +312,7 @@ func (g *ingestion) deliver(in *input, now time.Time) bool {
 func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	entry, result := in.entry, &in.verification
 	h := g.hosts.findHost(getHostURL(&entry.identity))
-	restriction, isOvertaken := h.getRestriction(&entry.usage, now), in.summary.Rev <= entry.head.Rev
+	restriction := h.getRestriction(&entry.usage, now)
 	switch {
 	case getHostURL(&entry.identity) == "":
 		g.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
@@ -349,19 +340,7 @@ func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 			entry.repair.required = true // A marker frees the stream's cursor, which must not wait for this host.
 		}
 	}
-	if in.source.host != nil && in.summary.Rev > entry.head.Rev && g.config.OnSkippedFrame != nil {
-		g.config.OnSkippedFrame(entry.did, in.summary.Rev, in.frame)
-	} else if isOvertaken {
-		g.reportOvertakenFrame(in.source, &entry.head, entry.did, in.summary.Rev, in.frame)
-	}
 	return true
-}
-
-// reportOvertakenFrame takes a frame that is not above head. If that head was adopted, no other copy of the commit exists here.
-func (g *ingestion) reportOvertakenFrame(src *source, head *Head, did ids.DID, rev ids.TID, frame []byte) {
-	if h := src.host; h != nil && head.Host == h.id && rev <= h.adoptedRev && g.config.OnSkippedFrame != nil {
-		g.config.OnSkippedFrame(did, rev, frame)
-	}
 }
 
 // mayBeOutdated reports whether an account that is not stored, on h, is older than a listing that should have supplied it.

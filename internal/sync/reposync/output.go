@@ -127,16 +127,12 @@ func (out *writer) queueTransition(entry *repoEntry, step *transition) {
 		item.change.Block = step.commit.block
 	}
 	if !out.policy.storesRecords {
-		item.change.Frames, item.change.SkipsCommits = buildFrames(step, out.wallClock), step.cause == causeAdoption
+		item.change.Frames = buildFrames(step, out.wallClock)
 		if step.commit != nil {
-			item.change.SkipsCommits = item.change.SkipsCommits || step.Previous.Rev == 0 && step.commit.since != 0
 		}
 		h := out.hosts.byID[step.Head.Host]
-		item.change.IsBackfill = h == nil || !h.confirmation.isListed
 		if item.host = h; h != nil {
-			if h.unstoredBytes += measureFrames(item.change.Frames); step.cause == causeAdoption {
-				h.adoptedRev = max(h.adoptedRev, step.Head.Rev)
-			}
+			h.unstoredBytes += measureFrames(item.change.Frames)
 		}
 	}
 	if out.policy.subscribesToHosts {

@@ -8,12 +8,8 @@ import (
 // A stored cursor may be behind the stored events, so it does not show a host that its disk lacks them. A relay therefore
 // also stores the highest seq that it has received from each host. See journal/stored-cursor-hides-later-events.md.
 
-// sealSeqSuffix separates the key of FormatSealSeqKey from the one that batches write, since a batch can have a lower seq.
-const sealSeqSuffix = " seal"
-
-// FormatSealSeqKey returns the checkpoint key at which a Sink stores, in decimal and atomically with the seals, the highest
-// seq that Config.OnSeal has received from hostURL.
-func FormatSealSeqKey(hostURL string) string { return receivedPrefix + hostURL + sealSeqSuffix }
+// legacySeqSuffix ends a second key of a host, which only 68e91c97 wrote.
+const legacySeqSuffix = " seal"
 
 // unknownSeq is the value in initialSeqs for a source that has a stored cursor, and no stored received seq.
 const unknownSeq = -1
@@ -36,7 +32,7 @@ func (g *ingestion) loadInitialSeqs() error {
 		return err
 	}
 	return g.scanCheckpoint(receivedPrefix, func(name string, value []byte) error {
-		sourceURL := strings.TrimSuffix(name, sealSeqSuffix)
+		sourceURL := strings.TrimSuffix(name, legacySeqSuffix)
 		seq, err := strconv.ParseInt(string(value), 10, 64)
 		g.initialSeqs[sourceURL] = max(g.initialSeqs[sourceURL], seq)
 		return err
@@ -65,8 +61,7 @@ func (g *ingestion) appendReceivedSeq(checkpoint Checkpoint, src *source) Checkp
 	return append(checkpoint, CheckpointEntry{receivedPrefix + src.url, strconv.AppendInt(nil, highestSeq, 10)})
 }
 
-// BuildFinalCheckpoint returns the entries that a Sink stores after Run, together with what Config.OnSeal and
-// Config.OnSkippedFrame have received since the last batch.
+// BuildFinalCheckpoint returns the entries that a Sink stores after Run.
 func (e *Engine) BuildFinalCheckpoint() (checkpoint Checkpoint) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -9,7 +9,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 )
 
@@ -283,18 +282,6 @@ func (n *testNetwork) rotateKey(account *testAccount) *firehose.Commit {
 	n.directory.RotateKey(account.identity)
 	account.update(func() { account.Key = account.identity.SigningKey })
 	return account.commit()
-}
-
-func TestRelayTakesTheSealsOfAFormerHost(t *testing.T) {
-	admissions := make(chan bool, 1)
-	n, account := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) {
-		n.config.OnSeal = func(_ string, _ int64, _ ids.DID, _ []byte, isAdmitted bool) { admissions <- isAdmitted }
-	})
-	n.hosts[1].stream.publish(&firehose.Account{Seq: 1, DID: account.DID, Time: time.Now(), Status: hostapi.StatusDeleted, Seal: []byte("seal")})
-	n.waitUntilConsumed()
-	if len(admissions) != 1 || <-admissions {
-		t.Error("OnSeal was not called with isAdmitted=false")
-	}
 }
 
 func TestRelayStoresTheReceivedSeqWithEachCommit(t *testing.T) {

@@ -91,11 +91,6 @@ type Change struct {
 	// Frames are the events that a plain Sink republishes, in order, with its own sequence
 	// numbers (firehose.AppendWithSeq).
 	Frames [][]byte
-	// SkipsCommits says that Frames announce Head without the commits that lead to it: with a #sync, or with a first
-	// commit that has a predecessor.
-	SkipsCommits bool
 	// Block is the signed commit of Head, if the change has moved to that commit, or has reactivated it in a RecordSink.
 	Block []byte
-	// IsBackfill says, for a plain Sink, that the first listing of the account's host is not stored completely yet.
-	IsBackfill bool
 }

@@ -59,7 +59,6 @@ type source struct {
 	seq    *int64 // The last event received, or nil to subscribe at the live end.
 	// subscribedSeq is the highest cursor of any subscription, which FutureCursor does not reset.
 	subscribedSeq int64
-	isResuming    bool // The connection has delivered no event yet.
 	isSeqDirty    bool // The source is in writer.dirtySources.
 	// resumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
 	// initialEndSeq is the source's last event at the start, once that is known.
@@ -182,7 +181,6 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	src.isResuming = true
 	hasBacklog := src.seq != nil && (window == nil || *src.seq < window.LastSeq)
 	if src.initialEndSeq == nil && src.seq != nil && window != nil && window.TrimmedSeq <= *src.seq && *src.seq <= window.LastSeq {
 		src.initialEndSeq = &window.LastSeq
@@ -193,9 +191,6 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 		// The next batch must have it, or a restart would begin at the live end again and skip what lies between.
 		g.output.cursorsWrittenAt = time.Time{}
 		g.output.writerWake.notify()
-		if g.config.OnLostEvents != nil {
-			g.config.OnLostEvents(src.url)
-		}
 	}
 	health, now := &src.health, time.Now()
 	// Only the first backlog is due to this node. Otherwise a source could postpone the audit for ever by reconnecting.
@@ -239,9 +234,6 @@ func (g *ingestion) noteLostEvents(src *source, name string) {
 	g.logger.Warn("source cannot resume at our cursor; the head audit repairs the difference", "source", src.url, "reason", name)
 	g.metrics.cursorLosses.WithLabelValues(name).Inc()
 	src.health.eventsLostAt, src.resumedSeq = time.Now(), nil
-	if g.config.OnLostEvents != nil {
-		g.config.OnLostEvents(src.url)
-	}
 	for _, h := range g.hosts.byURL {
 		if src.host == nil || src.host == h {
 			h.audit.wake.notify()
@@ -295,12 +287,6 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 	return batch
 }
 
-// mayHaveSkippedEvents reports whether a Mumble host has resumed at firstSeq with a gap after the cursor. Its seqs are
-// consecutive except at a recovery, so the cursor may be from another disk's history, and above events of this one.
-func (src *source) mayHaveSkippedEvents(firstSeq int64) bool {
-	return src.isResuming && src.host != nil && src.health.hasExtensions && src.seq != nil && *src.seq > 0 && firstSeq > *src.seq+1
-}
-
 // noteBatch records what a batch shows about its source.
 func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime time.Time) {
 	src.noteFrames(batch, g.config.MaxStreamLag, now, wallTime)
@@ -312,10 +298,7 @@ func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime 
 		g.noteLostEvents(src, "OutdatedCursor")
 	}
 	if batch.lastSeq > 0 {
-		if src.mayHaveSkippedEvents(batch.firstSeq) && g.config.OnLostEvents != nil {
-			g.config.OnLostEvents(src.url) // The head audit needs no call, because its cursor names the host's term.
-		}
-		src.seq, src.isResuming = new(batch.lastSeq), false
+		src.seq = new(batch.lastSeq)
 		g.output.noteReceivedSeq(src)
 		// A standard source does not say where its backlog ends, and another may lie.
 		isAfterStart := wallTime.Sub(batch.newestRev.Time()) < now.Sub(g.startedAt)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -77,34 +76,6 @@ func TestSpooledCopiesOfTwoRelaysAreAppliedOnceAndSurviveARestart(t *testing.T) 
 		}
 		return nil
 	})
-}
-
-func TestSpooledFramesThatAnAdoptedHeadOvertakesAreReportedWhole(t *testing.T) {
-	var sizes sync.Map // By revision.
-	n, account := startWithAccount(t, asRelay, withoutAudit, withMinimumBuffer, func(n *testNetwork) {
-		n.config.OnSkippedFrame = func(_ ids.DID, rev ids.TID, frame []byte) { sizes.Store(rev, len(frame)) }
-	})
-	e, user := n.engine(), n.createAccount(n.hosts[0])
-	resume := n.pauseSink()
-	n.fillPausedSink(account)
-	n.publish(append(account.commitLargeRecords(daemon.MinBufferBytes/2), user.log[0])...)
-	n.waitUntilDelivered(user)
-	last := account.log[len(account.log)-1]
-	e.withLock(func() { // As a repair does that takes the host's head without its commits.
-		entry := e.entries[account.DID]
-		entry.advance(transition{cause: causeAdoption}, &signedCommit{cid: last.Commit, rev: last.Rev, data: account.Head.Commit.Data})
-		e.flush(entry, time.Now())
-	})
-	resume()
-	n.waitUntilIdle()
-	if _, found := sizes.Load(last.Rev); !found {
-		t.Error("the last frame was not reported")
-	}
-	for rev, sizeBytes := range sizes.Range {
-		if sizeBytes == 0 {
-			t.Errorf("the frame with rev=%s was reported without its content", rev)
-		}
-	}
 }
 
 type slowCreateFilesystem struct{ vfs.FS }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -156,8 +155,8 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 			continue
 		}
 		id, found := e.mirror.Lookup(in.summary.DID)
-		if found && in.source.host != nil && id.Host != in.source.url && in.summary.Type != firehose.TypeAccount {
-			continue // Of another host's events, only a seal is used.
+		if found && in.source.host != nil && id.Host != in.source.url {
+			continue
 		}
 		if !result.isDecoded {
 			*result = e.checkFrame(in.frame, wallTime)

@@ -1,0 +1,240 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/relays"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// A relay that the operator has removed, or a view that was down, can have commits that a recovery did not find. The host
+// replays such a commit if it extends the head. Otherwise it lists the commit as lost and signs above it, because a view
+// never goes back to a lower revision.
+
+const (
+	// lateComparisonPeriod is how long after a recovery its missing peers are asked. It exceeds a relay's default retention.
+	lateComparisonPeriod = 7 * 24 * time.Hour
+	maxLateRetryDelay    = time.Minute
+	lostCursorPath       = "/_host/lost-cursor"
+)
+
+// CompleteRecovery is the leader's periodic task for what a recovery has left to the time when the host serves.
+func (s *Service) CompleteRecovery(ctx context.Context) error {
+	s.lateMutex.Lock()
+	defer s.lateMutex.Unlock()
+	if err := s.repeatDiskCheck(ctx); err != nil {
+		return err
+	}
+	stored, err := s.readRecord()
+	if err != nil {
+		return err
+	}
+	mayReturnCommits, lateErr := s.compareLatePeers(ctx, stored)
+	if err := s.revokeAccess(ctx); err != nil || mayReturnCommits {
+		return errors.Join(lateErr, err)
+	}
+	// A cursor that has arrived since stored was read may be that of a relay which has only now returned.
+	cursor := stored.Unreturned.Cursor
+	if stored, err = s.updateRecord(ctx, nil, func(r record) record {
+		if r.Unreturned.contains(cursor) && !r.Unreturned.IsSeen {
+			s.Logger.Error("a consumer's cursor is from events that neither this state nor a relay has, so acknowledged writes may be lost; "+
+				"every repository will be signed again", "cursor", cursor, "lastKnownSeq", r.Unreturned.After)
+			r.Unreturned.IsSeen = true
+		}
+		return r
+	}); err == nil && stored.Unreturned.IsSeen {
+		err = s.signAllHeads(ctx, stored)
+	}
+	return errors.Join(lateErr, err)
+}
+
+// compareLatePeers also reports whether a relay that responds has not been compared yet.
+func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayReturnCommits bool, err error) {
+	age := s.Committer.Clock.Now().Sub(stored.StartedAt)
+	isUrgent := stored.Unreturned.contains(stored.Unreturned.Cursor)
+	if age > lateComparisonPeriod || !isUrgent && time.Since(s.lateAttemptedAt) < min(age/60, maxLateRetryDelay) {
+		return false, nil
+	}
+	s.lateAttemptedAt = time.Now()
+	relayURLs := stored.listUncompared(joinURLs(s.relayURLs, stored.FormerRelayURLs))
+	s.Network.Trust(relayURLs...) // The operator has configured each of them.
+	for _, status := range relays.FetchStatuses(ctx, s.Node, relayURLs, nil) {
+		if status.Error != "" {
+			continue
+		}
+		if s.lateWaiter.checkServed(status, stored.Unreturned.Before) != nil {
+			mayReturnCommits = true
+			continue
+		}
+		compareErr := s.compareLatePeer(ctx, status, func(c *comparison) error { return c.readRelays(ctx, []relays.Status{status}) })
+		mayReturnCommits, err = mayReturnCommits || compareErr != nil, errors.Join(err, compareErr)
+	}
+	if s.viewURL != "" && !mayReturnCommits && len(stored.listUncompared([]string{s.viewURL})) > 0 {
+		err = s.compareLatePeer(ctx, relays.Status{URL: s.viewURL}, func(c *comparison) error { return c.readView(ctx, s.viewURL) })
+	}
+	return mayReturnCommits, err
+}
+
+func (s *Service) compareLatePeer(ctx context.Context, status relays.Status, read func(*comparison) error) error {
+	stored, err := s.readRecord()
+	if err != nil {
+		return err
+	}
+	c := s.newComparison(stored)
+	if err := read(c); err != nil {
+		return err
+	}
+	incomplete, err := c.listIncomplete(ctx)
+	if err != nil {
+		return err
+	}
+	maps.Copy(c.skippedRevs, incomplete)
+	if err := errors.Join(c.supersedeLostCommits(c.skippedRevs), c.reportRecovered(ctx)); err != nil {
+		return err
+	}
+	_, err = s.updateRecord(ctx, nil, func(r record) record { return r.noteCompared(status.URL, status.Seq, status.SubscribedSeq) })
+	return err
+}
+
+// findBaseRev returns the account's last revision below limit. It returns math.MaxInt64 if the retained history does not
+// reach that, or if an import since then may have given up commits on purpose.
+func (c *comparison) findBaseRev(account *state.Repo, limit ids.TID) ids.TID {
+	baseRev, findErr := c.Store.FindRevBefore(account.Head, limit)
+	lastImport, err := c.Store.ReadLastImport(account.DID)
+	if findErr != nil || err != nil || baseRev == 0 || lastImport.NextRev >= limit || account.RevisionFloor != 0 {
+		return math.MaxInt64
+	}
+	return baseRev
+}
+
+// hasSkipped reports whether the account's history has passed rev without a commit there.
+func (c *comparison) hasSkipped(account *state.Repo, rev ids.TID) bool {
+	return rev < account.Rev && c.findBaseRev(account, rev+1) < rev
+}
+
+// mayBeSkipped is hasSkipped for the commits that precede the recovery and follow its result. It reads a history only once.
+func (c *comparison) mayBeSkipped(account *state.Repo, rev ids.TID) bool {
+	if !c.isCurrentHistory(account.Rev) || c.isCurrentHistory(rev) {
+		return false
+	}
+	if _, isKnown := c.baseRevs[account.DID]; !isKnown {
+		c.baseRevs[account.DID] = c.findBaseRev(account, ids.NewTID(c.record.StartedAt, 0))
+	}
+	return rev > c.baseRevs[account.DID]
+}
+
+// noteSkipped takes a peer's commit whose revision the account's history has skipped.
+func (c *comparison) noteSkipped(ctx context.Context, account *state.Repo, signed repo.Head) error {
+	isOwn, err := c.isOwnCommit(ctx, account, &signed.Commit)
+	if isOwn {
+		c.skippedRevs[account.DID] = max(c.skippedRevs[account.DID], signed.Commit.Rev)
+	}
+	return err
+}
+
+// supersedeLostCommits takes each account's highest revision that cannot be replayed.
+func (c *comparison) supersedeLostCommits(lostRevs map[ids.DID]ids.TID) error {
+	for did, rev := range lostRevs {
+		if c.Store.GetRepo(did).Fenced { // Its owner decides about those.
+			continue
+		}
+		if err := c.signAbove(did, rev); err != nil {
+			return err
+		}
+		c.forkCount.Inc()
+		c.Logger.Error("a peer has commits of the account that do not extend its head, so they are lost", "did", did, "lostRev", rev)
+	}
+	return nil
+}
+
+// signAbove lists the revisions up to lostRev that follow the account's last earlier commit, and makes its head exceed them.
+func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
+	_, err := s.Committer.Update(did, func(change *commit.Change) error {
+		current := change.Current
+		baseRev, findErr := s.Store.FindRevBefore(current.Head, lostRev+1)
+		ranges, err := s.Store.ReadLostRevs(did)
+		if err := cmp.Or(findErr, err); err != nil || current.Deleted {
+			return err
+		}
+		lost := hostapi.RevRange{First: baseRev + 1, Last: lostRev}
+		isNew := baseRev != 0 && baseRev < lostRev && !slices.Contains(ranges, lost)
+		if isNew {
+			change.SetLostRevs(append(ranges[max(0, len(ranges)+1-maxLostRanges):], lost))
+		}
+		// Views read the list after an empty commit. The end of a fence, an import or a rotation signs the head too.
+		if current.Rev > lostRev && !isNew || current.Fenced || current.RevisionFloor != 0 || current.PendingSigningKey.Defined() {
+			return nil
+		}
+		if change.SignHead, change.MinRev = true, lostRev+1; current.Status() == "" {
+			return nil
+		}
+		details, err := s.Store.ReadDetails(did)
+		return errors.Join(err, change.DeferSignature(details))
+	})
+	return err
+}
+
+// maxLostRanges bounds the result of state.Store.ReadLostRevs, which every getHeads returns.
+const maxLostRanges = 8
+
+// signAllHeads signs each head from before the recovery again. A cursor does not say which accounts have lost commits.
+func (s *Service) signAllHeads(ctx context.Context, stored record) error {
+	const commitsPerSecond = 500
+	limiter, lostRev := rate.NewLimiter(commitsPerSecond, 1), ids.NewTID(stored.StartedAt, 0)-1
+	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
+		for index := 0; index < len(accounts) && err == nil; index++ {
+			if account := accounts[index]; !account.Fenced {
+				err = cmp.Or(limiter.Wait(ctx), s.signAbove(account.DID, lostRev))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := s.updateRecord(ctx, nil, func(r record) record {
+		r.Unreturned = seqRange{}
+		return r
+	})
+	return err
+}
+
+// CheckCursor tells the leader of a seq from a lost history. Anyone can send one, so its only effect is harmless.
+func (s *Service) CheckCursor(ctx context.Context, seq int64) {
+	stored, err := s.readRecord()
+	if err == nil && stored.Unreturned.contains(seq) && seq > stored.Unreturned.Cursor {
+		var request *http.Request
+		if request, err = http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?seq=%d", s.PublicURL, lostCursorPath, seq), http.NoBody); err == nil {
+			err = s.reportCursor(xrpc.HeaderRecorder{}, request)
+		}
+	}
+	if err != nil {
+		s.Logger.Warn("a cursor from a lost history was not recorded", "seq", seq, "error", err)
+	}
+}
+
+func (s *Service) recordLostCursor(_ http.ResponseWriter, r *http.Request) error {
+	seq, _ := strconv.ParseInt(r.URL.Query().Get("seq"), 10, 64) // No range contains 0.
+	_, err := s.updateRecord(r.Context(), nil, func(stored record) record {
+		if stored.Unreturned.contains(seq) {
+			stored.Unreturned.Cursor = max(stored.Unreturned.Cursor, seq)
+		}
+		return stored
+	})
+	return err
+}

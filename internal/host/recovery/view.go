@@ -1,0 +1,97 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/host/transfer"
+)
+
+// exportTimeout bounds the request for one repository, which may be as large as an import.
+const exportTimeout = time.Hour
+
+// getViewTimeout returns how long a recovery waits for a view that fails. The wait has a limit, unlike that for a relay,
+// because the view may itself be waiting for this host.
+func (c *comparison) getViewTimeout() time.Duration {
+	for _, revs := range c.missing {
+		if revs.proven != 0 {
+			return time.Minute
+		}
+	}
+	if c.record.Cause.isKnownOld() {
+		return 5 * time.Second
+	}
+	return 0
+}
+
+// readView imports the view's export of each repository that the relays have not brought up to the view's head.
+func (c *comparison) readView(ctx context.Context, viewURL string) (lastError error) {
+	view := hostapi.NewClient(c.Network.HTTP(), viewURL)
+	for accounts, err := range c.Store.IterateRepoPages(pageSize) {
+		var heads []hostapi.SignedHead
+		if err == nil {
+			pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
+			heads, err = view.GetHeads(pageContext, listDIDs(accounts))
+			cancel()
+		}
+		if hostapi.IsUnsupported(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for index, head := range heads {
+			lastError = cmp.Or(c.readViewRepo(ctx, view, accounts[index], head), lastError)
+		}
+	}
+	return lastError
+}
+
+func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, account *state.Repo, head hostapi.SignedHead) error {
+	if err := c.compareHead(ctx, account, head); err != nil || head.Rev <= getStoredRev(account) {
+		return err
+	}
+	signed, err := repo.DecodeHead(head.Block)
+	if err != nil || c.isCurrentHistory(account.Rev) { // An import would drop the commits since the recovery.
+		return nil
+	}
+	if isOwn, err := c.isOwnCommit(ctx, account, &signed.Commit); !isOwn || err != nil {
+		return err
+	}
+	err = c.importExport(ctx, view, account, signed)
+	if errors.Is(err, commit.ErrNotReplayable) || err != nil && xrpc.ToError(err).Status == http.StatusBadRequest {
+		c.Logger.Warn("the view has no usable export of the account", "did", account.DID, "error", err)
+		return nil
+	}
+	return err
+}
+
+// importExport replaces the repository if the export has the verified head, and the account is still at its own.
+func (c *comparison) importExport(ctx context.Context, view hostapi.Client, account *state.Repo, verified repo.Head) error {
+	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
+	defer cancel()
+	export, err := view.GetRepo(ctx, account.DID)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	err = transfer.RestoreArchive(ctx, c.Backend, account.DID, export, func(change *commit.Change, checked repo.Checked) error {
+		if checked.CID != verified.CID || change.Current.Commit != account.Commit {
+			return fmt.Errorf("the head of %s has changed during its export", account.DID)
+		}
+		change.PublishHead = change.Current.Status() == ""
+		return acceptOwnCommit(change, checked)
+	})
+	if err == nil {
+		c.noteRecovered(account.DID, verified.Commit.Rev)
+	}
+	return err
+}

@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/store"
+)
+
+// A relay keeps each restored host's incarnation, so that the group which the restore has replaced finds it and stops.
+
+// incarnationPrefix is followed by the host's URL. The value is a hostapi.Incarnation as JSON.
+const incarnationPrefix = "i"
+
+// loadIncarnation returns nil if the host has announced none.
+func (r *Relay) loadIncarnation(hostURL string) (incarnation *hostapi.Incarnation, err error) {
+	_, err = store.View(r.storage.db, []byte(incarnationPrefix+hostURL), func(value []byte) error { return json.Unmarshal(value, &incarnation) })
+	return incarnation, err
+}
+
+// fetchIncarnation asks the host itself, because only its URL shows which key is the host's.
+func (r *Relay) fetchIncarnation(ctx context.Context, hostURL string) (hostapi.Incarnation, error) {
+	ctx, cancel := context.WithTimeout(ctx, hostCheckTimeout)
+	defer cancel()
+	incarnation, err := hostapi.NewClient(r.node.Network.HTTP(), hostURL).GetIncarnation(ctx)
+	if err != nil {
+		return incarnation, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "%s does not answer %s: %v", hostURL, hostapi.MethodGetIncarnation, err)
+	}
+	return incarnation, nil
+}
+
+// updateIncarnation stores the host's incarnation if announced, which anyone may have sent, is above the stored one.
+func (r *Relay) updateIncarnation(ctx context.Context, hostURL string, announced ids.TID) error {
+	if stored, err := r.loadIncarnation(hostURL); err != nil || announced == 0 || stored != nil && announced <= stored.Number {
+		return err
+	}
+	fetched, err := r.fetchIncarnation(ctx, hostURL)
+	if err != nil {
+		return err
+	}
+	r.incarnationMutex.Lock()
+	defer r.incarnationMutex.Unlock()
+	if stored, err := r.loadIncarnation(hostURL); err != nil || stored != nil && stored.Key == fetched.Key && fetched.Number <= stored.Number {
+		return err
+	}
+	value, err := json.Marshal(fetched)
+	if err != nil {
+		return err
+	}
+	return r.storage.db.Set([]byte(incarnationPrefix+hostURL), value, pebble.Sync)
+}
