@@ -54,7 +54,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 	}
 	signatures.verify()
 	for i, job := range r.jobs {
-		answer := hostHead{status: ParseAccountStatus(heads[i].Active, heads[i].Status), rev: heads[i].Rev, hasArrived: heads[i].HasArrived, lastImport: heads[i].LastImport}
+		answer := hostHead{status: ParseAccountStatus(heads[i].Active, heads[i].Status), rev: heads[i].Rev, hasArrived: heads[i].HasArrived, lastImport: heads[i].LastImport, lostRevs: heads[i].LostRevs}
 		switch {
 		case job.failure != nil:
 		case results[i].signatureError != nil:

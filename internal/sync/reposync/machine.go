@@ -111,6 +111,8 @@ type repoMachine struct {
 	childRev ids.TID
 	// lastImport is the host's report, until the first head of the epoch.
 	lastImport *hostapi.Import
+	// lostRevs is the host's report, until the next transition.
+	lostRevs []hostapi.RevRange
 	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
 	isErasedAhead bool
 
@@ -187,6 +189,9 @@ func (m *repoMachine) observeCommit(commit *provenCommit, mayHold bool, now time
 	commit.generation = m.repair.generation
 	switch {
 	case m.canApply(commit):
+		if m.storesRecords && commit.data == m.head.Data && commit.prev.Defined() {
+			m.requestCheck(now, false) // A restored host signs its head again when it lists lost revisions.
+		}
 		m.applyCommit(commit)
 		m.repair.extendGap(now)
 	case m.hasWrongRoot(commit):
@@ -352,7 +357,7 @@ func (m *repoMachine) emit(step transition, next Head) {
 		next.Epoch, next.IdentityVersion, next.Host = m.identity.Epoch, version, NewHostID(getHostURL(&m.identity))
 		step.Identity = new(m.identity)
 	}
-	if next == m.head && step.Snapshot == nil && !step.NeedsHandleCheck {
+	if step.LostRevs, m.lostRevs = m.lostRevs, nil; next == m.head && step.Snapshot == nil && !step.NeedsHandleCheck && step.LostRevs == nil {
 		return
 	}
 	step.DID, step.Previous, step.Head = m.did, m.head, next

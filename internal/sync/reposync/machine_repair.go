@@ -225,6 +225,9 @@ func (m *repoMachine) observeHostHead(ticket repairTicket, answer hostHead, now 
 		if m.lastImport = nil; answer.lastImport.NextRev != 0 && (m.head.State == AwaitingHost || m.head.Rev == 0) {
 			m.lastImport = new(answer.lastImport)
 		}
+		if m.storesRecords && len(answer.lostRevs) > 0 {
+			m.lostRevs = answer.lostRevs
+		}
 		m.observeActiveHead(ticket, answer.commit, now)
 	}
 	m.settle(now)

@@ -77,6 +77,7 @@ type hostHead struct {
 	commit     *signedCommit // Set if the account is active.
 	rev        ids.TID       // The head's revision at the time of status; 0 if the host does not say.
 	lastImport hostapi.Import
+	lostRevs   []hostapi.RevRange
 }
 
 func (r *repairState) needsCheck() bool { return r.checkRequested || r.expectedRev != 0 }

@@ -76,6 +76,8 @@ type Change struct {
 	ChildRev     ids.TID
 	// LastImport is set for the first head of an epoch, if its host reports one.
 	LastImport *hostapi.Import
+	// LostRevs, for a RecordSink, are those that the host has reported as lost in a restore. Head may equal Previous.
+	LostRevs []hostapi.RevRange
 
 	// Identity is set on a repository's first change and whenever its identity changed.
 	Identity *identity.Identity
