@@ -64,6 +64,7 @@ type Config struct {
 type View struct {
 	routing *viewstate.Routing
 	handles *handleReconciler
+	labels  *labels.Set
 	// services are in dependency order, so the first that is not ready names the cause.
 	services []daemon.Service
 }
@@ -100,7 +101,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	if queryConfig.Labels, err = labels.Open(node, queryConfig.Resolver, config.Labels); err != nil {
 		return nil, errors.Join(err, view.Close())
 	}
-	view.services = append(view.services, queryConfig.Labels)
+	view.services, view.labels = append(view.services, queryConfig.Labels), queryConfig.Labels
 	queryConfig.FetchHostStatus = func(ctx context.Context, hostURL string, did ids.DID) (bool, error) {
 		status, err := hostapi.NewClient(node.Network.HTTP(), hostURL).GetRepoStatus(ctx, did)
 		return status.Active, err
@@ -152,6 +153,10 @@ func (v *View) Run(ctx context.Context) error {
 	for _, service := range v.services {
 		tasks.Go(func() error { return service.Run(ctx) })
 	}
+	tasks.Go(func() error {
+		v.labels.ForwardTakedowns(ctx, v.routing)
+		return nil
+	})
 	v.handles.run(ctx)
 	return tasks.Wait()
 }

@@ -167,7 +167,7 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 	buildTime := time.Now()
 	return remote.FeedBatch{
 		Position: r.position, BuildTime: buildTime, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events,
-		HasUnknownAccounts: x.machine.HasUnknownAccounts(r.position.Offset),
+		HasUnknownAccounts: x.machine.HasUnknownAccounts(r.position.Offset), HasPartialCounts: x.machine.HasPartialCounts(r.position.Offset),
 	}, nil
 }
 

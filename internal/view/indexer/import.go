@@ -281,8 +281,15 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 func (i *importer) storeCheckpoint(ctx context.Context, checkpoint reposync.Checkpoint) error {
 	var copied reposync.Checkpoint
 	var unannounced []ids.DID
+	var labelTakedowns []viewstate.LabelTakedown
 	for _, entry := range checkpoint {
-		if did, isUnannounced := repostore.ParseUnannouncedKey(entry.Key); isUnannounced {
+		if takedowns, err := repostore.ParseLabelTakedowns(entry.Key, entry.Value); err != nil {
+			return err
+		} else if len(takedowns) > 0 {
+			if i.metadata.Slots.Contains(takedowns[0].DID.Slot()) {
+				labelTakedowns = append(labelTakedowns, takedowns...)
+			}
+		} else if did, isUnannounced := repostore.ParseUnannouncedKey(entry.Key); isUnannounced {
 			if i.metadata.Slots.Contains(did.Slot()) {
 				copied, unannounced = append(copied, entry), append(unannounced, did)
 			}
@@ -295,6 +302,9 @@ func (i *importer) storeCheckpoint(ctx context.Context, checkpoint reposync.Chec
 		}
 	}
 	_, err := i.proposeBatch(&repostore.Batch{Checkpoint: copied})(ctx)
+	if err == nil && labelTakedowns != nil {
+		err = i.executeControl(ctx, repostore.Control{LabelTakedowns: labelTakedowns})
+	}
 	if err == nil && unannounced != nil {
 		err = i.executeControl(ctx, repostore.Control{Unannounced: slices.Compact(unannounced)})
 	}

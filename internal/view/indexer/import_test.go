@@ -153,6 +153,27 @@ func TestReinstatementAfterAMoveNeedsNoHost(t *testing.T) {
 	waitForAccount(t, moved, did, "the account is active", func(account viewstate.Account) bool { return account.Active })
 }
 
+func TestTakedownOfALabelerSurvivesAMove(t *testing.T) {
+	view := newTestView(t)
+	source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
+	former, moved := source.Members[0].Service, target.Members[0].Service
+	view.CreateAccounts(1)
+	view.waitUntilMatching(former)
+	takedown := viewstate.LabelTakedown{DID: view.Accounts[0].DID, Labeler: "did:web:labeler.test", Value: "!takedown", CreatedAt: 1}
+	updateTakedown := func(partition *Indexer) {
+		daemontest.WaitUntil(t, "the partition accepts the takedown", func() error {
+			_, err := partition.UpdateLabelTakedowns(t.Context(), []viewstate.LabelTakedown{takedown})
+			return err
+		})
+	}
+	updateTakedown(former)
+	movePartition(t, source, target.URL)
+	waitForAccount(t, moved, takedown.DID, "the account is taken down", func(account viewstate.Account) bool { return account.Status == "takendown" })
+	takedown.State = viewstate.LabelEnded
+	updateTakedown(moved)
+	waitForAccount(t, moved, takedown.DID, "the account is active", func(account viewstate.Account) bool { return account.Active })
+}
+
 func TestImportWaitsForTheClaimOfAnUnverifiedHandle(t *testing.T) {
 	view := newTestView(t)
 	view.CreateAccounts(1)

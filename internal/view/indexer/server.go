@@ -65,6 +65,8 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.UpdateTakedownNSID, onLeader(s.newTakedownHandler()))
 	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
+	router.Procedure(remote.UpdateLabelTakedownsNSID, onLeader(serveProcedure(x.UpdateLabelTakedowns)))
+	router.Procedure(remote.ListLabelTakedownsNSID, onLeader(serveProcedure(x.ListLabelTakedowns)))
 	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
 	router.Query(remote.ExportNSID, s.authenticate(s.serveExport))
 	router.Procedure(remote.GetHeadsNSID, s.authenticate(convertErrors(serveProcedure(x.GetHeads))))

@@ -50,6 +50,8 @@ type session struct {
 	diskAge     diskAge
 	// isRecordChecked is false while the state may be behind a record that the archive has not returned yet.
 	isRecordChecked bool
+	// withdrawalCount is the number of commands of this session that removed the takedowns of a labeler.
+	withdrawalCount atomic.Int64
 	// importStatus is nil unless the partition is importing.
 	importStatus atomic.Pointer[remote.ImportStatus]
 }

@@ -58,6 +58,8 @@ type labeler struct {
 	startTimer *activetime.Timer
 	openedAt   time.Time
 	isDefault  bool
+	// onStored, if set, receives the labels that have just been passed to the table.
+	onStored func([]label)
 	// isFull is true while the stream is stopped at the size limit.
 	isFull    atomic.Bool
 	connected prometheus.Gauge
@@ -236,7 +238,10 @@ func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreated
 	if len(valid) > 0 {
 		lastCreatedAt = valid[len(valid)-1].getTime("cts")
 	}
-	return lastCreatedAt, errors.Join(l.applyLabels(valid, next), streamErr)
+	if err = l.applyLabels(valid, next); l.onStored != nil {
+		l.onStored(valid)
+	}
+	return lastCreatedAt, errors.Join(err, streamErr)
 }
 
 // selectValidLabels returns the labels that the labeler's current key has signed, and the other well-formed ones.

@@ -10,9 +10,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,11 +52,14 @@ type Set struct {
 	labelers []*labeler // Sorted by DID.
 	defaults []choice
 	now      func() time.Time
+	logger   *slog.Logger
+	// forwarders is nil before ForwardTakedowns.
+	forwarders atomic.Pointer[[]*forwarder]
 }
 
 // Open opens a store under node.DataDir for each labeler.
 func Open(node *daemon.Node, resolver *identity.Resolver, config Config) (*Set, error) {
-	s := &Set{now: node.Now}
+	s := &Set{now: node.Now, logger: node.Logger}
 	dids := slices.Concat(config.Labelers, config.DefaultLabelers)
 	slices.Sort(dids)
 	for _, did := range slices.Compact(dids) {
@@ -72,6 +77,7 @@ func Open(node *daemon.Node, resolver *identity.Resolver, config Config) (*Set, 
 		l.registerMetrics()
 		if s.labelers = append(s.labelers, l); l.isDefault {
 			s.defaults = append(s.defaults, choice{labeler: l, redacts: true})
+			l.onStored = s.queueTakedowns
 		}
 	}
 	return s, nil

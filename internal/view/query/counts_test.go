@@ -2,34 +2,15 @@ package query_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
-	"strconv"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/labels/labeltest"
 	"mumble.social/mumble/internal/view/query/querytest"
 )
-
-func compareCount(count string, list []querytest.JSON) error {
-	if count != strconv.Itoa(len(list)) {
-		return fmt.Errorf("the count is %q, and its list has %d items", count, len(list))
-	}
-	return nil
-}
-
-func TestKnownIssueCountIncludesARedactedLike(t *testing.T) {
-	t.Parallel()
-	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
-	post := createPost(network.CreateAccount("alice"), "post")
-	labeler.Publish(labeler.SignLabel(network.CreateAccount("bob").Create(bsky.LikeCollection, newSubject(post)), "!takedown"))
-	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
-	knownissue.ExpectFailure(t, compareCount(client.Get(getPosts, "uris", post).Text("posts.0.likeCount"), client.Get(getLikes, "uri", post).Items("likes")))
-}
 
 func TestTakedownLabelKeepsCachedCountsAvailableWithAFailedPartition(t *testing.T) {
 	t.Parallel()
@@ -62,4 +43,17 @@ func TestReplyCountOfAGatedPostIsExactOrAbsent(t *testing.T) {
 	expectFields(t, thread.JSON, map[string]string{"thread.post.replyCount": "", "thread.post.likeCount": "0", "thread.replies.0.post.record.text": "reply"})
 	expectEqual(t, "Mumble-Incomplete", thread.Header.Get("Mumble-Incomplete"), "counts")
 	expectEqual(t, "flat thread", describeFlatThread(client.Get(getPostThreadV2, "anchor", root)), "0:root 1:reply")
+}
+
+func TestReadsAreMarkedWhileAnInactiveAccountLeavesCounts(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice := network.CreateAccount("alice")
+	post := createPost(alice, "post")
+	for _, expected := range []string{"totals", ""} {
+		alice.Partition.HasPartialCounts.Store(expected != "")
+		alice.Commit()
+		client.Synchronize()
+		expectEqual(t, "Mumble-Incomplete", client.Get(getLikes, "uri", post).Header.Get("Mumble-Incomplete"), expected)
+	}
 }

@@ -144,7 +144,9 @@ type ChangeBatch struct {
 	Watermark int64
 	// HasUnknownAccounts means that an account may be unconfirmed or IsUnknown at Position, so that any list may lack its entries.
 	HasUnknownAccounts bool
-	Changes            []Change
+	// HasPartialCounts means that counts at Position may include a part of the entries of an inactive account.
+	HasPartialCounts bool
+	Changes          []Change
 }
 
 // Partition is the state of the repositories in one slot range. The indexer implements it in

@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // Administration is what an operator does with a partition. Partition and the indexer implement it.
@@ -41,6 +42,16 @@ func (p *Partition) ListTakedowns(ctx context.Context, page TakedownPage) ([]rep
 // UpdateHost implements Administration.
 func (p *Partition) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
 	return callConditionally[reposync.HostPolicy](ctx, p, UpdateHostNSID, update)
+}
+
+// UpdateLabelTakedowns implements viewstate.LabelTakedownStore.
+func (p *Partition) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (generation string, err error) {
+	return callProcedure[string](ctx, p, UpdateLabelTakedownsNSID, append([]viewstate.LabelTakedown{}, updates...))
+}
+
+// ListLabelTakedowns implements viewstate.LabelTakedownStore.
+func (p *Partition) ListLabelTakedowns(ctx context.Context, cursor string) (viewstate.LabelTakedownPage, error) {
+	return callProcedure[viewstate.LabelTakedownPage](ctx, p, ListLabelTakedownsNSID, cursor)
 }
 
 // A copy of an update can reach the leader after its caller has returned, for example through a paused

@@ -31,15 +31,15 @@ type FeedBatch struct {
 	BuildTime time.Time
 	// Elapsed is the time from the arrival of the feed's request to BuildTime.
 	Elapsed time.Duration
-	// HasUnknownAccounts is sent only if it is true.
-	HasUnknownAccounts bool
+	// These are sent only if one is true.
+	HasUnknownAccounts, HasPartialCounts bool
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
 }
 
 // Decode returns the changes. The result does not alias the events.
 func (b FeedBatch) Decode(translator *EntryTranslator) (batch viewstate.ChangeBatch, err error) {
-	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, Changes: make([]viewstate.Change, len(b.Events))}
+	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, HasPartialCounts: b.HasPartialCounts, Changes: make([]viewstate.Change, len(b.Events))}
 	for index, event := range b.Events {
 		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
 			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
@@ -64,8 +64,8 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 		}
 	})
 	encoder.PutInt(int64(b.Elapsed))
-	if b.HasUnknownAccounts {
-		encoder.PutFlags(true)
+	if b.HasUnknownAccounts || b.HasPartialCounts {
+		encoder.PutFlags(b.HasUnknownAccounts, b.HasPartialCounts)
 	}
 	frame := encoder.Buffer[len(dst):]
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
@@ -93,7 +93,7 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	})
 	batch.Elapsed = time.Duration(decoder.ReadInt())
 	if !decoder.IsAtEnd() {
-		decoder.ReadFlags(&batch.HasUnknownAccounts)
+		decoder.ReadFlags(&batch.HasUnknownAccounts, &batch.HasPartialCounts)
 	}
 	return batch, decoder.Finish()
 }

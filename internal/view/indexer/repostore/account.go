@@ -31,7 +31,7 @@ type account struct {
 	signature  Signature // Of head.Commit, or empty.
 	alias      aliasKind
 
-	isTakenDown        bool // By the operator of this view.
+	isTakenDown        bool // By the operator of this view, or a default labeler.
 	hasRecordTakedowns bool // It is never cleared.
 	isUnconfirmed      bool // The account has a row in tableWithheld.
 	// These three are set from format 4 on.
@@ -76,6 +76,9 @@ func (a *account) getIndexTarget() []byte {
 }
 
 func (a *account) isSweeping() bool { return !bytes.Equal(a.indexedFrom, a.getIndexTarget()) }
+
+// isLeavingCounts reports whether the account is inactive, and some of its entries are still counted.
+func (a *account) isLeavingCounts() bool { return !a.isActive() && a.isSweeping() }
 
 func (a *account) hasJob() bool { return a.isDraining || a.isSweeping() || a.isAnnouncing() }
 

@@ -6,27 +6,36 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/sync/reposync"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-func TestKnownIssueHiddenAccountLeavesCountsInParts(t *testing.T) {
+func TestCountsAreMarkedWhileAHiddenAccountLeavesThemInParts(t *testing.T) {
 	h := newHarness(t, indexertest.Indexes())
+	var offset int64
+	h.onChange = func(change viewstate.Change) { offset = change.Offset }
 	var writes []Write
 	for index := range 2 * commandBudget {
 		writes = append(writes, h.newPut(alice, fmt.Sprint("test.mumble.note/", index), map[string]any{"tags": []any{fmt.Sprint(index)}}))
 	}
+	expectState := func(expectedCount int64, isPartial bool) {
+		t.Helper()
+		count := h.query(viewstate.Query{Kind: viewstate.QueryCount, Key: "999"}).Count
+		if count != expectedCount || h.machine.HasPartialCounts(offset) != isPartial || h.machine.HasUnknownAccounts(offset) {
+			t.Errorf("count=%d and HasPartialCounts=%t, expected %d and %t without unknown accounts", count, h.machine.HasPartialCounts(offset), expectedCount, isPartial)
+		}
+	}
 	h.submit(h.newUpdate(alice, writes...))
+	expectState(1, false)
 	deactivation := h.newUpdate(alice)
 	deactivation.Head.Status = reposync.StatusDeactivated
 	h.submit(deactivation)
-	var violation error
-	if count := h.query(viewstate.Query{Kind: viewstate.QueryCount, Key: "999"}).Count; count != 0 {
-		violation = fmt.Errorf("count=%d, although its only source is inactive", count)
-	}
-	knownissue.ExpectFailure(t, violation)
+	expectState(1, true)
+	h.restart(indexertest.Indexes())
+	expectState(1, true)
+	h.finishJobs()
+	expectState(0, false)
 }
 
 func TestListedDuplicateIsIndependentOfTheOrderOfArrival(t *testing.T) {

@@ -245,6 +245,8 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 		err = m.addWriter(tx, command.Time).applyCommitBlocks(command.Control.CommitBlocks)
 	case command.Control != nil && command.Control.Correction != nil:
 		err = m.addWriter(tx, command.Time).applyCorrection(command.Control.Correction)
+	case command.Control != nil && command.Control.LabelTakedowns != nil:
+		err = m.applyLabelTakedowns(tx, m.addWriter(tx, command.Time), command.Control.LabelTakedowns)
 	case command.Control != nil:
 		err = m.applyTakedown(tx, m.addWriter(tx, command.Time), command.Control.Takedown)
 	case command.Advance != nil:

@@ -3,6 +3,7 @@ package repostore
 import (
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -34,7 +35,10 @@ func (w *repoWriter) recordReversal(offset int64) {
 func FindTakedowns(reader store.Getter, subjects []Takedown) (FoundTakedowns, error) {
 	found := FoundTakedowns{ReversalOffsets: make(map[ids.DID]int64)}
 	for _, subject := range subjects {
-		_, isApplied, err := store.Get(reader, newTakedownKey(subject.DID, subject.Path))
+		isApplied, err := isSubjectTakenDown(reader, subject.DID, subject.Path, func() (cid.CID, error) {
+			record, _, err := loadRecord(reader, subject.DID, subject.Path)
+			return record.CID, err
+		})
 		if isApplied {
 			found.Subjects = append(found.Subjects, subject)
 		} else if err == nil && subject.Path == "" {

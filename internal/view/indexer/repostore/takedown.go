@@ -8,12 +8,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // A takedown hides an account or a path, and leaves the repository synchronized. It is a key of the
-// checkpoint, which the successors of a partition receive, and a flag in the account or record.
+// checkpoint, which the successors of a partition receive, and a flag in the account or record. That flag is
+// also set by the takedown of a default labeler, which has another key.
 
 // TakedownKeyPrefix and Takedown.Cursor are the checkpoint key of a takedown.
 const TakedownKeyPrefix = "viewTakedown/"
@@ -52,12 +55,13 @@ func ListTakedowns(reader pebble.Reader, start string, limit int) ([]Takedown, e
 	return takedowns, err
 }
 
-// isPathTakenDown reads the store only for an account that has had a record taken down.
-func (w *repoWriter) isPathTakenDown(path string) (isTakenDown bool, err error) {
-	if w.account.hasRecordTakedowns {
-		_, isTakenDown, err = store.Get(w.tx, newTakedownKey(w.account.did, path))
+// isRecordTakenDown reads the store only for an account that has had a record taken down.
+func (w *repoWriter) isRecordTakenDown(record *viewstate.Record) (bool, error) {
+	if !w.account.hasRecordTakedowns {
+		return false, nil
 	}
-	return isTakenDown, err
+	version := record.CID
+	return isSubjectTakenDown(w.tx, w.account.did, record.Path, func() (cid.CID, error) { return version, nil })
 }
 
 // A takedown can precede its account, as in a partition that starts empty. The account then has a key under earlyTakedownPrefix.
@@ -75,13 +79,12 @@ func (w *repoWriter) adoptEarlyTakedowns() error {
 	}
 	w.tx.Delete(newEarlyTakedownKey(account.did))
 	account.hasRecordTakedowns = true
-	_, account.isTakenDown, err = store.Get(w.tx, newTakedownKey(account.did, ""))
+	account.isTakenDown, err = isSubjectTakenDown(w.tx, account.did, "", nil)
 	return err
 }
 
 func (m *Machine) applyTakedown(tx Transaction, w *repoWriter, takedown *Takedown) error {
-	found, err := w.openAccount(takedown.DID)
-	if err != nil {
+	if _, found, err := loadAccount(w.tx, takedown.DID); err != nil {
 		return err
 	} else if !found && tx.FormatVersion() < 7 {
 		return fmt.Errorf("%w: %w: did=%s", ErrRejected, ErrUnknownAccount, takedown.DID)
@@ -91,32 +94,45 @@ func (m *Machine) applyTakedown(tx Transaction, w *repoWriter, takedown *Takedow
 	} else {
 		w.tx.Delete(key)
 	}
-	if found {
-		return w.applyTakedown(takedown, tx.NextSeq())
-	} else if !takedown.IsApplied {
-		return nil
+	return m.refreshSubject(tx, w, *takedown)
+}
+
+// refreshSubject makes the flag of an account or a record agree with its keys, after one of them was changed as changed says.
+func (m *Machine) refreshSubject(tx Transaction, w *repoWriter, changed Takedown) error {
+	switch found, err := w.openAccount(changed.DID); {
+	case err != nil || !found && !changed.IsApplied:
+		return err
+	case found:
+		return w.refreshSubject(changed.Path, tx.NextSeq()+int64(len(w.events.events)))
 	}
-	w.tx.Set(newEarlyTakedownKey(takedown.DID), nil)
+	w.tx.Set(newEarlyTakedownKey(changed.DID), nil)
 	m.metadata.HasEarlyTakedowns = true
 	return m.saveMetadata(tx)
 }
 
-// applyTakedown changes the open account, and emits the change at offset.
-func (w *repoWriter) applyTakedown(takedown *Takedown, offset int64) error {
+// refreshSubject changes the open account or its record at path, and emits the change at offset.
+func (w *repoWriter) refreshSubject(path string, offset int64) error {
 	defer w.closeAccount(true)
 	if err := w.expandOwnBundle(); err != nil {
 		return err
 	}
-	if takedown.Path == "" {
-		if w.account.isTakenDown && !takedown.IsApplied && w.hasFormat6 {
+	if path == "" {
+		isTakenDown, err := isSubjectTakenDown(w.tx, w.account.did, "", nil)
+		if err != nil {
+			return err
+		}
+		if w.account.isTakenDown && !isTakenDown && w.hasFormat6 {
 			w.recordReversal(offset)
 		}
-		w.account.isTakenDown = takedown.IsApplied
+		w.account.isTakenDown = isTakenDown
 		return w.runJob()
 	}
 	w.account.hasRecordTakedowns = true
-	record, found, err := loadRecord(w.tx, takedown.DID, takedown.Path)
-	if !found || err != nil || record.IsTakenDown == takedown.IsApplied {
+	record, found, err := loadRecord(w.tx, w.account.did, path)
+	if !found || err != nil {
+		return err
+	}
+	if isTakenDown, err := w.isRecordTakenDown(&record); err != nil || isTakenDown == record.IsTakenDown {
 		return err
 	}
 	return w.applyWrite(new(w.schema.NewCopy(record)), false)

@@ -13,55 +13,80 @@ import (
 // unreadOffset stands for the offset of a reloaded state, because Reload precedes the opening of the feed.
 const unreadOffset = math.MaxInt64 - 1
 
-// unknownAccounts tracks whether the partition has a withheld or unconfirmed account. Such an account may
-// have no entries, so no list reveals its omission. Each member derives this from its own store.
+// unknownAccounts tracks the accounts whose entries in lists and counts are those of no revision. No list reveals that.
+// Each member derives this from its own store.
 type unknownAccounts struct {
-	withheldCount  atomic.Int64
+	// withheld also covers the time while hasUnconfirmed.
+	withheld       accountPresence
 	hasUnconfirmed bool
-	// completeOffset is an offset from which no state has had such an account, or math.MaxInt64, or unreadOffset.
-	completeOffset atomic.Int64
+	// leaving has the accounts for which isLeavingCounts holds.
+	leaving accountPresence
+}
+
+// accountPresence tracks whether the partition has any account of one kind.
+type accountPresence struct {
+	count atomic.Int64
+	// absentOffset is an offset from which no state has had such an account, or math.MaxInt64, or unreadOffset.
+	absentOffset atomic.Int64
 }
 
 // HasUnknownAccounts reports whether the state at offset, or a later one, may have an account that is withheld
 // or unconfirmed. It is safe for concurrent use.
 func (m *Machine) HasUnknownAccounts(offset int64) bool {
-	if m.unknown.completeOffset.Load() == unreadOffset {
-		m.unknown.completeOffset.CompareAndSwap(unreadOffset, m.options.GetLoggedOffset())
+	return m.unknown.withheld.isPresent(offset, m.options.GetLoggedOffset)
+}
+
+// HasPartialCounts is HasUnknownAccounts for an inactive account whose entries are being removed in parts.
+func (m *Machine) HasPartialCounts(offset int64) bool {
+	return m.unknown.leaving.isPresent(offset, m.options.GetLoggedOffset)
+}
+
+func (p *accountPresence) isPresent(offset int64, getLoggedOffset func() int64) bool {
+	if p.absentOffset.Load() == unreadOffset {
+		p.absentOffset.CompareAndSwap(unreadOffset, getLoggedOffset())
 	}
-	return offset < m.unknown.completeOffset.Load()
+	return offset < p.absentOffset.Load()
+}
+
+// countChange is called by concurrent writers.
+func (p *accountPresence) countChange(wasPresent, isPresent bool) {
+	if isPresent && !wasPresent {
+		p.count.Add(1)
+	} else if wasPresent && !isPresent {
+		p.count.Add(-1)
+	}
+}
+
+func (p *accountPresence) finishCommand(offset int64, hasUncounted bool) {
+	if hasUncounted || p.count.Load() > 0 {
+		p.absentOffset.Store(math.MaxInt64)
+	} else if p.absentOffset.Load() >= unreadOffset {
+		p.absentOffset.Store(offset)
+	}
 }
 
 // reload scans every account.
 func (u *unknownAccounts) reload(reader pebble.Reader) error {
-	u.completeOffset.Store(math.MaxInt64)
+	for _, presence := range [...]*accountPresence{&u.withheld, &u.leaving} {
+		presence.absentOffset.Store(math.MaxInt64)
+		presence.count.Store(0)
+	}
 	unconfirmed, err := LoadUnconfirmed(reader)
 	if err != nil {
 		return err
 	}
-	var withheldCount int64
 	var stored account
 	if err := store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(_, value []byte) error {
 		err := stored.decode(value)
-		if err == nil && stored.isUnknown() {
-			withheldCount++
-		}
+		u.withheld.countChange(false, err == nil && stored.isUnknown())
+		u.leaving.countChange(false, err == nil && stored.isLeavingCounts())
 		return err
 	}); err != nil {
 		return err
 	}
-	u.withheldCount.Store(withheldCount)
 	u.hasUnconfirmed = !unconfirmed.IsEmpty()
 	u.finishCommand(unreadOffset)
 	return nil
-}
-
-// countChange is called by concurrent writers.
-func (u *unknownAccounts) countChange(wasUnknown, isUnknown bool) {
-	if isUnknown && !wasUnknown {
-		u.withheldCount.Add(1)
-	} else if wasUnknown && !isUnknown {
-		u.withheldCount.Add(-1)
-	}
 }
 
 func (u *unknownAccounts) applyCheckpoint(checkpoint reposync.Checkpoint) {
@@ -74,9 +99,6 @@ func (u *unknownAccounts) applyCheckpoint(checkpoint reposync.Checkpoint) {
 
 // finishCommand takes the offset after a command, before any reader has the events of that command.
 func (u *unknownAccounts) finishCommand(offset int64) {
-	if u.hasUnconfirmed || u.withheldCount.Load() > 0 {
-		u.completeOffset.Store(math.MaxInt64)
-	} else if u.completeOffset.Load() >= unreadOffset {
-		u.completeOffset.Store(offset)
-	}
+	u.withheld.finishCommand(offset, u.hasUnconfirmed)
+	u.leaving.finishCommand(offset, false)
 }

@@ -46,6 +46,7 @@ type repoWriter struct {
 	account          *account
 	hadJob           bool
 	wasHidden        bool
+	wasLeaving       bool
 	hasErasedRecords bool
 	previous         viewstate.Account // Zero if the account is new.
 	change           viewstate.Change
@@ -72,6 +73,7 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 		w.previous = account.toPublic()
 	}
 	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
+	w.wasLeaving = found && account.isLeavingCounts()
 	w.hasErasedRecords = w.hadJob && account.head.Status == reposync.StatusDeleted
 	w.holders.open(w.tx, account)
 	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
@@ -82,7 +84,8 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	account := w.account
 	w.holders.flush()
-	w.unknown.countChange(w.previous.IsUnknown(), account.isUnknown())
+	w.unknown.withheld.countChange(w.previous.IsUnknown(), account.isUnknown())
+	w.unknown.leaving.countChange(w.wasLeaving, account.isLeavingCounts())
 	w.buffer = account.encode(w.buffer[:0])
 	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
 	if account.isUnconfirmed {
@@ -232,7 +235,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 			record.SortTime = replaced.sortTime
 		}
 		var err error
-		if record.IsTakenDown, err = w.isPathTakenDown(write.path); err != nil {
+		if record.IsTakenDown, err = w.isRecordTakenDown(&record); err != nil {
 			return err
 		} else if record.IsTakenDown {
 			entries = nil

@@ -34,8 +34,8 @@ type feed struct {
 	// visiblePosition is the end of the last batch that readers may have seen a part of. It is guarded
 	// by generation.writeMu.
 	visiblePosition viewstate.FeedPosition
-	// hasUnknownAccounts is guarded by generation.writeMu.
-	hasUnknownAccounts bool
+	// These are guarded by generation.writeMu.
+	hasUnknownAccounts, hasPartialCounts countedFlag
 }
 
 // feedState is an immutable description of a feed after one batch or error.

@@ -40,8 +40,8 @@ type generation struct {
 	positionToken atomic.Pointer[string]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
-	// unknownFeedCount is the number of feeds with hasUnknownAccounts.
-	unknownFeedCount atomic.Int32
+	// These are the numbers of feeds with hasUnknownAccounts, and with hasPartialCounts.
+	unknownFeedCount, partialFeedCount atomic.Int32
 
 	// ended is canceled when the generation stops, with the error for those that wait on it.
 	ended context.Context
@@ -137,7 +137,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		}
 	}
 	g.applyMutations()
-	feed.setUnknownAccounts(batch.HasUnknownAccounts)
+	feed.finishUnknownAccounts(batch)
 	g.schedulePreloads(batch.Changes)
 	feed.advance(batch, receivedAt)
 	g.writeMu.Unlock()

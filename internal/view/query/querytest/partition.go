@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
@@ -46,6 +47,9 @@ type entryID struct {
 
 // Partition implements viewstate.Partition.
 type Partition struct {
+	// HasPartialCounts is reported in each batch of the feed.
+	HasPartialCounts atomic.Bool
+
 	slots   ids.SlotRange
 	indexes []viewstate.Index
 
@@ -230,7 +234,7 @@ func (p *Partition) readBatch(after viewstate.FeedPosition) (viewstate.ChangeBat
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	batch := viewstate.ChangeBatch{Position: p.getPosition(), IdentityAge: time.Millisecond}
-	batch.HasUnknownAccounts = len(p.unconfirmed) > 0 || len(p.withheld) > 0
+	batch.HasUnknownAccounts, batch.HasPartialCounts = len(p.unconfirmed) > 0 || len(p.withheld) > 0, p.HasPartialCounts.Load()
 	switch {
 	case p.failure != nil:
 		return batch, nil, p.failure

@@ -1,0 +1,57 @@
+package indexer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// UpdateLabelTakedowns implements viewstate.LabelTakedownStore on the leader. It proposes only the updates that change its state.
+// A restored, rebuilt or split partition has a new session, and so a new generation.
+func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (generation string, err error) {
+	session, err := x.requireActiveSession()
+	if err != nil {
+		return "", err
+	}
+	if len(updates) > viewstate.MaxLabelTakedowns {
+		return "", xrpc.InvalidRequest("the request has %d takedowns, expected at most %d", len(updates), viewstate.MaxLabelTakedowns)
+	}
+	var changes []viewstate.LabelTakedown
+	for _, update := range updates {
+		if !x.config.Slots.Contains(update.DID.Slot()) {
+			return "", x.newUnavailableError("does not own the subject of a takedown")
+		}
+		stored, err := repostore.LoadLabelTakedowns(x.group.Reader(), update.DID, update.Path)
+		if err != nil {
+			return "", err
+		}
+		if _, isChanged := viewstate.MergeLabelTakedown(stored, update); isChanged {
+			changes = append(changes, update)
+		}
+	}
+	if len(changes) > 0 && !x.hasFormat7() {
+		return "", x.newUnavailableError("has a member of an earlier release, which knows no takedowns of labelers")
+	} else if len(changes) > 0 {
+		// The feed's watermark must not pass the command while it may still be applied.
+		err = session.executeControl(context.WithoutCancel(ctx), repostore.Control{LabelTakedowns: changes})
+	}
+	// Another query node may still have the withdrawn labeler as a default one.
+	if slices.ContainsFunc(changes, func(change viewstate.LabelTakedown) bool { return change.State == viewstate.LabelWithdrawn }) {
+		session.withdrawalCount.Add(1)
+	}
+	return fmt.Sprint(session.id, "/", session.withdrawalCount.Load()), err
+}
+
+// ListLabelTakedowns implements viewstate.LabelTakedownStore.
+func (x *Indexer) ListLabelTakedowns(ctx context.Context, cursor string) (viewstate.LabelTakedownPage, error) {
+	snapshot, err := x.openFillSnapshot(ctx, viewstate.FeedPosition{})
+	if err != nil {
+		return viewstate.LabelTakedownPage{}, err
+	}
+	defer snapshot.Close()
+	return repostore.ListLabelTakedowns(snapshot, cursor)
+}
