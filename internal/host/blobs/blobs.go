@@ -4,6 +4,10 @@
 package blobs
 
 import (
+	"time"
+
+	"golang.org/x/time/rate"
+
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -25,11 +29,18 @@ const (
 	maxTransferMemoryBytes = MaxConcurrentUploads * maxUploadBufferBytes
 )
 
-type service struct{ *backend.Backend }
+type service struct {
+	*backend.Backend
+	outageLogging *rate.Sometimes
+}
+
+func newService(b *backend.Backend) service {
+	return service{b, &rate.Sometimes{Interval: time.Minute}}
+}
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
-	s, transfers := service{b}, scheduler.NewStallPool(maxTransferMemoryBytes)
+	s, transfers := newService(b), scheduler.NewStallPool(maxTransferMemoryBytes)
 	limitUploads := b.LimitConcurrencyPerAccount("blob uploads", MaxConcurrentUploads)
 	limitDownloads := backend.LimitConcurrency("blob downloads", MaxConcurrentDownloads)
 	b.Router.Procedure("com.atproto.repo.uploadBlob", b.Store.ServeUpdate(limitUploads(s.authenticateUpload(uploader{s, transfers}.uploadBlob))))

@@ -21,7 +21,7 @@ const GracePeriod = 6 * time.Hour
 // CollectGarbage deletes the blobs of deleted accounts, and those uploaded before now minus GracePeriod that no record refers to.
 // It also deletes the objects that no restore needs any longer. It must run on the leader.
 func CollectGarbage(ctx context.Context, b *backend.Backend, now time.Time) error {
-	s := service{b}
+	s := newService(b)
 	err := s.visitBatches(ctx, func(did ids.DID, blob cid.CID, stored metadata) (bool, error) {
 		return s.isGarbage(b.Store.GetRepo(did), blob, stored, now)
 	}, func(did ids.DID, batch []cid.CID) error { return s.deleteGarbage(did, batch, now) })

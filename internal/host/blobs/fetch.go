@@ -32,7 +32,7 @@ func mayBeDamaged(err error) bool {
 // FetchMissingBlobs copies from source the blobs that the account's records refer to and that this host lacks. It leaves
 // out one that source hides, has lost or has damaged, or that this host would refuse, and listMissingBlobs goes on naming that.
 func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, source xrpc.Client) error {
-	s, reader, storage := service{b}, b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
+	s, reader, storage := newService(b), b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
 	var missing []cid.CID
 	err := scanReferences(ctx, reader, storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
 		uploaded, err := isUploaded(reader, did, blob)

@@ -27,7 +27,7 @@ const (
 // NewMigrator returns the leader's periodic task that moves the content of blobs from the database to the archive. Its progress
 // is the metadata itself, so the next leader continues where it has stopped.
 func NewMigrator(b *backend.Backend) func(context.Context) error {
-	s := service{b}
+	s := newService(b)
 	var completedAt time.Time
 	return func(ctx context.Context) error {
 		if !s.canWriteObjects() || time.Since(completedAt) < migrationInterval {

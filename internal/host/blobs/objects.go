@@ -70,7 +70,7 @@ func (s service) convertArchiveError(err error) error {
 	if !errors.Is(err, archive.ErrUnavailable) {
 		return err
 	}
-	s.Logger.Debug("the archive failed a transfer of a blob", "error", err)
+	s.outageLogging.Do(func() { s.Logger.Warn("the archive failed a transfer of a blob", "error", err) })
 	return xrpc.Unavailable("the host's blob store is unavailable; the request had no effect")
 }
 
@@ -106,7 +106,7 @@ func (s service) markUnreferenced(command *state.Command, id objectID) {
 // MarkOrphans marks the objects that have no row: those of interrupted uploads, and those from after the point of a restore.
 // It leaves out objects written within GracePeriod of now, whose uploads may be in progress.
 func MarkOrphans(ctx context.Context, b *backend.Backend, now time.Time) error {
-	s := service{b}
+	s := newService(b)
 	if !s.canWriteObjects() {
 		return nil
 	}

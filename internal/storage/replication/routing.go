@@ -19,6 +19,9 @@ const (
 	formerLeaderTimeout = 2 * time.Second
 	minForwardDelay     = time.Millisecond
 	maxForwardDelay     = 50 * time.Millisecond
+	// maxStandaloneReplayBytes is above the body of any request that can be overtaken. A standalone member has no other
+	// reason to repeat one, and so does not copy a larger body to its disk.
+	maxStandaloneReplayBytes = 8 << 20
 )
 
 // ForwardToLeader returns a handler that runs handler on the leader, whichever member received the request. It waits
@@ -31,6 +34,9 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
+		}
+		if g.forwarder == nil && r.ContentLength > maxStandaloneReplayBytes {
+			return g.runOnLeader(handler, window, w, r, "")
 		}
 		body := forward.RecordBody(r.Body, g.node.FS, g.node.DataDir)
 		defer body.Close()
