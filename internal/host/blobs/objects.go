@@ -138,7 +138,7 @@ func (s service) deleteExpiredObjects(ctx context.Context, now time.Time) error 
 	for bounds := store.PrefixBounds(prefix); s.getArchive() != nil; {
 		var expired []objectID
 		err := store.Scan(s.Store.Group.Reader(), bounds, func(key, row []byte) error {
-			if markedAt, _ := binary.Varint(row); !bytes.Equal(row, referencedRow) && now.Sub(time.Unix(markedAt, 0))-retentionMargin > 24*time.Hour {
+			if markedAt, _ := binary.Varint(row); !bytes.Equal(row, referencedRow) && now.Sub(time.Unix(markedAt, 0))-retentionMargin > s.Store.Group.ArchiveRetention() {
 				expired = append(expired, objectID(key[len(prefix):]))
 			}
 			if len(expired) == maxBatchCount {
