@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/urfave/cli/v3"
@@ -57,11 +58,20 @@ func openDaemonArchive(ctx context.Context, command *cli.Command) (*archive.Loca
 	return openArchive(ctx, command)
 }
 
-func readArchiveKey(command *cli.Command) (key *archive.Key, err error) {
-	secret, err := daemon.ReadSecretFile(command.String("archive-key-file"))
-	if err == nil {
-		key, err = archive.NewKey(secret)
+func readKeyFile(path string) (*archive.Key, error) {
+	secret, err := daemon.ReadSecretFile(path)
+	if err != nil {
+		return nil, err
 	}
+	key, err := archive.NewKey(secret)
+	if err == nil {
+		key.Path, err = filepath.Abs(path)
+	}
+	return key, err
+}
+
+func readArchiveKey(command *cli.Command) (*archive.Key, error) {
+	key, err := readKeyFile(command.String("archive-key-file"))
 	if err != nil {
 		return nil, fmt.Errorf("--archive-key-file: %w", err)
 	}

@@ -1,12 +1,15 @@
 package command
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
 
 // newReplicationFlags returns the flags of every replicated role. Read them with getReplicationConfig.
@@ -18,6 +21,16 @@ func newReplicationFlags() []cli.Flag {
 		&cli.DurationFlag{
 			Name: "election-timeout", Value: replication.DefaultElectionTimeout,
 			Usage: "`DURATION` without a leader before an election; at least six round trips between members",
+		},
+		&cli.DurationFlag{
+			Name: "archive-retention", Value: logarchive.DefaultRetention,
+			Usage: "`DURATION` for which the archive of a host or directory keeps earlier states, for mumble restore --at",
+			Validator: func(retention time.Duration) error {
+				if retention < time.Second {
+					return errors.New("the minimum is 1s")
+				}
+				return nil
+			},
 		},
 		&cli.BoolFlag{
 			Name:  "trust-disk",
@@ -34,6 +47,7 @@ func getReplicationConfig(command *cli.Command) (replication.Config, error) {
 		Members:         getURLs(command, "member"),
 		MemberURL:       getURL(command, "member-url"),
 		ElectionTimeout: command.Duration("election-timeout"),
+		Archive:         logarchive.Options{Retention: command.Duration("archive-retention")},
 		TrustDisk:       command.Bool("trust-disk"),
 	}, err
 }

@@ -23,6 +23,9 @@ const stanzaType = "mumble-archive"
 // Key encrypts and authenticates objects in the age format. Each has a random file key, which is wrapped together with
 // the object's label, so one object cannot be passed off as another.
 type Key struct {
+	// Path is the file of the operator's secret, if it is from one.
+	Path string
+
 	id      string // Public. It tells another key from a damaged object.
 	wrapKey []byte
 	nameKey []byte
@@ -44,6 +47,13 @@ func (k *Key) hashName(text string) string {
 	mac := hmac.New(sha256.New, k.nameKey)
 	mac.Write([]byte(text))
 	return hex.EncodeToString(mac.Sum(nil)[:20])
+}
+
+// DeriveSecret returns a secret for NewKey that depends on purpose, and reveals nothing about this key.
+func (k *Key) DeriveSecret(purpose string) string {
+	mac := hmac.New(sha256.New, k.nameKey)
+	mac.Write([]byte("\x00" + purpose)) // No object's name starts so.
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // NewEncrypter returns a writer that encrypts to output. The result is complete only after Close.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,7 +40,8 @@ type archivedService struct {
 	// configure may be changed while the members are stopped.
 	configure func(*replication.Config)
 	// restoreCount is the number of calls of a Lead function that found StateRestored.
-	restoreCount atomic.Int64
+	restoreCount   atomic.Int64
+	standaloneURLs sync.Map // Of the processes that are outside the group.
 }
 
 type archivedMember struct {
@@ -53,7 +55,7 @@ type archivedMember struct {
 func newArchivedService(t *testing.T, memberCount int) *archivedService {
 	service := &archivedService{t: t, store: objectstoretest.NewMemory(), configure: func(*replication.Config) {}}
 	service.listCluster = replicationtest.New(t, "test", 0, func(node *daemon.Node, config replication.Config) (*listService, error) {
-		if config.ArchivesLog, config.Archive.PollInterval = true, testPollInterval; memberCount == 0 {
+		if config.ArchivesLog, config.Archive.PollInterval = true, testPollInterval; memberCount == 0 || service.isStandalone(config.MemberURL) {
 			config.Members, config.MemberURL = nil, ""
 		}
 		config.GetBackupOrigin = func() (string, error) { return "the test service", nil }
@@ -73,6 +75,11 @@ func newArchivedService(t *testing.T, memberCount int) *archivedService {
 		service.addMember()
 	}
 	return service
+}
+
+func (s *archivedService) isStandalone(url string) bool {
+	_, exists := s.standaloneURLs.Load(url)
+	return exists
 }
 
 func startArchivedService(t *testing.T, memberCount int) *archivedService {

@@ -23,6 +23,8 @@ type runFile struct {
 	// IsBackup and Origin are set from Restore until the first start.
 	IsBackup bool   `json:"backup,omitempty"`
 	Origin   string `json:"origin,omitempty"`
+	// IsDownload means that the disk has nothing but a part of the archive.
+	IsDownload bool `json:"download,omitempty"`
 }
 
 // runState is what this process has established about its disk. Only the driver changes it.
@@ -192,7 +194,7 @@ func (g *Group) beginRun(state *startup.Archive) error {
 			return id != state.Manifest.Lease.Holder && id != state.Manifest.Runs[g.config.MemberURL].ID
 		})
 	}
-	file.IDs, file.IsStopped, run.isBegun = append(slices.Clip(file.IDs), run.id), false, true
+	file.IDs, file.IsStopped, file.IsDownload, run.isBegun = append(slices.Clip(file.IDs), run.id), false, false, true
 	if err := g.saveRunFile(file); err != nil {
 		return conflictError{err}
 	}

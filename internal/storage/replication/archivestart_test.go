@@ -10,7 +10,6 @@ import (
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/storage/replication"
@@ -398,15 +397,8 @@ func TestGroupWithOnlyOldDisksCatchesUp(t *testing.T) {
 		oldDisk := member.copyDisk()
 		rollBacks = append(rollBacks, func() { member.mountDisk(oldDisk) })
 	}
-	snapshotCount := len(service.readManifest().Snapshots)
 	service.commitArchived("a=2")
-	daemontest.WaitUntil(t, "a snapshot is beyond the old disks", func() error {
-		service.commitArchived("b=.")
-		if snapshots := service.readManifest().Snapshots; snapshots[len(snapshots)-1].Number < uint64(snapshotCount+2) {
-			return fmt.Errorf("the snapshots are %v", snapshots)
-		}
-		return nil
-	})
+	service.waitForSnapshot()
 	service.commitArchived("a=3")
 	published.record(t, service.getLeader().listInstance)
 	for index, member := range service.members {

@@ -221,8 +221,9 @@ func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, err
 }
 
 func (s archiveSource) ReadEntries(ctx context.Context, afterID entryID, maxBytes uint64) ([]*raftpb.Entry, error) {
-	// Without a valid record, no restore could use more segments.
-	if failure := s.archiver.recordFailure.Load(); failure != nil && !errors.Is(failure.err, archive.ErrUnavailable) {
+	// Without a valid record, no restore could use more segments. One that has superseded this member still can.
+	failure := s.archiver.recordFailure.Load()
+	if failure != nil && !errors.Is(failure.err, archive.ErrUnavailable) && !errors.Is(failure.err, logarchive.ErrSuperseded) {
 		return nil, fmt.Errorf("the service's record is unusable: %v", failure.err)
 	}
 	if afterID.Index > s.Describe().AppliedIndex { // Either this leader is deposed, or its group has old disks.

@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication/backupfile"
 	"mumble.social/mumble/internal/storage/replication/statefile"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -19,7 +20,14 @@ type stateFileHeader struct {
 	Role      string                `json:"role"`
 	State     storedState           `json:"state"`
 	EventAges []eventlog.SegmentAge `json:"eventAges,omitempty"`
-	Origin    string                `json:"origin,omitempty"` // From Config.GetBackupOrigin.
+	BackupHeader
+}
+
+// BackupHeader is what a node tells the command that stores its backup.
+type BackupHeader struct {
+	Origin string `json:"origin,omitempty"` // From Config.GetBackupOrigin. Earlier releases wrote none.
+	// Key derives from the key of the node's archive, if it has one.
+	Key *backupfile.Key `json:"key,omitempty"`
 }
 
 // getStateFileFormat makes the releases that do not read a position's MigrationCount refuse a migrated state.
@@ -54,7 +62,7 @@ type BackupOptions struct {
 	IncludeKey func(key, value []byte) bool
 	// skipsDamage omits the events up to the last damaged one, instead of failing.
 	skipsDamage bool
-	origin      string
+	header      BackupHeader
 }
 
 // Backup writes a consistent copy of this member's store and retained events to output, in bounded memory, while the
@@ -72,7 +80,7 @@ func (g *Group) writeStateFile(ctx context.Context, output io.Writer, snapshot p
 	if err != nil {
 		return position{}, err
 	}
-	header := stateFileHeader{Format: getStateFileFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges(), Origin: options.origin}
+	header := stateFileHeader{Format: getStateFileFormat(state), Role: g.node.Role, State: state, EventAges: g.events.ListSegmentAges(), BackupHeader: options.header}
 	writer, err := statefile.NewWriter(output, header)
 	if err != nil {
 		return position{}, err
@@ -103,9 +111,12 @@ func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	var options BackupOptions
 	if g.config.GetBackupOrigin != nil {
 		var err error
-		if options.origin, err = g.config.GetBackupOrigin(); err != nil {
+		if options.header.Origin, err = g.config.GetBackupOrigin(); err != nil {
 			return xrpc.Unavailable("this node has no complete state to back up: %v", err)
 		}
+	}
+	if g.node.Archive != nil {
+		options.header.Key = new(backupfile.DeriveKey(g.node.Archive.Key()))
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	if err := g.Backup(r.Context(), w, options); err != nil {
@@ -115,13 +126,13 @@ func (g *Group) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// ReadBackupOrigin returns the result of Config.GetBackupOrigin from a backup's header. Earlier releases wrote none.
-func ReadBackupOrigin(input io.Reader) (string, error) {
+// ReadBackupHeader reads the start of the output of Group.Backup.
+func ReadBackupHeader(input io.Reader) (BackupHeader, error) {
 	reader, err := newStateFileReader(input)
 	if err != nil {
-		return "", err
+		return BackupHeader{}, err
 	}
-	return reader.header.Origin, nil
+	return reader.header.BackupHeader, nil
 }
 
 // VerifyBackup reads a whole backup and returns an error if it is truncated or damaged.

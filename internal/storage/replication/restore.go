@@ -143,6 +143,11 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 		target.committed.id = g.log.GetLastID()
 	}
 	defer func() { err = errors.Join(err, g.reloadDisk(target.isInstalled)) }()
+	if input.Disk.LastID.Index == 0 {
+		if err := g.saveRunFile(runFile{IsDownload: true}); err != nil {
+			return err
+		}
+	}
 	restore := g.archiver.log.NewRestore(state.Manifest, time.Time{}, target)
 	if input.Disk.Contains(state.End.ID) {
 		restore.SkipTo(state.End)
@@ -323,15 +328,16 @@ func createReplica(ctx context.Context, fs vfs.FS, dataDir, role string, run run
 	return durable.SyncDirectory(fs, dataDir)
 }
 
-// removeEmptyReplica accepts the files of a member that was started on an empty disk and has received nothing.
+// removeEmptyReplica accepts the files of a member that was started on an empty disk and has nothing of its own.
 func removeEmptyReplica(fs vfs.FS, directory string) error {
 	if _, err := fs.Stat(directory); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	existing, err := openReplica(fs, directory, Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), func(error) {})
 	if err == nil {
+		var run runFile
 		isEmpty := existing.log.GetLastID().Index == 0
-		if err = existing.closeFiles(); err == nil && isEmpty {
+		if err = errors.Join(existing.closeFiles(), readJSONFile(fs, fs.PathJoin(directory, runFileName), &run)); err == nil && (isEmpty || run.IsDownload) {
 			return fs.RemoveAll(directory)
 		}
 	}

@@ -271,10 +271,10 @@ func (r *Restore) updateManifest(ctx context.Context, update func(*Manifest) err
 
 // writeFence takes the next segment, and returns its number.
 func (r *Restore) writeFence(ctx context.Context) (number uint64, err error) {
-	number = max(r.Position.Segment, r.manifest.getLastTimeline().Start.Segment, r.manifest.getLastSnapshot().Segment, r.manifest.SegmentHint)
-	for err = archive.ErrExists; errors.Is(err, archive.ErrExists); {
+	minimum := max(r.Position.Segment, r.manifest.getLastTimeline().Start.Segment, r.manifest.getLastSnapshot().Segment, r.manifest.SegmentHint)
+	for err = archive.ErrExists; errors.Is(err, archive.ErrExists); minimum = number {
 		err = r.log.retryRequest(ctx, func() (err error) {
-			number, err = r.log.findNextSegment(ctx, number)
+			number, err = r.log.findNextSegment(ctx, minimum)
 			return err
 		})
 		if err == nil {
