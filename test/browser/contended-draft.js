@@ -1,4 +1,4 @@
-// The scenario of TestKnownIssueContendedDraftThatIsDelayedAndEditedIsPublishedTwice, which checks the printed postCount.
+// The scenario of TestContendedDraftOnAStandardHostCanBePublishedTwice, which checks the printed postCount.
 import { test } from 'node:test'
 import { findButton, openClient, submitDraft, waitForText } from './client.js'
 import { createAccount, createRecords, listRecords } from './network.js'

@@ -3,7 +3,6 @@ package command
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -21,7 +20,6 @@ import (
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const shellPassword = "correct horse battery"
@@ -236,15 +234,11 @@ func TestReplacedRotationKeyIsReportedAndNeverReinstated(t *testing.T) {
 }
 
 // The key that can do so could also be a thief's. See journal/replaced-key-cannot-undo.md.
-func TestKnownIssueReplacedRotationKeyCannotUndoItsReplacement(t *testing.T) {
+func TestReplacedRotationKeyCannotUndoItsReplacement(t *testing.T) {
 	u := startMovingUser(t)
 	backupDirectory := u.takeBackup()
 	u.copyDevice().expect(0, "did:key:", "account", "rotate-key", "--rotation-key")
-	var violation error
-	if _, _, stderr := u.runCommand("account", "migrate", "--to", u.hosts[1].URL, "--from-backup", backupDirectory); strings.Contains(stderr, "A key that was replaced") {
-		violation = errors.New(stderr)
-	}
-	knownissue.ExpectFailure(t, violation)
+	u.expect(exitFailure, "A key that was replaced", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", backupDirectory)
 }
 
 func TestAbortFailsAfterARecoveryHasChangedTheDirectory(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/testing/knownissue"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-func TestKnownIssueSingleDirectoryWhoseClockIsAheadClosesRecoveryWindows(t *testing.T) {
+func TestSingleDirectoryWhoseClockIsAheadClosesRecoveryWindows(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 1)
 	account := group.CreateAccount("alice.test", hostURL)
@@ -20,5 +20,7 @@ func TestKnownIssueSingleDirectoryWhoseClockIsAheadClosesRecoveryWindows(t *test
 	group.waitUntilReady()
 	operation, err := plc.NewUpdate(original.Head, original.Data, original.RecoveryKey)
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, group.PLC.Submit(t.Context(), account.DID, operation))
+	if err := group.PLC.Submit(t.Context(), account.DID, operation); !xrpc.HasErrorName(err, "InvalidRequest") {
+		t.Errorf("got %v, expected the recovery to be refused", err)
+	}
 }

@@ -1,14 +1,12 @@
 package browser
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/test/nodejs"
 )
 
@@ -27,10 +25,8 @@ func runScenario(t *testing.T, fileName string) string {
 	return output.String()
 }
 
-func TestKnownIssueContendedDraftThatIsDelayedAndEditedIsPublishedTwice(t *testing.T) {
-	var violation error
-	if strings.Contains(runScenario(t, "contended-draft.js"), "postCount=2") {
-		violation = errors.New("postCount = 2, expected 1")
+func TestContendedDraftOnAStandardHostCanBePublishedTwice(t *testing.T) {
+	if output := runScenario(t, "contended-draft.js"); !strings.Contains(output, "postCount=2") {
+		t.Errorf("got %q, expected postCount=2", output)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

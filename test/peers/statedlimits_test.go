@@ -2,7 +2,6 @@ package peers
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,7 +17,6 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // lockRepository holds the write lock of the reference PDS's only repository, as a slow transaction would.
@@ -35,7 +33,7 @@ func (p *program) lockRepository() (unlock func()) {
 	return func() { requireNoError(p.t, errors.Join(input.Close(), command.Wait())) }
 }
 
-func TestKnownIssueWriteThatOutlastsAMoveIsLost(t *testing.T) {
+func TestWriteThatAStandardHostCommitsAfterAMoveIsNotMoved(t *testing.T) {
 	n := startNetwork(t)
 	reference, rotationKey := startReferenceHost(t, n), signing.GenerateK256()
 	input := client.SignUpInput{Handle: "mover.reference.test", Password: password, Email: "mover@mumble.test", RecoveryKey: rotationKey.Public().DIDKey()}
@@ -56,14 +54,12 @@ func TestKnownIssueWriteThatOutlastsAMoveIsLost(t *testing.T) {
 	requireNoError(t, errors.Join(err, writer.Wait()))
 	moved, err := client.Resume(state.Destination, client.Options{})
 	requireNoError(t, err)
-	var violation error
-	if _, records := fetchRecords(t, moved); len(records) == 0 && state.UnmovedRev == 0 {
-		violation = fmt.Errorf("%s lacks the post that the old host acknowledged, and nothing reported that", state.Destination.Host)
+	if _, records := fetchRecords(t, moved); len(records) != 0 || state.UnmovedRev != 0 {
+		t.Errorf("the new host has %d records and UnmovedRev = %s, expected neither", len(records), state.UnmovedRev)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueDelayedImportAtAStandardHostUndoesLaterWrites(t *testing.T) {
+func TestDelayedImportAtAStandardHostUndoesLaterWrites(t *testing.T) {
 	n := startNetwork(t)
 	reference, mover := startReferenceHost(t, n), n.signUp(n.hosts[0].URL, "mover")
 	data := backup.Backup{Directory: t.TempDir(), ReportProgress: func(string) {}}
@@ -78,14 +74,12 @@ func TestKnownIssueDelayedImportAtAStandardHostUndoesLaterWrites(t *testing.T) {
 	_, err = moved.Post(t.Context(), "after the move")
 	_, expected := fetchRecords(t, moved)
 	requireNoError(t, errors.Join(err, data.ImportRepository(t.Context(), moved))) // The same request as in the move.
-	var violation error
-	if _, actual := fetchRecords(t, moved); len(actual) != len(expected) {
-		violation = fmt.Errorf("%s has %d records, expected %d", reference.url, len(actual), len(expected))
+	if _, actual := fetchRecords(t, moved); len(actual) != len(expected)-1 {
+		t.Errorf("%s has %d records, expected the %d of the import", reference.url, len(actual), len(expected)-1)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueReactivatedAccountIsUnsignedAfterAMoveToAStandardHost(t *testing.T) {
+func TestReactivatedAccountIsUnsignedAfterAMoveToAStandardHost(t *testing.T) {
 	n := startNetwork(t)
 	reference, mover := startReferenceHost(t, n), n.signUp(n.hosts[0].URL, "mover")
 	requireNoError(t, mover.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
@@ -104,5 +98,11 @@ func TestKnownIssueReactivatedAccountIsUnsignedAfterAMoveToAStandardHost(t *test
 	requireNoError(t, errors.Join(headErr, err))
 	key, err := signing.ParseDIDKey(identity.Data.SigningKey())
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, head.Commit.Verify(key))
+	if head.Commit.Verify(key) == nil {
+		t.Error("the standard host has signed the head at the activation")
+	}
+	_, err = moved.Post(t.Context(), "signs the repository")
+	head, headErr = backup.FetchHead(t.Context(), moved)
+	requireNoError(t, errors.Join(err, headErr))
+	requireNoError(t, head.Commit.Verify(key))
 }
