@@ -33,6 +33,8 @@ type account struct {
 	rev          string // Of the last acknowledged write.
 	hasProfile   bool
 	privateState
+	// identityChanges are the periods in which a change may have waited for the directory.
+	identityChanges []*period
 }
 
 func (a *account) isMoving() bool { return a.moveCount%2 == 1 }
@@ -60,8 +62,32 @@ func (w *world) createAccounts() bool {
 	return w.probeFreshness()
 }
 
-// signUp repeats its request until the account exists. It returns nil if the run has failed.
+// signUp adds an account that the checker follows. It returns nil if the run has failed.
 func (w *world) signUp(host *service) *account {
+	a := w.createAccount(host)
+	if a != nil {
+		w.accounts = append(w.accounts, a)
+		w.record(history.Event{Account: &history.Account{DID: a.did, Handle: a.session.Handle, Service: host.name}})
+	}
+	return a
+}
+
+// createAndDeleteAccount leaves a deleted account, which must stay so.
+func (w *world) createAndDeleteAccount() {
+	a := w.createAccount(drawElement(w, w.hosts...))
+	if a == nil {
+		return
+	}
+	w.sendAs(a, w.newCommit(a, w.newPost()))
+	w.sleepUnlessStopping(w.drawDuration(5 * time.Second))
+	r := w.send(w.newProcedure(a.host, "com.atproto.admin.deleteAccount", object{"did": a.did}).withToken(adminToken))
+	if w.addResponse(a.getPasswordKey(a.host), "", r); r.status == http.StatusOK {
+		w.deletedAccounts = append(w.deletedAccounts, a)
+	}
+}
+
+// createAccount repeats its request until the account exists. It returns nil if the run has failed.
+func (w *world) createAccount(host *service) *account {
 	name, password := w.newValue("user"), w.newValue("password")
 	a := &account{name: name, host: host, rotationKey: signing.DerivePrivateKey(signing.K256, []byte(name)), passwords: map[*service][]string{host: {password}}}
 	input := client.SignUpInput{Handle: formatHandle(name, host), Password: password, RecoveryKey: a.rotationKey.Public().DIDKey()}
@@ -78,8 +104,6 @@ func (w *world) signUp(host *service) *account {
 	}
 	a.did, interval.Received = a.session.DID, history.Now()
 	w.logf("client", "%s is %s", name, a.did)
-	w.accounts = append(w.accounts, a)
-	w.record(history.Event{Account: &history.Account{DID: a.did, Handle: input.Handle, Service: host.name}})
 	w.addWrite(a.getPasswordKey(host), password, interval, history.Acknowledged)
 	w.addWrite(a.getKey("handle"), input.Handle, interval, history.Acknowledged)
 	w.addWrite(a.getKey("host"), host.url, interval, history.Acknowledged)
@@ -168,5 +192,7 @@ func (w *world) startClients(clients *taskGroup) {
 	}
 	w.repeatUntilStopping(clients, time.Second, func() { w.readDirectory(drawElement(w, w.accounts...)) })
 	w.repeatUntilStopping(clients, 2*time.Second, w.exercisePolicies)
+	w.repeatUntilStopping(clients, 6*time.Second, w.saveBackup)
+	w.repeatUntilStopping(clients, 12*time.Second, w.createAndDeleteAccount)
 	w.startSubscribers()
 }

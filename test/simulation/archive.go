@@ -3,11 +3,14 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"net/http"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+	"mumble.social/mumble/internal/testing/history"
 )
 
 // archiveServer is the object store that all services share.
@@ -48,6 +51,7 @@ func (w *world) connectArchive(m *machine, p *process) *archive.Location {
 		p.blockIfDead()
 		w.runLocked(func() {
 			fault = w.drawArchiveFault(m.archiveCondition)
+			fault.IsRefused = fault.IsRefused || m.isCutOffFromArchive
 			if request.IsWrite() {
 				m.reportDurableWrite()
 				w.count("archive writes")
@@ -72,6 +76,32 @@ func (w *world) drawArchiveFault(condition archiveCondition) objectstoretest.Fau
 		fault.IsRefused, fault.LosesResponse = w.drawChance(20), w.drawChance(50)
 	}
 	return fault
+}
+
+// checkAvailability reports a commit that has failed although only the archive is faulty (A6).
+func (w *world) checkAvailability(a *account, r *response) {
+	// A node can take this long after a fault to reach its peers again.
+	const reconnectTime = history.Time(20 * time.Second / time.Microsecond)
+	isExcused := r.node.service.archivesInSync || hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received)
+	if !isExcused && (r.status == 0 || r.status >= http.StatusInternalServerError) {
+		w.reportViolation("A6", "%s failed a commit of %s, although no node and no link is faulty: %s", r.node.name, a.name, r)
+	}
+}
+
+// checkEncryption looks for what clients have sent in the archive's objects and their names (A1).
+func (w *world) checkEncryption() {
+	if w.archive == nil {
+		return
+	}
+	for info := range w.archive.store.List(context.Background(), "", "") {
+		content, _, _ := w.archive.store.Read(context.Background(), info.Key) // The store is in memory.
+		w.count("archived objects")
+		for _, text := range []string{"did:plc:", "did:key:", "bafkrei", "password", "app.bsky", ".localhost-", "\x89PNG\r\n\x1a\n"} {
+			if strings.Contains(info.Key, text) || bytes.Contains(content, []byte(text)) {
+				w.reportViolation("A1", "the archive's object %s reveals %q", info.Key, text)
+			}
+		}
+	}
 }
 
 // remoteStore adds what a store on another machine does: a request outlives its caller, and a response takes time.

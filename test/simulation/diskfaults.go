@@ -1,36 +1,68 @@
 package simulation
 
 import (
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/testing/history"
 )
+
+// oldDisk is an earlier state of a machine's disk.
+type oldDisk struct {
+	files    *vfs.MemFS
+	copiedAt history.Time
+}
+
+// asksForEmptyDisk matches the errors with which a member may refuse a disk whose history its service has abandoned.
+var asksForEmptyDisk = regexp.MustCompile(`move (it|the data directory) away|empty (it|one|the one|data directory|directory)`)
 
 func (w *world) listDiskFaultKinds() []weighted[faultKind] {
 	isGroup := func(s *service) bool { return len(s.members) > 1 }
+	canLoseDisks := func(s *service) bool {
+		return w.archive != nil && s != w.liar && s.partition == nil && s.role != "host" && s.role != "relay"
+	}
+	canBeRestored := func(s *service) bool { return canLoseDisks(s) && s.archivesLog() }
 	return []weighted[faultKind]{
 		{8, faultKind{"loss of one disk", isGroup, true, w.injectMemberDiskLoss}},
+		{12, faultKind{"loss of most disks", canLoseDisks, true, w.injectDiskLoss}},
+		{8, faultKind{"restore", canBeRestored, true, w.injectRestore}},
+		{6, faultKind{"restore beside a former group", canBeRestored, true, w.injectFormerGroup}},
 	}
 }
+
+func (s *service) archivesLog() bool { return s.role == "host" || s.role == "directory" }
 
 // saveOldDisks copies the disks of some services, all members at the same moment.
 func (w *world) saveOldDisks() {
 	for _, s := range w.services {
 		if len(s.members[0].oldDisks) == 0 || w.drawChance(25) {
 			for _, m := range s.members {
-				m.oldDisks = append(m.oldDisks, m.disk.CrashClone(vfs.CrashCloneCfg{}))
+				m.oldDisks = append(m.oldDisks, oldDisk{m.disk.CrashClone(vfs.CrashCloneCfg{}), history.Now()})
 			}
 		}
 	}
 }
 
-// replaceDisk gives a stopped machine an earlier state of its disk or, if oldDiskIndex is negative, an empty one.
-func replaceDisk(m *machine, oldDiskIndex int) (description string) {
-	m.service.hasRebooted = true
-	if oldDiskIndex < 0 {
-		m.disk = vfs.NewCrashableMem()
-		return "an empty disk"
+// replaceDisk stops m, and gives it an earlier state of its disk or, if oldDiskIndex is negative, an empty one.
+func (w *world) replaceDisk(m *machine, oldDiskIndex int) (copiedAt history.Time) {
+	if w.drawChance(70) {
+		w.cutPower(m)
+	} else {
+		w.killProcess(m) // The witness survives.
 	}
-	m.disk = m.oldDisks[oldDiskIndex].CrashClone(vfs.CrashCloneCfg{})
-	return "an old disk"
+	if m.service.mayHaveOldDisk = true; oldDiskIndex < 0 {
+		m.disk = vfs.NewCrashableMem()
+		w.reportFault("%s gets an empty disk", m.name)
+		return 0
+	}
+	old := m.oldDisks[oldDiskIndex]
+	m.disk = old.files.CrashClone(vfs.CrashCloneCfg{})
+	w.reportFault("%s gets its disk of %s", m.name, w.formatTime(old.copiedAt))
+	return old.copiedAt
 }
 
 func (w *world) drawOldDiskIndex(m *machine) int {
@@ -40,23 +72,96 @@ func (w *world) drawOldDiskIndex(m *machine) int {
 	return w.random.IntN(len(m.oldDisks))
 }
 
-// stopAbruptly cuts the power or, so that the witness survives, only kills the process.
-func (w *world) stopAbruptly(m *machine) {
-	if w.drawChance(70) {
-		w.cutPower(m)
-	} else {
-		w.killProcess(m)
+// emptyRefusedDisks makes an operator follow the advice of a member that exits, until the result is called.
+func (w *world) emptyRefusedDisks(members []*machine) (stop func()) {
+	for _, m := range members {
+		m.onExit = func(err error) {
+			if err == nil || !asksForEmptyDisk.MatchString(err.Error()) {
+				w.reportViolation("liveness", "%s exited: %v", m.name, err)
+			}
+			w.reportFault("the operator empties the disk of %s", m.name)
+			w.count("refused disks")
+			m.disk = vfs.NewCrashableMem()
+			w.restartLater(m)
+		}
+	}
+	return func() {
+		for _, m := range members {
+			m.onExit = nil
+		}
 	}
 }
 
 // injectMemberDiskLoss must lose nothing at all.
 func (w *world) injectMemberDiskLoss(s *service) {
 	defer startPeriod(&w.outages, s)()
-	m := drawElement(w, s.members...)
-	w.waitForDurableWrite([]*machine{m})
-	w.stopAbruptly(m)
-	w.reportFault("%s gets %s", m.name, replaceDisk(m, w.drawOldDiskIndex(m)))
+	members := []*machine{drawElement(w, s.members...)}
+	defer w.emptyRefusedDisks(members)()
+	w.waitForDurableWrite(members)
+	w.replaceDisk(members[0], w.drawOldDiskIndex(members[0]))
 	w.sleep(w.drawFaultDuration())
-	w.startMachines(s.members)
+	w.startMachines(members)
 	w.waitUntilReady(s)
+}
+
+// injectDiskLoss gives a majority, or every member, old or empty disks.
+func (w *world) injectDiskLoss(s *service) {
+	members := slices.Clone(s.members)
+	if len(members) > 1 && w.drawChance(50) {
+		index := w.random.IntN(len(members))
+		members = slices.Delete(members, index, index+1)
+	}
+	w.waitForDurableWrite(members)
+	defer w.startDiskLoss(s)()
+	oldDiskIndex, isMixed := w.drawOldDiskIndex(members[0]), w.drawChance(30)
+	for _, m := range members {
+		if isMixed {
+			oldDiskIndex = w.drawOldDiskIndex(m)
+		}
+		if copiedAt := w.replaceDisk(m, oldDiskIndex); copiedAt != 0 && !w.hasHadTimeToArchive(s, copiedAt, history.Now()) {
+			s.recentRollbackCount++
+		}
+	}
+	w.sleep(w.drawFaultDuration())
+	w.recoverService(s)
+}
+
+// startDiskLoss tells the checks that s has lost the disks that had its last commits.
+func (w *world) startDiskLoss(s *service) (end func()) {
+	endLoss, endOutage := startPeriod(&w.diskLosses, s), startPeriod(&w.outages, s)
+	return func() { endLoss(); endOutage() }
+}
+
+// recoverService starts the members, sometimes cuts their power while they recover, and does what they ask the operator to.
+func (w *world) recoverService(s *service) {
+	defer w.emptyRefusedDisks(s.members)()
+	w.startMachines(s.members)
+	for w.drawChance(25) {
+		w.sleep(w.drawDuration(4 * restartDelay))
+		members := w.drawMembers(s)
+		w.waitForDurableWrite(members)
+		w.reportFault("power loss of %s during the recovery", formatNames(members))
+		for _, m := range members {
+			w.cutPower(m)
+		}
+		w.startMachines(members)
+	}
+	w.waitUntil(s.name+" has recovered", func() (err error) {
+		askingCount := 0
+		for _, m := range s.members {
+			r := w.send(request{node: m, method: http.MethodGet, path: "/readyz", isSilent: true})
+			if memberErr := r.decode(nil); memberErr != nil {
+				err = memberErr
+			}
+			if strings.Contains(string(r.content), "run `mumble restore --archive`") {
+				askingCount++
+			}
+		}
+		if askingCount == len(s.members) {
+			w.stopProcess(s.members[0])
+			w.restoreFromArchive(s.members[0])
+			w.startMachines(s.members)
+		}
+		return err
+	})
 }

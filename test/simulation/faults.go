@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	faultCount = 6
+	faultCount        = 6
+	archiveOutageName = "archive outage"
 	// archiveRetryTime is how long after an outage a node may take to notice that the archive is back.
 	archiveRetryTime = 5 * time.Second
 )
@@ -40,7 +41,9 @@ func (w *world) listFaultKinds() []weighted[faultKind] {
 		{8, faultKind{"isolation", nil, false, w.injectIsolation}},
 		{8, faultKind{"partition", nil, false, w.injectPartition}},
 		{3, faultKind{"slow disk", nil, false, w.injectSlowDisk}},
-		{10, faultKind{"archive outage", hasArchive, false, w.injectArchiveOutage}},
+		{10, faultKind{archiveOutageName, hasArchive, false, w.injectArchiveOutage}},
+		{3, faultKind{"crash without the archive", func(s *service) bool { return hasArchive(s) && s.role != "relay" && s.partition == nil }, true, w.injectCrashWithoutArchive}},
+		{2, faultKind{"power loss everywhere", isHonest, true, w.injectGlobalPowerLoss}},
 		{40, faultKind{"lies", func(s *service) bool { return s == w.liar }, true, w.injectLies}},
 	}, w.listDiskFaultKinds()...)
 }
@@ -50,6 +53,9 @@ func (w *world) injectFaults(faults *taskGroup) {
 	kinds := w.listFaultKinds()
 	for index := range kinds {
 		kinds[index].weight *= drawElement(w, 1, 1, 8)
+	}
+	if w.archive != nil && w.drawChance(4) { // Only then is every failed commit, and every repair, a violation.
+		kinds = slices.DeleteFunc(kinds, func(kind weighted[faultKind]) bool { return kind.value.name != archiveOutageName })
 	}
 	targets := slices.Concat(w.services, w.hosts, w.hosts[:1], w.hosts[:1])
 	for startedCount := 0; startedCount < faultCount && len(w.result.Violations) == 0; {
@@ -65,6 +71,9 @@ func (w *world) injectFaults(faults *taskGroup) {
 		s.isBusy = s.isBusy || kind.isExclusive
 		w.count("fault: " + kind.name + " of " + s.role)
 		w.spawn(faults, func() {
+			if kind.name != archiveOutageName {
+				defer startPeriod(&w.faultPeriods, nil)()
+			}
 			kind.inject(s)
 			w.logf("fault", "end of %s of %s", kind.name, s.name)
 			w.lastFaultAt, s.isBusy = time.Now(), s.isBusy && !kind.isExclusive
@@ -133,6 +142,46 @@ func (w *world) interruptMembers(s *service, description string, stop func(*mach
 
 func (w *world) injectPowerLoss(s *service) { w.interruptMembers(s, "power loss", w.cutPower) }
 func (w *world) injectCrash(s *service)     { w.interruptMembers(s, "crash", w.killProcess) }
+
+// injectGlobalPowerLoss spares the services that another fault has stopped.
+func (w *world) injectGlobalPowerLoss(first *service) {
+	var outages taskGroup
+	for _, s := range w.services {
+		if s == w.liar || s.isBusy && s != first {
+			continue
+		}
+		s.isBusy = true
+		w.spawn(&outages, func() {
+			defer startPeriod(&w.outages, s)()
+			duration := w.drawDuration(4 * time.Second)
+			w.reportFault("power loss of %s for %v", formatNames(s.members), duration)
+			for _, m := range s.members {
+				w.cutPower(m)
+			}
+			w.sleep(duration)
+			w.startMachines(s.members)
+			w.waitUntilReady(s)
+			s.isBusy = s == first
+		})
+	}
+	w.join(&outages)
+}
+
+// injectCrashWithoutArchive checks that members whose witnesses prove their disks current do not need the archive (A6).
+func (w *world) injectCrashWithoutArchive(s *service) {
+	defer startPeriod(&w.outages, s)()
+	w.reportFault("crash of %s, which the archive refuses until it is ready", s.name)
+	for _, m := range s.members {
+		w.killProcess(m)
+		m.isCutOffFromArchive = true
+	}
+	w.startMachines(s.members)
+	w.waitUntilReady(s)
+	for _, m := range s.members {
+		m.isCutOffFromArchive = false
+	}
+	w.sleep(archiveRetryTime)
+}
 
 func (w *world) injectRollingRestart(s *service) {
 	defer startPeriod(&w.outages, s)()

@@ -19,6 +19,9 @@ func (w *world) recordFinalState() bool {
 	for _, a := range w.accounts {
 		w.spawn(&tasks, func() { w.recordAccount(a) })
 	}
+	for _, a := range w.deletedAccounts {
+		w.spawn(&tasks, func() { w.checkDeleted(a) })
+	}
 	w.join(&tasks)
 	for _, s := range slices.Concat(w.hosts, w.relays) {
 		w.spawn(&tasks, func() { _ = w.consumeEvents(s, 0, 200*time.Millisecond) })
@@ -31,6 +34,16 @@ func (w *world) recordFinalState() bool {
 	}
 	w.join(&tasks)
 	return len(w.result.Violations) == 0
+}
+
+func (w *world) checkDeleted(a *account) {
+	w.readPassword(a)
+	for _, s := range w.views {
+		w.waitUntil(s.name+" has dropped the deleted "+a.name, func() error {
+			_, err := w.readListing(s, a, false, "")
+			return err
+		})
+	}
 }
 
 func (w *world) recordAccount(a *account) {

@@ -32,7 +32,11 @@ func (w *world) readHandle(a *account) {
 }
 
 func (w *world) rotateKey(a *account) {
+	endChange := startPeriod(&a.identityChanges, nil)
 	r := w.sendAs(a, w.newProcedure(a.host, hostapi.MethodRotateSigningKey, nil))
+	if r.status == http.StatusOK { // Otherwise the host may still be completing it.
+		endChange()
+	}
 	var output struct{ SigningKey string }
 	_ = r.decode(&output) // The outcome says so.
 	w.count("key rotations " + string(r.getOutcome()))
@@ -46,6 +50,7 @@ func (w *world) moveAccount(a *account) {
 	destination := w.hosts[1-slices.Index(w.hosts, a.host)]
 	a.moveCount++
 	defer func() { a.moveCount++ }()
+	defer startPeriod(&a.identityChanges, nil)()
 	w.logf("client", "%s moves to %s", a.name, destination.name)
 	interval, handle := history.Interval{Sent: history.Now()}, formatHandle(w.newValue(a.name+"x"), destination)
 	isFirstStay := len(a.passwords[destination]) == 0

@@ -17,7 +17,6 @@ import (
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/test/simulation/simnet"
 )
 
@@ -35,14 +34,15 @@ type machine struct {
 	link    *simnet.Machine
 	disk    *vfs.MemFS
 	// oldDisks are earlier states of disk, oldest first.
-	oldDisks []*vfs.MemFS
+	oldDisks []oldDisk
 	// witnessDirectory survives a process, but not a power loss. It is empty after one.
 	witnessDirectory string
 	process          *process // Nil unless one runs.
 	startCount       int
 
-	maxSyncTime      time.Duration
-	archiveCondition archiveCondition
+	maxSyncTime         time.Duration
+	archiveCondition    archiveCondition
+	isCutOffFromArchive bool // It overrides archiveCondition.
 	// onDurableWrite, if set, is called during each sync of the disk and each write to the archive.
 	onDurableWrite func()
 	// onExit, if set, receives the error of a process that has exited by itself. Otherwise that is a violation.
@@ -90,9 +90,9 @@ func (w *world) startProcess(m *machine) {
 		Role: m.service.role, PublicURL: m.service.url, DataDir: getDataDirectory(), WitnessDir: m.witnessDirectory,
 		AdminTokenFile: filepath.Join(w.directory, daemon.AdminTokenFileName), AllowPrivateNetwork: true, BufferBytes: daemon.MinBufferBytes,
 		LogLevel: slog.LevelInfo, LogOutput: logWriter{w, m, p}, IsSimulated: true, Archive: w.connectArchive(m, p),
-		FS: w.mountDisk(m, p), Listener: sockets, Dial: sockets.Dial, Resolver: netclient.LoopbackNetwork{},
+		FS: w.mountDisk(m, p), Listener: sockets, Dial: w.observeFetches(m, sockets.Dial), Resolver: netclient.LoopbackNetwork{},
 	}
-	group := replication.Config{CacheBytes: cacheBytes}
+	group := w.groupConfig
 	if len(m.service.members) > 1 {
 		group.Members, group.MemberURL, group.Secret = m.service.listMemberURLs(), formatURL(m.port), groupSecret
 	}
@@ -172,7 +172,8 @@ func (w *world) cutPower(m *machine) {
 	w.logf(m.name, "POWER LOSS")
 	m.link.CutPower()
 	w.killProcess(m)
-	m.disk, m.witnessDirectory, m.service.hasRebooted = w.copyDisk(m), "", true
+	m.disk, m.witnessDirectory = w.copyDisk(m), ""
+	m.service.mayHaveOldDisk = m.service.mayHaveOldDisk || w.archive == nil
 }
 
 // copyDisk returns what a power loss at this moment would leave: the synced data, and any part of the rest.

@@ -14,6 +14,7 @@ import (
 
 // observations is what the clients have sent and received.
 type observations struct {
+	isBackfilled   bool // Every view has shown a post of every host.
 	valueCount     int
 	events         []history.Event
 	registers      map[string]*register.Register

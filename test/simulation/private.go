@@ -146,10 +146,14 @@ func (w *world) readDrafts(a *account) {
 }
 
 func (w *world) createReport(a *account) {
-	reason := w.newValue("report")
-	w.reports[a.host] = append(w.reports[a.host], reason)
+	w.sendReport(a, func(r request) *response { return w.sendAs(a, r) })
+}
+
+func (w *world) sendReport(a *account, send func(request) *response) {
+	host, reason := a.host, w.newValue("report")
+	w.reports[host] = append(w.reports[host], reason)
 	input := object{"reasonType": "com.atproto.moderation.defs#reasonOther", "reason": reason, "subject": newAccountSubject(a)}
-	w.addResponse(a.host.name+" "+reason, flagSet, w.sendAs(a, w.newProcedure(a.host, "com.atproto.moderation.createReport", input)))
+	w.addResponse(host.name+" "+reason, flagSet, send(w.newProcedure(host, "com.atproto.moderation.createReport", input)))
 }
 
 func (w *world) readReports(a *account) {

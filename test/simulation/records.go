@@ -84,7 +84,7 @@ func (w *world) writeRecords(a *account) {
 	}
 }
 
-func (w *world) commit(a *account, operations ...history.Operation) (*history.Write, *response) {
+func (w *world) newCommit(a *account, operations ...history.Operation) request {
 	var writes []object
 	for _, operation := range operations {
 		collection, key, _ := strings.Cut(operation.Path, "/")
@@ -94,7 +94,16 @@ func (w *world) commit(a *account, operations ...history.Operation) (*history.Wr
 		}
 		writes, a.writtenPaths = append(writes, entry), append(a.writtenPaths, operation.Path)
 	}
-	r := w.sendAs(a, w.newProcedure(a.host, "com.atproto.repo.applyWrites", object{"repo": a.did, "writes": writes}))
+	return w.newProcedure(a.host, "com.atproto.repo.applyWrites", object{"repo": a.did, "writes": writes})
+}
+
+func (w *world) commit(a *account, operations ...history.Operation) (*history.Write, *response) {
+	r := w.sendAs(a, w.newCommit(a, operations...))
+	w.checkAvailability(a, r)
+	return w.recordCommit(a, operations, r), r
+}
+
+func (w *world) recordCommit(a *account, operations []history.Operation, r *response) *history.Write {
 	write := &history.Write{Interval: r.Interval, DID: a.did, Node: r.node.name, Operations: operations, Outcome: r.getOutcome(), Error: r.failure.Error}
 	var output struct {
 		Commit struct {
@@ -111,7 +120,7 @@ func (w *world) commit(a *account, operations ...history.Operation) (*history.Wr
 	}
 	w.count("commits " + string(write.Outcome))
 	w.record(history.Event{Write: write})
-	return write, r
+	return write
 }
 
 func (w *world) readWrittenRecord(a *account) {
@@ -153,7 +162,11 @@ func (w *world) readView(s *service) {
 	if a.rev != "" && w.drawChance(40) {
 		r.headers = map[string]string{"Mumble-Min-Rev": a.did + "=" + a.rev}
 	}
-	w.record(history.Event{ViewRead: w.send(r).toRead(viewer)})
+	read := w.send(r).toRead(viewer)
+	if count := s.getStorage().recentRollbackCount; count > 0 {
+		read.Node = fmt.Sprint(read.Node, "#", count) // Revisions may decrease by the last second, which is a stated limit.
+	}
+	w.record(history.Event{ViewRead: read})
 }
 
 // probeFreshness measures how long a post of each account takes to reach the views, while there is no fault.
@@ -183,5 +196,6 @@ func (w *world) probeFreshness() bool {
 	}
 	window.End = history.TimeOf(time.Now().Add(checker.DefaultFreshnessBound)) // No probe is still in progress.
 	w.record(history.Event{HealthyWindow: window})
+	w.isBackfilled = true
 	return true
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/testing/history"
 )
 
@@ -30,6 +31,7 @@ type request struct {
 	node         *machine
 	method, path string
 	token        string
+	client       *netclient.Client // Default: world.client.
 	headers      map[string]string
 	body         []byte
 	isSilent     bool // It is left out of the trace.
@@ -78,7 +80,9 @@ type response struct {
 func (w *world) send(r request) *response {
 	result := &response{request: r}
 	result.Sent = history.Now()
-	w.withTimeout(requestTimeout, func(ctx context.Context) { result.transportErr = result.exchange(ctx, w.client.DirectHTTP()) })
+	w.withTimeout(requestTimeout, func(ctx context.Context) {
+		result.transportErr = result.exchange(ctx, cmp.Or(r.client, w.client).DirectHTTP())
+	})
 	result.Received = history.Now()
 	if result.status >= http.StatusBadRequest {
 		_ = json.Unmarshal(result.content, &result.failure) // Another body has no error name.
@@ -115,7 +119,7 @@ func (r *response) exchange(ctx context.Context, client *http.Client) error {
 }
 
 func formatBody(body []byte) string {
-	if len(body) > 0 && body[0] != '{' && body[0] != '[' {
+	if len(body) > 0 && !json.Valid(body) {
 		return fmt.Sprintf("(%d bytes)", len(body))
 	}
 	return string(bytes.TrimSpace(body))

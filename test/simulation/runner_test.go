@@ -32,9 +32,7 @@ func buildRunner(t *testing.T, patchPath string) *runner {
 	files := overlay.New(t.TempDir())
 	requireNoError(t, files.AddDeterministicRuntime())
 	if patchPath != "" {
-		rootDirectory, err := filepath.Abs("../..")
-		requireNoError(t, err)
-		requireNoError(t, files.ApplyPatch(rootDirectory, patchPath))
+		requireNoError(t, files.ApplyPatch(getRootDirectory(t), patchPath))
 	}
 	indexPath, err := files.WriteIndex()
 	requireNoError(t, err)
@@ -44,6 +42,12 @@ func buildRunner(t *testing.T, patchPath string) *runner {
 		t.Fatalf("%v: %v\n%s", build, err, output)
 	}
 	return r
+}
+
+func getRootDirectory(t *testing.T) string {
+	path, err := filepath.Abs("../..")
+	requireNoError(t, err)
+	return path
 }
 
 func requireNoError(t *testing.T, err error) {

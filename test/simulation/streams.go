@@ -132,7 +132,7 @@ func (w *world) consumeChanges(s *service) error {
 			w.reportViolation("P3", "%s sent the malformed message %.200q: %v", s.name, payload, err)
 		}
 		frame.Type, frame.Subscriber, frame.Node, frame.Received = strings.TrimPrefix(frame.QualifiedType, changesNSID+"#"), s.name, s.name, history.Now()
-		frame.MayBeUnconfirmed = s.getStorage().hasRebooted
+		frame.MayBeUnconfirmed = s.getStorage().mayHaveOldDisk
 		if frame.Type != "cursor" {
 			pending = append(pending, frame.Message)
 			return

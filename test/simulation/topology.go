@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/testing/fault/lyingrelay"
 	"mumble.social/mumble/internal/view"
 	"mumble.social/mumble/internal/view/bsky"
@@ -36,12 +37,14 @@ type service struct {
 	port            int
 	open            func(*daemon.Node, replication.Config) (daemon.Service, error)
 	members         []*machine
-	// formerMembers were replaced by a restore. They reach each other at the members' URLs, and nobody else reaches them there.
-	formerMembers  []*machine
-	partition      *service // The indexer of a view that is only a query node.
-	hasRebooted    bool     // A member has started without the proof that its disk is current.
-	isBusy         bool     // A fault is in progress.
-	archivesInSync bool     // --archive-commits sync.
+	formerGroups    []*formerGroup
+	partition       *service // The indexer of a view that is only a query node.
+	mayHaveOldDisk  bool     // A member has had an old or empty disk, or a reboot without an archive.
+	// recentRollbackCount counts the starts from a disk that lacks only what the service has not had a second to archive.
+	recentRollbackCount int
+	backups             [][]byte
+	isBusy              bool // A fault is in progress.
+	archivesInSync      bool // --archive-commits sync.
 }
 
 type topology struct {
@@ -49,6 +52,8 @@ type topology struct {
 	plcDirectory, liar   *service // liar may be nil.
 	hosts, relays, views []*service
 	machines             map[*simnet.Machine]*machine
+	groupConfig          replication.Config
+	faultPeriods         []*period // Of every fault but an outage of the archive.
 	lastFaultAt          time.Time
 }
 
@@ -73,6 +78,11 @@ func (w *world) addService(name, role string, port, memberCount int) *service {
 	return s
 }
 
+func (w *world) addClient() (*simnet.Machine, *netclient.Client) {
+	link := w.network.AddMachine()
+	return link, netclient.New(netclient.Config{AllowPrivateNetwork: true, Dial: link.StartProcess(1).Dial, Resolver: netclient.LoopbackNetwork{}})
+}
+
 func (w *world) drawMemberCount(groupPercent int) int {
 	if w.drawChance(groupPercent) {
 		return 3
@@ -83,10 +93,16 @@ func (w *world) drawMemberCount(groupPercent int) int {
 func (w *world) createNetwork() {
 	maxLatency := drawElement(w, time.Millisecond, 4*time.Millisecond, 20*time.Millisecond)
 	w.network = simnet.New(simnet.Config{Seed: w.random.Uint64(), MaxLatency: maxLatency, Route: w.findRoute})
-	w.machines, w.clientMachine = make(map[*simnet.Machine]*machine), w.network.AddMachine()
-	w.client = netclient.New(netclient.Config{AllowPrivateNetwork: true, Dial: w.clientMachine.StartProcess(1).Dial, Resolver: netclient.LoopbackNetwork{}})
+	w.machines = make(map[*simnet.Machine]*machine)
+	w.clientMachine, w.client = w.addClient()
 	if w.drawChance(90) {
 		w.archive = w.newArchiveServer()
+	}
+
+	w.groupConfig.CacheBytes = cacheBytes
+	if w.drawChance(40) { // Flushes, trimmed logs, snapshots and the archive's retention then happen within one run.
+		w.groupConfig.CatchUpBytes, w.groupConfig.MaxReplayBytes, w.groupConfig.ErasureInterval = 4<<10, 16<<10, 5*time.Second
+		w.groupConfig.Archive = logarchive.Options{Retention: 10 * time.Second, MinLogBytes: 256 << 10}
 	}
 
 	w.plcDirectory = w.addService("directory", "directory", 1000, w.drawMemberCount(25))
@@ -114,7 +130,7 @@ func (w *world) createNetwork() {
 			parts = append(parts, "(sync)")
 		}
 	}
-	w.result.Topology = fmt.Sprintf("%s latency=%v archive=%t", strings.Join(parts, " "), maxLatency, w.archive != nil)
+	w.result.Topology = fmt.Sprintf("%s latency=%v archive=%t smallLimits=%t", strings.Join(parts, " "), maxLatency, w.archive != nil, w.groupConfig.CatchUpBytes > 0)
 	w.logf("topology", "%s", w.result.Topology)
 }
 
@@ -172,8 +188,10 @@ func (w *world) findRoute(source *simnet.Machine, port int) *simnet.Machine {
 	defer w.mutex.Unlock()
 	for _, s := range w.services {
 		members := s.members
-		if slices.Contains(s.formerMembers, w.machines[source]) {
-			members = s.formerMembers
+		for _, former := range s.formerGroups {
+			if source == former.clientMachine || slices.Contains(former.members, w.machines[source]) {
+				members = former.members
+			}
 		}
 		var running []*machine
 		for _, m := range members {

@@ -40,11 +40,12 @@ type world struct {
 	directory string // On the real disk: witness files, the backups of moves, and the history.
 
 	topology
-	network       *simnet.Network
-	clientMachine *simnet.Machine
-	client        *netclient.Client
-	archive       *archiveServer // Nil in a network without one.
-	accounts      []*account
+	network         *simnet.Network
+	clientMachine   *simnet.Machine
+	client          *netclient.Client
+	archive         *archiveServer // Nil in a network without one.
+	accounts        []*account
+	deletedAccounts []*account
 	observations
 
 	stopping chan struct{} // Once it is closed, the clients start no further operation.
@@ -70,6 +71,7 @@ func Run(seed uint64, directory string) Result {
 			w.checkHistory()
 		}
 		w.checkRegisters()
+		w.checkEncryption()
 	}
 	w.result.Counts["virtual seconds"] = int(time.Since(w.startedAt).Seconds())
 	w.result.Trace = w.trace.String()

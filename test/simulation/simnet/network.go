@@ -143,6 +143,17 @@ func (m *Machine) CutPower() {
 	})
 }
 
+// ResetConnections closes the connections of the machine's process with other.
+func (m *Machine) ResetConnections(other *Machine) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	for _, c := range slices.Clone(m.process.conns) {
+		if c.peer.process.machine == other {
+			c.close()
+		}
+	}
+}
+
 func (m *Machine) endProcess(endConn func(*conn)) {
 	if m.process == nil {
 		return
