@@ -6,7 +6,12 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/hosttest"
 )
 
@@ -71,5 +76,45 @@ func TestStandardSequenceReturnsWithNewCredentials(t *testing.T) {
 	f.post(back)
 	if _, records := f.verifyExport(back); len(records) != 3 {
 		t.Errorf("the account has %d records, expected 3", len(records))
+	}
+}
+
+func TestDepartedCopyIsReadableOnlyByItsOwnerAndItsNewHost(t *testing.T) {
+	a := startArrival(t)
+	blobParams := a.referenceBlob(a.source, "key", "text/plain", []byte("content"))
+	time.Sleep(2 * time.Millisecond) // The directory dates operations in milliseconds.
+	a.publishOwnMove()
+	a.query(a.source.Client, getCredentials, nil) // The former host reads the directory.
+
+	did, now := string(a.source.DID), time.Now().Unix()
+	forgedToken, err := servicetoken.Sign(servicetoken.Claims{
+		Issuer: a.source.DID, Audience: a.host.Node.DID, Method: handover.SuccessorMethod, IssuedAt: now, ExpiresAt: now + 60,
+	}, signing.GenerateK256())
+	a.check(err)
+	stranger := a.host.API.XRPC
+	stranger.Header = http.Header{handover.SuccessorHeader: {forgedToken}}
+	for nsid, params := range map[string]url.Values{
+		"com.atproto.sync.getRepo": {"did": {did}}, "com.atproto.sync.getBlob": blobParams, "com.atproto.sync.listBlobs": {"did": {did}},
+		"com.atproto.repo.listRecords": {"repo": {did}, "collection": {testCollection}},
+	} {
+		_, err := a.download(stranger, nsid, params)
+		a.expectError(err, "RepoDeactivated")
+		_, err = a.download(a.source.Client, nsid, params)
+		a.check(err)
+	}
+	batch := hostapi.CommitBatch{Repos: []hostapi.CommitRange{{DID: a.source.DID}}}
+	a.check(a.host.API.GetCommits(t.Context(), batch, func(header hostapi.SectionHeader, _ *hostapi.SectionReader) error {
+		if header.Active || header.Error != hostapi.ErrorInactive {
+			t.Errorf("getCommits header = %+v, expected an inactive repository", header)
+		}
+		return nil
+	}))
+	if status := a.query(a.source.Client, "com.atproto.server.checkAccountStatus", nil); status["activated"] != true {
+		t.Errorf("status = %v, expected the owner's choice to stay active", status)
+	}
+
+	a.expectActivation(object{"trustPreviousHost": true}, 2)
+	if content, err := a.download(a.newHost.API.XRPC, "com.atproto.sync.getBlob", blobParams); string(content) != "content" {
+		t.Errorf("getBlob at the new host = %q, %v", content, err)
 	}
 }

@@ -74,3 +74,10 @@ func FindPendingMove(err error) (move Move, found bool) {
 	move.Prev, err = cid.Parse(prev)
 	return move, err == nil
 }
+
+// SuccessorHeader lets an account's new host read the copy on the former one, which is no longer public. Its value is a
+// service token for the former host and SuccessorMethod, signed with the key that the identity now names.
+const SuccessorHeader = "Mumble-Successor-Token"
+
+// SuccessorMethod is a method for which no session can obtain a service token.
+const SuccessorMethod = "com.atproto.server.activateAccount"

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
@@ -17,7 +16,7 @@ import (
 
 // isReturnable is false for a did:web, whose former document a cache can serve to the advantage of a former host.
 func isReturnable(account *state.Repo) bool {
-	return account != nil && account.DID.IsPLC() && backend.HasDeparted(account.Account)
+	return account != nil && account.DID.IsPLC() && account.HasDeparted()
 }
 
 // checkHostLacksAuthority keeps the password of a copy that can still sign operations, because the owner may need it

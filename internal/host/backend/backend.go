@@ -155,10 +155,13 @@ func (b *Backend) ViewReadableRepo(r *http.Request, identifier string, view func
 	})
 }
 
-// CheckReadable returns nil if the repository is active, or the request is its owner's.
+// CheckReadable returns nil if the repository is active, or the request is its owner's or its new host's.
 func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 	err := repo.CheckReadable()
-	if err == nil || r.Header.Get("Authorization") == "" {
+	if err == nil || b.IsSuccessor(r, repo) {
+		return nil
+	}
+	if r.Header.Get("Authorization") == "" {
 		return err
 	}
 	owner, authError := b.Auth.Authenticate(r)

@@ -229,7 +229,7 @@ func (b *Backend) requirePrivateState() error {
 
 // isLeaving reports whether another host may already have taken its last copy of the account's preferences.
 func isLeaving(account *state.Repo) bool {
-	return account.Fenced && account.HasSignedMove || HasDeparted(account.Account)
+	return account.Fenced && account.HasSignedMove || account.HasDeparted()
 }
 
 // isArriving reports whether this host is the destination of a move. A return to a former host begins with the import.
@@ -238,7 +238,7 @@ func (b *Backend) isArriving(account *state.Repo) (bool, error) {
 	case !account.Fenced || !account.Deactivated:
 		return false, nil
 	case isLeaving(account):
-		return HasDeparted(account.Account) && account.RevisionFloor != 0, nil
+		return account.HasDeparted() && account.RevisionFloor != 0, nil
 	}
 	lacksCommits, err := b.Store.LacksCommits(account)
 	return !lacksCommits || account.OtherHost != "", err

@@ -43,15 +43,10 @@ func (b *Backend) UpdateDetailsAsOwner(r *http.Request, account *state.Repo, mod
 	return b.UpdateAsOwner(r, account, b.includeDetails(modify))
 }
 
-// HasDeparted reports whether account was hosted here, has left, and has not been activated again.
-func HasDeparted(account *state.Account) bool {
-	return account.Fenced && account.PendingSigningKey.Defined()
-}
-
 // RevokeFormerAccess ends the app passwords of an account that returns, and every session but that of r. Its owner may
 // have revoked them on the other host, by changing the password there. It does nothing for any other account.
 func (b *Backend) RevokeFormerAccess(r *http.Request, account *state.Repo) error {
-	if !HasDeparted(account.Account) {
+	if !account.HasDeparted() {
 		return nil
 	}
 	claims := b.Auth.FindClaims(r)

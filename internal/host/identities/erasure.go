@@ -90,7 +90,7 @@ func (s *Service) isWebCopyErasable(ctx context.Context, account *state.Repo, no
 	if err != nil || changedAt == 0 || now.Sub(changedAt.Time()) <= AbandonedMoveRetention || account.OtherHost == "" || account.OtherHost == s.PublicURL {
 		return false, err
 	}
-	if isExpired, err := s.hasExpired(account, backend.HasDeparted(account.Account), now); !isExpired {
+	if isExpired, err := s.hasExpired(account, account.HasDeparted(), now); !isExpired {
 		return false, err
 	}
 	resolved, err := s.ResolveIdentity(ctx, account.DID)

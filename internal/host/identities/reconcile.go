@@ -91,7 +91,7 @@ func (s *Service) updateUnchangedKeys(observed *state.Repo, modify func(*commit.
 	})
 }
 
-// recordDeparture leaves the repository readable, so that the new host can fetch its last commits. The same command
+// recordDeparture hides the repository from all but its owner and the new host, which may fetch its last commits. The same command
 // records whether the fence can end without an activation.
 func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identity, history keyHistory) (*state.Repo, error) {
 	otherHost, otherKey := resolved.Host, resolved.SigningKey.DIDKey()

@@ -192,7 +192,7 @@ func (p *proxy) proxyIfHostedElsewhere(serveLocally xrpc.HandlerFunc) xrpc.Handl
 		account, err := p.Store.FindRepo(r.URL.Query().Get("repo"))
 		isElsewhere := xrpc.HasErrorName(err, "RepoNotFound")
 		// A caller without a session asks about this host's copy, and its owner can still read that.
-		if account != nil && !account.Takendown && (account.Deleted || backend.HasDeparted(account.Account)) {
+		if account != nil && !account.Takendown && (account.Deleted || account.HasDeparted()) {
 			claims := p.Auth.FindClaims(r)
 			isElsewhere = claims != nil && claims.Subject != account.DID
 		}

@@ -105,6 +105,10 @@ func (a *Account) EndSessions(matches func(id int64) bool) {
 	a.Sessions = slices.DeleteFunc(a.Sessions, func(session Session) bool { return matches(session.ID) })
 }
 
+// HasDeparted reports whether the account was hosted here, has left, and has not been activated again. Such a copy is
+// never public, because this host does not learn of the owner's later deletions.
+func (a *Account) HasDeparted() bool { return a.Fenced && a.PendingSigningKey.Defined() }
+
 // Status returns the hosting status, which is empty for an active account.
 func (a *Account) Status() string {
 	switch {
@@ -116,6 +120,8 @@ func (a *Account) Status() string {
 		return hostapi.StatusDeactivated
 	case a.IsDesynchronized:
 		return hostapi.StatusDesynchronized
+	case a.HasDeparted():
+		return hostapi.StatusDeactivated
 	}
 	return ""
 }
@@ -132,6 +138,8 @@ func (a *Account) CheckReadable() error {
 	case a.IsDesynchronized:
 		return xrpc.NewError(http.StatusBadRequest, "RepoDesynchronized",
 			"repository %s lost its last commits in a restore, and is hidden until its owner imports an export or activates it", a.DID)
+	case a.HasDeparted():
+		return xrpc.NewError(http.StatusBadRequest, "RepoDeactivated", "repository %s has left this host; read it at the host in its DID document", a.DID)
 	}
 	return nil
 }

@@ -157,14 +157,17 @@ func (s service) getCommits(w http.ResponseWriter, r *http.Request) error {
 		return xrpc.InvalidRequest("maxCommits=%d is not from 1 to %d", input.MaxCommits, hostapi.MaxCommitsPerRepo)
 	}
 	return s.StreamResponse(w, hostapi.SectionsContentType, writeSections(len(dids), func(output *hostapi.SectionWriter, index int) error {
-		return s.writeCommits(r.Context(), output, input.Repos[index], cmp.Or(input.MaxCommits, hostapi.MaxCommitsPerRepo))
+		return s.writeCommits(r, output, input.Repos[index], cmp.Or(input.MaxCommits, hostapi.MaxCommitsPerRepo))
 	}))
 }
 
-func (s service) writeCommits(ctx context.Context, output *hostapi.SectionWriter, commitRange hostapi.CommitRange, maxCommits int) error {
+func (s service) writeCommits(r *http.Request, output *hostapi.SectionWriter, commitRange hostapi.CommitRange, maxCommits int) error {
 	repo := s.Store.GetRepo(commitRange.DID)
 	header := describeRepo(commitRange.DID, repo)
-	if !header.Active || commitRange.HeadOnly {
+	if s.IsSuccessor(r, repo) {
+		header.Error, header.Block = "", repo.Block
+	}
+	if header.Error != "" || commitRange.HeadOnly {
 		return output.BeginSection(header)
 	}
 	seqs, err := s.Store.FindCommits(repo.Head, commitRange.Since, maxCommits)
@@ -180,7 +183,7 @@ func (s service) writeCommits(ctx context.Context, output *hostapi.SectionWriter
 		return err
 	}
 	for _, seq := range seqs {
-		event, err := s.Store.ReadEvent(ctx, seq)
+		event, err := s.Store.ReadEvent(r.Context(), seq)
 		if err != nil {
 			return err
 		}

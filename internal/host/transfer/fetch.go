@@ -14,12 +14,14 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 const (
@@ -91,6 +93,9 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), move.Host), key: key, move: move}
+	if f.client.XRPC.Header, err = buildSuccessorHeader(b, account, move.Host); err != nil {
+		return false, err
+	}
 	latest, isFinal, err := f.fetchFinalRevision(ctx)
 	switch {
 	case xrpc.HasErrorName(err, handover.ErrorInvalidMove, handover.ErrorMoveInProgress, handover.ErrorRepoBehind):
@@ -118,6 +123,15 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 			"a blob could not be copied from %s (%v); try again, upload those of listMissingBlobs, or send skipPreviousHost=true", move.Host, err)
 	}
 	return isFinal, nil
+}
+
+// buildSuccessorHeader signs with the key that this host offers for the move.
+func buildSuccessorHeader(b *backend.Backend, account *state.Repo, previousHost string) (http.Header, error) {
+	now := b.Committer.Clock.Now()
+	token, err := servicetoken.Sign(servicetoken.Claims{
+		Issuer: account.DID, Audience: netclient.WebDID(previousHost), Method: handover.SuccessorMethod, IssuedAt: now.Unix(), ExpiresAt: now.Add(fetchTimeout).Unix(),
+	}, cmp.Or(account.PendingSigningKey, account.SigningKey))
+	return http.Header{handover.SuccessorHeader: {token}}, err
 }
 
 func (f fetcher) fetchCommits(ctx context.Context, account *state.Repo, latest ids.TID) error {

@@ -54,7 +54,7 @@ func checkImportable(account *state.Repo) error {
 	if account.Deleted {
 		return state.NewRepoNotFound(string(account.DID))
 	}
-	if !account.Deactivated && !backend.HasDeparted(account.Account) {
+	if !account.Deactivated && !account.HasDeparted() {
 		return xrpc.InvalidRequest("an import replaces the whole repository of %s; call deactivateAccount first", account.DID)
 	}
 	return nil
