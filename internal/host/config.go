@@ -35,6 +35,10 @@ type Config struct {
 	UsesWeakPasswordHash bool
 	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account. Package blobs has the defaults.
 	MaxBlobBytes, AccountStorageBytes int64
+	// WaitsForArchivedCommits acknowledges a commit only once the archive has it. It closes the loss of the last second's
+	// commits that no relay has received. It is off because it adds an upload to each write, and fails writes during an
+	// outage of the archive; turn it on for a host without a relay. See journal/host-changes-wait-for-the-archive.md.
+	WaitsForArchivedCommits bool
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64
 	// Replication configures the group and the retention of the stream. Its CacheBytes is ignored.

@@ -84,6 +84,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		node.Network.Trust(config.ViewURL)
 	}
 	committer := commit.New(node, store, config.CacheBytes/2)
+	committer.WaitsForArchive = config.WaitsForArchivedCommits
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
 		Auth:        auth.New(store, committer.Clock.Now),

@@ -290,7 +290,9 @@ func TestRestoreIgnoresTheStatusOfAnAccountThatLeftMeanwhile(t *testing.T) {
 		return nil
 	})
 	f.startRestored()
-	f.expectStatus(bob.DID, "")
+	if account := f.host.Service.GetBackend().Store.GetRepo(bob.DID); account.Deactivated || !account.HasDeparted() {
+		t.Errorf("the former copy is %+v, expected a departure without the other host's deactivation", account.Account)
+	}
 	f.post(f.alice)
 }
 

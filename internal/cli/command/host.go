@@ -26,6 +26,7 @@ func newHostCommand() *cli.Command {
 		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
 		newByteSizeFlag("max-blob-bytes", "`SIZE` of the largest blob", humanize.IBytes(blobs.DefaultMaxBlobBytes)),
 		newByteSizeFlag("account-storage-bytes", "`SIZE` of all blobs of one account", humanize.IBytes(blobs.DefaultAccountStorageBytes)),
+		&cli.StringFlag{Name: "archive-commits", Value: "async", Usage: "`MODE` of commits: async reach the archive within a second, and sync before they are acknowledged"},
 		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
@@ -58,6 +59,14 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		DisableRateLimits: command.Bool("no-rate-limits"),
 		CacheBytes:        getByteSize(command, "cache-bytes"),
 		Replication:       replicationConfig,
+	}
+	switch mode := command.String("archive-commits"); {
+	case mode != "async" && mode != "sync":
+		return newUsageError("--archive-commits=%q is neither async nor sync", mode)
+	case mode == "sync" && (command.String("archive") == "" || command.Bool("no-archive")):
+		return newUsageError("--archive-commits=sync needs --archive")
+	default:
+		config.WaitsForArchivedCommits = mode == "sync"
 	}
 	config.MaxBlobBytes, config.AccountStorageBytes = getByteSize(command, "max-blob-bytes"), getByteSize(command, "account-storage-bytes")
 	if config.MaxBlobBytes == 0 || config.MaxBlobBytes > blobs.HighestMaxBlobBytes {

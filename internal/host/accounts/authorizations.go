@@ -53,6 +53,7 @@ func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, ac
 // been redeemed.
 func (s *Service) endAuthorizations(r *http.Request, account *state.Repo, matches func(sessionID int64, clientID string) bool) error {
 	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, _ *state.Details) error {
+		change.Durability = state.AppliedFirst
 		pendingClientIDs, endedClientID := make(map[int64]string), ""
 		for _, session := range change.Current.Sessions {
 			clientID, isPending, err := s.Auth.ReadClientID(account.DID, session.ID)

@@ -109,7 +109,7 @@ func (s *Service) createSession(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	session, scope := state.Session{}, auth.ScopeAccess
-	updated, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	updated, err := s.UpdateSessions(account.DID, func(change *commit.Change) error {
 		if appPassword == nil {
 			session = s.Auth.AddSession(change.Account)
 			return backend.CheckCredentialsUnchanged(change, account)
@@ -141,7 +141,7 @@ func (s *Service) refreshSession(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var session state.Session
-	updated, err := s.UpdateAccount(account.DID, func(change *commit.Change) (err error) {
+	updated, err := s.UpdateSessions(account.DID, func(change *commit.Change) (err error) {
 		session, err = s.Auth.RefreshSession(change.Account, claims)
 		return err
 	})
@@ -170,7 +170,7 @@ func (s *Service) EndSession(did ids.DID, sessionID int64) error {
 		return nil
 	}
 	return s.Committer.RunWithTicket(did, commit.Ticket{}, func() error {
-		_, err := s.UpdateAccount(did, func(change *commit.Change) error {
+		_, err := s.UpdateSessions(did, func(change *commit.Change) error {
 			change.Account.EndSessions(func(id int64) bool { return id == sessionID })
 			return nil
 		})

@@ -88,6 +88,19 @@ func (b *Backend) UpdateAccount(did ids.DID, modify func(*commit.Change) error) 
 	return b.Committer.Update(did, requireAccount(modify))
 }
 
+// UpdateSessions is UpdateAccount for a change of only the sessions, which does not wait for the archive: a restore ends them.
+// It keeps those of an account without a password, so the end of such a session is acknowledged once it is archived.
+func (b *Backend) UpdateSessions(did ids.DID, modify func(*commit.Change) error) (*state.Repo, error) {
+	return b.UpdateAccount(did, func(change *commit.Change) error {
+		err := modify(change)
+		change.Durability = state.Recoverable
+		if account := change.Account; account != nil && len(account.PasswordHash) == 0 && len(account.Sessions) < len(change.Current.Sessions) {
+			change.Durability = state.AppliedFirst
+		}
+		return err
+	})
+}
+
 func requireAccount(modify func(*commit.Change) error) func(*commit.Change) error {
 	return func(change *commit.Change) error {
 		if change.Current.Version == 0 || change.Current.Deleted {

@@ -99,7 +99,7 @@ func (b *Backend) MarkOperationsUnverified(ctx context.Context) error {
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		var command state.Command
+		command := state.Command{Durability: state.Recoverable}
 		for _, after = range page {
 			command.Set(after.buildMarkerKey(), []byte{1})
 		}

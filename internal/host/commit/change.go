@@ -44,6 +44,7 @@ type Change struct {
 }
 
 // Update applies the change that modify makes, unless modify fails, and returns the new state.
+// The account's later commits wait until it is applied, which by default follows its upload to the archive.
 // did need not exist yet. modify holds up the account's writes, so it must not wait for the network.
 func (c *Committer) Update(did ids.DID, modify func(*Change) error) (*state.Repo, error) {
 	p := c.cache.acquire(did)
@@ -63,6 +64,28 @@ func (c *Committer) UpdateWithTicket(did ids.DID, ticket Ticket, modify func(*Ch
 }
 
 func (c *Committer) applyChange(p *pipeline, ticket Ticket, modify func(*Change) error) (*state.Repo, error) {
+	var updated *state.Repo
+	change, err := func() (*Change, error) {
+		p.changeGate.Lock()
+		defer p.changeGate.Unlock()
+		change, err := c.buildChange(p, ticket, modify)
+		if err == nil {
+			err = c.store.ApplyCommand(context.Background(), change.Command)
+			updated = c.store.GetRepo(p.did)
+		}
+		return change, err
+	}()
+	if err == nil {
+		err = c.store.WaitUntilDurable(context.Background(), change.Command)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return updated, nil
+}
+
+// buildChange first waits for the commits in flight. It requires p.changeGate.
+func (c *Committer) buildChange(p *pipeline, ticket Ticket, modify func(*Change) error) (*Change, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.drain()
@@ -81,10 +104,10 @@ func (c *Committer) applyChange(p *pipeline, ticket Ticket, modify func(*Change)
 	if change.IsDeactivation {
 		c.changedPaths.add(p.did, deactivationWrites, c.store.Group.Events().LastSeq()+1, c.getFirstTime(ticket))
 	}
-	if err := c.store.Execute(context.Background(), change.Command); err != nil {
-		return nil, err
+	if change.IsRecovery {
+		change.Durability = state.Recoverable
 	}
-	return c.store.GetRepo(p.did), nil
+	return change, nil
 }
 
 // completeChange adds the index rows and the events that follow from the new account.

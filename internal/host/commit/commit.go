@@ -44,6 +44,8 @@ var (
 // Committer makes every change of an account.
 type Committer struct {
 	Clock *Clock
+	// WaitsForArchive makes Commit return only once the archive has the commit. It is set before the host serves.
+	WaitsForArchive bool
 
 	store            *state.Store
 	instanceID       int64 // Random.
@@ -109,7 +111,7 @@ type Result struct {
 
 // Commit applies request atomically to an account that exists. Writes that change nothing have no commit of their own, but a request
 // without writes does. ctx ends only the wait for a processor.
-func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (_ Result, err error) {
+func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (result Result, err error) {
 	p := c.cache.acquire(did)
 	defer c.cache.release(p)
 	c.waitForReservation(p, request.Origin.Ticket)
@@ -123,9 +125,14 @@ func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (_
 		}
 	}()
 	if request.digest = request.computeDigest(did); request.isMergeable() {
-		return c.commitDelete(ctx, p, request)
+		result, err = c.commitDelete(ctx, p, request)
+	} else {
+		result, err = c.commitAlone(ctx, p, request)
 	}
-	return c.commitAlone(ctx, p, request)
+	if err == nil && c.WaitsForArchive {
+		err = c.store.Group.WaitUntilArchived(ctx)
+	}
+	return result, err
 }
 
 func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Request) (Result, error) {
@@ -175,7 +182,12 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 	defer func() { <-p.pendingCommits }()
 	isBusy := p.load.add(len(request.Writes), time.Now()) > maxQuietLoad
 	for attempt := 1; ; attempt++ {
+		if !p.changeGate.TryRLock() {
+			ticket.Release() // Other accounts need the processor meanwhile.
+			p.changeGate.RLock()
+		}
 		proposal, result, rejection := c.propose(p, request, isBusy)
+		p.changeGate.RUnlock()
 		ticket.Release()
 		err := p.waitForProposal(proposal)
 		p.forgetRequests(proposal, request.listParts())

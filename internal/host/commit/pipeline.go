@@ -31,6 +31,10 @@ type pipeline struct {
 	pendingCommits chan struct{} // A semaphore.
 	reservation    atomic.Pointer[reservation]
 
+	// changeGate is locked while a Change is in flight, which can take as long as the archive. A commit is built
+	// with the read lock. It precedes mutex.
+	changeGate sync.RWMutex
+
 	mutex    sync.Mutex
 	tree     *contents.Tree
 	proposed *state.Repo    // The state after latest, or nil if nothing is in flight.

@@ -94,6 +94,8 @@ func CheckFrame(frame []byte) (checked repo.Checked, isCommit bool, err error) {
 
 func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event) (state.Proposal, error) {
 	c := r.Committer
+	p.changeGate.RLock()
+	defer p.changeGate.RUnlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	base := p.prepare(c.store)

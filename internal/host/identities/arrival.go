@@ -33,6 +33,9 @@ func selectOfferedKey(account *state.Repo) signing.PublicKey {
 
 func (s *Service) getRecommendedDIDCredentials(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	account, err := s.reconcile(r.Context(), account.DID)
+	if err == nil && account.HasDeparted() { // The key for a return was stored with the fence.
+		err = s.Store.Group.WaitUntilArchived(r.Context())
+	}
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (s *Service) updateDocument(ctx context.Context, did ids.DID, modify func(*
 func (s *Service) publishOperation(ctx context.Context, did ids.DID, operation *plc.Operation) error {
 	err := s.SubmitOperation(ctx, did, operation)
 	if err == nil {
-		var command state.Command
+		command := state.Command{Durability: state.Recoverable}
 		if err := s.RetainOperation(&command, s.Store.GetRepo(did).Account, operation); err != nil {
 			return err
 		}

@@ -102,7 +102,7 @@ func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identit
 		return account, nil
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
-		change.AnnounceIdentity = true
+		change.AnnounceIdentity, change.Durability = true, state.Recoverable // The fence must not wait for the archive.
 		change.Account.OtherHost, change.Account.OtherKey = otherHost, otherKey
 		// The old key stays, because a recovery operation may restore it. A return uses a new one.
 		if account.OtherKey == "" {

@@ -85,7 +85,7 @@ func (w *Watcher) saveCursor(ctx context.Context, verified []backend.OperationID
 	if hasChanged := w.cursor != w.savedSeq || w.digest != w.savedDigest; len(verified) == 0 && !(hasChanged && time.Since(w.savedAt) > cursorSaveInterval) {
 		return nil
 	}
-	var command state.Command
+	command := state.Command{Durability: state.Recoverable}
 	command.Set(state.DirectoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
 	command.Set(cursorDigestKey, []byte(w.digest))
 	for _, id := range verified {

@@ -109,6 +109,9 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	t.account, err = s.UpdateDetailsAsAdministrator(r, t.account.DID, func(change *commit.Change, details *state.Details) error {
+		if isRestriction(input) {
+			change.Durability = state.AppliedFirst
+		}
 		if t.item == "" {
 			change.IsDeactivation = input.Deactivated != nil && input.Deactivated.Applied
 			return updateAccountStatus(change.Account, input)
@@ -122,6 +125,11 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	return s.writeStatus(w, t)
+}
+
+// isRestriction reports whether input makes nothing visible.
+func isRestriction(input hostapi.SubjectStatus) bool {
+	return (input.Takedown == nil || input.Takedown.Applied) && (input.Deactivated == nil || input.Deactivated.Applied)
 }
 
 func updateAccountStatus(account *state.Account, input hostapi.SubjectStatus) error {

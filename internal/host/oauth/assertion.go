@@ -68,7 +68,7 @@ func (s *server) verifyAssertion(caller *authenticatedClient, form url.Values) e
 
 // consumeAssertion fails if the caller's assertion has been used, and otherwise records its use.
 func (s *server) consumeAssertion(ctx context.Context, caller authenticatedClient) error {
-	var command state.Command
+	command := state.Command{Durability: state.Recoverable}
 	if err := s.addAssertionUse(&command, caller); err != nil || caller.assertionID == "" {
 		return err
 	}

@@ -67,7 +67,7 @@ func (s *server) issueCode(account *state.Repo, request pushedRequest, formID st
 	secret := base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 	approved.SecretHash, approved.FormIDHash = dpop.ComputeHash(secret), dpop.ComputeHash(formID)
 	approved.CreatedAt = s.Committer.Clock.Now().UTC()
-	_, err := s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err := s.UpdateSessions(account.DID, func(change *commit.Change) error {
 		earlier, condition, err := s.requireUnusedChallenge(request, formID)
 		switch {
 		case err != nil:

@@ -82,7 +82,7 @@ func (s *server) refreshTokens(r *http.Request, form url.Values) (_ any, err err
 // updateSession applies modify, and returns the tokens of the session that it returns.
 func (s *server) updateSession(did ids.DID, caller authenticatedClient, grant auth.Grant, modify func(*commit.Change) (state.Session, error)) (any, error) {
 	var session state.Session
-	_, err := s.UpdateAccount(did, func(change *commit.Change) (err error) {
+	_, err := s.UpdateSessions(did, func(change *commit.Change) (err error) {
 		if session, err = modify(change); err != nil {
 			return err
 		}

@@ -87,7 +87,7 @@ func (s *Service) raiseIncarnation(ctx context.Context, raised ids.TID, statuses
 	if err != nil || own >= highest && own == raised && own != 0 {
 		return own, err
 	}
-	var command state.Command
+	command := state.Command{Durability: state.Recoverable} // A later restore exceeds it by its clock and the announcements.
 	raised = s.Committer.Clock.NewRevision(max(own, highest))
 	command.SetIncarnation(raised)
 	if err := s.Store.Execute(ctx, &command); err != nil {

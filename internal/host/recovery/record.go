@@ -233,5 +233,6 @@ func (s *Service) updateRecord(ctx context.Context, command *state.Command, tran
 	}
 	command = cmp.Or(command, new(state.Command))
 	command.Set(recordKey, row)
+	command.Durability = state.Recoverable // The next restore begins from whichever record it finds.
 	return next, s.Store.Execute(ctx, command)
 }

@@ -32,6 +32,9 @@ type Command struct {
 	TermID int64
 	// MinSeq is a lower bound of the seq of later events.
 	MinSeq int64
+
+	// Durability is obeyed by Store.Execute, and is not stored.
+	Durability Durability
 }
 
 // Row sets Key to Value. An empty Value deletes Key, or the keys in [Key, End) if End is set.

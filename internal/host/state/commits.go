@@ -97,7 +97,7 @@ func (s *Store) TrimCommitLinks(ctx context.Context) error {
 func (s *Store) trimTable(ctx context.Context, end []byte) error {
 	bounds := store.PrefixBounds(end[:1])
 	bounds.UpperBound = end
-	var command Command
+	command := Command{Durability: Recoverable}
 	err := store.Scan(s.Group.Reader(), bounds, func(firstKey, _ []byte) error {
 		command.Rows = []Row{{Key: slices.Clone(firstKey), End: end}}
 		return store.ErrStopScan

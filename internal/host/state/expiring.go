@@ -84,6 +84,7 @@ func (s *Store) DeleteExpiredRows(ctx context.Context, now time.Time) error {
 			return nil
 		}
 		defer func() { command = Command{} }()
+		command.Durability = Recoverable
 		return s.Execute(ctx, &command)
 	}
 	err := store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableExpiring}), func(key, row []byte) error {

@@ -42,7 +42,7 @@ type proposer struct {
 }
 
 // Propose appends a command to the log. Commands are applied in the order of the calls.
-// It retains no part of command.
+// It retains no part of command, and does not wait for the archive, so it is only for commits and staged rows.
 func (s *Store) Propose(command *Command) Proposal {
 	p := &s.proposer
 	p.mutex.Lock()

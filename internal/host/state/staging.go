@@ -82,7 +82,7 @@ func (s *Staging) Publish(command *Command) {
 func (s *Staging) Discard() { s.store.Propose(newCollectCommand(s.Storage)) }
 
 func newCollectCommand(id StorageID) *Command {
-	command := &Command{}
+	command := &Command{Durability: Recoverable}
 	command.Require(id.GarbageKey(), present)
 	command.Delete(id.GarbageKey())
 	command.DeletePrefix(id.Prefix())

@@ -6,7 +6,6 @@
 package state
 
 import (
-	"context"
 	"errors"
 	"iter"
 	"strings"
@@ -168,11 +167,6 @@ func (s *Store) View(view func(snapshot pebble.Reader) error) error {
 	}
 	defer snapshot.Close()
 	return view(snapshot)
-}
-
-// Execute proposes a command and waits for it.
-func (s *Store) Execute(ctx context.Context, command *Command) error {
-	return s.Propose(command).Wait(ctx)
 }
 
 // IsConflict reports whether err means that a command's conditions did not hold.
