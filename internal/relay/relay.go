@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -67,7 +68,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 		return nil, errors.Join(err, r.storage.close())
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
-		Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
+		Role: repostate.RoleRelay, Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
 		IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {

@@ -6,11 +6,13 @@ import (
 	"strconv"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // accountQuota counts the accounts, other than deleted ones, that a relay stores for one host.
 type accountQuota struct {
-	hostID       HostID
+	hostID       repostate.HostID
 	count        int64 // Including changes that are not in a batch yet.
 	storedCount  int64
 	isThrottled  bool // An account was refused since the last complete listing began.
@@ -18,7 +20,7 @@ type accountQuota struct {
 	refusedCount int64 // Those of count that have moved here beyond the limit, and are withheld.
 }
 
-func (t *hostTable) findQuota(hostID HostID) *accountQuota {
+func (t *hostTable) findQuota(hostID repostate.HostID) *accountQuota {
 	quota := t.quotas[hostID]
 	if quota == nil {
 		quota = &accountQuota{hostID: hostID}
@@ -44,31 +46,31 @@ func (t *hostTable) loadQuotas() error {
 	})
 	return errors.Join(err, t.scanCheckpoint(arrivalPrefix, func(did string, value []byte) error {
 		hostID, err := strconv.ParseUint(string(value), 10, 64)
-		quota := t.findQuota(HostID(hostID))
+		quota := t.findQuota(repostate.HostID(hostID))
 		t.refusedArrivals[ids.DID(did)], quota.refusedCount = quota, quota.refusedCount+1
 		return err
 	}))
 }
 
 // noteArrival refuses an account that moves to a host without room for it. It runs before the change is counted.
-func (t *hostTable) noteArrival(entry *repoEntry, change *Change) {
+func (t *hostTable) noteArrival(entry *repoEntry, change *repostate.Change) {
 	previous, head := &change.Previous, &change.Head
-	if !previous.Exists() || previous.Host == head.Host && head.Status != StatusDeleted {
+	if !previous.Exists() || previous.Host == head.Host && head.Status != repostate.StatusDeleted {
 		return
 	}
 	t.forgetRefusal(entry)
-	if h := t.byID[head.Host]; h != nil && head.Status != StatusDeleted && !t.hasAccountCapacity(h) {
+	if h := t.byID[head.Host]; h != nil && head.Status != repostate.StatusDeleted && !t.hasAccountCapacity(h) {
 		quota := t.findQuota(h.id)
-		t.refusedArrivals[entry.did], quota.refusedCount = quota, quota.refusedCount+1
-		t.output.queueCheckpoint(entry, CheckpointEntry{arrivalPrefix + string(entry.did), strconv.AppendUint(nil, uint64(h.id), 10)})
+		t.refusedArrivals[entry.DID], quota.refusedCount = quota, quota.refusedCount+1
+		t.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: arrivalPrefix + string(entry.DID), Value: strconv.AppendUint(nil, uint64(h.id), 10)})
 	}
 }
 
 func (t *hostTable) forgetRefusal(entry *repoEntry) {
-	if quota := t.refusedArrivals[entry.did]; quota != nil {
+	if quota := t.refusedArrivals[entry.DID]; quota != nil {
 		quota.refusedCount--
-		delete(t.refusedArrivals, entry.did)
-		t.output.queueCheckpoint(entry, CheckpointEntry{Key: arrivalPrefix + string(entry.did)})
+		delete(t.refusedArrivals, entry.DID)
+		t.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: arrivalPrefix + string(entry.DID)})
 	}
 }
 
@@ -79,7 +81,7 @@ func (t *hostTable) hasAccountCapacity(h *host) bool {
 
 // admitAccount reports whether inputs for the entry, whose current host is h, may be applied.
 func (t *hostTable) admitAccount(h *host, entry *repoEntry) bool {
-	if entry.head.Exists() && t.refusedArrivals[entry.did] == nil {
+	if entry.Head.Exists() && t.refusedArrivals[entry.DID] == nil {
 		return true
 	}
 	if t.hasAccountCapacity(h) {
@@ -87,7 +89,7 @@ func (t *hostTable) admitAccount(h *host, entry *repoEntry) bool {
 		return true
 	}
 	t.setThrottled(t.findQuota(h.id), true)
-	t.reject(entry.did, h.url, reasonAccountLimit, fmt.Sprintf("the host has reached its limit of %d accounts", h.policy.AccountLimit))
+	t.reject(entry.DID, h.url, verify.ReasonAccountLimit, fmt.Sprintf("the host has reached its limit of %d accounts", h.policy.AccountLimit))
 	return false
 }
 
@@ -106,9 +108,9 @@ func (t *hostTable) markQuotaDirty(quota *accountQuota) {
 }
 
 // countAccounts calls add for each host whose account count the change alters.
-func (t *hostTable) countAccounts(change *Change, add func(quota *accountQuota, delta int64)) {
-	wasCounted := change.Previous.Exists() && change.Previous.Status != StatusDeleted
-	isCounted := change.Head.Status != StatusDeleted
+func (t *hostTable) countAccounts(change *repostate.Change, add func(quota *accountQuota, delta int64)) {
+	wasCounted := change.Previous.Exists() && change.Previous.Status != repostate.StatusDeleted
+	isCounted := change.Head.Status != repostate.StatusDeleted
 	if wasCounted == isCounted && change.Previous.Host == change.Head.Host {
 		return
 	}
@@ -121,7 +123,7 @@ func (t *hostTable) countAccounts(change *Change, add func(quota *accountQuota, 
 }
 
 // addQuotas adds the account counts that result from the batch to its checkpoint.
-func (t *hostTable) addQuotas(batch *Batch) {
+func (t *hostTable) addQuotas(batch *repostate.Batch) {
 	for i := range batch.Changes {
 		t.countAccounts(&batch.Changes[i], func(quota *accountQuota, delta int64) {
 			quota.storedCount += delta
@@ -130,7 +132,7 @@ func (t *hostTable) addQuotas(batch *Batch) {
 	}
 	for _, quota := range t.output.dirtyQuotas {
 		quota.isDirty = false
-		batch.Checkpoint = append(batch.Checkpoint, CheckpointEntry{
+		batch.Checkpoint = append(batch.Checkpoint, repostate.CheckpointEntry{
 			Key:   fmt.Sprintf(quotaKeyFormat, uint64(quota.hostID)),
 			Value: fmt.Appendf(nil, quotaValueFormat, quota.storedCount, quota.isThrottled),
 		})

@@ -5,16 +5,18 @@ import (
 	"strconv"
 	"time"
 
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// A commit is deferred if it would make others miss freshnessTarget. See journal/deferral.md.
+// A commit is deferred if it would make others miss delivery.FreshnessTarget. See journal/deferral.md.
 const (
-	freshnessTarget = 2 * time.Second
 	// A commit that is not deferred has fewer than maxLiveInputs of its repository ahead of it.
 	maxLiveInputs = 32
 	// maxLiveQueue commits may wait for a verifier, and as many for the sink. That is a tenth of
-	// freshnessTarget on one processor.
+	// delivery.FreshnessTarget on one processor.
 	maxLiveQueue = 1024
 	// maxResidentBytes of a host's frames may be deferred in a relay's memory.
 	maxResidentBytes = 32 << 20
@@ -51,7 +53,7 @@ func (g *ingestion) receiveFrames(ctx context.Context, src *source, frames [][]b
 		}
 	}
 	if admitted.penalty > 0 {
-		return sleep(ctx, admitted.penalty, nil)
+		return syncutil.Sleep(ctx, admitted.penalty, nil)
 	}
 	return context.Cause(ctx)
 }
@@ -98,12 +100,12 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 		if event.isCommit() && src.host == nil {
 			g.audit.noteLaggingAccount(src, position, event, now)
 		}
-		isCatchUp := hasReaders && position.isCatchUp(wallTime.Sub(event.summary.Rev.Time()))
+		isCatchUp := hasReaders && position.IsCatchUp(wallTime.Sub(event.summary.Rev.Time()))
 		switch {
 		case event.isCommit() && src.host == nil && g.refusesUnread(src, entry):
 			g.finish(claim)
 			g.releaseIfIdle(entry)
-		case !event.isCommit() || !entry.did.IsPLC() || !isCatchUp && !g.shouldDefer(src, entry, event):
+		case !event.isCommit() || !entry.DID.IsPLC() || !isCatchUp && !g.shouldDefer(src, entry, event):
 			if in := (&input{peekedEvent: *event, source: src, receivedAt: now, entry: entry, receipt: claim, hasPosition: hasPosition}); g.admit(in) {
 				admitted.inputs = append(admitted.inputs, in)
 			}
@@ -126,15 +128,15 @@ func (g *ingestion) admitFrames(src *source, batch *receivedFrames, ticket barri
 // refusesUnread reports whether a relay's commit is left to the head audit, because its host is banned or
 // its account has its share of the backlog.
 func (g *ingestion) refusesUnread(src *source, entry *repoEntry) bool {
-	reason := reasonAccountBacklog
-	if h := g.hosts.byID[entry.head.Host]; h != nil && h.policy.Banned {
-		reason = RestrictionBanned
+	reason := verify.ReasonAccountBacklog
+	if h := g.hosts.byID[entry.Head.Host]; h != nil && h.policy.Banned {
+		reason = hostpolicy.RestrictionBanned
 	} else if !g.deferral.isFull(entry.deferred.findQueue(src)) {
 		return false
 	} else {
 		src.resumedSeq = nil // Its backlog is incomplete.
 	}
-	g.reject(entry.did, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
+	g.reject(entry.DID, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
 	return true
 }
 
@@ -144,12 +146,12 @@ func (g *ingestion) shouldDefer(src *source, entry *repoEntry, event *peekedEven
 	if stream.IsBulk(event.summary.OpCount, len(event.frame)) || event.announcedBytes > 0 || entry.deferred.findQueue(src) != nil || g.spool.hasRestoredFrames(entry) {
 		return true
 	}
-	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.len() >= limit && entry.countInputs(src) >= limit {
+	if limit := maxLiveInputs - entry.unackedOutputs; entry.inputs.Len() >= limit && entry.countInputs(src) >= limit {
 		return true
 	}
 	// Under congestion every commit takes the fair queue, or busy accounts would overtake those that wait there.
-	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.len() >= maxLiveQueue || g.deferral.live.turns.Len() >= maxLiveQueue
-	return g.policy.readsAhead && isCongested
+	isCongested := g.verifyQueue.count >= maxLiveQueue || g.output.live.Len() >= maxLiveQueue || g.deferral.live.turns.Len() >= maxLiveQueue
+	return g.role.ReadsAhead() && isCongested
 }
 
 // getPacingLimit returns the number of inputs that a host's stream may have waiting for a verifier:
@@ -160,13 +162,13 @@ func (g *ingestion) getPacingLimit() int { return 2 * g.processorCount * maxVeri
 // isAhead reports whether further frames of src must wait in its own log.
 func (g *ingestion) isAhead(src *source, maxUnverified int) bool {
 	awaitsDocuments := (src.webBarrierCount >= maxPacedWebBarriers || src.webBytes >= maxPacedWebBytes) && time.Since(src.webDelayedAt) > demotionPeriod
-	return !g.policy.readsAhead && (src.unverified.len() > maxUnverified || src.residentBytes >= maxResidentBytes || awaitsDocuments)
+	return !g.role.ReadsAhead() && (src.unverified.Len() > maxUnverified || src.residentBytes >= maxResidentBytes || awaitsDocuments)
 }
 
 // resumeIfDrained wakes the reader of a paused source that is no longer ahead.
 func (g *ingestion) resumeIfDrained(src *source) {
 	if src.isPaused && !g.isAhead(src, g.getPacingLimit()/2) {
 		src.isPaused = false
-		src.resumed.notify()
+		src.resumed.Notify()
 	}
 }

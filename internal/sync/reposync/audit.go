@@ -12,7 +12,10 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 const (
@@ -42,14 +45,14 @@ type headAudit struct {
 	*core
 	auditGateway    *auditgateway.Client // May be nil.
 	listings        map[*host]accountSet // Complete ones that wait for a scan. core.mu guards it.
-	listingsWake    signal
+	listingsWake    syncutil.Signal
 	listingRequests *scheduler.Budget
 }
 
 // auditState is the progress of one host's head audit.
 type auditState struct {
 	cursor          cursorWindow
-	wake            signal
+	wake            syncutil.Signal
 	hasOmissions    bool // The first listing may have omitted stored accounts, which have not been looked for yet.
 	hasAnswered     bool
 	hasPartialSweep bool // The last sweep ended at a failing page, so it may have omitted any account.
@@ -75,7 +78,7 @@ type auditState struct {
 }
 
 func (s *auditState) isFailing(now time.Time) bool {
-	return s.lastError != nil || !s.requestedAt.IsZero() && now.Sub(s.requestedAt) > freshnessTarget
+	return s.lastError != nil || !s.requestedAt.IsZero() && now.Sub(s.requestedAt) > delivery.FreshnessTarget
 }
 
 // auditor follows one host's heads. It finds the damage that no later commit reveals, backfills an
@@ -146,7 +149,7 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 			if a.failureCount == 0 {
 				u.logger.Warn("head audit failed; retrying", "host", h.url, "error", err)
 			}
-			nextAt = time.Now().Add(max(computeRetryDelay(a.failureCount+2, maxDelay), getRetryAfter(err)))
+			nextAt = time.Now().Add(max(syncutil.ComputeRetryDelay(a.failureCount+2, maxDelay), getRetryAfter(err)))
 			a.failureCount++
 		default:
 			maxDelay, a.failureCount, a.isBackfill, a.isAfterReset = maxHostRetryDelay, 0, false, false
@@ -161,7 +164,7 @@ func (u *headAudit) runAudit(ctx context.Context, h *host) error {
 				audit.failedAt = time.Now()
 			}
 		})
-		if err := sleep(ctx, time.Until(nextAt), h.audit.wake); err != nil {
+		if err := syncutil.Sleep(ctx, time.Until(nextAt), h.audit.wake); err != nil {
 			return err
 		}
 	}
@@ -176,7 +179,7 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 	if err := e.waitForSignal(ctx, h.audit.wake, func() bool { return !h.policy.Banned && !h.isUnused }); err != nil {
 		return err
 	}
-	if quota := e.hosts.quotas[h.id]; quota != nil && quota.isThrottled && e.hosts.hasAccountCapacity(h) && h.audit.cursor.spans.len() == 0 {
+	if quota := e.hosts.quotas[h.id]; quota != nil && quota.isThrottled && e.hosts.hasAccountCapacity(h) && h.audit.cursor.spans.Len() == 0 {
 		a.cursor, a.storedCursor, a.isBackfill, a.isResumed = "", "", true, false
 		e.finish(receipt{span: h.audit.cursor.openSpan("")})
 		e.hosts.setThrottled(quota, false)
@@ -248,7 +251,7 @@ func (a *auditor) noteComparison(startedAt time.Time, storageInterval time.Durat
 	if a.host.confirmation.comparedAt = comparedAt; time.Since(a.comparisonStoredAt) >= storageInterval {
 		a.comparisonStoredAt = time.Now()
 		e.readiness.comparisonTimes[a.host.url] = comparedAt
-		e.output.queueAfterAll(CheckpointEntry{comparedPrefix + a.host.url, strconv.AppendInt(nil, comparedAt.UnixMicro(), 10)}, nil)
+		e.output.queueAfterAll(repostate.CheckpointEntry{Key: comparedPrefix + a.host.url, Value: strconv.AppendInt(nil, comparedAt.UnixMicro(), 10)}, nil)
 	}
 }
 
@@ -303,7 +306,7 @@ func requestPage[Page any](ctx context.Context, a *auditor, list func() (Page, e
 func (a *auditor) noteAnswer(isStandard bool, requestedAt time.Time) {
 	audit, now := &a.host.audit, time.Now()
 	a.host.isStandard, audit.hasAnswered, audit.isBackfilling = isStandard, true, audit.isBackfilling || a.isBackfill
-	if audit.lastError != nil || now.Sub(requestedAt) > a.engine.config.MaxStreamLag/3 {
+	if audit.lastError != nil || now.Sub(requestedAt) > a.engine.timing.SlowAnswerThreshold {
 		audit.resumedAt, audit.lastError = now, nil
 	}
 }
@@ -345,7 +348,7 @@ func (a *auditor) sweepHost(ctx context.Context, refusal error) error {
 			return nil
 		}
 		if !a.isBackfill && len(heads) == sweepPageSize {
-			if err := sleep(ctx, sweepPageInterval, nil); err != nil {
+			if err := syncutil.Sleep(ctx, sweepPageInterval, nil); err != nil {
 				return err
 			}
 		}

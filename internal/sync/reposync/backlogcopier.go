@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
 const (
 	// copyInterval is how often a backlogCopier looks for expiring frames.
-	copyInterval        = freshnessTarget / 8
-	copyRetryDelay      = freshnessTarget / 2
+	copyInterval        = delivery.FreshnessTarget / 8
+	copyRetryDelay      = delivery.FreshnessTarget / 2
 	maxCopyRequests     = maxPrefetchRequests
 	maxCopyRequestBytes = 2 * maxPrefetchRequestBytes
 )
@@ -29,7 +31,7 @@ type backlogCopier struct {
 	*core
 	source *source
 	// frames has, in the relay's order, those that are bulk or arrived behind a bulk one. Some have left their queues.
-	frames queue[backlogFrame]
+	frames syncutil.Queue[backlogFrame]
 	// postponed has the expiring ones whose request has failed, or that another request was about to supply.
 	postponed    []backlogFrame
 	expiringSeq  int64
@@ -49,7 +51,7 @@ type backlogFrame struct {
 // findUnspooled returns the frame, or nil if it has left its queue or is in the spool.
 func (b backlogFrame) findUnspooled() *deferredFrame {
 	if index := b.position - b.queue.removedCount; index >= 0 {
-		if frame := &b.queue.frames.all()[index]; frame.spooled.file == nil {
+		if frame := &b.queue.frames.All()[index]; frame.spooled.file == nil {
 			return frame
 		}
 	}
@@ -61,7 +63,7 @@ func (b backlogFrame) findUnspooled() *deferredFrame {
 func (b backlogFrame) findOtherCopy(frame *deferredFrame, now time.Time) (_ *deferredFrame, isExpected bool) {
 	for _, candidate := range b.entry.deferred.queues {
 		if index, found := candidate.findReliableCommit(frame.rev, frame.commit, now); found && candidate != b.queue {
-			other := &candidate.frames.all()[index]
+			other := &candidate.frames.All()[index]
 			if !other.isAnnounced() {
 				return other, false
 			}
@@ -114,19 +116,17 @@ type copyRequest struct {
 }
 
 func (c *backlogCopier) addFrame(frame backlogFrame) {
-	if c.frames.len() > 2*c.source.deferredCount+stream.MaxRequestedFrames {
-		c.frames = queue[backlogFrame]{items: deleteFinishedFrames(c.frames.all())}
+	if c.frames.Len() > 2*c.source.deferredCount+stream.MaxRequestedFrames {
+		c.frames.DeleteFunc(backlogFrame.isFinished)
 	}
-	c.frames.push(frame)
+	c.frames.Push(frame)
 }
 
-func deleteFinishedFrames(frames []backlogFrame) []backlogFrame {
-	return slices.DeleteFunc(frames, func(b backlogFrame) bool { return b.findUnspooled() == nil })
-}
+func (b backlogFrame) isFinished() bool { return b.findUnspooled() == nil }
 
 func (c *backlogCopier) run(ctx context.Context) error {
 	client := c.newMeteredClient(&meteredTransport{byteCount: c.metrics.prefetchedBytes})
-	for delay := copyInterval; sleep(ctx, delay, nil) == nil; {
+	for delay := copyInterval; syncutil.Sleep(ctx, delay, nil) == nil; {
 		hasBacklog := false
 		c.withLock(func() { hasBacklog = c.skipToBacklog(time.Now()) })
 		if delay = copyInterval; !hasBacklog {
@@ -146,13 +146,13 @@ func (c *backlogCopier) run(ctx context.Context) error {
 }
 
 // skipToBacklog forgets the oldest frames that need no copy. It reports whether others remain, while the relay's oldest
-// unfinished input has waited for freshnessTarget or is behind restored ones.
+// unfinished input has waited for delivery.FreshnessTarget or is behind restored ones.
 func (c *backlogCopier) skipToBacklog(now time.Time) bool {
-	for c.frames.len() > 0 && c.frames.front().findUnspooled() == nil {
-		c.frames.pop()
+	for c.frames.Len() > 0 && c.frames.Front().findUnspooled() == nil {
+		c.frames.Pop()
 	}
-	c.postponed = deleteFinishedFrames(c.postponed)
-	return c.frames.len()+len(c.postponed) > 0 && (c.spool.restored.deferredCount > 0 || now.Sub(c.source.cursor.spans.front().openedAt) >= freshnessTarget)
+	c.postponed = slices.DeleteFunc(c.postponed, backlogFrame.isFinished)
+	return c.frames.Len()+len(c.postponed) > 0 && (c.spool.restored.deferredCount > 0 || now.Sub(c.source.cursor.spans.Front().openedAt) >= delivery.FreshnessTarget)
 }
 
 // canRequest reports whether a request may start. They go one at a time after repeated failures, and on a full link.
@@ -183,8 +183,8 @@ func (c *backlogCopier) startRequests(now time.Time) {
 func (c *backlogCopier) selectFrames(now time.Time) *copyRequest {
 	request := &copyRequest{residentFrames: make(map[backlogFrame]frameCopy)}
 	c.postponed = slices.DeleteFunc(c.postponed, func(candidate backlogFrame) bool { return !request.isFull() && c.tryAddFrame(request, candidate, now) })
-	for c.frames.len() > 0 && c.frames.front().seq <= c.expiringSeq && !request.isFull() {
-		if candidate := c.frames.pop(); !c.tryAddFrame(request, candidate, now) {
+	for c.frames.Len() > 0 && c.frames.Front().seq <= c.expiringSeq && !request.isFull() {
+		if candidate := c.frames.Pop(); !c.tryAddFrame(request, candidate, now) {
 			c.postponed = append(c.postponed, candidate)
 		}
 	}

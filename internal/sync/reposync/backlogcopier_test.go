@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -52,18 +53,18 @@ func checkExpiringBacklog(t *testing.T, isReplicated bool) {
 				s := newOverloadSimulation(t, 1, func(s *overloadSimulation) { s.isReplicated = isReplicated })
 				spammers := s.subjects[:4]
 				byteCount, drainTime := s.publishBeyondThePrefetchWindow(spammers)
-				s.write(2 * freshnessTarget)
+				s.write(2 * delivery.FreshnessTarget)
 				if usedBytes := s.engine.spool.space.Used(); usedBytes > 0 {
 					t.Errorf("the spool has %d bytes, although no frame expires", usedBytes)
 				}
 				if alterFetched != nil {
 					s.relays[1].update(func() { s.relays[1].alterFetched = func(frame []byte) []byte { return alterFetched(t, frame) } })
 				}
-				s.expireFrames(3 * freshnessTarget)
+				s.expireFrames(3 * delivery.FreshnessTarget)
 				s.write(drainTime)
 				s.expectStored(spammers...)
 				s.expectOnlyFetched()
-				s.expectFreshness(freshnessTarget)
+				s.expectFreshness(delivery.FreshnessTarget)
 				if fetchedBytes := int(readCounter(s.engine.metrics.prefetchedBytes)); alterFetched == nil && fetchedBytes > byteCount*5/4 {
 					t.Errorf("%d bytes were fetched for frames of %d bytes", fetchedBytes, byteCount)
 				}
@@ -102,7 +103,7 @@ func TestTrimmedBulkFramesCostNoOtherAccountItsCommits(t *testing.T) {
 		}
 		s.write(2 * drainTime)
 		s.publish(delayed...)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectStored(spammers...)
 		for _, user := range s.users {
 			if commitCount, exportCount := user.getFetchCounts(); commitCount+exportCount > 0 {
@@ -119,7 +120,7 @@ func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
 		s.engine.withLock(func() { s.engine.spool.failedAt = time.Now() })
 		_, drainTime := s.publishBeyondThePrefetchWindow(s.subjects[:4])
-		s.expireFrames(3 * freshnessTarget)
+		s.expireFrames(3 * delivery.FreshnessTarget)
 		s.write(2 * drainTime)
 		s.expectStored(s.subjects...)
 		if commitCount, exportCount := s.subjects[0].getFetchCounts(); commitCount+exportCount > 0 {
@@ -143,11 +144,11 @@ func findFetchAfterTrim(t *testing.T, publishBacklog func(*overloadSimulation, [
 		s.network.bytesPerSecond.Store(1 << 30)
 		spammers := s.subjects[:4]
 		drainTime := publishBacklog(s, spammers)
-		s.write(2 * freshnessTarget)
+		s.write(2 * delivery.FreshnessTarget)
 		trimBacklog(s)
 		s.write(2 * drainTime)
 		s.expectStored(spammers...)
-		time.Sleep(freshnessTarget)
+		time.Sleep(delivery.FreshnessTarget)
 		if usedBytes := s.engine.spool.space.Used() + s.engine.memory.Used(); usedBytes > 0 {
 			t.Errorf("%d bytes of the spool and the memory budget are still used", usedBytes)
 		}
@@ -174,7 +175,7 @@ func TestBacklogOfADistantRelayIsCopiedBeforeItIsTrimmed(t *testing.T) {
 		for _, relay := range s.relays {
 			relay.fetchDelay.Store(int64(400 * time.Millisecond))
 		}
-		s.expireFrames(3 * freshnessTarget)
+		s.expireFrames(3 * delivery.FreshnessTarget)
 	})
 }
 
@@ -208,14 +209,14 @@ func TestFramesBehindTrimmedOnesAreCopied(t *testing.T) {
 		s.directory.stopFor(time.Minute) // No frame leaves its queue.
 		firstSeq := s.relays[0].getLastSeq()
 		s.publishBeyondThePrefetchWindow(s.subjects[:4])
-		time.Sleep(freshnessTarget)
+		time.Sleep(delivery.FreshnessTarget)
 		relay, lastSeq := s.relays[0], s.relays[0].getLastSeq()
 		trimmedSeq := (firstSeq + lastSeq) / 2
 		relay.update(func() { relay.trimmedSeq, relay.expiringSeq = trimmedSeq, lastSeq })
-		time.Sleep(freshnessTarget)
+		time.Sleep(delivery.FreshnessTarget)
 		s.engine.withLock(func() {
 			for _, account := range s.subjects[:4] {
-				for _, frame := range s.engine.entries[account.DID].deferred.queues[0].frames.all() {
+				for _, frame := range s.engine.entries[account.DID].deferred.queues[0].frames.All() {
 					if frame.isAnnounced() && frame.announcedSeq > trimmedSeq {
 						t.Fatalf("the retained frame with seq=%d was not copied", frame.announcedSeq)
 					}
@@ -230,7 +231,7 @@ func TestFramesBehindTrimmedOnesAreCopied(t *testing.T) {
 func TestKnownIssueNewLeaderLacksASpooledBacklog(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, findBacklogFetch(t, func(s *overloadSimulation) {
-		s.expireFrames(3 * freshnessTarget)
+		s.expireFrames(3 * delivery.FreshnessTarget)
 		s.stop()
 		s.filesystem = vfs.NewMem()
 		s.startEngine(false)
@@ -257,13 +258,13 @@ func TestCorruptSpooledFrameDoesNotDisplaceTheOtherRelaysCopy(t *testing.T) {
 			expectNoBacklogFetch(t, func(s *overloadSimulation) {
 				corrupt := s.relays[0]
 				corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterFetched })
-				s.write(3 * freshnessTarget)
-				s.expireFrames(3 * freshnessTarget)
+				s.write(3 * delivery.FreshnessTarget)
+				s.expireFrames(3 * delivery.FreshnessTarget)
 				for range 10 { // The corrupt frames get their turns.
 					s.write(time.Second)
 					s.engine.withLock(func() {
 						for _, entry := range s.engine.entries {
-							if entry.repair.isActive() {
+							if entry.IsRepairActive() {
 								s.t.Fatal("an account has a repair, although a reliable relay's commits are queued")
 							}
 						}

@@ -21,7 +21,7 @@ func TestSourceIsReadOnlyAsFastAsItIsVerified(t *testing.T) {
 		n.waitUntil("the reader waits, and the delay counts as this node's", func() (err error) {
 			e.withLock(func() {
 				src := e.ingestion.sources[account.host.url]
-				queuedCount := src.unverified.len()
+				queuedCount := src.unverified.Len()
 				if limit := e.ingestion.getPacingLimit() + maxFramesPerRead; queuedCount > limit {
 					t.Errorf("%d inputs wait for a verifier, expected at most %d", queuedCount, limit)
 				}

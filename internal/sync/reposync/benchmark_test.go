@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 var benchmarkProfile = flag.String("pipeline-profile", "", "write a CPU profile of the measured part of BenchmarkPipeline to this file")
@@ -21,7 +22,7 @@ var benchmarkProfile = flag.String("pipeline-profile", "", "write a CPU profile 
 // discardingSink stores nothing. The engine's cache holds every head.
 type discardingSink struct{ memoryRecordSink }
 
-func (discardingSink) Submit(context.Context, *Batch) (func(context.Context) error, error) {
+func (discardingSink) Submit(context.Context, *repostate.Batch) (func(context.Context) error, error) {
 	return func(context.Context) error { return nil }, nil
 }
 

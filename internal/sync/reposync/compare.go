@@ -7,6 +7,9 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 const comparisonChunkSize = 256 // Bounds how long live commits wait for core.mu.
@@ -37,7 +40,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 	differing, now := make([]auditedHead, len(heads)), time.Now()
 	for i, head := range heads {
 		differing[i] = auditedHead{Head: head, missing: e.audit.newMissingCommit(head.DID, head.Rev, head.Commit, h.audit.completedAt, now)}
-		differing[i].missing.pageRev = newestRev
+		differing[i].missing.PageRev = newestRev
 	}
 	if a.isBackfill {
 		err = a.repairDiffering(ctx, differing, span)
@@ -55,15 +58,15 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 }
 
 // differs reports whether a listed head shows that the stored one needs a check.
-func (a *auditor) differs(stored *Head, listed *hostapi.Head) bool {
+func (a *auditor) differs(stored *repostate.Head, listed *hostapi.Head) bool {
 	mayHaveRolledBack := a.isAfterReset && listed.Active && listed.Rev < stored.Rev
-	return mayHaveRolledBack || differsFromListing(stored, ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
+	return mayHaveRolledBack || repostate.DiffersFromListing(stored, repostate.ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
 }
 
 // compareInMemory reports whether a listed head may differ from ours, and whether ours is in memory.
 // It creates no entry, which makes the common case cheap. core.mu is held.
 func (a *auditor) compareInMemory(listed *hostapi.Head) (mayDiffer, isCached bool) {
-	if entry := a.engine.entries[listed.DID]; entry != nil && (entry.repair.isActive() || entry.queuedOutputs > 0) {
+	if entry := a.engine.entries[listed.DID]; entry != nil && (entry.IsRepairActive() || entry.queuedOutputs > 0) {
 		return true, true // What is in memory may yet change or be lost.
 	}
 	stored := a.engine.peekHead(listed.DID)
@@ -99,8 +102,8 @@ func (a *auditor) selectDiffering(heads []hostapi.Head) (differing []hostapi.Hea
 // auditedHead is a listed head that may differ from ours.
 type auditedHead struct {
 	hostapi.Head
-	missing  missingCommit
-	delivery deliveryState
+	missing missingCommit
+	state   delivery.State
 }
 
 // repairUndelivered waits until each head has arrived or is no longer in transit, and repairs the latter.
@@ -108,7 +111,7 @@ func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, 
 	// The end of a listing has the newest commits, which even a stream that counts as down may deliver.
 	for ; len(pending) > 0; hasMore = false {
 		if !hasMore {
-			if err := sleep(ctx, min(reorderTimeout, a.engine.config.AuditGrace), nil); err != nil {
+			if err := syncutil.Sleep(ctx, a.engine.timing.RecheckInterval, nil); err != nil {
 				return err
 			}
 		}
@@ -127,7 +130,7 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 	e, inTransit := a.engine, heads[:0]
 	defer e.withLock(func() {
 		if a.host.audit.missingSince = (time.Time{}); len(inTransit) > 0 {
-			a.host.audit.missingSince = inTransit[0].missing.createdAt // Hosts list the oldest change first.
+			a.host.audit.missingSince = inTransit[0].missing.CreatedAt // Hosts list the oldest change first.
 		}
 	})
 	for chunk := range slices.Chunk(heads, comparisonChunkSize) {
@@ -144,9 +147,9 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 				}
 				// An entry that has reached the head, or is being repaired anyway, only has to keep the cursor.
 				// No stream can be expected to deliver a head whose revision is unknown.
-				if entry := e.entries[head.DID]; head.Active && head.Rev == 0 || entry != nil && entry.isLoaded && (entry.repair.required || !a.differs(&entry.head, &head.Head)) {
+				if entry := e.entries[head.DID]; head.Active && head.Rev == 0 || entry != nil && entry.isLoaded && (entry.IsRepairRequired() || !a.differs(&entry.Head, &head.Head)) {
 					due = append(due, head)
-				} else if head.delivery = e.audit.classifyDelivery(a.host, &head.missing, now); head.delivery != deliveryInTransit || head.missing.isLagging && !head.Active {
+				} else if head.state = e.audit.classifyDelivery(a.host, &head.missing, now); !head.state.IsInTransit() || head.state == delivery.BehindAccount && !head.Active {
 					due = append(due, head)
 				} else {
 					inTransit, a.host.audit.progressAt = append(inTransit, head), now
@@ -159,13 +162,13 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 
 // noteUndelivered draws the conclusions from a commit that the entry lacks, and that no stream announced.
 func (a *auditor) noteUndelivered(entry *repoEntry, head *auditedHead, now time.Time) {
-	stored := &entry.head
-	isUnannounced := stored.Exists() && stored.State == Synchronized && !entry.repair.required && !entry.repair.hasGap() && entry.inputs.len() == 0 && entry.deferred == nil
+	stored := &entry.Head
+	isUnannounced := stored.Exists() && stored.State == repostate.Synchronized && !entry.IsRepairRequired() && !entry.HasGap() && entry.inputs.Len() == 0 && entry.deferred == nil
 	switch {
 	case !isUnannounced || !head.Active || !stored.Active() || head.Rev <= stored.Rev:
-	case head.delivery == deliverySkipped:
+	case head.state == delivery.Skipped:
 		a.engine.audit.noteSkipped(a.host, &head.missing)
-	case head.delivery == deliveryOverdue:
+	case head.state == delivery.Overdue:
 		a.engine.audit.noteOverdue(a.host, &head.missing, now)
 	}
 }
@@ -200,20 +203,20 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *cu
 	}
 	isResolved := make([]bool, len(dids))
 	err = e.updateRepos(dids, func(i int, entry *repoEntry, now time.Time) {
-		if !entry.did.IsPLC() && failures[entry.did] == nil && entry.identity.Host != h.url && !entry.head.Exists() && heads[i].Active {
-			failures[entry.did] = errOtherHost
+		if !entry.DID.IsPLC() && failures[entry.DID] == nil && entry.Identity.Host != h.url && !entry.Head.Exists() && heads[i].Active {
+			failures[entry.DID] = errOtherHost
 		}
-		isResolved[i] = failures[entry.did] == nil || entry.identity.Host == h.url
-		if getHostURL(&entry.identity) != h.url || !e.hosts.admitAccount(h, entry) {
+		isResolved[i] = failures[entry.DID] == nil || entry.Identity.Host == h.url
+		if entry.GetHostURL() != h.url || !e.hosts.admitAccount(h, entry) {
 			return
 		}
 		if claim := span.newReceipt(); !a.awaitDeferred(entry, &heads[i].Head, claim, now) {
 			a.noteUndelivered(entry, &heads[i], now)
-			if createdAt := heads[i].missing.createdAt; entry.schedule.behindSince.IsZero() || createdAt.Before(entry.schedule.behindSince) {
-				entry.schedule.behindSince = selectLatest(e.startedAt, createdAt)
+			if createdAt := heads[i].missing.CreatedAt; entry.schedule.behindSince.IsZero() || createdAt.Before(entry.schedule.behindSince) {
+				entry.schedule.behindSince = syncutil.SelectLatest(e.startedAt, createdAt)
 			}
-			if a.isAfterReset && a.differs(&entry.head, &heads[i].Head) {
-				entry.requestCheck(now, false) // It records a rollback.
+			if a.isAfterReset && a.differs(&entry.Head, &heads[i].Head) {
+				entry.RequestCheck(now, false) // It records a rollback.
 			}
 			e.audit.observeListing(entry, &heads[i].Head, claim, now)
 		}
@@ -242,15 +245,15 @@ func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *cursor
 		e.unresolved.forgetDeleted(listed.DID, h)
 	} else if !e.unresolved.addAccount(listed.DID, h, stored.Exists(), cause, span) && a.relistAt.IsZero() {
 		const firstDelayExponent = 8 // About 13 s.
-		a.relistAt = time.Now().Add(computeRetryDelay(firstDelayExponent+a.relistingCount, maxRelistingDelay))
+		a.relistAt = time.Now().Add(syncutil.ComputeRetryDelay(firstDelayExponent+a.relistingCount, maxRelistingDelay))
 		a.storedCursor, a.relistingCount, h.audit.hasDroppedAccounts = "", a.relistingCount+1, true
 	}
 	return nil
 }
 
-// observeListing gives a listed head to its machine, and finishes claim with the result.
+// ObserveListing gives a listed head to its machine, and finishes claim with the result.
 func (u *headAudit) observeListing(entry *repoEntry, head *hostapi.Head, claim receipt, now time.Time) {
-	entry.observeListing(ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
+	entry.ObserveListing(repostate.ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
 	u.flushEffects(entry, now)
 	u.output.finishAfterOutput(entry, claim)
 }
@@ -259,7 +262,7 @@ func (u *headAudit) observeListing(entry *repoEntry, head *hostapi.Head, claim r
 // that frame, while the audit goes on. A change of status is never kept waiting.
 func (a *auditor) awaitDeferred(entry *repoEntry, listed *hostapi.Head, claim receipt, now time.Time) bool {
 	waiter, found := entry.deferred.findCommit(listed.Rev, listed.Commit, now)
-	if !found || !listed.Active || !entry.head.Active() || entry.head.State == AwaitingHost {
+	if !found || !listed.Active || !entry.Head.Active() || entry.Head.State == repostate.AwaitingHost {
 		return false
 	}
 	e, audit, head, isInitial := a.engine, &a.host.audit, *listed, !a.host.audit.isComplete

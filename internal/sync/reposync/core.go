@@ -14,14 +14,19 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 // core is what the parts of an Engine share: their surroundings, the table of repositories and its lock.
 type core struct {
 	config         Config
-	policy         rolePolicy
-	sink           Sink
-	recordSink     RecordSink // Nil for a plain Sink.
+	role           repostate.Role
+	timing         *delivery.Timing
+	sink           repostate.Sink
+	recordSink     repostate.RecordSink // Nil for a plain Sink.
 	mirror         identitySource
 	metrics        *Metrics
 	network        *netclient.Client
@@ -61,29 +66,29 @@ type core struct {
 }
 
 // newCore takes a complete config.
-func newCore(node *daemon.Node, config Config, policy rolePolicy, sink Sink) *core {
+func newCore(node *daemon.Node, config Config, sink repostate.Sink) *core {
 	e := &core{
-		config: config, policy: policy, sink: sink, mirror: mirrorSource{config.Mirror}, metrics: config.Metrics,
+		config: config, role: config.Role, timing: &config.Timing, sink: sink, mirror: mirrorSource{config.Mirror}, metrics: config.Metrics,
 		network: node.Network, logger: node.Logger, wallClock: node.Now, startedAt: time.Now(),
 		scheduler: node.Scheduler, memory: node.Memory.NewShare(), processorCount: runtime.GOMAXPROCS(0),
 		stopped: make(chan struct{}), entries: make(map[ids.DID]*repoEntry), cache: newHeadCache(config.CacheBytes),
 	}
 	e.exportBuffers, e.dataDirectory = &exportBuffers{memory: e.memory, holders: make(map[*exportBuffer]struct{})}, node.DataDir
-	e.recordSink, _ = sink.(RecordSink)
-	e.ingestion = &ingestion{core: e, verifierWake: newSignal(), webBarriers: scheduler.NewBudget(maxWebBarriers), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
-	e.deferral = &deferral{core: e, live: deferralLane{wake: newSignal()}, bulk: deferralLane{wake: newSignal()}}
+	e.recordSink, _ = sink.(repostate.RecordSink)
+	e.ingestion = &ingestion{core: e, verifierWake: syncutil.NewSignal(), webBarriers: scheduler.NewBudget(maxWebBarriers), sources: make(map[string]*source), firstCopies: make(map[cid.CID]*input)}
+	e.deferral = &deferral{core: e, live: deferralLane{wake: syncutil.NewSignal()}, bulk: deferralLane{wake: syncutil.NewSignal()}}
 	e.spool = newSpool(e, node)
 	e.repairs = &repairer{core: e, prioritized: make(chan ids.DID, maxPrioritizedQueue)}
-	e.audit = &headAudit{core: e, listings: make(map[*host]accountSet), listingsWake: newSignal(), listingRequests: scheduler.NewBudget(maxListingRequests)}
-	e.directory = &directoryFollower{core: e, wake: newSignal(), cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: e.startedAt}
+	e.audit = &headAudit{core: e, listings: make(map[*host]accountSet), listingsWake: syncutil.NewSignal(), listingRequests: scheduler.NewBudget(maxListingRequests)}
+	e.directory = &directoryFollower{core: e, wake: syncutil.NewSignal(), cursor: cursorWindow{key: directoryCursorKey}, storedSeq: -1, confirmedAt: e.startedAt}
 	e.hosts = &hostTable{
-		core: e, byURL: make(map[string]*host), byID: make(map[HostID]*host), listedHosts: make(map[string]bool),
-		hostPolicies: make(map[string]HostPolicy), accountUsage: make(map[ids.DID]quotaUsage), quotas: make(map[HostID]*accountQuota),
+		core: e, byURL: make(map[string]*host), byID: make(map[repostate.HostID]*host), listedHosts: make(map[string]bool),
+		hostPolicies: make(map[string]hostpolicy.Policy), accountUsage: make(map[ids.DID]hostpolicy.Usage), quotas: make(map[repostate.HostID]*accountQuota),
 		refusedArrivals: make(map[ids.DID]*accountQuota),
 	}
 	e.readiness = &readiness{core: e, accounts: make(map[ids.DID]struct{})}
-	e.unresolved = &unresolvedTable{core: e, accounts: make(map[ids.DID]*unresolvedAccount), hostCounts: make(map[HostID]int)}
-	e.output = &writer{core: e, writerWake: newSignal()}
+	e.unresolved = &unresolvedTable{core: e, accounts: make(map[ids.DID]*unresolvedAccount), hostCounts: make(map[repostate.HostID]int)}
+	e.output = &writer{core: e, writerWake: syncutil.NewSignal()}
 	e.output.bulkLimit = e.output.getBulkLimit()
 	return e
 }
@@ -138,7 +143,7 @@ func (e *core) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 
 // waitForSignal is waitUntil for a condition whose changes notify wake. A banned or unused host waits
 // here, because waitUntil would wake each of them, and take core.mu, for every stored batch.
-func (e *core) waitForSignal(ctx context.Context, wake signal, isSatisfied func() bool) error {
+func (e *core) waitForSignal(ctx context.Context, wake syncutil.Signal, isSatisfied func() bool) error {
 	for !isSatisfied() && ctx.Err() == nil {
 		e.mu.Unlock()
 		select {
@@ -166,7 +171,7 @@ func (e *core) notifyProgress() {
 
 // hasReaders reports whether the sink is a view that answers reads.
 func (e *core) hasReaders() bool {
-	return e.policy.storesRecords && (e.config.IsSinkUnread == nil || !e.config.IsSinkUnread())
+	return e.role.StoresRecords() && (e.config.IsSinkUnread == nil || !e.config.IsSinkUnread())
 }
 
 // acquireProcessor waits for a turn of the node's scheduler. Background classes leave processors idle for
@@ -184,16 +189,4 @@ func (e *core) withLock(update func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	update()
-}
-
-// sleep waits for duration, or for wake, which may be nil. It fails only if ctx is canceled.
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // Keys of the checkpoint. Each prefix ends with '/'.
@@ -20,7 +22,7 @@ const (
 	listedPrefix       = "l/"        // + URL: present once the host's accounts have been backfilled.
 	comparedPrefix     = "k/"        // + URL: a confirmationState.comparedAt, in decimal Unix microseconds.
 	markerPrefix       = "r/"        // + HostID + "/" + DID: the repository needs a repair.
-	policyPrefix       = "p/"        // + URL: a view's HostPolicy, as JSON.
+	policyPrefix       = "p/"        // + URL: a view's Policy, as JSON.
 	quotaPrefix        = "q/"        // + HostID: account count, and whether accounts were refused.
 	arrivalPrefix      = "m/"        // + DID: decimal HostID of the host that it has moved to beyond the account limit.
 	evidencePrefix     = "e/"        // + DID: the latest Evidence, as JSON.
@@ -29,7 +31,7 @@ const (
 	legacyUnlistedPrefix = "u/"
 )
 
-func formatMarkerKey(hostID HostID, did ids.DID) string {
+func formatMarkerKey(hostID repostate.HostID, did ids.DID) string {
 	return fmt.Sprintf("%s%016x/%s", markerPrefix, uint64(hostID), did)
 }
 
@@ -79,7 +81,7 @@ func (e *core) loadSeq(key string) (*int64, error) {
 // inputs but never skips one. An input is finished once its effects are in a batch.
 type cursorWindow struct {
 	key   string
-	spans queue[*cursorSpan]
+	spans syncutil.Queue[*cursorSpan]
 	// value is the cursor after the longest finished prefix of spans, and isDirty says that no
 	// batch has it yet.
 	value   string
@@ -103,13 +105,13 @@ type cursorSpan struct {
 // openSpan appends a span. It counts as one unfinished input until the caller finishes it.
 func (w *cursorWindow) openSpan(value string) *cursorSpan {
 	span := &cursorSpan{window: w, value: value, unfinishedCount: 1}
-	w.spans.push(span)
+	w.spans.Push(span)
 	return span
 }
 
 // findPendingSeq returns the cursor after the oldest span that has inputBytes, or 0.
 func (w *cursorWindow) findPendingSeq() int64 {
-	for _, span := range w.spans.all() {
+	for _, span := range w.spans.All() {
 		if span.inputBytes > 0 {
 			seq, _ := strconv.ParseInt(span.value, 10, 64) // It is empty before the stream's first event.
 			return seq
@@ -161,14 +163,14 @@ func (e *core) finish(r receipt) {
 	}
 	r.span.unfinishedCount--
 	window := r.span.window
-	for window.spans.len() > 0 && window.spans.front().unfinishedCount == 0 {
-		window.value = window.spans.pop().value
+	for window.spans.Len() > 0 && window.spans.Front().unfinishedCount == 0 {
+		window.value = window.spans.Pop().value
 		if !window.isDirty {
 			window.isDirty = true
 			e.output.dirtyCursors = append(e.output.dirtyCursors, window)
 		}
 	}
 	if window == &e.directory.cursor && window.isDirty {
-		e.output.writerWake.notify() // Barriers wait for this cursor.
+		e.output.writerWake.Notify() // Barriers wait for this cursor.
 	}
 }

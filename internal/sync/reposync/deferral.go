@@ -9,6 +9,8 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -35,7 +37,7 @@ type deferral struct {
 // the bulk lane's signal.
 type deferralLane struct {
 	turns scheduler.Queue[*repoEntry]
-	wake  signal
+	wake  syncutil.Signal
 }
 
 func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
@@ -51,10 +53,10 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
 	if frame.data == nil {
 		d.reduceClaim(&frame.receipt, deferredOverheadBytes)
 	}
-	pending.frames.push(frame)
-	startsBacklog := frame.isAnnounced() && (frame.isBulk() || pending.frames.all()[0].isBulk()) || src.health.hasExtensions && d.spool.hasRestoredFrames(entry)
+	pending.frames.Push(frame)
+	startsBacklog := frame.isAnnounced() && (frame.isBulk() || pending.frames.All()[0].isBulk()) || src.health.hasExtensions && d.spool.hasRestoredFrames(entry)
 	if pending.isBacklog = pending.isBacklog || startsBacklog; pending.isBacklog {
-		src.backlogCopier.addFrame(backlogFrame{entry, pending, pending.removedCount + pending.frames.len() - 1, frame.seq})
+		src.backlogCopier.addFrame(backlogFrame{entry, pending, pending.removedCount + pending.frames.Len() - 1, frame.seq})
 	}
 	pending.claimedBytes += frame.receipt.byteCount
 	src.deferredCount, src.residentBytes = src.deferredCount+1, src.residentBytes+len(frame.data)
@@ -67,7 +69,7 @@ func (d *deferral) add(entry *repoEntry, frame deferredFrame, isCatchUp bool) {
 
 // replaceData frees the memory of a frame that has been written to the spool.
 func (d *deferral) replaceData(pending *deferredQueue, index int, location spooledFrame) {
-	frame, src := &pending.frames.all()[index], pending.source
+	frame, src := &pending.frames.All()[index], pending.source
 	pending.claimedBytes, src.residentBytes = pending.claimedBytes-frame.receipt.byteCount+deferredOverheadBytes, src.residentBytes-len(frame.data)
 	d.reduceClaim(&frame.receipt, deferredOverheadBytes)
 	stream.RecycleFrame(frame.data)
@@ -87,7 +89,7 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 		return
 	}
 	state.next = state.selectQueue(time.Now())
-	src, frame := state.next.source, &state.next.frames.all()[0]
+	src, frame := state.next.source, &state.next.frames.All()[0]
 	lane, fetcher := &d.live, src.livePrefetcher
 	if frame.isBulk() {
 		lane, fetcher = &d.bulk, src.bulkPrefetcher
@@ -106,22 +108,22 @@ func (d *deferral) scheduleTurn(entry *repoEntry) {
 	if state.turn = nil; lane == nil {
 		return
 	}
-	key := scheduler.Key{Tenant: src.url, Account: string(entry.did)}
-	if h := d.hosts.byID[entry.head.Host]; h != nil {
+	key := scheduler.Key{Tenant: src.url, Account: string(entry.DID)}
+	if h := d.hosts.byID[entry.Head.Host]; h != nil {
 		key.Tenant = h.url
 	}
 	state.lane, state.turn = lane, lane.turns.Push(key, entry, d.computeCost(entry, frame.sizeBytes))
 	if lane == &d.live || lane == &d.bulk {
 		d.wakeWorkers()
 	} else {
-		lane.wake.notify()
+		lane.wake.Notify()
 	}
 }
 
 // computeCost returns what the fair queues charge for frames of the entry. A host with more accounts than the
 // mean has a share in proportion, or its ordinary traffic would starve before a small host's flood.
 func (d *deferral) computeCost(entry *repoEntry, byteCount int) int64 {
-	if h := d.hosts.byID[entry.head.Host]; h != nil && h.accountCount > d.hosts.meanAccountCount {
+	if h := d.hosts.byID[entry.Head.Host]; h != nil && h.accountCount > d.hosts.meanAccountCount {
 		return 1 + int64(byteCount)*d.hosts.meanAccountCount/h.accountCount
 	}
 	return int64(byteCount)
@@ -129,7 +131,7 @@ func (d *deferral) computeCost(entry *repoEntry, byteCount int) int64 {
 
 // removeFrame takes the oldest frame of a queue. The caller finishes its receipt.
 func (d *deferral) removeFrame(pending *deferredQueue) deferredFrame {
-	frame, src := pending.frames.pop(), pending.source
+	frame, src := pending.frames.Pop(), pending.source
 	pending.removedCount, pending.claimedBytes = pending.removedCount+1, pending.claimedBytes-frame.receipt.byteCount
 	if src.deferredCount--; frame.prefetcher == nil {
 		src.residentBytes -= len(frame.data)
@@ -146,7 +148,7 @@ func (d *deferral) takeTurn(lane *deferralLane) *scheduler.Entry[*repoEntry] {
 	turn := lane.turns.Pop()
 	entry := turn.Value
 	entry.deferred.turn, entry.deferred.isRunning = nil, true
-	if entry.deferred.next.canDropFront(&entry.head) {
+	if entry.deferred.next.canDropFront(&entry.Head) {
 		d.resumeRepo(entry, time.Now())
 		d.releaseIfIdle(entry)
 		return nil
@@ -159,7 +161,7 @@ func (d *deferral) selectLane(class scheduler.Class) *deferralLane {
 	hasCommits := d.live.turns.Len() > 0
 	isLive := hasCommits && d.hasLiveCredit()
 	if class == scheduler.Live {
-		if isLive && d.output.live.len() < maxLiveQueue && d.output.queuedStreamWeight < d.output.bulkLimit {
+		if isLive && d.output.live.Len() < maxLiveQueue && d.output.queuedStreamWeight < d.output.bulkLimit {
 			return &d.live
 		}
 		return nil
@@ -179,17 +181,17 @@ func (d *deferral) selectLane(class scheduler.Class) *deferralLane {
 // wakeWorkers is called when a lane has new work, or the sink has taken or stored output.
 func (d *deferral) wakeWorkers() {
 	if d.selectLane(scheduler.Live) != nil {
-		d.live.wake.notify()
+		d.live.wake.Notify()
 	}
 	if d.selectLane(scheduler.Bulk) != nil {
-		d.bulk.wake.notify()
+		d.bulk.wake.Notify()
 	}
 }
 
 // canDropFront reports whether the next frame is a duplicate that need not be read.
-func (q *deferredQueue) canDropFront(head *Head) bool {
-	frame := &q.frames.all()[0]
-	return isDuplicate(head, frame.rev, frame.commit)
+func (q *deferredQueue) canDropFront(head *repostate.Head) bool {
+	frame := &q.frames.All()[0]
+	return repostate.IsDuplicate(head, frame.rev, frame.commit)
 }
 
 // deferredRun is consecutive frames of one queue, which one worker verifies together.
@@ -282,17 +284,17 @@ func (w *deferralWorker) takeRuns() {
 		}
 		entry, startBytes := turn.Value, v.byteCount
 		pending := entry.deferred.next
-		run := &deferredRun{pending, pending.frames.front().rev}
+		run := &deferredRun{pending, pending.frames.Front().rev}
 		isBulk := w.class.IsBackground() || entry.unackedOutputs >= maxLiveInputs
-		for hasCapacity := true; hasCapacity && pending.frames.len() > 0 && !v.isFull(); {
-			frame := &pending.frames.all()[0]
+		for hasCapacity := true; hasCapacity && pending.frames.Len() > 0 && !v.isFull(); {
+			frame := &pending.frames.All()[0]
 			if !frame.isReady() || frame.isBulk() && lane == &w.live {
 				break
 			}
 			hasCapacity = w.chargeFrame(frame)
 			w.addInput(entry, w.removeFrame(pending), isBulk)
 		}
-		entry.inputs.back().completedRun = run
+		entry.inputs.Back().completedRun = run
 		lane.turns.Charge(turn.Key, w.computeCost(entry, v.byteCount-startBytes)-turn.Cost)
 	}
 	if w.weight > 0 {
@@ -315,14 +317,14 @@ func (w *deferralWorker) chargeFrame(frame *deferredFrame) bool {
 func (w *deferralWorker) addInput(entry *repoEntry, frame deferredFrame, isBulk bool) {
 	span := frame.receipt.span
 	in := &input{
-		peekedEvent: peekedEvent{summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.did, Rev: frame.rev, Commit: frame.commit}, frame: frame.data},
+		peekedEvent: peekedEvent{summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.DID, Rev: frame.rev, Commit: frame.commit}, frame: frame.data},
 		source:      frame.receipt.source, receivedAt: span.openedAt, entry: entry, receipt: frame.receipt,
 		isBulk: isBulk, hasPosition: true,
 	}
 	if frame.spooled.file != nil {
 		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes, frame.data != nil})
 	}
-	entry.inputs.push(in)
+	entry.inputs.Push(in)
 	w.verifier.addTask(in, frame.sizeBytes)
 }
 
@@ -345,7 +347,7 @@ func (w *deferralWorker) deliverBatch(ctx context.Context) error {
 	w.spooledInputs = nil
 	if weight, takenAt := w.weight, w.takenAt; weight > 0 {
 		w.verifyingWeight, w.weight = w.verifyingWeight-weight, 0
-		w.output.queueAfterAll(CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
+		w.output.queueAfterAll(repostate.CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
 		w.wakeWorkers()
 	}
 	return nil
@@ -379,7 +381,7 @@ func (d *deferral) dropFrame(pending *deferredQueue) {
 
 func (d *deferral) finishRun(entry *repoEntry, run *deferredRun, now time.Time) {
 	// A restored queue has the frames of all relays, so the valid copy may follow an invalid one.
-	run.queue.isSuspect = entry.head.Rev < run.firstRev && len(entry.held) == 0 && run.queue.source != d.spool.restored
+	run.queue.isSuspect = entry.Head.Rev < run.firstRev && len(entry.ListBuffered()) == 0 && run.queue.source != d.spool.restored
 	d.resumeRepo(entry, now)
 }
 
@@ -388,14 +390,14 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 	state := entry.deferred
 	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
-		for pending.frames.len() > 0 && pending.canDropFront(&entry.head) {
+		for pending.frames.Len() > 0 && pending.canDropFront(&entry.Head) {
 			d.dropFrame(pending)
 			d.metrics.duplicates.Inc()
 		}
-		for pending.frames.len() > 0 && d.isObstructive(pending, now) {
+		for pending.frames.Len() > 0 && d.isObstructive(pending, now) {
 			d.dropFrame(pending)
 		}
-		return pending.frames.len() == 0
+		return pending.frames.Len() == 0
 	})
 	state.reassignWaiters(now)
 	state.waiters = slices.DeleteFunc(state.waiters, func(waiter frameWaiter) bool {
@@ -415,18 +417,13 @@ func (d *deferral) resumeRepo(entry *repoEntry, now time.Time) {
 // isObstructive reports whether the next frame of a queue is given up, because its relay could use it to postpone a repair.
 // Frames that wait only for this node never are.
 func (d *deferral) isObstructive(pending *deferredQueue, now time.Time) bool {
-	src, frame := pending.source, &pending.frames.all()[0]
+	src, frame := pending.source, &pending.frames.All()[0]
 	if frame.announcedSeq == 0 {
 		return false
 	}
 	span, isLying := frame.receipt.span, src.health.hasSentInvalidData(now)
-	isOld := now.Sub(span.openedAt) > d.getMaxRelayDelay()
-	return pending.isSuspect && (isLying || isOld) || isLying && isOld || src.prefetch.delay-span.prefetchDelay > d.getMaxRelayDelay()
-}
-
-// getMaxRelayDelay leaves room for a request, and for the audit's own timeout, within maxBacklogPeriods.
-func (d *deferral) getMaxRelayDelay() time.Duration {
-	return maxBacklogPeriods * d.config.MaxStreamLag * 3 / 4
+	isOld := now.Sub(span.openedAt) > d.timing.FrameFetchTimeout
+	return pending.isSuspect && (isLying || isOld) || isLying && isOld || src.prefetch.delay-span.prefetchDelay > d.timing.FrameFetchTimeout
 }
 
 // dropObstructiveFrames applies isObstructive to the repositories that are waiting for a turn.
@@ -434,8 +431,8 @@ func (d *deferral) dropObstructiveFrames(src *source, now time.Time) {
 	if src.deferredCount == 0 || src.host != nil {
 		return
 	}
-	oldest := src.cursor.spans.front()
-	if now.Sub(oldest.openedAt) <= d.getMaxRelayDelay() || !src.health.hasSentInvalidData(now) && src.prefetch.delay == oldest.prefetchDelay {
+	oldest := src.cursor.spans.Front()
+	if now.Sub(oldest.openedAt) <= d.timing.FrameFetchTimeout || !src.health.hasSentInvalidData(now) && src.prefetch.delay == oldest.prefetchDelay {
 		return
 	}
 	for _, entry := range d.entries {

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // commitLargeRecords returns commits whose frames have about byteCount bytes together.
@@ -29,7 +30,7 @@ func getDeferredBacklogBytes() int {
 }
 
 func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
-	n, spammer := startWithAccount(t, withMaxStreamLag(time.Hour), func(n *testNetwork) { n.config.AuditGrace = time.Hour })
+	n, spammer := startWithAccount(t, withDeliveryTimeout(time.Hour), func(n *testNetwork) { n.reorderBound = time.Hour })
 	e, user := n.engine(), n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
 	n.waitUntilSynchronized(user)
@@ -70,7 +71,7 @@ func TestAccountBeyondItsShareOfTheBacklogIsRepaired(t *testing.T) {
 	spammer.host.setDown(true)
 	resume := n.pauseSink()
 	n.relays[0].publish(spammer.commitLargeRecords(getDeferredBacklogBytes() + shareBytes)...)
-	n.waitForRejections(reasonAccountBacklog, 1)
+	n.waitForRejections(verify.ReasonAccountBacklog, 1)
 	spammer.host.setDown(false)
 	resume()
 	n.waitUntilSynchronized(spammer)
@@ -141,13 +142,13 @@ func TestDetachedCommitDoesNotReferToItsFrame(t *testing.T) {
 		deletes = append(deletes, repotest.Delete(post.Path))
 	}
 	creation, deletion := account.commit(posts...), account.commit(deletes...)
-	if result := n.engine().checkFrame(creation.Append(nil), time.Now()); result.commit.frame == nil {
+	if result := verify.CheckFrame(creation.Append(nil), n.engine().role, time.Now()); result.Commit.Frame == nil {
 		t.Error("a commit with records is detached from the frame that holds them")
 	}
 	frame, copied := deletion.Append(nil), deletion.Append(nil)
-	actual, expected := n.engine().checkFrame(frame, time.Now()), n.engine().checkFrame(copied, time.Now())
+	actual, expected := verify.CheckFrame(frame, n.engine().role, time.Now()), verify.CheckFrame(copied, n.engine().role, time.Now())
 	clear(frame)
-	if actual.commit.frame != nil || !reflect.DeepEqual(actual, expected) {
+	if actual.Commit.Frame != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("verification = %+v after its frame of %d bytes was overwritten, expected %+v", actual, len(frame), expected)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -53,7 +54,7 @@ func (f *deferredFrame) isReady() bool { return !f.isAnnounced() && f.receipt.sp
 // deferredQueue holds one source's deferred commits of one repository, in order of arrival.
 type deferredQueue struct {
 	source       *source
-	frames       queue[deferredFrame]
+	frames       syncutil.Queue[deferredFrame]
 	removedCount int
 	claimedBytes int  // The memory budget of frames.
 	isSuspect    bool // Its last run did not advance the head.
@@ -124,7 +125,7 @@ func (q *deferredQueue) findReliableCommit(rev ids.TID, commit cid.CID, now time
 	if q.source.health.hasSentInvalidData(now) || q.isUnreliable(now) {
 		return 0, false
 	}
-	frames := q.frames.all()
+	frames := q.frames.All()
 	index = sort.Search(len(frames), func(index int) bool { return frames[index].rev >= rev })
 	return index, index < len(frames) && frames[index].commit == commit
 }
@@ -132,7 +133,7 @@ func (q *deferredQueue) findReliableCommit(rev ids.TID, commit cid.CID, now time
 // hasFrameBefore reports whether a queue continues with a commit below rev that arrived before receivedAt.
 func (d *deferredRepo) hasFrameBefore(rev ids.TID, receivedAt time.Time) bool {
 	return slices.ContainsFunc(d.listQueues(), func(candidate *deferredQueue) bool {
-		frames := candidate.frames.all()
+		frames := candidate.frames.All()
 		return len(frames) > 0 && frames[0].rev < rev && frames[0].receipt.span.openedAt.Before(receivedAt)
 	})
 }
@@ -140,7 +141,7 @@ func (d *deferredRepo) hasFrameBefore(rev ids.TID, receivedAt time.Time) bool {
 // selectQueue returns the queue that most probably continues the chain.
 func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
 	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
-		first, second := &a.frames.all()[0], &b.frames.all()[0]
+		first, second := &a.frames.All()[0], &b.frames.All()[0]
 		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev),
 			compareBools(first.isAnnounced() && a.source.prefetch.isFailing(now), second.isAnnounced() && b.source.prefetch.isFailing(now)),
 			compareBools(first.isAnnounced(), second.isAnnounced()))

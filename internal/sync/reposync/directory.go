@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -47,7 +48,7 @@ func (m mirrorSource) StartBarrier() barrierTicket { return m.Mirror.StartBarrie
 // directoryFollower applies identity changes, and knows how far the sink reflects them. core.mu guards it.
 type directoryFollower struct {
 	*core
-	wake   signal
+	wake   syncutil.Signal
 	cursor cursorWindow
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq          int64
@@ -79,7 +80,7 @@ func (f *directoryFollower) followDirectory(ctx context.Context, seq int64) erro
 			return fmt.Errorf("read identity changes after seq=%d: %w", seq, err)
 		}
 		if nextSeq <= consistentSeq {
-			if err := sleep(ctx, tickInterval, f.wake); err != nil {
+			if err := syncutil.Sleep(ctx, tickInterval, f.wake); err != nil {
 				return err
 			}
 			continue
@@ -101,9 +102,9 @@ func (f *directoryFollower) applyIdentityChanges(ctx context.Context, changed []
 	var span *cursorSpan
 	f.withLock(func() { span = f.cursor.openSpan(strconv.FormatInt(seq, 10)) })
 	err := f.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
-		if !entry.head.Exists() && entry.identity.Rotated && getHostURL(&entry.identity) != "" {
+		if !entry.Head.Exists() && entry.Identity.Rotated && entry.GetHostURL() != "" {
 			// Its host may have listed it before the directory named that host.
-			entry.requestCheck(now, false)
+			entry.RequestCheck(now, false)
 		}
 		f.unresolved.resumeAccount(entry, now)
 		f.flushEffects(entry, now)
@@ -117,7 +118,7 @@ func (f *directoryFollower) applyIdentityChanges(ctx context.Context, changed []
 	f.finish(receipt{span: span})
 	f.queueAnchor(changed)
 	const maxPagesInFlight = 8
-	return f.waitUntil(ctx, func() bool { return f.cursor.spans.len() < maxPagesInFlight })
+	return f.waitUntil(ctx, func() bool { return f.cursor.spans.Len() < maxPagesInFlight })
 }
 
 // Barrier returns once every identity change that the directory acknowledged before the call is
@@ -136,7 +137,7 @@ func (f *directoryFollower) storeIdentities(ctx context.Context, dids ...ids.DID
 		startedAt = readAt // With a standard directory, a barrier passes without a new read.
 	}
 	seq := f.mirror.Seq()
-	f.wake.notify()
+	f.wake.Notify()
 	if err := f.lockAndWaitUntil(ctx, func() bool { return f.storedSeq >= seq }); err != nil {
 		return err
 	}
@@ -182,7 +183,7 @@ func (f *directoryFollower) runPeriodicBarriers(ctx context.Context) error {
 			})
 		}
 		f.withLock(f.notifyProgress) // Repairs also end without a request, when their commits arrive.
-		if err := sleep(ctx, tickInterval, nil); err != nil {
+		if err := syncutil.Sleep(ctx, tickInterval, nil); err != nil {
 			return err
 		}
 	}
@@ -204,7 +205,7 @@ func (f *directoryFollower) initializeDirectoryCursor(ctx context.Context) (int6
 			break
 		}
 		f.logger.Error("the directory is behind the stored state; no input is applied", "directorySeq", f.mirror.Seq(), "storedSeq", *stored)
-		if err := sleep(ctx, time.Second, nil); err != nil {
+		if err := syncutil.Sleep(ctx, time.Second, nil); err != nil {
 			return 0, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // After a fork of the directory's log, a stored cursor can be a position in another branch than the mirror's, for example
@@ -21,7 +22,7 @@ const (
 func (f *directoryFollower) queueAnchor(changed []identity.Identity) {
 	if len(changed) > 0 {
 		last := &changed[len(changed)-1]
-		f.output.queueAfterAll(CheckpointEntry{directoryAnchorKey, fmt.Appendf(nil, "%d %s", last.Seq, last.DID)}, nil)
+		f.output.queueAfterAll(repostate.CheckpointEntry{Key: directoryAnchorKey, Value: fmt.Appendf(nil, "%d %s", last.Seq, last.DID)}, nil)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange(t *testing.T) {
@@ -35,7 +37,7 @@ func TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange(t *testing.T) {
 	if err := n.engine().Barrier(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if head, _ := n.sink.LoadHead(account.DID); head.State != AwaitingHost {
+	if head, _ := n.sink.LoadHead(account.DID); head.State != repostate.AwaitingHost {
 		t.Fatalf("head = %+v, expected the account to be withheld", head)
 	}
 }

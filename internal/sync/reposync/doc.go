@@ -12,7 +12,7 @@
 // Only signed commits are taken from a stream. Unsigned events and listed heads merely make the
 // Engine ask the account's current host.
 //
-//	repoMachine        machine, machine_*, repairstate          the state machine
+//	Machine        machine, machine_*, repairstate          the state machine
 //	ingestion          source, admission, input, verifier       from a socket to the machine
 //	deferral           deferral, deferredrepo, prefetch         bulk and late commits, at the scheduler's pace
 //	                   pacing, spool                            their class of work, and their overflow on disk

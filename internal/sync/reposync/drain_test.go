@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 func TestPendingBytesIncludeTheBatchThatIsBeingStored(t *testing.T) {
@@ -14,7 +17,7 @@ func TestPendingBytesIncludeTheBatchThatIsBeingStored(t *testing.T) {
 	isStoring, release := make(chan struct{}), make(chan struct{})
 	defer close(release)
 	n.sink.update(func() {
-		n.sink.beforeStore = func(_ context.Context, batch *Batch) error {
+		n.sink.beforeStore = func(_ context.Context, batch *repostate.Batch) error {
 			if len(batch.Changes) > 0 {
 				close(isStoring)
 				<-release
@@ -65,7 +68,7 @@ func TestDrainHostIgnoresALaterExchange(t *testing.T) {
 func TestBanByNameAppliesToAHostWithoutTLSThatIsFollowedLater(t *testing.T) {
 	n, _ := startWithAccount(t)
 	e := n.engine()
-	if _, err := e.UpdateHost(t.Context(), HostUpdate{Hostname: "host.test:8080", Banned: new(true)}); err != nil {
+	if _, err := e.UpdateHost(t.Context(), hostpolicy.Update{Hostname: "host.test:8080", Banned: new(true)}); err != nil {
 		t.Fatal(err)
 	}
 	e.withLock(func() {
@@ -103,7 +106,7 @@ func TestAccountThatMovesBeyondTheLimitWaitsUntilItIsRaised(t *testing.T) {
 	moved.update(func() { moved.Key = arriving.identity.SigningKey })
 	n.publish(moved.commit(newPost()))
 	for range 2 {
-		n.waitForRejections(reasonAccountLimit, 1)
+		n.waitForRejections(verify.ReasonAccountLimit, 1)
 		head, _ := n.sink.LoadHead(moved.DID)
 		if status, _ := n.engine().GetSource(h.url); head.Commit == moved.Head.CID || status.AccountCount != 1 || !status.Throttled {
 			t.Fatalf("head = %+v, status = %+v; expected the account to be refused", head, status)
@@ -112,7 +115,7 @@ func TestAccountThatMovesBeyondTheLimitWaitsUntilItIsRaised(t *testing.T) {
 		n.stop()
 		n.start()
 	}
-	n.engine().SetHost(h.url, HostPolicy{})
+	n.engine().SetHost(h.url, hostpolicy.Policy{})
 	n.waitUntilSynchronized(moved)
 }
 

@@ -14,13 +14,13 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 const (
 	defaultCacheBytes     = 32 << 20
-	defaultAuditGrace     = 3 * time.Second
-	defaultMaxStreamLag   = 10 * time.Second
 	defaultMaxHostRepairs = 32 << 10
 	maxPrioritizedQueue   = 4096
 )
@@ -33,22 +33,19 @@ var ErrStopped = errors.New("repository sync has stopped")
 
 // Config configures an Engine.
 type Config struct {
+	Role    repostate.Role   // Required. RoleView needs a RecordSink.
 	Mirror  *identity.Mirror // Required. The caller runs it.
 	Metrics *Metrics         // Required.
 	Slots   ids.SlotRange    // The accounts to follow; ids.AllSlots for all.
-	// Relays are the normalized URLs that a RecordSink's engine subscribes to. It discovers the
-	// hosts to audit in the directory. A plain Sink's engine follows the hosts given to SetHost.
+	// Relays are the normalized URLs that a view subscribes to. It discovers the
+	// hosts to audit in the directory. A relay follows the hosts given to SetHost.
 	Relays []string
 	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
 	CacheBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration
-	// AuditGrace is how far a stream may reorder one host's commits. A stream that has delivered
-	// commits that much later than a listed head has skipped it. Default: 3 s.
-	AuditGrace time.Duration
-	// MaxStreamLag is how long a stream that has not skipped a commit may go without advancing toward it, unless
-	// this node is the cause of the delay. Default: 10 s.
-	MaxStreamLag time.Duration
+	// Timing decides when a missing commit counts as lost. Default: delivery.NewTiming with its default arguments.
+	Timing delivery.Timing
 	// AuditGateway, if its BaseURL is set, is the auditgateway.Gateway of another partition.
 	AuditGateway xrpc.Client
 	// IsSinkCurrent says that the sink is known not to come from an old disk. Otherwise its accounts are
@@ -59,7 +56,7 @@ type Config struct {
 	IsSinkUnread func() bool
 	// RetainsSpool leaves the spool's files for the node's next engine. If none will follow, the caller calls RemoveSpool.
 	RetainsSpool bool
-	// MaxHosts bounds the hosts that a RecordSink's engine follows, apart from established ones. Default: 10,000.
+	// MaxHosts bounds the hosts that a view follows, apart from established ones. Default: 10,000.
 	MaxHosts int
 	// MaxHostRepairs is how many repairs of one host are kept in memory. Default: 32,768.
 	MaxHostRepairs int
@@ -70,25 +67,27 @@ type Config struct {
 type Engine struct{ *core }
 
 // NewEngine returns an engine that writes to sink. It starts no goroutine.
-func NewEngine(node *daemon.Node, config Config, sink Sink) (*Engine, error) {
-	_, storesRecords := sink.(RecordSink)
+func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, error) {
+	_, isRecordSink := sink.(repostate.RecordSink)
 	switch {
 	case config.Mirror == nil || config.Metrics == nil:
 		return nil, errors.New("reposync.Config needs Mirror and Metrics")
-	case !storesRecords && len(config.Relays) > 0:
-		return nil, errors.New("reposync.Config.Relays needs a RecordSink; a plain Sink follows hosts")
+	case config.Role != repostate.RoleRelay && config.Role != repostate.RoleView:
+		return nil, fmt.Errorf("reposync.Config.Role=%d, expected RoleRelay or RoleView", config.Role)
+	case config.Role == repostate.RoleView && !isRecordSink:
+		return nil, fmt.Errorf("RoleView needs a RecordSink, got %T", sink)
+	case config.Role == repostate.RoleRelay && len(config.Relays) > 0:
+		return nil, errors.New("reposync.Config.Relays needs RoleView; a relay follows hosts")
+	}
+	config.Timing = cmp.Or(config.Timing, delivery.NewTiming(delivery.DefaultReorderBound, delivery.DefaultDeliveryTimeout))
+	if err := config.Timing.Validate(); err != nil {
+		return nil, fmt.Errorf("reposync.Config.Timing: %w", err)
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
-	config.AuditGrace = cmp.Or(config.AuditGrace, defaultAuditGrace)
-	config.MaxStreamLag = cmp.Or(config.MaxStreamLag, defaultMaxStreamLag)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	config.MaxHosts = cmp.Or(config.MaxHosts, defaultMaxHosts)
-	policy := relayPolicy
-	if storesRecords {
-		policy = viewPolicy
-	}
-	e := &Engine{newCore(node, config, policy, sink)}
+	e := &Engine{newCore(node, config, sink)}
 	if config.AuditGateway.BaseURL != "" {
 		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
 		e.spawn(e.audit.auditGateway.Run)
@@ -187,8 +186,7 @@ func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
 		return fmt.Errorf("%w: did=%s", ErrUnknownDID, did)
 	}
 	return e.updateRepos([]ids.DID{did}, func(_ int, entry *repoEntry, now time.Time) {
-		entry.repair.retryAt = time.Time{}
-		entry.requestCheck(now, true)
+		entry.RetryNow(now)
 		entry.isPrioritized = true
 	})
 }

@@ -5,25 +5,28 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // repoEntry is a repository with work in progress. It exists until that work is done and the sink
 // has acknowledged all of its changes, so the sink's head is current for any DID without an entry.
 // core.mu guards every field but did.
 type repoEntry struct {
-	repoMachine
+	repostate.Machine
 	isLoaded bool // head is valid. No change is made before then.
 	pinCount int  // Goroutines that use the entry while they do not hold core.mu.
 
-	inputs        queue[*input] // In order of arrival, which is the order of delivery.
+	inputs        syncutil.Queue[*input] // In order of arrival, which is the order of delivery.
 	hasWebBarrier bool
 	webBytes      int           // The memory budget of a did:web's inputs.
 	deferred      *deferredRepo // Nil if it has no deferred frames.
 	// heldSpans keeps the cursors of held commits from advancing until they are applied or the
 	// repair is in the checkpoint.
 	heldSpans    []*cursorSpan
-	chargedBytes int // The part of core.heldBytes.
+	chargedBytes int // The part of core.bufferedBytes.
 
 	queuedOutputs     int // Not yet in a batch.
 	bulkOutputs       int // Those of queuedOutputs that are in the bulk lane.
@@ -32,12 +35,12 @@ type repoEntry struct {
 
 	// isMarked says that the checkpoint has, or will have, a repair marker under markedHost.
 	isMarked   bool
-	markedHost HostID
+	markedHost repostate.HostID
 
 	isPrioritized bool
 	isLarge       bool // The host refused to export it in a batch.
 	lacksDocument bool // The last barrier of this did:web failed.
-	usage         quotaUsage
+	usage         hostpolicy.Usage
 	schedule      scheduleEntry
 	// cancelSnapshot ends the request that has locked the records.
 	cancelSnapshot func()
@@ -47,7 +50,7 @@ type repoEntry struct {
 func (e *core) acquireEntry(did ids.DID) *repoEntry {
 	entry := e.entries[did]
 	if entry == nil {
-		entry = &repoEntry{repoMachine: repoMachine{did: did, storesRecords: e.policy.storesRecords}}
+		entry = &repoEntry{Machine: repostate.NewMachine(did, e.role)}
 		e.entries[did], entry.usage = entry, e.hosts.accountUsage[did]
 		if head := e.cache.get(did); head != nil {
 			entry.setStoredHead(*head)
@@ -57,31 +60,31 @@ func (e *core) acquireEntry(did ids.DID) *repoEntry {
 }
 
 // peekHead returns the head of did if it is in memory.
-func (e *core) peekHead(did ids.DID) *Head {
+func (e *core) peekHead(did ids.DID) *repostate.Head {
 	entry := e.entries[did]
 	switch {
 	case entry == nil:
 		return e.cache.get(did)
 	case entry.isLoaded:
-		return &entry.head
+		return &entry.Head
 	default:
 		return nil
 	}
 }
 
 // setStoredHead takes a head that was read while the entry existed.
-func (entry *repoEntry) setStoredHead(head Head) {
+func (entry *repoEntry) setStoredHead(head repostate.Head) {
 	if !entry.isLoaded {
-		entry.head, entry.isLoaded = head, true
-		entry.isMarked, entry.markedHost = entry.hasUnfinishedRepair(), head.Host
+		entry.Head, entry.isLoaded = head, true
+		entry.isMarked, entry.markedHost = entry.HasUnfinishedRepair(), head.Host
 	}
 }
 
 // loadHead reads the head of did from the sink.
-func (e *core) loadHead(did ids.DID) (Head, error) {
+func (e *core) loadHead(did ids.DID) (repostate.Head, error) {
 	head, err := e.sink.LoadHead(did)
 	if err != nil {
-		return Head{}, fmt.Errorf("load the head of did=%s: %w", did, err)
+		return repostate.Head{}, fmt.Errorf("load the head of did=%s: %w", did, err)
 	}
 	return head, nil
 }
@@ -94,14 +97,14 @@ func (e *core) hasIdentity(did ids.DID) bool {
 // refreshIdentity gives the mirror's identity to a loaded entry, and reports whether there is one.
 // Reading it under core.mu makes every machine see identities in the mirror's order.
 func (e *core) refreshIdentity(entry *repoEntry, now time.Time) bool {
-	id, found := e.mirror.Lookup(entry.did)
+	id, found := e.mirror.Lookup(entry.DID)
 	if !found {
 		return false
 	}
-	if entry.cancelSnapshot != nil && id.Epoch != entry.identity.Epoch {
+	if entry.cancelSnapshot != nil && id.Epoch != entry.Identity.Epoch {
 		entry.cancelSnapshot()
 	}
-	entry.observeIdentity(id, now)
+	entry.ObserveIdentity(id, now)
 	return true
 }
 
@@ -123,7 +126,7 @@ func (e *core) updateChunk(dids []ids.DID, update func(int, *repoEntry, time.Tim
 	type load struct {
 		entry    *repoEntry
 		isLoaded bool
-		head     Head
+		head     repostate.Head
 	}
 	loads := make([]load, len(dids))
 	e.withLock(func() {
@@ -172,41 +175,41 @@ func (e *core) flush(entry *repoEntry, now time.Time) {
 
 func (e *core) flushEffects(entry *repoEntry, now time.Time) {
 	suspendedAt, isSuspended := e.repairs.scheduleRepair(entry, now)
-	for _, found := range entry.findings {
+	for _, found := range entry.Findings {
 		e.recordFinding(entry, found, now)
 	}
-	entry.findings = nil
+	entry.Findings = nil
 	// A marker is stored no later than the state that needs it, and removed no sooner.
-	if entry.repair.required || isSuspended {
-		e.setMarker(entry, NewHostID(getHostURL(&entry.identity)))
+	if entry.IsRepairRequired() || isSuspended {
+		e.setMarker(entry, repostate.NewHostID(entry.GetHostURL()))
 	}
-	if entry.isErasedAhead && entry.repair.required {
-		e.readiness.accounts[entry.did] = struct{}{}
+	if entry.IsErasedAhead() && entry.IsRepairRequired() {
+		e.readiness.accounts[entry.DID] = struct{}{}
 	}
-	for i := range entry.transitions {
-		if commit := entry.transitions[i].commit; commit != nil {
-			e.hosts.chargeQuotas(e.hosts.byID[entry.head.Host], entry, int64(commit.sizeBytes), now)
+	for i := range entry.Transitions {
+		if commit := entry.Transitions[i].Commit; commit != nil {
+			e.hosts.chargeQuotas(e.hosts.byID[entry.Head.Host], entry, int64(commit.SizeBytes), now)
 		}
-		e.output.queueTransition(entry, &entry.transitions[i])
+		e.output.queueTransition(entry, &entry.Transitions[i])
 	}
-	clear(entry.transitions)
-	entry.transitions = entry.transitions[:0]
-	if entry.isMarked && !entry.repair.required && !isSuspended && entry.identity.Epoch.Defined() && !entry.hasUnfinishedRepair() {
+	clear(entry.Transitions)
+	entry.Transitions = entry.Transitions[:0]
+	if entry.isMarked && !entry.IsRepairRequired() && !isSuspended && entry.Identity.Epoch.Defined() && !entry.HasUnfinishedRepair() {
 		entry.isMarked = false
-		delete(e.readiness.accounts, entry.did)
-		e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
+		delete(e.readiness.accounts, entry.DID)
+		e.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.DID)})
 	}
 	if isSuspended {
 		// The marker now belongs to the checkpoint, and the entry is as if it had just been loaded.
-		entry.isMarked, entry.identity = entry.hasUnfinishedRepair(), identity.Identity{}
+		entry.isMarked, entry.Identity = entry.HasUnfinishedRepair(), identity.Identity{}
 		if suspendedAt != nil {
 			e.output.afterStored(entry, suspendedAt.noteSuspendedRepair)
 		}
 	}
 
-	e.heldBytes += entry.heldBytes - entry.chargedBytes
-	entry.chargedBytes = entry.heldBytes
-	if len(entry.held) == 0 || entry.isMarked {
+	e.heldBytes += entry.GetBufferedBytes() - entry.chargedBytes
+	entry.chargedBytes = entry.GetBufferedBytes()
+	if len(entry.ListBuffered()) == 0 || entry.isMarked {
 		for _, span := range entry.heldSpans {
 			e.output.finishAfterOutput(entry, receipt{span: span})
 		}
@@ -214,27 +217,27 @@ func (e *core) flushEffects(entry *repoEntry, now time.Time) {
 	}
 }
 
-func (e *core) setMarker(entry *repoEntry, hostID HostID) {
+func (e *core) setMarker(entry *repoEntry, hostID repostate.HostID) {
 	if entry.isMarked && entry.markedHost == hostID {
 		return
 	}
-	e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(hostID, entry.did), Value: []byte{1}})
+	e.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: formatMarkerKey(hostID, entry.DID), Value: []byte{1}})
 	if entry.isMarked {
-		e.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.did)})
+		e.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: formatMarkerKey(entry.markedHost, entry.DID)})
 	}
 	entry.isMarked, entry.markedHost = true, hostID
 }
 
 func (e *core) releaseIfIdle(entry *repoEntry) {
-	isBusy := entry.pinCount > 0 || entry.inputs.len() > 0 || entry.deferred != nil || entry.unackedOutputs > 0 || entry.repair.isActive()
-	if isBusy || e.entries[entry.did] != entry {
+	isBusy := entry.pinCount > 0 || entry.inputs.Len() > 0 || entry.deferred != nil || entry.unackedOutputs > 0 || entry.IsRepairActive()
+	if isBusy || e.entries[entry.DID] != entry {
 		return
 	}
-	delete(e.entries, entry.did)
-	if usage := &entry.usage; usage.usedBytes > 0 && usage.getUsedBytes(usage.quota, time.Now()) > 0 {
-		e.hosts.accountUsage[entry.did] = *usage
+	delete(e.entries, entry.DID)
+	if entry.usage != (hostpolicy.Usage{}) && !entry.usage.IsEmpty(time.Now()) {
+		e.hosts.accountUsage[entry.DID] = entry.usage
 	}
-	if entry.isLoaded && entry.head.Exists() {
-		e.cache.put(entry.did, entry.head)
+	if entry.isLoaded && entry.Head.Exists() {
+		e.cache.put(entry.DID, entry.Head)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // activate makes h serve a copy of the account, re-signed with its identity's current key. The
@@ -38,7 +40,7 @@ func TestMigrationWithAStaleHost(t *testing.T) {
 		if err := n.engine().Barrier(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		if head, _ := n.sink.LoadHead(account.DID); head.State != AwaitingHost {
+		if head, _ := n.sink.LoadHead(account.DID); head.State != repostate.AwaitingHost {
 			t.Errorf("after Barrier, head = %+v, expected the account to be withheld", head)
 		}
 		n.publish(account.activate(n.hosts[1], exported))
@@ -51,12 +53,12 @@ func TestMigrationWithAStaleHost(t *testing.T) {
 		n.waitUntilIdle()
 		n.waitUntilSynchronized(account)
 		n.expectNeverApplied(superseded...)
-		for _, change := range n.sink.getRepo(account.DID).changes {
+		for _, change := range n.sink.getRepo(account.DID).Changes {
 			if !change.Head.Active() {
 				t.Errorf("the account became %q, expected it to stay active", change.Head.Status)
 			}
 		}
-		if count := readCounter(n.engine().metrics.rejections.WithLabelValues(reasonBadSignature)); count != 0 {
+		if count := readCounter(n.engine().metrics.rejections.WithLabelValues(verify.ReasonBadSignature)); count != 0 {
 			t.Errorf("%d commits of the former host were taken for forgeries", count)
 		}
 	})
@@ -66,8 +68,8 @@ func TestKeyRotationDownloadsNothing(t *testing.T) {
 	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
 		n, account := startWithAccount(t, hostKind, withoutAudit)
 		n.directory.RotateKey(account.identity)
-		n.waitForHead(account.DID, "the account is withheld", func(head Head) bool { return head.State == AwaitingHost })
-		n.waitForRejections(reasonBadSignature, 1) // The host still serves the head of the former key.
+		n.waitForHead(account.DID, "the account is withheld", func(head repostate.Head) bool { return head.State == repostate.AwaitingHost })
+		n.waitForRejections(verify.ReasonBadSignature, 1) // The host still serves the head of the former key.
 		n.stop()
 		account.activate(account.host, account.clone())
 		n.start()
@@ -116,7 +118,9 @@ func TestTombstoneRemovesTheRecords(t *testing.T) {
 	n.directory.Tombstone(account.identity)
 	late := account.commit(newPost())
 	n.publish(late)
-	n.waitForHead(account.DID, "the account is purged", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
+	n.waitForHead(account.DID, "the account is purged", func(head repostate.Head) bool {
+		return head.Status == repostate.StatusDeleted && !head.Commit.Defined()
+	})
 	n.waitUntilConsumed()
 	n.waitUntilIdle()
 	n.expectNeverApplied(late)
@@ -129,8 +133,8 @@ func TestHandleChangeKeepsTheEpoch(t *testing.T) {
 		t.Fatal(err)
 	}
 	stored := n.sink.getRepo(account.DID)
-	if stored.handle != "renamed.test" || stored.head.State != Synchronized || stored.head.Epoch != stored.changes[0].Head.Epoch {
-		t.Errorf("after Barrier, handle = %q and head = %+v, expected renamed.test in the same epoch", stored.handle, stored.head)
+	if stored.Handle != "renamed.test" || stored.Head.State != repostate.Synchronized || stored.Head.Epoch != stored.Changes[0].Head.Epoch {
+		t.Errorf("after Barrier, handle = %q and head = %+v, expected renamed.test in the same epoch", stored.Handle, stored.Head)
 	}
 }
 

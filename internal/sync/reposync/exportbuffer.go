@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *repairRequest) reserveExportBuffer() (options repo.SnapshotOptions, rel
 			if time.Since(startedAt) > bufferReleaseTimeout || !buffers.cancelSlowExport(buffer) {
 				return errNoExportBuffer
 			}
-			r.transport.withoutProcessor(func() { _ = sleep(r.runCtx, readinessPollInterval, nil) })
+			r.transport.withoutProcessor(func() { _ = syncutil.Sleep(r.runCtx, readinessPollInterval, nil) })
 		}
 		return nil
 	}

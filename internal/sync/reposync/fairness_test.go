@@ -14,6 +14,9 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -23,11 +26,11 @@ import (
 func (s *overloadSimulation) scheduleSink() {
 	s.sink.update(func() {
 		s.recordCost = 2 * storedRecordCost
-		s.sink.beforeStore = func(ctx context.Context, batch *Batch) error {
+		s.sink.beforeStore = func(ctx context.Context, batch *repostate.Batch) error {
 			turn, err := s.engine.scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "apply"})
 			defer turn.Release()
 			for index := 0; index < len(batch.Changes) && err == nil; index++ {
-				err = errors.Join(s.delayBatch(ctx, &Batch{Changes: batch.Changes[index : index+1]}), turn.Yield(ctx))
+				err = errors.Join(s.delayBatch(ctx, &repostate.Batch{Changes: batch.Changes[index : index+1]}), turn.Yield(ctx))
 			}
 			return err
 		}
@@ -41,7 +44,7 @@ func (s *overloadSimulation) startReads(load float64) (stop func() time.Duration
 	var mutex sync.Mutex
 	var maxDelay time.Duration
 	reads.Go(func() {
-		for sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
+		for syncutil.Sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
 			reads.Go(func() {
 				arrival := time.Now()
 				turn, _ := s.engine.scheduler.Acquire(context.Background(), scheduler.Key{Class: scheduler.Read})
@@ -86,7 +89,7 @@ func TestBacklogLeavesTheProcessorToReads(t *testing.T) {
 				s := newOverloadSimulation(t, test.seed)
 				s.scheduleSink()
 				backlog := commitUpdates(s.subjects, recordCount/test.opCount, test.opCount)
-				time.Sleep(2 * freshnessTarget)
+				time.Sleep(2 * delivery.FreshnessTarget)
 				stopReads := s.startReads(0.7)
 				s.publish(backlog...)
 				s.write(6 * time.Second)
@@ -94,7 +97,7 @@ func TestBacklogLeavesTheProcessorToReads(t *testing.T) {
 					t.Errorf("a read waited %s, expected at most %s", delay, maxReadDelay)
 				}
 				s.expectStored(s.subjects...)
-				s.expectFreshness(freshnessTarget)
+				s.expectFreshness(delivery.FreshnessTarget)
 				s.expectOnlyFetched()
 			})
 		})
@@ -119,7 +122,7 @@ func TestViewThatIsSaturatedWithReadsKeepsUpWithALateRelay(t *testing.T) {
 			}
 			time.Sleep(virtualWriteInterval)
 		}
-		time.Sleep(freshnessTarget)
+		time.Sleep(delivery.FreshnessTarget)
 		s.expectStored(s.subjects...)
 	})
 }
@@ -132,7 +135,7 @@ func TestBulkCommitDoesNotWaitForAFloodOfSmallOnes(t *testing.T) {
 		s.publish(commitUpdates(spammers, 2500, stream.MaxLiveOps)...) // The sink needs 12.5 s.
 		s.write(time.Second)
 		s.publish(commitUpdates([]*hostedRepo{user}, 1, stream.MaxLiveOps+1)...)
-		s.write(2 * freshnessTarget)
+		s.write(2 * delivery.FreshnessTarget)
 		s.expectStored(user)
 	})
 }
@@ -184,7 +187,7 @@ func (s *overloadSimulation) startRequests(load float64, maxDelay time.Duration)
 	var reads sync.WaitGroup
 	var readCount, lateCount atomic.Int64
 	reads.Go(func() {
-		for sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
+		for syncutil.Sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
 			reads.Go(func() {
 				arrival := time.Now()
 				turn, err := s.engine.scheduler.Admit(context.Background(), scheduler.Key{Class: scheduler.Read})
@@ -212,7 +215,7 @@ func TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads(t *testing.T) {
 		s.scheduleSink()
 		s.sink.update(func() { s.recordCost = virtualRecordCost })
 		backlog := commitUpdates(s.subjects, 3000, 1)
-		time.Sleep(defaultMaxStreamLag / 2)
+		time.Sleep(delivery.DefaultDeliveryTimeout / 2)
 		stopReads := s.startRequests(0.6, scheduler.RequestTimeout/2)
 		s.publish(backlog...)
 		s.write(30 * time.Second)
@@ -226,7 +229,7 @@ func TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads(t *testing.T) {
 // Each bulk commit is in progress for a whole round trip to the sink, so the window bounds a purge's rate.
 func TestThrottledBackgroundWindowGrowsWithTheProcessors(t *testing.T) {
 	measureWindow := func(processorCount int) int {
-		d := &deferral{core: &core{processorCount: processorCount, policy: viewPolicy}, isThrottled: true}
+		d := &deferral{core: &core{processorCount: processorCount, role: repostate.RoleView}, isThrottled: true}
 		d.output = &writer{core: d.core}
 		for d.output.bulkLimit = d.output.getBulkLimit(); d.hasBackgroundCapacity(); {
 			d.backgroundWeight++
@@ -246,12 +249,12 @@ func TestPurgeAndRepairFinishBesideReadsThatStayLate(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
 		s.scheduleSink()
 		defer s.startRequests(2, scheduler.RequestTimeout)()
-		s.write(freshnessTarget)
+		s.write(delivery.FreshnessTarget)
 		commitUpdates(s.subjects[:2], 100, 50)
 		s.publish(commitUpdates(s.subjects[2:4], 100, 50)...)
 		s.write(20 * time.Second)
 		s.expectStored(s.subjects...)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched(s.subjects[:2]...)
 	})
 }

@@ -12,6 +12,9 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 const (
@@ -27,45 +30,45 @@ const (
 	maxHistoryCommits = 64
 )
 
-// fetchHeads executes stepHead.
+// fetchHeads executes StepHead.
 func (r *repairRequest) fetchHeads(ctx context.Context) error {
 	heads, err := r.readHeads(ctx)
 	if err != nil {
 		return err
 	}
 	wallTime := r.engine.wallClock()
-	results := make([]verification, len(heads))
-	var signatures signatureBatch
+	results := make([]verify.Result, len(heads))
+	var signatures verify.SignatureBatch
 	for i, job := range r.jobs {
-		head, stored := &heads[i], &job.ticket.head
+		head, stored := &heads[i], &job.ticket.Head
 		switch {
 		case !head.Active:
-		case head.Commit.Defined() && head.Commit == stored.Commit && stored.State != AwaitingHost && stored.Status != StatusDeleted:
-			results[i].commit = &provenCommit{signedCommit: signedCommit{cid: stored.Commit, rev: stored.Rev, data: stored.Data}}
+		case head.Commit.Defined() && head.Commit == stored.Commit && stored.State != repostate.AwaitingHost && stored.Status != repostate.StatusDeleted:
+			results[i].Commit = &repostate.ProvenCommit{SignedCommit: repostate.SignedCommit{CID: stored.Commit, Rev: stored.Rev, Data: stored.Data}}
 		default:
 			var decoded repo.Head
 			if decoded, job.failure = repo.DecodeHead(head.Block); job.failure == nil {
-				results[i], job.failure = checkHead(&decoded, job.entry.did, wallTime)
+				results[i], job.failure = verify.CheckHead(&decoded, job.entry.DID, wallTime)
 			}
 			if job.failure == nil {
-				signatures.add(&results[i], job.key)
+				signatures.Add(&results[i], job.key)
 			}
 		}
 	}
-	signatures.verify()
+	signatures.Verify()
 	for i, job := range r.jobs {
-		answer := hostHead{status: ParseAccountStatus(heads[i].Active, heads[i].Status), rev: heads[i].Rev, hasArrived: heads[i].HasArrived, lastImport: heads[i].LastImport, lostRevs: heads[i].LostRevs}
+		answer := repostate.HostHead{Status: repostate.ParseAccountStatus(heads[i].Active, heads[i].Status), Rev: heads[i].Rev, IsMigrationComplete: heads[i].HasArrived, LastImport: heads[i].LastImport, LostRevs: heads[i].LostRevs}
 		switch {
 		case job.failure != nil:
-		case results[i].signatureError != nil:
-			job.failure = results[i].signatureError
+		case results[i].SignatureError != nil:
+			job.failure = results[i].SignatureError
 		case heads[i].Active:
-			answer.commit = &results[i].commit.signedCommit
+			answer.Commit = &results[i].Commit.SignedCommit
 		case heads[i].Status == hostapi.StatusNotFound:
-			answer.status, answer.notFound, answer.isStandard = StatusDeleted, true, r.isStandard
+			answer.Status, answer.IsNotFound, answer.IsStandard = repostate.StatusDeleted, true, r.isStandard
 		}
-		job.reportsInactivity = answer.status != StatusActive
-		job.observe = func(now time.Time) { job.entry.observeHostHead(job.ticket, answer, now) }
+		job.reportsInactivity = answer.Status != repostate.StatusActive
+		job.observe = func(now time.Time) { job.entry.ObserveHostHead(job.ticket, answer, now) }
 	}
 	r.answeredCount = len(r.jobs)
 	r.noteAnswers(0, heads, true)
@@ -81,10 +84,10 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 		}
 		return heads, nil
 	}
-	r.engine.metrics.fetchedRepos.WithLabelValues(stepHead.String()).Add(float64(len(r.jobs)))
+	r.engine.metrics.fetchedRepos.WithLabelValues(repostate.StepHead.String()).Add(float64(len(r.jobs)))
 	if !r.isStandard {
 		batch, err := r.client.GetHeads(ctx, r.listDIDs())
-		if !mayLackExtension(err, r.jobs[0].ticket.attempts) {
+		if !mayLackExtension(err, r.jobs[0].ticket.Attempts) {
 			return batch, err
 		}
 	}
@@ -105,7 +108,7 @@ var statusByErrorName = map[string]string{
 // readStandardHead assembles the answer of getHeads from standard methods.
 func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (hostapi.SignedHead, error) {
 	var head hostapi.SignedHead
-	did := job.entry.did
+	did := job.entry.DID
 	status, err := r.client.GetRepoStatus(ctx, did)
 	if xrpc.HasErrorName(err, "RepoNotFound") {
 		status, err = hostapi.RepoStatus{Status: hostapi.StatusNotFound}, nil
@@ -133,7 +136,7 @@ func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (h
 	defer archive.Close()
 	options, release := r.reserveExportBuffer()
 	defer release()
-	snapshot, err := repo.ReadSnapshot(io.LimitReader(archive, maxExportBytes), options)
+	snapshot, err := repo.ReadSnapshot(io.LimitReader(archive, hostpolicy.MaxExportBytes), options)
 	if err != nil {
 		return head, err
 	}
@@ -141,14 +144,14 @@ func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (h
 	return head, nil
 }
 
-// fetchCommits executes stepCommits. Whatever the host cannot supply is left to a snapshot.
+// fetchCommits executes StepCommits. Whatever the host cannot supply is left to a snapshot.
 func (r *repairRequest) fetchCommits(ctx context.Context) error {
 	batch := hostapi.CommitBatch{Repos: make([]hostapi.CommitRange, len(r.jobs)), MaxCommits: maxFetchedCommits}
 	if r.lane == laneHistory {
 		batch.MaxCommits = maxHistoryCommits
 	}
 	for i, job := range r.jobs {
-		batch.Repos[i] = hostapi.CommitRange{DID: job.entry.did, Since: job.ticket.head.Rev}
+		batch.Repos[i] = hostapi.CommitRange{DID: job.entry.DID, Since: job.ticket.Head.Rev}
 	}
 	var err error
 	if !r.isStandard {
@@ -160,10 +163,10 @@ func (r *repairRequest) fetchCommits(ctx context.Context) error {
 		err = nil
 	}
 	for _, job := range r.jobs[r.answeredCount:] {
-		if err != nil && job.ticket.attempts < maxBatchedAttempts {
+		if err != nil && job.ticket.Attempts < maxBatchedAttempts {
 			return err // Commits are worth another try before a snapshot.
 		}
-		job.observe = func(now time.Time) { job.entry.observeFetchedCommits(job.ticket, nil, now) }
+		job.observe = func(now time.Time) { job.entry.ObserveFetchedCommits(job.ticket, nil, now) }
 		r.answeredCount++
 	}
 	return err
@@ -173,8 +176,8 @@ func (r *repairRequest) fetchCommits(ctx context.Context) error {
 func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int) error {
 	e, job := r.engine, r.getNextJob()
 	wallTime := e.wallClock()
-	var results []*verification
-	var signatures signatureBatch
+	var results []*verify.Result
+	var signatures verify.SignatureBatch
 	buffer, release := r.reserveExportBuffer()
 	defer release()
 	byteCount := 0
@@ -189,55 +192,55 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		if byteCount += len(frame); byteCount > maxUnreservedCommitBytes && buffer.Reserve(len(frame)) != nil {
 			break // An export replaces the rest.
 		}
-		result := e.checkFrame(frame, wallTime)
-		if summary, _ := firehose.Peek(frame); result.rejection == nil && (summary.Type != firehose.TypeCommit || summary.DID != job.entry.did) {
-			result.rejection = &rejection{reasonMalformedFrame, fmt.Sprintf("getCommits returned a %s event of %s", summary.Type, summary.DID)}
+		result := verify.CheckFrame(frame, e.role, wallTime)
+		if summary, _ := firehose.Peek(frame); result.Rejection == nil && (summary.Type != firehose.TypeCommit || summary.DID != job.entry.DID) {
+			result.Rejection = &verify.Rejection{Reason: verify.ReasonMalformedFrame, Detail: fmt.Sprintf("getCommits returned a %s event of %s", summary.Type, summary.DID)}
 		}
 		results = append(results, &result)
-		if result.rejection != nil {
+		if result.Rejection != nil {
 			break
 		}
-		signatures.add(&result, job.key)
+		signatures.Add(&result, job.key)
 	}
-	signatures.verify()
-	var commits []*provenCommit
-	var cause *rejection
+	signatures.Verify()
+	var commits []*repostate.ProvenCommit
+	var cause *verify.Rejection
 	weight := 0
 	for _, result := range results {
-		if cause = cmp.Or(result.rejection, result.signatureError, result.proofError); cause != nil {
+		if cause = cmp.Or(result.Rejection, result.SignatureError, result.ProofError); cause != nil {
 			break
 		}
-		commits, weight = append(commits, result.commit), weight+max(1+len(result.commit.ops), result.commit.sizeBytes/bytesPerFetchedWeight)
+		commits, weight = append(commits, result.Commit), weight+max(1+len(result.Commit.Ops), result.Commit.SizeBytes/bytesPerFetchedWeight)
 	}
 	if len(results) > 0 {
-		e.metrics.fetchedRepos.WithLabelValues(stepCommits.String()).Inc()
+		e.metrics.fetchedRepos.WithLabelValues(repostate.StepCommits.String()).Inc()
 	}
 	if len(commits) > 0 {
-		r.noteAnswers(commits[len(commits)-1].rev, nil, false)
+		r.noteAnswers(commits[len(commits)-1].Rev, nil, false)
 	}
 	isLinked := linksHeadToTarget(job.ticket, results)
 	job.observe = func(now time.Time) {
 		if isLinked {
-			job.entry.repair.linkedTarget = job.ticket.target
+			job.entry.ObserveLinkedTarget(job.ticket)
 		}
 		// Across an epoch change the host's log also has commits that the former key signed.
-		if cause != nil && job.ticket.head.State != AwaitingHost && job.ticket.head.Exists() {
-			e.reject(job.entry.did, r.host.url, cause.reason, "fetching the commits: "+cause.detail)
+		if cause != nil && job.ticket.Head.State != repostate.AwaitingHost && job.ticket.Head.Exists() {
+			e.reject(job.entry.DID, r.host.url, cause.Reason, "fetching the commits: "+cause.Detail)
 		}
-		job.entry.observeFetchedCommits(job.ticket, commits, now)
+		job.entry.ObserveFetchedCommits(job.ticket, commits, now)
 	}
 	return r.finishCommitsJob(weight, byteCount)
 }
 
 // linksHeadToTarget reports whether the prev links of the fetched commits lead from the ticket's target to its head.
 // The target's signature covers them by hash, so a former key may have signed the commits.
-func linksHeadToTarget(ticket repairTicket, results []*verification) bool {
-	last := ticket.head.Commit
+func linksHeadToTarget(ticket repostate.StepToken, results []*verify.Result) bool {
+	last := ticket.Head.Commit
 	for _, result := range results {
-		if !last.Defined() || result.commit == nil || result.commit.prev != last {
+		if !last.Defined() || result.Commit == nil || result.Commit.Prev != last {
 			return false
 		}
-		if last = result.commit.cid; last == ticket.target.cid {
+		if last = result.Commit.CID; last == ticket.Target.CID {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 )
 
-// padFrame returns the frame of event with sizeBytes, which an unknown field fills.
+// padFrame returns the frame of event with SizeBytes, which an unknown field fills.
 func padFrame(event *firehose.Commit, sizeBytes int) []byte {
 	const field, lengthBytes = "zzzzzzzzzzzzzzzz", 5
 	event.Seq = 1
@@ -22,7 +22,7 @@ func TestRelayRepublishesNoFrameThatItsSeqMakesTooLarge(t *testing.T) {
 	n, account := startWithAccount(t, asRelay, withStandardHosts, withoutAudit)
 	account.host.stream.publishFrame(padFrame(account.commit(newPost()), firehose.MaxFrameSize))
 	n.waitUntilSynchronized(account)
-	for _, change := range n.sink.getRepo(account.DID).changes {
+	for _, change := range n.sink.getRepo(account.DID).Changes {
 		for _, frame := range change.Frames {
 			if renumbered, _ := firehose.AppendWithSeq(nil, frame, time.Now().UnixMicro()); len(renumbered) > firehose.MaxFrameSize {
 				t.Errorf("a republished frame has %d bytes", len(renumbered))

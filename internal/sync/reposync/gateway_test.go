@@ -30,7 +30,7 @@ func TestAuditThroughTheGatewayAndWithoutIt(t *testing.T) {
 	t.Cleanup(server.Close)
 	n := newNetwork(t)
 	account := n.createAccount(n.hosts[0])
-	n.config.AuditGateway, n.config.AuditGrace = xrpc.Client{HTTP: http.DefaultClient, BaseURL: server.URL}, time.Millisecond
+	n.config.AuditGateway, n.reorderBound = xrpc.Client{HTTP: http.DefaultClient, BaseURL: server.URL}, time.Millisecond
 	n.config.Slots = ids.SlotRange{First: account.DID.Slot(), Last: account.DID.Slot()} // Only a direct listing names slots.
 	n.start()
 	exited := make(chan error)

@@ -5,6 +5,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/clockcache"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // cacheKey is the identifier of a did:plc, or a truncated hash of any other DID with a first byte
@@ -13,12 +14,12 @@ type cacheKey [24]byte
 
 // headCache is a cache of stored heads. It is not safe for concurrent use.
 type headCache struct {
-	rows   *clockcache.Cache[cacheKey, Head]
-	result Head // Of the last get.
+	rows   *clockcache.Cache[cacheKey, repostate.Head]
+	result repostate.Head // Of the last get.
 }
 
 func newHeadCache(maxBytes int64) *headCache {
-	return &headCache{rows: clockcache.New[cacheKey, Head](maxBytes)}
+	return &headCache{rows: clockcache.New[cacheKey, repostate.Head](maxBytes)}
 }
 
 func newCacheKey(did ids.DID) (key cacheKey) {
@@ -34,11 +35,11 @@ func newCacheKey(did ids.DID) (key cacheKey) {
 }
 
 // get returns the cached head, or nil. The result is valid until the next get.
-func (c *headCache) get(did ids.DID) *Head {
+func (c *headCache) get(did ids.DID) *repostate.Head {
 	if !c.rows.Get(newCacheKey(did), &c.result) {
 		return nil
 	}
 	return &c.result
 }
 
-func (c *headCache) put(did ids.DID, head Head) { c.rows.Put(newCacheKey(did), &head) }
+func (c *headCache) put(did ids.DID, head repostate.Head) { c.rows.Put(newCacheKey(did), &head) }

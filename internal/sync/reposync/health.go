@@ -2,6 +2,9 @@ package reposync
 
 import (
 	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 const (
@@ -38,11 +41,11 @@ type sourceHealth struct {
 	penalty        time.Duration
 }
 
-func (src *source) noteFrames(batch *receivedFrames, maxLag time.Duration, now, wallTime time.Time) {
+func (src *source) noteFrames(batch *receivedFrames, timing *delivery.Timing, now, wallTime time.Time) {
 	if batch.commitCount == 0 {
 		return
 	}
-	src.progress.advance(batch.newestRev, maxLag, now, wallTime)
+	src.progress.Advance(timing, batch.newestRev, now, wallTime)
 	s := &src.health
 	age := max(0, wallTime.Sub(batch.newestRev.Time()))
 	if now.Sub(s.receivedAt) > lagWindow {
@@ -55,7 +58,7 @@ func (src *source) noteFrames(batch *receivedFrames, maxLag time.Duration, now, 
 
 // isDelivering reports whether commits arrive from the source, or would if this node read them.
 func (src *source) isDelivering(now time.Time) bool {
-	return now.Sub(selectLatest(src.health.receivedAt, src.delayedAt)) < lagWindow
+	return now.Sub(syncutil.SelectLatest(src.health.receivedAt, src.delayedAt)) < lagWindow
 }
 
 // isCatchingUp reports whether a relay is still delivering what this node missed before its start, and none has finished.
@@ -66,8 +69,8 @@ func (g *ingestion) isCatchingUp(now time.Time) bool {
 			return false
 		}
 		health := &src.health
-		isActive := src.inputBytes > 0 || now.Sub(selectLatest(health.receivedAt, health.connectedAt)) < tickInterval
-		isAdvancing := now.Sub(selectLatest(src.delayedAt, src.progress.advancedAt)) < g.config.MaxStreamLag
+		isActive := src.inputBytes > 0 || now.Sub(syncutil.SelectLatest(health.receivedAt, health.connectedAt)) < tickInterval
+		isAdvancing := now.Sub(syncutil.SelectLatest(src.delayedAt, src.progress.AdvancedAt)) < g.timing.AdvanceTimeout
 		isReceived := src.initialEndSeq != nil && src.seq != nil && *src.seq >= *src.initialEndSeq
 		hasBacklog = hasBacklog || health.isConnected && src.resumedSeq != nil && isActive && (isAdvancing || isReceived)
 	}

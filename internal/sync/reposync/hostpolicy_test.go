@@ -7,9 +7,11 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
-func (n *testNetwork) updateHost(update HostUpdate) {
+func (n *testNetwork) updateHost(update hostpolicy.Update) {
 	n.t.Helper()
 	update.Hostname = n.hosts[0].url
 	if _, err := n.engine().UpdateHost(n.t.Context(), update); err != nil {
@@ -25,8 +27,8 @@ func (n *testNetwork) expectRestriction(account *testAccount, expected string) {
 }
 
 func TestViewsBanSurvivesARestartAndLosesNothing(t *testing.T) {
-	n, account := startWithAccount(t, withMaxStreamLag(time.Hour))
-	n.updateHost(HostUpdate{Banned: new(true)})
+	n, account := startWithAccount(t, withDeliveryTimeout(time.Hour))
+	n.updateHost(hostpolicy.Update{Banned: new(true)})
 	n.stop()
 	n.start()
 	created, other, refused := n.createAccount(n.hosts[0]), n.createAccount(n.hosts[1]), account.commit(newPost())
@@ -34,14 +36,14 @@ func TestViewsBanSurvivesARestartAndLosesNothing(t *testing.T) {
 	n.waitUntilConsumed()
 	n.waitUntilSynchronized(other)
 	n.expectNeverApplied(created.log[0], refused)
-	n.expectRestriction(account, RestrictionBanned)
-	n.updateHost(HostUpdate{Banned: new(false)})
+	n.expectRestriction(account, hostpolicy.RestrictionBanned)
+	n.updateHost(hostpolicy.Update{Banned: new(false)})
 	n.waitUntilSynchronized(account, created)
 }
 
 func TestQuotaDelaysContentButNotATakedown(t *testing.T) {
-	small := &ByteQuota{BurstBytes: 10_000, BytesPerSecond: 1}
-	for restriction, update := range map[string]HostUpdate{RestrictionAccountQuota: {AccountQuota: small}, RestrictionHostQuota: {HostQuota: small}} {
+	small := &hostpolicy.ByteQuota{BurstBytes: 10_000, BytesPerSecond: 1}
+	for restriction, update := range map[string]hostpolicy.Update{hostpolicy.RestrictionAccountQuota: {AccountQuota: small}, hostpolicy.RestrictionHostQuota: {HostQuota: small}} {
 		t.Run(restriction, func(t *testing.T) {
 			n, accounts := startWithAccounts(t, 2)
 			heavy, neighbor, other := accounts[0], accounts[1], n.createAccount(n.hosts[1])
@@ -50,18 +52,18 @@ func TestQuotaDelaysContentButNotATakedown(t *testing.T) {
 			n.waitUntilSynchronized(heavy)
 			refused := heavy.commit(newPost())
 			n.publish(refused, neighbor.commit(newPost()), other.commit(newPost()))
-			n.waitForHead(heavy.DID, "the account is reported as behind", func(head Head) bool { return head.State == Repairing })
+			n.waitForHead(heavy.DID, "the account is reported as behind", func(head repostate.Head) bool { return head.State == repostate.Repairing })
 			n.expectRestriction(heavy, restriction)
-			if n.waitUntilSynchronized(other); restriction == RestrictionAccountQuota {
+			if n.waitUntilSynchronized(other); restriction == hostpolicy.RestrictionAccountQuota {
 				n.waitUntilSynchronized(neighbor)
 			} else {
 				n.expectRestriction(neighbor, restriction)
 			}
 			n.publish(heavy.setStatus(hostapi.StatusTakendown))
-			n.waitForHead(heavy.DID, "the account is taken down", func(head Head) bool { return head.Status == StatusTakendown })
+			n.waitForHead(heavy.DID, "the account is taken down", func(head repostate.Head) bool { return head.Status == repostate.StatusTakendown })
 			n.expectNeverApplied(refused)
 			n.publish(heavy.setStatus(""))
-			n.updateHost(HostUpdate{AccountQuota: &ByteQuota{}, HostQuota: &ByteQuota{}})
+			n.updateHost(hostpolicy.Update{AccountQuota: &hostpolicy.ByteQuota{}, HostQuota: &hostpolicy.ByteQuota{}})
 			n.waitUntilSynchronized(heavy, neighbor)
 		})
 	}
@@ -69,7 +71,7 @@ func TestQuotaDelaysContentButNotATakedown(t *testing.T) {
 
 func TestInvalidHostUpdateIsRefused(t *testing.T) {
 	n, account := startWithAccount(t)
-	for _, update := range []HostUpdate{{Hostname: "no host"}, {Hostname: "*.club.test", Banned: new(true)}, {Hostname: account.host.url, Banned: new(true), HostQuota: &ByteQuota{BurstBytes: 1}}} {
+	for _, update := range []hostpolicy.Update{{Hostname: "no host"}, {Hostname: "*.club.test", Banned: new(true)}, {Hostname: account.host.url, Banned: new(true), HostQuota: &hostpolicy.ByteQuota{BurstBytes: 1}}} {
 		if _, err := n.engine().UpdateHost(t.Context(), update); !xrpc.HasErrorName(err, "InvalidRequest") {
 			t.Errorf("UpdateHost(%+v) error = %v, expected InvalidRequest", update, err)
 		}
@@ -86,7 +88,7 @@ func TestFullHostTableReplacesDeadHosts(t *testing.T) {
 		n.createAccount(dead)
 	}
 	n.waitUntil("the table is full", func() error {
-		if !n.engine().GetUnconfirmed().hasElement(elementUnfollowedHosts) {
+		if !n.engine().GetUnconfirmed().HasElement(repostate.ElementUnfollowedHosts) {
 			return fmt.Errorf("every host is followed, with MaxHosts=%d", maxHosts)
 		}
 		return nil

@@ -10,6 +10,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 func TestHostThatIsListedButFailsRepairsIsStale(t *testing.T) {
@@ -27,7 +29,7 @@ func TestHostThatIsListedButFailsRepairsIsStale(t *testing.T) {
 	h.update(func() {
 		h.refusalStatus, h.refuseRequest = http.StatusBadGateway, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "getHeads") }
 	})
-	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
+	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
 	waitForStaleness(true)
 	h.update(func() { h.refuseRequest = func(*http.Request) bool { return false } })
 	waitForStaleness(false)
@@ -54,9 +56,12 @@ func TestStalenessIncludesRepairsThatWaitForAWorkingHost(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit)
 	n.waitUntilIdle()
 	e := n.engine()
-	for state, isStale := range map[SyncState]bool{Synchronized: true, AwaitingHost: false} {
+	for state, isStale := range map[repostate.SyncState]bool{repostate.Synchronized: true, repostate.AwaitingHost: false} {
 		entry := &repoEntry{schedule: scheduleEntry{startedAt: time.Now().Add(-time.Minute), behindSince: time.Now().Add(-time.Minute), dueAt: time.Now().Add(time.Hour), isUntried: true}}
-		entry.head.State, entry.repair.target = state, new(signedCommit)
+		entry.Machine = repostate.NewMachine(account.DID, repostate.RoleView)
+		entry.Head.State = state
+		entry.RequestCheck(time.Now(), true)
+		entry.ObserveHostHead(entry.StartStep(time.Now()), repostate.HostHead{Commit: &repostate.SignedCommit{Rev: 1, CID: account.Head.CID, Data: account.Head.CID}}, time.Now())
 		var h *host
 		e.withLock(func() {
 			h = e.hosts.byURL[account.host.url]
@@ -87,8 +92,8 @@ func TestStalenessOfAFailingFetchCountsFromTheMissingCommit(t *testing.T) {
 			account.commit(newPost())
 			committedAt := time.Now()
 			time.Sleep(time.Second) // Until a listing reveals the commit.
-			_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
-			n.waitForRejections(reasonHostFailure, 3)
+			_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+			n.waitForRejections(verify.ReasonHostFailure, 3)
 			if age, lag := e.measureFailingHosts()[h.url], time.Since(committedAt); age < lag-time.Second/2 {
 				t.Errorf("staleness = %v, expected about %v", age, lag)
 			}

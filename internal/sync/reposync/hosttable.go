@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const (
@@ -20,9 +23,9 @@ const (
 // host is a host that is audited and asked for repairs. core.mu guards the mutable fields.
 type host struct {
 	url    string
-	id     HostID
-	policy HostPolicy
-	usage  quotaUsage
+	id     repostate.HostID
+	policy hostpolicy.Policy
+	usage  hostpolicy.Usage
 	source *source            // Nil in a view.
 	remove context.CancelFunc // Ends its goroutines.
 
@@ -39,7 +42,7 @@ type host struct {
 	unstoredBytes int // Of its accounts' frames that a relay has queued and not stored.
 	failureCount  int
 	retryAt       time.Time // Only urgent requests start before it.
-	repairWake    signal
+	repairWake    syncutil.Signal
 	// hasSuspended says that the checkpoint may have markers that are not in memory.
 	hasSuspended bool
 	isResuming   bool
@@ -59,20 +62,20 @@ func (h *host) hasTriedRepairs() bool { return h.untriedCount == 0 && !h.hasSusp
 
 func (h *host) noteSuspendedRepair() {
 	h.hasSuspended = true
-	h.repairWake.notify()
+	h.repairWake.Notify()
 }
 
 // hostTable is the hosts that are followed, and what each is allowed. core.mu guards it.
 type hostTable struct {
 	*core
 	byURL            map[string]*host
-	byID             map[HostID]*host
+	byID             map[repostate.HostID]*host
 	meanAccountCount int64
-	listedHosts      map[string]bool        // By URL; see confirmationState.isListed.
-	unindexedHosts   map[string]bool        // Those of listedHosts whose did:web accounts the checkpoint may lack; see webIndexKey.
-	hostPolicies     map[string]HostPolicy  // A view's, by URL.
-	accountUsage     map[ids.DID]quotaUsage // Of the accounts without an entry, while it is above zero.
-	quotas           map[HostID]*accountQuota
+	listedHosts      map[string]bool              // By URL; see confirmationState.isListed.
+	unindexedHosts   map[string]bool              // Those of listedHosts whose did:web accounts the checkpoint may lack; see webIndexKey.
+	hostPolicies     map[string]hostpolicy.Policy // A view's, by URL.
+	accountUsage     map[ids.DID]hostpolicy.Usage // Of the accounts without an entry, while it is above zero.
+	quotas           map[repostate.HostID]*accountQuota
 	refusedArrivals  map[ids.DID]*accountQuota
 }
 
@@ -83,7 +86,7 @@ func (t *hostTable) findHost(hostURL string) *host {
 	if h := t.byURL[hostURL]; h != nil {
 		return h
 	}
-	if hostURL != "" && (t.policy.subscribesToHosts || len(t.byURL) >= t.config.MaxHosts && !t.isEstablished(hostURL, 0)) {
+	if hostURL != "" && (t.role.SubscribesToHosts() || len(t.byURL) >= t.config.MaxHosts && !t.isEstablished(hostURL, 0)) {
 		return nil
 	}
 	return t.addHost(hostURL)
@@ -96,8 +99,8 @@ func (t *hostTable) isEstablished(hostURL string, accountCount int64) bool {
 }
 
 func (t *hostTable) addHost(hostURL string) *host {
-	h := &host{url: hostURL, id: NewHostID(hostURL), policy: t.getPolicy(hostURL), repairWake: newSignal(), hasSuspended: true}
-	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: newSignal(), isComplete: hostURL == ""}
+	h := &host{url: hostURL, id: repostate.NewHostID(hostURL), policy: t.getPolicy(hostURL), repairWake: syncutil.NewSignal(), hasSuspended: true}
+	h.audit = auditState{cursor: cursorWindow{key: auditPrefix + hostURL}, wake: syncutil.NewSignal(), isComplete: hostURL == ""}
 	h.failedRepairs, h.confirmation = make(map[*repoEntry]struct{}), t.readiness.newConfirmation(h)
 	h.requests = make(map[*repairRequest]struct{})
 	t.byURL[hostURL], t.byID[h.id] = h, h
@@ -122,7 +125,7 @@ func (t *hostTable) updateHosts(accountCounts map[string]int64) {
 		wasUnused := h.isUnused
 		h.accountCount = accountCounts[h.url]
 		if h.isUnused = h.accountCount == 0 && h.source == nil && !t.mayHaveWebAccounts(h.url); wasUnused && !h.isUnused {
-			h.audit.wake.notify()
+			h.audit.wake.Notify()
 		}
 		isDead := h.audit.lastError != nil && !h.audit.hasAnswered && !h.confirmation.isStale && !t.isEstablished(h.url, h.accountCount)
 		if (h.isUnused || isDead) && h.repairCount == 0 && !h.isResuming && h.url != "" {
@@ -130,7 +133,7 @@ func (t *hostTable) updateHosts(accountCounts map[string]int64) {
 		}
 	}
 	t.directory.hasHosts, t.directory.hasUnfollowedHosts = true, false
-	if t.policy.subscribesToHosts {
+	if t.role.SubscribesToHosts() {
 		return
 	}
 	for hostURL, accountCount := range accountCounts { // The random order gives each host its turn.

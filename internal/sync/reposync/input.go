@@ -7,6 +7,10 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -19,7 +23,7 @@ const (
 	// taken longer than maxPacedWebTime.
 	maxPacedWebBarriers = 128
 	maxPacedWebBytes    = 4 << 20
-	maxPacedWebTime     = freshnessTarget / 4
+	maxPacedWebTime     = delivery.FreshnessTarget / 4
 )
 
 type inputState uint8
@@ -55,24 +59,24 @@ type input struct {
 	state            inputState
 	hasPassedBarrier bool
 	barrierError     error // The barrier does not hold for this DID.
-	verification     verification
+	verification     verify.Result
 }
 
 func (p *peekedEvent) isCommit() bool { return p.summary.Type == firehose.TypeCommit }
 
-// isDuplicate reports whether the envelope shows that the event cannot change head.
-func (p *peekedEvent) isDuplicate(head *Head) bool {
-	return p.isCommit() && isDuplicate(head, p.summary.Rev, p.summary.Commit)
+// IsDuplicate reports whether the envelope shows that the event cannot change head.
+func (p *peekedEvent) isDuplicate(head *repostate.Head) bool {
+	return p.isCommit() && repostate.IsDuplicate(head, p.summary.Rev, p.summary.Commit)
 }
 
 // releaseFrame frees the frame of a delivered input unless the output refers to it. The input then
 // claims only the memory that its operations take until the sink has them.
 func (g *ingestion) releaseFrame(in *input) {
-	switch commit := in.verification.commit; {
-	case !in.verification.isDecoded:
+	switch commit := in.verification.Commit; {
+	case !in.verification.IsDecoded:
 		g.reduceClaim(&in.receipt, inputOverheadBytes)
-	case commit != nil && commit.frame == nil:
-		g.reduceClaim(&in.receipt, inputOverheadBytes+commit.sizeBytes)
+	case commit != nil && commit.Frame == nil:
+		g.reduceClaim(&in.receipt, inputOverheadBytes+commit.SizeBytes)
 	default:
 		return
 	}
@@ -82,14 +86,14 @@ func (g *ingestion) releaseFrame(in *input) {
 // admit adds a live input to its repository, and reports whether it needs the source's barrier.
 func (g *ingestion) admit(in *input) bool {
 	entry := in.entry
-	isWeb := !entry.did.IsPLC()
+	isWeb := !entry.DID.IsPLC()
 	if isWeb && !g.admitWebInput(in) {
-		g.reject(entry.did, in.source.url, reasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
+		g.reject(entry.DID, in.source.url, verify.ReasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
 		g.finish(in.receipt)
 		g.releaseIfIdle(entry)
 		return false
 	}
-	entry.inputs.push(in)
+	entry.inputs.Push(in)
 	first := g.firstCopies[in.summary.Commit]
 	if first == nil || first.entry != entry {
 		if in.isCommit() && first == nil {
@@ -103,7 +107,7 @@ func (g *ingestion) admit(in *input) bool {
 // admitWebInput reports whether an input may wait for its did:web's document. If so, that will be fetched.
 func (g *ingestion) admitWebInput(in *input) bool {
 	entry, src := in.entry, in.source
-	isUnknown := src.host == nil && entry.inputs.len() >= maxWebInputs && !g.hasIdentity(entry.did)
+	isUnknown := src.host == nil && entry.inputs.Len() >= maxWebInputs && !g.hasIdentity(entry.DID)
 	if isUnknown || int64(entry.webBytes) > g.memory.Capacity()/accountBacklogDivisor {
 		return false
 	}
@@ -126,7 +130,7 @@ func (g *ingestion) countWebBytes(in *input, delta int) {
 
 // countInputs returns the number of the entry's inputs from src, up to maxLiveInputs.
 func (entry *repoEntry) countInputs(src *source) (inputCount int) {
-	for _, in := range entry.inputs.all() {
+	for _, in := range entry.inputs.All() {
 		if in.source == src {
 			if inputCount++; inputCount == maxLiveInputs {
 				break
@@ -160,7 +164,7 @@ func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry, src *
 	for {
 		var waiting []*input
 		g.withLock(func() {
-			for _, in := range entry.inputs.all() {
+			for _, in := range entry.inputs.All() {
 				if !in.hasPassedBarrier {
 					waiting = append(waiting, in)
 				}
@@ -183,7 +187,7 @@ func (g *ingestion) passWebBarriers(ctx context.Context, entry *repoEntry, src *
 				g.resumeIfDrained(src)
 			})
 		})
-		err := g.passBarrier(ctx, pendingBarrier{ticket: g.mirror.StartBarrier(), inputs: waiting}, []ids.DID{entry.did})
+		err := g.passBarrier(ctx, pendingBarrier{ticket: g.mirror.StartBarrier(), inputs: waiting}, []ids.DID{entry.DID})
 		if timer.Stop(); err != nil {
 			return err
 		}
@@ -212,19 +216,19 @@ func (g *ingestion) passBarrier(ctx context.Context, pending pendingBarrier, did
 		g.deferral.scheduleTurn(entry)
 	}
 	if g.verifyQueue.overdueCount > 0 {
-		g.verifierWake.notify()
+		g.verifierWake.Notify()
 	}
 	return nil
 }
 
 // deliverInputs gives the entry's inputs to its machine in order, as far as they are ready.
 func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
-	for entry.inputs.len() > 0 {
-		in := entry.inputs.front()
+	for entry.inputs.Len() > 0 {
+		in := entry.inputs.Front()
 		switch {
 		case in.state == inputQueued || in.state == inputVerifying:
 			return
-		case entry.isLoaded && in.isDuplicate(&entry.head):
+		case entry.isLoaded && in.isDuplicate(&entry.Head):
 			g.metrics.duplicates.Inc()
 		case in.state == inputStandby:
 			g.queueVerification(in)
@@ -236,22 +240,22 @@ func (g *ingestion) deliverInputs(entry *repoEntry, now time.Time) {
 			g.queueVerification(in)
 			return
 		}
-		if entry.inputs.pop(); !entry.did.IsPLC() {
+		if entry.inputs.Pop(); !entry.DID.IsPLC() {
 			g.countWebBytes(in, -in.receipt.byteCount)
 		}
-		if in.isCommit() && !in.hasPosition && entry.head.Exists() {
-			g.notePosition(in.source, entry.head.Host, in.summary.Rev, now, g.wallClock())
+		if in.isCommit() && !in.hasPosition && entry.Head.Exists() {
+			g.notePosition(in.source, entry.Head.Host, in.summary.Rev, now, g.wallClock())
 		}
 		if g.firstCopies[in.summary.Commit] == in {
 			delete(g.firstCopies, in.summary.Commit)
 		}
 		g.flushEffects(entry, now)
-		if len(entry.held) > 0 && !entry.isMarked {
+		if len(entry.ListBuffered()) > 0 && !entry.isMarked {
 			entry.holdSpan(&in.receipt)
 		}
 		g.releaseFrame(in)
 		g.output.finishAfterOutput(entry, in.receipt)
-		in.entry, in.frame, in.verification = nil, nil, verification{}
+		in.entry, in.frame, in.verification = nil, nil, verify.Result{}
 		if in.completedRun != nil {
 			g.deferral.finishRun(entry, in.completedRun, now)
 		}
@@ -278,72 +282,72 @@ func (g *ingestion) deliver(in *input, now time.Time) bool {
 	isKnown := in.barrierError == nil && g.refreshIdentity(entry, now)
 	switch {
 	case in.barrierError != nil:
-		g.reject(entry.did, src.url, reasonUnconfirmedIdentity, in.barrierError.Error())
+		g.reject(entry.DID, src.url, verify.ReasonUnconfirmedIdentity, in.barrierError.Error())
 		return true
 	case !isKnown:
-		g.reject(entry.did, src.url, reasonUnknownDID, "the directory does not have this DID")
+		g.reject(entry.DID, src.url, verify.ReasonUnknownDID, "the directory does not have this DID")
 		return true
-	case src.host != nil && getHostURL(&entry.identity) != src.url:
-		g.reject(entry.did, src.url, reasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.identity.Host))
+	case src.host != nil && entry.GetHostURL() != src.url:
+		g.reject(entry.DID, src.url, verify.ReasonWrongHost, fmt.Sprintf("the account's current host is %q", entry.Identity.Host))
 		return true
 	case src.host != nil && !g.hosts.admitAccount(src.host, entry):
 		return true
-	case !result.isDecoded:
+	case !result.IsDecoded:
 		return false
-	case result.rejection != nil:
-		g.rejectInput(in, result.rejection, now)
+	case result.Rejection != nil:
+		g.rejectInput(in, result.Rejection, now)
 		return true
 	}
-	if !entry.did.IsPLC() {
-		g.hosts.findHost(getHostURL(&entry.identity)) // The directory does not name this account's host.
+	if !entry.DID.IsPLC() {
+		g.hosts.findHost(entry.GetHostURL()) // The directory does not name this account's host.
 	}
-	switch event := result.hint.(type) {
+	switch event := result.Hint.(type) {
 	case nil:
 		return g.deliverCommit(in, now)
 	case *firehose.Account:
-		entry.observeStatusHint(ParseAccountStatus(event.Active, event.Status), now)
+		entry.ObserveStatusHint(repostate.ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
-		entry.observeIdentityHint(now)
+		entry.ObserveIdentityHint(now)
 	}
-	entry.settle(now)
+	entry.Settle(now)
 	return true
 }
 
 func (g *ingestion) deliverCommit(in *input, now time.Time) bool {
 	entry, result := in.entry, &in.verification
-	h := g.hosts.findHost(getHostURL(&entry.identity))
+	h := g.hosts.findHost(entry.GetHostURL())
 	restriction := h.getRestriction(&entry.usage, now)
 	switch {
-	case getHostURL(&entry.identity) == "":
-		g.reject(entry.did, in.source.url, reasonOldEpoch, "the account is tombstoned, or has no host or key")
-	case result.key != entry.identity.SigningKey:
+	case entry.GetHostURL() == "":
+		g.reject(entry.DID, in.source.url, verify.ReasonOldEpoch, "the account is tombstoned, or has no host or key")
+	case result.Key != entry.Identity.SigningKey:
 		return false
-	case result.signatureError != nil:
-		g.rejectInput(in, result.signatureError, now)
-	case restriction == RestrictionBanned && in.source.host == nil: // The audit's cursor stays before it.
-		g.reject(entry.did, entry.identity.Host, restriction, "the operator has banned the host")
+	case result.SignatureError != nil:
+		g.rejectInput(in, result.SignatureError, now)
+	case restriction == hostpolicy.RestrictionBanned && in.source.host == nil: // The audit's cursor stays before it.
+		g.reject(entry.DID, entry.Identity.Host, restriction, "the operator has banned the host")
 	case restriction != "" && in.source.host == nil:
-		g.reject(entry.did, entry.identity.Host, restriction, "the commit is fetched once the quota allows it")
-		entry.observeUnproven(&result.commit.signedCommit, now)
+		g.reject(entry.DID, entry.Identity.Host, restriction, "the commit is fetched once the quota allows it")
+		entry.ObserveUnproven(&result.Commit.SignedCommit, now)
 	case !in.isCommit(): // A #sync proves only that the host has signed this head.
-		result.commit.fromHost = in.source.host != nil
-		entry.observeSync(result.commit, g.mayHold(result.commit), now)
-	case result.proofError != nil:
-		g.reject(entry.did, in.source.url, result.proofError.reason, result.proofError.detail)
-		entry.observeUnproven(&result.commit.signedCommit, now)
+		result.Commit.IsFromHost = in.source.host != nil
+		entry.ObserveSync(result.Commit, g.mayHold(result.Commit), now)
+	case result.ProofError != nil:
+		g.reject(entry.DID, in.source.url, result.ProofError.Reason, result.ProofError.Detail)
+		entry.ObserveUnproven(&result.Commit.SignedCommit, now)
 	default:
-		commit := result.commit
-		commit.source, commit.isBulk, commit.fromHost = in.source, in.isBulk, in.source.host != nil
-		commit.mayBeOutdated = !entry.head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.rev)
-		entry.observeCommit(commit, g.mayHold(commit), now)
-		if h != nil && entry.awaitsAccountConfirmation() && (h.audit.isFailing(now) || h.retryAt.After(now)) {
-			entry.repair.required = true // A marker frees the stream's cursor, which must not wait for this host.
+		commit := result.Commit
+		commit.Source, commit.IsBulk, commit.IsFromHost = in.source, in.isBulk, in.source.host != nil
+		commit.MayBeOutdated = !entry.Head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.Rev)
+		entry.ObserveCommit(commit, g.mayHold(commit), now)
+		if h != nil && entry.AwaitsAccountConfirmation() && (h.audit.isFailing(now) || h.retryAt.After(now)) {
+			entry.RequireRepair() // A marker frees the stream's cursor, which must not wait for this host.
 		}
 	}
 	return true
 }
 
-// mayBeOutdated reports whether an account that is not stored, on h, is older than a listing that should have supplied it.
+// MayBeOutdated reports whether an account that is not stored, on h, is older than a listing that should have supplied it.
 // Its host may then have later commits that no stream will deliver, or may have lost it.
 func (g *ingestion) mayBeOutdated(h *host, entry *repoEntry, rev ids.TID) bool {
 	isBeforeStart := g.wallClock().Sub(rev.Time()) > time.Since(g.startedAt)
@@ -353,21 +357,21 @@ func (g *ingestion) mayBeOutdated(h *host, entry *repoEntry, rev ids.TID) bool {
 	return isBeforeStart && (!h.confirmation.isListed || entry.isMarked || !h.hasTriedRepairs() && h.failureCount > 0) || rev.Time().Before(h.confirmation.comparedAt)
 }
 
-func (g *ingestion) rejectInput(in *input, cause *rejection, now time.Time) {
-	g.reject(in.entry.did, in.source.url, cause.reason, cause.detail)
-	mayHaveNewerKey := cause.reason == reasonBadSignature && g.mirror.MayLag()
-	// A restored host publishes its events again, whose keys may be older than maxFormerKeys.
-	isRepublished := cause.reason == reasonBadSignature && in.source.host != nil && in.summary.Rev < in.entry.head.Rev
-	if cause.reason != reasonOldEpoch && cause.reason != reasonFutureRev && !mayHaveNewerKey && !isRepublished {
-		g.blameSource(in.source, cause.reason, now)
+func (g *ingestion) rejectInput(in *input, cause *verify.Rejection, now time.Time) {
+	g.reject(in.entry.DID, in.source.url, cause.Reason, cause.Detail)
+	mayHaveNewerKey := cause.Reason == verify.ReasonBadSignature && g.mirror.MayLag()
+	// A restored host publishes its events again, whose keys may be older than maxPreviousKeys.
+	isRepublished := cause.Reason == verify.ReasonBadSignature && in.source.host != nil && in.summary.Rev < in.entry.Head.Rev
+	if cause.Reason != verify.ReasonOldEpoch && cause.Reason != verify.ReasonFutureRev && !mayHaveNewerKey && !isRepublished {
+		g.blameSource(in.source, cause.Reason, now)
 	}
 	if in.source.host != nil && in.summary.Rev != 0 {
 		// No other source has this commit. The host's repository may be valid though its event is not.
-		in.entry.observeRevHint(in.summary.Rev, now)
+		in.entry.ObserveRevHint(in.summary.Rev, now)
 	}
 }
 
 // mayHold reports whether the reorder buffers have room for commit: half of what the budget has free.
-func (g *ingestion) mayHold(commit *provenCommit) bool {
-	return g.heldBytes == 0 || int64(g.heldBytes+commit.sizeBytes) <= (g.memory.Capacity()-g.memory.Used())/2
+func (g *ingestion) mayHold(commit *repostate.ProvenCommit) bool {
+	return g.heldBytes == 0 || int64(g.heldBytes+commit.SizeBytes) <= (g.memory.Capacity()-g.memory.Used())/2
 }

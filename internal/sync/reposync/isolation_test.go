@@ -8,6 +8,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 func TestHangingDocumentsDelayNoCheckOfTheirHostsOtherAccounts(t *testing.T) {
@@ -23,7 +25,7 @@ func TestHangingDocumentsDelayNoCheckOfTheirHostsOtherAccounts(t *testing.T) {
 			err := errors.New("no such request is in progress")
 			_ = e.updateRepos([]ids.DID{hanging.DID}, func(_ int, entry *repoEntry, now time.Time) {
 				entry.lacksDocument = false // Each attempt is like the first.
-				entry.requestCheck(now, true)
+				entry.RequestCheck(now, true)
 				h := e.hosts.byURL[account.host.url]
 				for request := range h.requests {
 					if queue := &h.queues[priorityRepair][laneUnresolvedHeads]; request.lane == laneWebHeads && request.queue == queue {
@@ -35,7 +37,7 @@ func TestHangingDocumentsDelayNoCheckOfTheirHostsOtherAccounts(t *testing.T) {
 		})
 		for _, takenDown := range []*testAccount{account, healthy} {
 			n.publish(takenDown.setStatus(hostapi.StatusTakendown))
-			n.waitForHead(takenDown.DID, "the account is hidden", func(head Head) bool { return head.Status == StatusTakendown })
+			n.waitForHead(takenDown.DID, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusTakendown })
 		}
 	})
 }
@@ -45,10 +47,10 @@ func TestUnavailableDocumentMovesItsAccountToItsOwnLane(t *testing.T) {
 	n.waitUntilIdle()
 	web.isRemoved.Store(true)
 	e := n.engine()
-	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
-	n.waitForRejections(reasonUnconfirmedIdentity, 1)
+	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+	n.waitForRejections(verify.ReasonUnconfirmedIdentity, 1)
 	e.withLock(func() {
-		if actual := e.hosts.byURL[account.host.url].selectLane(e.entries[account.DID], stepHead); actual != laneUnresolvedHeads {
+		if actual := e.hosts.byURL[account.host.url].selectLane(e.entries[account.DID], repostate.StepHead); actual != laneUnresolvedHeads {
 			t.Errorf("lane = %d, expected %d", actual, laneUnresolvedHeads)
 		}
 	})
@@ -63,8 +65,8 @@ func TestAccountThatAStandardHostCannotServeDoesNotPauseItsRequests(t *testing.T
 			h.update(func() {
 				h.refusalStatus, h.refuseRequest = status, func(r *http.Request) bool { return r.FormValue("did") == string(broken.DID) }
 			})
-			_ = e.updateRepos([]ids.DID{broken.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) })
-			n.waitForRejections(reasonHostFailure, 3)
+			_ = e.updateRepos([]ids.DID{broken.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+			n.waitForRejections(verify.ReasonHostFailure, 3)
 			e.withLock(func() {
 				if failureCount := e.hosts.byURL[h.url].failureCount; failureCount > 0 != isPauseExpected {
 					t.Errorf("the host has failureCount=%d, expected a pause: %t", failureCount, isPauseExpected)

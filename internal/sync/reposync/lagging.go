@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -18,10 +20,9 @@ const maxLaggingAccounts = 64 << 10
 
 // noteLaggingAccount records a new commit from a relay if it is of a kind that relays defer, or has been overtaken
 // in position.
-func (u *headAudit) noteLaggingAccount(src *source, position *watermark, event *peekedEvent, now time.Time) {
+func (u *headAudit) noteLaggingAccount(src *source, position *delivery.Watermark, event *peekedEvent, now time.Time) {
 	did := event.summary.DID
-	isOvertaken := position.highestRev.Time().Sub(event.summary.Rev.Time()) > u.config.AuditGrace/2
-	if !isOvertaken && !stream.IsBulk(event.summary.OpCount, max(len(event.frame), event.announcedBytes)) {
+	if !position.IsReordered(u.timing, event.summary.Rev) && !stream.IsBulk(event.summary.OpCount, max(len(event.frame), event.announcedBytes)) {
 		return
 	}
 	if _, found := src.laggingAccounts[did]; found || len(src.laggingAccounts) < maxLaggingAccounts {
@@ -30,24 +31,9 @@ func (u *headAudit) noteLaggingAccount(src *source, position *watermark, event *
 }
 
 func (u *headAudit) expireLaggingAccounts(src *source, now time.Time) {
-	maps.DeleteFunc(src.laggingAccounts, func(did ids.DID, _ time.Time) bool { return !u.isDraining(src, did, now) })
-}
-
-// isDraining reports whether src is still delivering a backlog of the account.
-func (u *headAudit) isDraining(src *source, did ids.DID, now time.Time) bool {
-	deliveredAt, found := src.laggingAccounts[did]
-	isReliable := !src.health.hasSentInvalidData(now) && now.Sub(src.prefetchFailedAt) >= demotionPeriod
-	return found && isReliable && now.Sub(selectLatest(deliveredAt, src.delayedAt)) < u.config.MaxStreamLag
-}
-
-// isBehindItsAccount reports whether a commit may wait in a relay behind earlier ones of its account.
-func (u *headAudit) isBehindItsAccount(missing *missingCommit, now time.Time) bool {
-	for src := range u.listStreams(nil) {
-		if u.isDraining(src, missing.did, now) && !u.isDown(src, now) {
-			return now.Sub(missing.createdAt) < maxBacklogPeriods*u.config.MaxStreamLag
-		}
-	}
-	return false
+	maps.DeleteFunc(src.laggingAccounts, func(_ ids.DID, deliveredAt time.Time) bool {
+		return !src.isReliable(now) || now.Sub(syncutil.SelectLatest(deliveredAt, src.delayedAt)) >= u.timing.AccountBacklogTimeout
+	})
 }
 
 // laggingPage is the heads of one page that wait behind their accounts, with their claim on the audit's cursor.
@@ -66,10 +52,10 @@ func (a *auditor) postponeLagging(inTransit []auditedHead, span *cursorSpan) []a
 	}
 	var page laggingPage
 	inTransit = slices.DeleteFunc(inTransit, func(head auditedHead) bool {
-		if head.missing.isLagging {
+		if head.state == delivery.BehindAccount {
 			page.heads = append(page.heads, head)
 		}
-		return head.missing.isLagging
+		return head.state == delivery.BehindAccount
 	})
 	if len(page.heads) > 0 {
 		page.claim = span.newReceipt()

@@ -7,6 +7,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -44,12 +46,12 @@ var laggingScenarios = map[string]func(s *overloadSimulation){
 		backlog := commitUpdates(s.subjects[:1], 20, stream.MaxLiveOps+1)
 		s.subjects[0].setStatus(hostapi.StatusTakendown)
 		s.trickle(backlog[:5], time.Second)
-		if head, _ := s.sink.LoadHead(s.subjects[0].DID); head.Status != StatusTakendown {
+		if head, _ := s.sink.LoadHead(s.subjects[0].DID); head.Status != repostate.StatusTakendown {
 			s.t.Errorf("head = %+v, expected the takedown not to wait for the backlog", head)
 		}
 	},
 	"backlog without end": func(s *overloadSimulation) {
-		const interval = defaultMaxStreamLag / 2
+		const interval = delivery.DefaultDeliveryTimeout / 2
 		s.trickle(commitUpdates(s.subjects[:1], 50, stream.MaxLiveOps+1)[:2*maxBacklogPeriods+1], interval)
 		s.expectStored(s.subjects[0])
 	},

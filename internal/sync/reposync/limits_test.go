@@ -12,17 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 )
-
-func TestRevisionMayBeAheadByTheClockSkew(t *testing.T) {
-	now := time.Unix(1_800_000_000, 0)
-	if err := checkRev(ids.NewTID(now.Add(maxClockSkew), 0), now); err != nil {
-		t.Errorf("checkRev(at the limit) error = %v", err)
-	}
-	if err := checkRev(ids.NewTID(now.Add(maxClockSkew+time.Microsecond), 0), now); err == nil {
-		t.Error("checkRev(above the limit) succeeded")
-	}
-}
 
 func TestHeadCacheNeverConfusesAccounts(t *testing.T) {
 	cache := newHeadCache(64 << 10)
@@ -31,8 +23,8 @@ func TestHeadCacheNeverConfusesAccounts(t *testing.T) {
 		dids = append(dids, ids.DID(fmt.Sprintf("did:plc:%024d", i)), ids.DID(fmt.Sprintf("did:web:%024d", i)))
 	}
 	for i, did := range dids {
-		cache.put(did, Head{Rev: 1})
-		cache.put(did, Head{Rev: ids.TID(i)})
+		cache.put(did, repostate.Head{Rev: 1})
+		cache.put(did, repostate.Head{Rev: ids.TID(i)})
 	}
 	hitCount := 0
 	for i, did := range dids {
@@ -63,7 +55,7 @@ func (p *pacedResponse) Read([]byte) (int, error) {
 	if p.chunkCount++; p.chunkCount > 100 {
 		return 0, io.EOF
 	}
-	if sleep(p.request.Context(), time.Second, nil) != nil {
+	if syncutil.Sleep(p.request.Context(), time.Second, nil) != nil {
 		return 0, errStalled
 	}
 	return p.chunkBytes, nil

@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -43,12 +44,12 @@ func (h *host) findRoute(entry *repoEntry) *memberRoute {
 }
 
 func (r *memberRoute) coversEntry(entry *repoEntry) bool {
-	seq, found := r.identitySeqs[entry.did]
-	return found && seq == entry.identity.Seq
+	seq, found := r.identitySeqs[entry.DID]
+	return found && seq == entry.Identity.Seq
 }
 
 func (p *repairer) runRouteDiscovery(ctx context.Context) error {
-	for delay := time.Duration(0); sleep(ctx, max(delay, routeIntervals*p.config.AuditInterval), nil) == nil; {
+	for delay := time.Duration(0); syncutil.Sleep(ctx, max(delay, routeIntervals*p.config.AuditInterval), nil) == nil; {
 		routes := p.fetchRoutes(ctx)
 		startedAt := time.Now()
 		if err := p.selectRoutedAccounts(ctx, routes); err != nil {
@@ -62,8 +63,8 @@ func (p *repairer) runRouteDiscovery(ctx context.Context) error {
 		})
 		for _, route := range slices.Concat(slices.Collect(maps.Values(routes))...) {
 			err := p.updateRepos(slices.Collect(maps.Keys(route.identitySeqs)), func(_ int, entry *repoEntry, now time.Time) {
-				if !entry.head.Exists() && !entry.repair.required {
-					entry.requestCheck(now, true)
+				if !entry.Head.Exists() && !entry.IsRepairRequired() {
+					entry.RequestCheck(now, true)
 				}
 			})
 			if err != nil {

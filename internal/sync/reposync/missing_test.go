@@ -10,10 +10,13 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
-func withMaxStreamLag(lag time.Duration) networkOption {
-	return func(n *testNetwork) { n.config.MaxStreamLag = lag }
+func withDeliveryTimeout(lag time.Duration) networkOption {
+	return func(n *testNetwork) { n.deliveryTimeout = lag }
 }
 
 // startWithAccounts starts the engine with count accounts on the first host. Each has been exported once.
@@ -48,7 +51,7 @@ func (n *testNetwork) expectNoDemotion() {
 }
 
 func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	n, accounts := startWithAccounts(t, 1, withDeliveryTimeout(time.Hour))
 	lagging, other := accounts[0], n.createAccount(n.hosts[1])
 	n.publish(other.log[0])
 	listedCount := readCounter(n.engine().metrics.auditedHeads)
@@ -57,7 +60,7 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 	n.waitUntilListed(listedCount, 0)
 	for range 30 { // The relays are current for the other host.
 		n.publish(other.commit(newPost()))
-		time.Sleep(n.config.AuditGrace / 4)
+		time.Sleep(n.reorderBound / 4)
 	}
 	n.publish(queued)
 	n.waitUntilSynchronized(lagging)
@@ -65,14 +68,14 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 }
 
 func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1+2*accountBacklogDivisor, withMaxStreamLag(2*time.Second), func(n *testNetwork) { n.bufferBytes = 2 * maxResidentBytes })
+	n, accounts := startWithAccounts(t, 1+2*accountBacklogDivisor, withDeliveryTimeout(2*time.Second), func(n *testNetwork) { n.bufferBytes = 2 * maxResidentBytes })
 	user, writers := accounts[0], accounts[1:]
 	resume := n.pauseSink()
 	for _, writer := range writers {
 		n.publish(writer.commitLargeRecords(3 * maxResidentBytes / 2 / len(writers))...)
 	}
 	n.publish(user.commit(newPost()))
-	time.Sleep(2 * n.config.MaxStreamLag)
+	time.Sleep(2 * n.deliveryTimeout)
 	resume()
 	n.waitUntilSynchronized(user)
 	n.expectFetches(user, 0, 1)
@@ -80,7 +83,7 @@ func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
 }
 
 func TestSkippedCommitIsFetchedWithoutWaitingForTheLagLimit(t *testing.T) {
-	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(time.Hour))
+	n, accounts := startWithAccounts(t, 2, withDeliveryTimeout(time.Hour))
 	withheld := accounts[0].commit(newPost())
 	n.waitUntil("the commit is repaired", func() error {
 		n.publish(accounts[1].commit(newPost()))
@@ -107,11 +110,11 @@ func TestRelayThatFeignsLagCannotPostponeARepair(t *testing.T) {
 			return
 		}
 	}
-	t.Errorf("the commit was not repaired while the relays delivered older ones, with MaxStreamLag=%s", n.config.MaxStreamLag)
+	t.Errorf("the commit was not repaired while the relays delivered older ones, with DeliveryTimeout=%s", n.deliveryTimeout)
 }
 
 func TestRelayThatReturnsWithABacklogDoesNotDelayTheAudit(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	n, accounts := startWithAccounts(t, 1, withDeliveryTimeout(time.Hour))
 	account := accounts[0]
 	for _, relay := range n.relays {
 		relay.setDown(true)
@@ -130,7 +133,7 @@ func TestRelayThatReturnsWithABacklogDoesNotDelayTheAudit(t *testing.T) {
 }
 
 func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1, withMaxStreamLag(time.Hour))
+	n, accounts := startWithAccounts(t, 1, withDeliveryTimeout(time.Hour))
 	account := accounts[0]
 	n.publish(account.commit(newPost()))
 	n.waitUntilConsumed()
@@ -147,14 +150,14 @@ func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
 	listedCount := readCounter(n.engine().metrics.auditedHeads)
 	n.publish(account.commit(newPost()))
 	account.host.setDown(false)
-	n.waitUntilListed(listedCount, 5*n.config.AuditGrace)
+	n.waitUntilListed(listedCount, 5*n.reorderBound)
 	n.relays[0].setDown(false)
 	n.waitUntilSynchronized(account)
 	n.expectFetches(account, 0, 1)
 }
 
 func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1+2*maxWithheldCommits, withMaxStreamLag(3*time.Second))
+	n, accounts := startWithAccounts(t, 1+2*maxWithheldCommits, withDeliveryTimeout(3*time.Second))
 	late, withholding := n.relays[0], n.relays[1]
 	var skipped []firehose.Event
 	for _, account := range accounts[1:] {
@@ -199,21 +202,21 @@ func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
 				src.load.endBatch(test.newCommitCount, 1, now.Add(tickInterval))
 			}
 			now = now.Add(tickInterval)
-			src.progress.advance(ids.NewTID(firstTime.Add(time.Duration(i)*test.progress), 0), maxLag, now, now)
+			src.progress.Advance(new(delivery.NewTiming(time.Second, maxLag)), ids.NewTID(firstTime.Add(time.Duration(i)*test.progress), 0), now, now)
 			if src.load.appliedCount, src.load.rejectedCount = 1, test.rejectedCount; src.load.sample(now) {
 				src.delayedAt = now
 			}
 		}
-		if actual := now.Sub(selectLatest(src.delayedAt, src.progress.advancedAt)) < maxLag; actual != test.expected {
+		if actual := now.Sub(syncutil.SelectLatest(src.delayedAt, src.progress.AdvancedAt)) < maxLag; actual != test.expected {
 			t.Errorf("%s: excused = %t, expected %t", name, actual, test.expected)
 		}
 	}
 }
 
 func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
-	n, accounts := startWithAccounts(t, 2, withMaxStreamLag(2*tickInterval))
+	n, accounts := startWithAccounts(t, 2, withDeliveryTimeout(2*tickInterval))
 	n.sink.update(func() {
-		n.sink.beforeStore = func(ctx context.Context, _ *Batch) error { return sleep(ctx, 2*tickInterval, nil) }
+		n.sink.beforeStore = func(ctx context.Context, _ *repostate.Batch) error { return syncutil.Sleep(ctx, 2*tickInterval, nil) }
 	})
 	withheld := accounts[0].commit(newPost())
 	n.waitUntil("the commit is repaired", func() error {
@@ -226,7 +229,7 @@ func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
 }
 
 func TestAuditDoesNotWaitForAnAccountOfAnotherHost(t *testing.T) {
-	n, account := startWithAccount(t, withMaxStreamLag(time.Hour))
+	n, account := startWithAccount(t, withDeliveryTimeout(time.Hour))
 	n.publish(n.createAccount(n.hosts[1]).log[0])
 	n.waitUntilAudited(n.hosts[1])
 	n.publish(account.commit(newPost()))

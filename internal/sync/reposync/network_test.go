@@ -22,8 +22,11 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 // engineService runs an Engine with its mirror as a daemon.
@@ -47,7 +50,7 @@ func (s *engineService) Close() error { return s.config.Mirror.Close() }
 // testNetwork is a real directory, two mock hosts and two mock relays around one engine.
 type testNetwork struct {
 	t           testing.TB
-	recordSink  RecordSink // A view's engine uses it in place of sink.
+	recordSink  repostate.RecordSink // A view's engine uses it in place of sink.
 	directory   *identitytest.Directory
 	hosts       [2]*mockHost
 	relays      [2]*mockRelay
@@ -55,8 +58,10 @@ type testNetwork struct {
 	hasFullDisk bool  // No spool file can be written.
 	bufferBytes int64 // Of the node; 0 for the default.
 	config      Config
-	policy      HostPolicy // Of hosts[0], for a relay's engine.
-	node        *daemontest.Instance[*engineService]
+	// The arguments of delivery.NewTiming.
+	reorderBound, deliveryTimeout time.Duration
+	policy                        hostpolicy.Policy // Of hosts[0], for a relay's engine.
+	node                          *daemontest.Instance[*engineService]
 }
 
 type networkOption func(*testNetwork)
@@ -84,9 +89,10 @@ func newNetwork(t *testing.T, options ...networkOption) *testNetwork {
 func newSerialNetwork(t testing.TB, options ...networkOption) *testNetwork {
 	n := &testNetwork{
 		t: t, directory: identitytest.Start(t), sink: newMemorySink(true),
-		hosts:  [2]*mockHost{startMockHost(t, false), startMockHost(t, false)},
-		relays: [2]*mockRelay{startMockRelay(t), startMockRelay(t)},
-		config: Config{Slots: ids.AllSlots, CacheBytes: 1 << 16, AuditInterval: 50 * time.Millisecond, AuditGrace: 200 * time.Millisecond, MaxStreamLag: 600 * time.Millisecond},
+		hosts:        [2]*mockHost{startMockHost(t, false), startMockHost(t, false)},
+		relays:       [2]*mockRelay{startMockRelay(t), startMockRelay(t)},
+		config:       Config{Slots: ids.AllSlots, CacheBytes: 1 << 16, AuditInterval: 50 * time.Millisecond},
+		reorderBound: 200 * time.Millisecond, deliveryTimeout: 600 * time.Millisecond,
 	}
 	n.recordSink = memoryRecordSink{n.sink}
 	for _, option := range options {
@@ -120,14 +126,15 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 	}
 	config := n.config
 	config.Mirror, config.Metrics = mirror, NewMetrics(node)
-	var sink Sink = n.sink
+	config.Role, config.Timing = repostate.RoleRelay, delivery.NewTiming(n.reorderBound, n.deliveryTimeout)
+	var sink repostate.Sink = n.sink
 	if n.sink.storesRecords {
-		sink, config.Relays = n.recordSink, []string{n.relays[0].url, n.relays[1].url}
+		sink, config.Role, config.Relays = n.recordSink, repostate.RoleView, []string{n.relays[0].url, n.relays[1].url}
 	}
 	engine, err := NewEngine(node, config, sink)
 	if err == nil && !n.sink.storesRecords {
 		engine.SetHost(n.hosts[0].url, n.policy)
-		engine.SetHost(n.hosts[1].url, HostPolicy{})
+		engine.SetHost(n.hosts[1].url, hostpolicy.Policy{})
 	}
 	return &engineService{engine, make(chan error, 1)}, err
 }
@@ -255,7 +262,7 @@ func (n *testNetwork) waitUntilSynchronized(accounts ...*testAccount) {
 			var expected repo.Head
 			account.host.update(func() { expected = account.Head })
 			head, _ := n.sink.LoadHead(account.DID)
-			if head.Commit != expected.CID || head.State != Synchronized || !head.Active() || head.Host != NewHostID(account.host.url) {
+			if head.Commit != expected.CID || head.State != repostate.Synchronized || !head.Active() || head.Host != repostate.NewHostID(account.host.url) {
 				status, _ := n.engine().GetRepoStatus(account.DID)
 				return fmt.Errorf("head = %+v, expected rev=%s; status = %+v, last rejection = %+v", head, expected.Commit.Rev, status, status.LastRejection)
 			}
@@ -264,7 +271,7 @@ func (n *testNetwork) waitUntilSynchronized(accounts ...*testAccount) {
 	}
 }
 
-func (n *testNetwork) waitForHead(did ids.DID, description string, isSatisfied func(Head) bool) {
+func (n *testNetwork) waitForHead(did ids.DID, description string, isSatisfied func(repostate.Head) bool) {
 	n.t.Helper()
 	n.waitUntil(description, func() error {
 		if head, _ := n.sink.LoadHead(did); !isSatisfied(head) {
@@ -318,7 +325,7 @@ func (n *testNetwork) expectFetches(account *testAccount, expectedCommits, expec
 func (n *testNetwork) expectNeverApplied(events ...*firehose.Commit) {
 	n.t.Helper()
 	for _, event := range events {
-		if slices.ContainsFunc(n.sink.getRepo(event.DID).changes, func(change Change) bool { return change.Head.Commit == event.Commit }) {
+		if slices.ContainsFunc(n.sink.getRepo(event.DID).Changes, func(change repostate.Change) bool { return change.Head.Commit == event.Commit }) {
 			n.t.Errorf("commit %s at rev=%s was applied, expected it never to be", event.Commit, event.Rev)
 		}
 	}
@@ -328,7 +335,7 @@ func (n *testNetwork) expectNeverApplied(events ...*firehose.Commit) {
 func (n *testNetwork) expectAppliedInOrder(events ...*firehose.Commit) {
 	n.t.Helper()
 	var actual, expected []ids.TID
-	for _, change := range n.sink.getRepo(events[0].DID).changes {
+	for _, change := range n.sink.getRepo(events[0].DID).Changes {
 		if change.Head.Commit != change.Previous.Commit && change.Head.Rev >= events[0].Rev {
 			actual = append(actual, change.Head.Rev)
 		}

@@ -11,7 +11,9 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // A standard host lists no deleted account, and a reinstalled host none that it has lost. So a complete
@@ -61,7 +63,7 @@ func (a *auditor) finishListed(listed accountSet, isPartial bool) {
 			audit.listings[a.host], state.hasOmissions = listed, state.hasOmissions || !state.isComplete
 			span := state.cursor.openSpan(a.storedCursor)
 			span.openedAt, state.heldSpans = state.completedAt, append(state.heldSpans, span)
-			audit.listingsWake.notify()
+			audit.listingsWake.Notify()
 		} else {
 			state.checkedOmissions = nil
 		}
@@ -97,7 +99,7 @@ func (u *headAudit) runOmissionScans(ctx context.Context) error {
 				u.output.queueOutput(&outputItem{entry: &repoEntry{}, receipt: receipt{span: span}}, true)
 			}
 		})
-		if err := sleep(ctx, omissionScanPauseFactor*time.Since(startedAt), nil); err != nil {
+		if err := syncutil.Sleep(ctx, omissionScanPauseFactor*time.Since(startedAt), nil); err != nil {
 			return err
 		}
 	}
@@ -137,31 +139,31 @@ func (u *headAudit) checkOmittedIdentities(listings map[string]accountSet, ident
 	}
 	return u.updateRepos(omitted, func(_ int, entry *repoEntry, now time.Time) {
 		if u.noteOmission(entry) {
-			entry.requestCheck(now, true)
+			entry.RequestCheck(now, true)
 		}
 	})
 }
 
 // noteOmission reports whether the omission of the entry's account calls for a check.
 func (u *headAudit) noteOmission(entry *repoEntry) bool {
-	if h := u.hosts.byURL[getHostURL(&entry.identity)]; h != nil && h.audit.hasPartialSweep {
+	if h := u.hosts.byURL[entry.GetHostURL()]; h != nil && h.audit.hasPartialSweep {
 		return u.hosts.admitAccount(h, entry)
 	}
-	head, h := &entry.head, u.hosts.byID[entry.head.Host]
+	head, h := &entry.Head, u.hosts.byID[entry.Head.Host]
 	switch {
 	case !head.Exists() || head.Active():
 		return head.Exists()
-	case h == nil || !h.isStandard || head.State == AwaitingHost:
+	case h == nil || !h.isStandard || head.State == repostate.AwaitingHost:
 		return false
-	case head.Status == StatusDeleted:
+	case head.Status == repostate.StatusDeleted:
 		return head.Commit.Defined()
 	}
 	// Some hosts list no inactive account, so each is checked only once.
-	_, isChecked := h.audit.checkedOmissions[entry.did]
+	_, isChecked := h.audit.checkedOmissions[entry.DID]
 	if h.audit.checkedOmissions == nil {
 		h.audit.checkedOmissions = make(map[ids.DID]struct{})
 	}
-	h.audit.checkedOmissions[entry.did] = struct{}{}
+	h.audit.checkedOmissions[entry.DID] = struct{}{}
 	return !isChecked
 }
 
@@ -172,11 +174,11 @@ func (u *headAudit) checkLegacyAccounts(context.Context) error {
 		dids = append(dids, ids.DID(name))
 		return nil
 	})
-	err = cmp.Or(err, u.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { entry.requestCheck(now, true) }))
+	err = cmp.Or(err, u.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) }))
 	if err == nil {
 		u.withLock(func() {
 			for _, did := range dids { // Each key is deleted after its repair marker is stored.
-				u.output.queueAfterAll(CheckpointEntry{Key: legacyUnlistedPrefix + string(did)}, nil)
+				u.output.queueAfterAll(repostate.CheckpointEntry{Key: legacyUnlistedPrefix + string(did)}, nil)
 			}
 		})
 	}

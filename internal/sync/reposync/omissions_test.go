@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
@@ -26,7 +27,7 @@ func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
 				delete(host.repos, web.did)
 				host.logID++
 			})
-			n.waitForHead(web.did, "the account is hidden", func(head Head) bool { return head.Status == StatusDeleted })
+			n.waitForHead(web.did, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusDeleted })
 		}
 	})
 }
@@ -35,7 +36,7 @@ func refuseListings(r *http.Request) bool { return strings.Contains(r.URL.Path, 
 
 func (n *testNetwork) waitUntilHidden(did ids.DID) {
 	n.t.Helper()
-	n.waitForHead(did, "the account is hidden", func(head Head) bool { return head.Status == StatusDeleted })
+	n.waitForHead(did, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusDeleted })
 }
 
 func TestAccountLostBeforeTheFirstListingIsHidden(t *testing.T) {
@@ -92,7 +93,9 @@ func TestRestartDuringAListingAfterAResetStillFindsOmissions(t *testing.T) {
 func TestAccountThatAStandardHostHasDeletedIsErased(t *testing.T) {
 	n, deleted := startWithAccount(t, withStandardHosts)
 	deleted.host.update(func() { delete(deleted.host.repos, deleted.DID) })
-	n.waitForHead(deleted.DID, "the records are erased", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
+	n.waitForHead(deleted.DID, "the records are erased", func(head repostate.Head) bool {
+		return head.Status == repostate.StatusDeleted && !head.Commit.Defined()
+	})
 }
 
 func TestErasedAccountThatReturnsAtALowerRevisionIsUnconfirmed(t *testing.T) {
@@ -101,7 +104,7 @@ func TestErasedAccountThatReturnsAtALowerRevisionIsUnconfirmed(t *testing.T) {
 	n.publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
 	h.update(func() { delete(h.repos, account.DID) })
-	n.waitForHead(account.DID, "the records are erased", func(head Head) bool { return !head.Commit.Defined() })
+	n.waitForHead(account.DID, "the records are erased", func(head repostate.Head) bool { return !head.Commit.Defined() })
 	restored := &testAccount{hostedRepo: h.addRepo(backup)}
 	n.waitUntilUnconfirmed(restored)
 	restored.commit(newPost())
@@ -111,12 +114,12 @@ func TestErasedAccountThatReturnsAtALowerRevisionIsUnconfirmed(t *testing.T) {
 }
 
 func TestRepeatedCompleteListingWaitsForTheStreams(t *testing.T) {
-	n, account := startWithAccount(t, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
+	n, account := startWithAccount(t, withDeliveryTimeout(time.Hour))
 	n.stop()
 	n.sink.update(func() { delete(n.sink.checkpoint, auditPrefix+account.host.url) })
 	event := account.commit(newPost())
 	n.node.Start()
-	n.waitUntilListed(0, 2*reorderTimeout)
+	n.waitUntilListed(0, 2*repostate.ReorderTimeout)
 	n.waitUntil("the engine is subscribed", n.relays[0].checkSubscribed)
 	n.publish(event)
 	n.waitUntilSynchronized(account)
@@ -133,7 +136,7 @@ func TestAccountThatItsHostNeverHadIsNotStored(t *testing.T) {
 		n.publish(foreign.Apply(newPost()), foreign.Apply(newPost()))
 		n.waitUntilConsumed()
 		n.waitUntilIdle()
-		if changes := n.sink.getRepo(id.DID).changes; len(changes) > 0 {
+		if changes := n.sink.getRepo(id.DID).Changes; len(changes) > 0 {
 			t.Errorf("changes = %+v, expected none for an account that its host does not have", changes)
 		}
 	})
@@ -142,12 +145,12 @@ func TestAccountThatItsHostNeverHadIsNotStored(t *testing.T) {
 // The host's answer names a commit that the streams deliver only later.
 func TestNewAccountIsAppliedFromTheStreamsOnceItsHostReportsIt(t *testing.T) {
 	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
-		n, stored := startWithAccount(t, hostKind, withoutAudit, withMaxStreamLag(time.Hour))
+		n, stored := startWithAccount(t, hostKind, withoutAudit, withDeliveryTimeout(time.Hour))
 		account := n.createAccount(stored.host)
 		events := []*firehose.Commit{account.log[0], account.commit(newPost()), account.commit(newPost())}
 		n.publish(events[0], events[1])
-		n.waitForHead(account.DID, "the delivered commits are stored", func(head Head) bool { return head.Rev == events[1].Rev })
-		time.Sleep(2 * reorderTimeout)
+		n.waitForHead(account.DID, "the delivered commits are stored", func(head repostate.Head) bool { return head.Rev == events[1].Rev })
+		time.Sleep(2 * repostate.ReorderTimeout)
 		n.publish(events[2])
 		n.waitUntilSynchronized(account)
 		n.expectAppliedInOrder(events...)

@@ -8,6 +8,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 func TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted(t *testing.T) {
@@ -39,10 +41,12 @@ func TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted(t *testing.T) {
 func TestDeletionOfAnInactiveAccountIsFoundByASweep(t *testing.T) {
 	n, account := startWithAccount(t, withStandardHosts)
 	account.setStatus(hostapi.StatusDeactivated)
-	n.waitForHead(account.DID, "the account is deactivated", func(head Head) bool { return head.Status == StatusDeactivated })
+	n.waitForHead(account.DID, "the account is deactivated", func(head repostate.Head) bool { return head.Status == repostate.StatusDeactivated })
 	n.waitUntilIdle()
 	account.host.update(func() { delete(account.host.repos, account.DID) })
-	n.waitForHead(account.DID, "the records are erased", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
+	n.waitForHead(account.DID, "the records are erased", func(head repostate.Head) bool {
+		return head.Status == repostate.StatusDeleted && !head.Commit.Defined()
+	})
 }
 
 func TestAnnouncedDeletionIsCheckedUntilItsHostAnswers(t *testing.T) {
@@ -50,7 +54,7 @@ func TestAnnouncedDeletionIsCheckedUntilItsHostAnswers(t *testing.T) {
 	h := account.host
 	h.update(func() { h.refuseRequest = func(*http.Request) bool { return true } })
 	n.publish(account.setStatus(hostapi.StatusDeleted))
-	n.waitForRejections(reasonHostFailure, maxHintAttempts)
+	n.waitForRejections(verify.ReasonHostFailure, repostate.MaxHintAttempts)
 	h.update(func() { h.refuseRequest = nil })
 	n.waitUntilHidden(account.DID)
 }
@@ -59,7 +63,7 @@ func TestErasedAccountThatReturnsAtItsRevisionIsShown(t *testing.T) {
 	n, account := startWithAccount(t, withStandardHosts)
 	h, backup := account.host, account.clone()
 	h.update(func() { delete(h.repos, account.DID) })
-	n.waitForHead(account.DID, "the records are erased", func(head Head) bool { return !head.Commit.Defined() })
+	n.waitForHead(account.DID, "the records are erased", func(head repostate.Head) bool { return !head.Commit.Defined() })
 	restored := &testAccount{hostedRepo: h.addRepo(backup)}
 	n.waitUntilSynchronized(restored)
 	n.waitUntilConfirmed(restored)
@@ -71,7 +75,7 @@ func TestErasedAccountAtALowerRevisionStaysUnconfirmedAfterARestart(t *testing.T
 	n.publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
 	h.update(func() { delete(h.repos, account.DID) })
-	n.waitForHead(account.DID, "the records are erased", func(head Head) bool { return !head.Commit.Defined() })
+	n.waitForHead(account.DID, "the records are erased", func(head repostate.Head) bool { return !head.Commit.Defined() })
 	restored := &testAccount{hostedRepo: h.addRepo(backup)}
 	n.waitUntilUnconfirmed(restored)
 	n.stop()
@@ -85,7 +89,9 @@ func TestErasedAccountAtALowerRevisionStaysUnconfirmedAfterARestart(t *testing.T
 func TestWebAccountWhoseDocumentIsRemovedIsErasedUntilThatReturns(t *testing.T) {
 	n, account, web := startWithWebAccount(t)
 	web.isDeleted.Store(true)
-	n.waitForHead(account.DID, "the records are erased", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
+	n.waitForHead(account.DID, "the records are erased", func(head repostate.Head) bool {
+		return head.Status == repostate.StatusDeleted && !head.Commit.Defined()
+	})
 	web.isDeleted.Store(false)
 	n.waitUntilSynchronized(account)
 }

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -42,8 +44,8 @@ type outputItem struct {
 	weight     int
 	host       *host // Of a relay's change, which counts towards its unstoredBytes.
 	isStreamed bool  // It is a commit from a stream.
-	change     Change
-	checkpoint CheckpointEntry
+	change     repostate.Change
+	checkpoint repostate.CheckpointEntry
 	receipt    receipt // Finished when the item is put in a batch.
 	onStored   func()  // Called, with core.mu held, when that batch is acknowledged.
 }
@@ -60,9 +62,9 @@ func (out *writer) getQueuedWeight(item *outputItem) *int {
 // those of their own repository.
 type writer struct {
 	*core
-	writerWake signal
+	writerWake syncutil.Signal
 	// The remaining fields are guarded by core.mu.
-	live, bulk                             queue[*outputItem]
+	live, bulk                             syncutil.Queue[*outputItem]
 	nextOrder                              uint64
 	queuedStreamWeight, queuedRepairWeight int // Of the bulk items.
 	bulkWeightInSink, bulkLimit            int
@@ -75,7 +77,7 @@ type writer struct {
 
 // pendingBatch is a batch from when it is built until it is acknowledged.
 type pendingBatch struct {
-	batch        Batch
+	batch        repostate.Batch
 	items        []*outputItem
 	bulkWeight   int
 	directorySeq int64 // Negative if the batch has no directory cursor.
@@ -91,65 +93,65 @@ func (out *writer) queueOutput(item *outputItem, isBulk bool) {
 	if isBulk || entry.bulkOutputs > 0 {
 		entry.bulkOutputs++
 		*out.getQueuedWeight(item) += item.weight
-		out.bulk.push(item)
+		out.bulk.Push(item)
 	} else {
-		out.live.push(item)
+		out.live.Push(item)
 	}
-	out.writerWake.notify()
+	out.writerWake.Notify()
 }
 
-func (out *writer) queueCheckpoint(entry *repoEntry, checkpoint CheckpointEntry) {
+func (out *writer) queueCheckpoint(entry *repoEntry, checkpoint repostate.CheckpointEntry) {
 	out.queueOutput(&outputItem{entry: entry, checkpoint: checkpoint}, false)
 }
 
 // queueTransition queues a transition in the lane that its cost and origin call for.
-func (out *writer) queueTransition(entry *repoEntry, step *transition) {
+func (out *writer) queueTransition(entry *repoEntry, step *repostate.Transition) {
 	item := &outputItem{entry: entry, change: step.Change, weight: 1 + len(step.Ops)}
 	isBulk := false
-	switch step.cause {
-	case causeCommit:
-		item.isStreamed = step.commit.source != nil
-		isBulk = !item.isStreamed || step.commit.isBulk || len(step.Ops) > stream.MaxLiveOps
-		if out.policy.storesRecords || isBulk {
-			item.weight = max(item.weight, step.commit.sizeBytes/bytesPerWeight)
+	switch step.Cause {
+	case repostate.CauseCommit:
+		item.isStreamed = step.Commit.Source != nil
+		isBulk = !item.isStreamed || step.Commit.IsBulk || len(step.Ops) > stream.MaxLiveOps
+		if out.role.StoresRecords() || isBulk {
+			item.weight = max(item.weight, step.Commit.SizeBytes/bytesPerWeight)
 		}
-	case causeSnapshot, causePurge:
+	case repostate.CauseSnapshot, repostate.CausePurge:
 		snapshot := step.Snapshot.(*preparedSnapshot)
 		item.change.Snapshot = snapshot.result
 		item.weight, isBulk = 1+min(snapshot.recordCount, maxBulkBatchWeight), true
-	case causeMetadata:
+	case repostate.CauseMetadata:
 		// A change of status touches all of an account's index entries.
-		if isBulk = step.Previous.Status != step.Head.Status; isBulk && out.policy.storesRecords {
+		if isBulk = step.Previous.Status != step.Head.Status; isBulk && out.role.StoresRecords() {
 			item.weight = statusChangeWeight
 		}
 	}
-	if item.change.Block = step.block; step.commit != nil {
-		item.change.Block = step.commit.block
+	if item.change.Block = step.Block; step.Commit != nil {
+		item.change.Block = step.Commit.Block
 	}
-	if !out.policy.storesRecords {
+	if !out.role.StoresRecords() {
 		item.change.Frames = buildFrames(step, out.wallClock)
-		if step.commit != nil {
+		if step.Commit != nil {
 		}
 		h := out.hosts.byID[step.Head.Host]
 		if item.host = h; h != nil {
 			h.unstoredBytes += measureFrames(item.change.Frames)
 		}
 	}
-	if out.policy.subscribesToHosts {
+	if out.role.SubscribesToHosts() {
 		out.hosts.noteArrival(entry, &item.change)
 		out.hosts.countAccounts(&item.change, func(quota *accountQuota, delta int64) { quota.count += delta })
 	}
 	if step.Identity != nil {
-		if entry.unackedIdentities++; !entry.did.IsPLC() {
+		if entry.unackedIdentities++; !entry.DID.IsPLC() {
 			item.checkpoint = encodeWebIdentity(step.Identity)
 		}
-		if unresolved := out.unresolved.accounts[entry.did]; unresolved != nil {
+		if unresolved := out.unresolved.accounts[entry.DID]; unresolved != nil {
 			unresolved.isStored = true
 		}
 	}
 	out.recordTransition(step)
 	// Urgency promotes only light changes. Otherwise any reader could move a purge to the live lane.
-	isUrgent := step.Previous.State == AwaitingHost || entry.isPrioritized
+	isUrgent := step.Previous.State == repostate.AwaitingHost || entry.isPrioritized
 	out.queueOutput(item, isBulk && !(isUrgent && item.weight <= maxUrgentWeight))
 }
 
@@ -163,7 +165,7 @@ func (out *writer) finishAfterOutput(entry *repoEntry, r receipt) {
 	if entry.bulkOutputs > 0 {
 		lane = &out.bulk
 	}
-	if last := lane.back(); last.entry == entry && last.receipt == (receipt{}) {
+	if last := lane.Back(); last.entry == entry && last.receipt == (receipt{}) {
 		last.receipt = r
 		return
 	}
@@ -180,7 +182,7 @@ func (out *writer) afterStored(entry *repoEntry, onStored func()) {
 }
 
 // queueAfterAll stores checkpoint after the output so far of all repositories, and then calls onStored, if it is set.
-func (out *writer) queueAfterAll(checkpoint CheckpointEntry, onStored func()) {
+func (out *writer) queueAfterAll(checkpoint repostate.CheckpointEntry, onStored func()) {
 	out.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: checkpoint, onStored: onStored}, true) // Bulk overtakes nothing.
 }
 
@@ -219,13 +221,13 @@ func (out *writer) buildBatch() *pendingBatch {
 	out.bulkLimit = out.getBulkLimit()
 	sinceCursors := time.Since(out.cursorsWrittenAt)
 	needsCursors := out.directory.cursor.isDirty || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
-	hasItems := out.live.len() > 0 || out.canTakeBulk(0)
+	hasItems := out.live.Len() > 0 || out.canTakeBulk(0)
 	if out.batchesInFlight == maxBatchesInFlight || !hasItems && !needsCursors {
 		return nil
 	}
 	pending := &pendingBatch{directorySeq: -1}
 	out.takeItems(pending)
-	pending.batch.Changes = make([]Change, 0, len(pending.items))
+	pending.batch.Changes = make([]repostate.Change, 0, len(pending.items))
 	for _, item := range pending.items {
 		if item.change.DID != "" {
 			pending.batch.Changes = append(pending.batch.Changes, item.change)
@@ -237,7 +239,7 @@ func (out *writer) buildBatch() *pendingBatch {
 		out.finish(item.receipt)
 	}
 	hasQuotas := len(out.dirtyQuotas) > 0 // A cleared throttle is stored with the audit cursor that it reset.
-	if out.policy.subscribesToHosts {
+	if out.role.SubscribesToHosts() {
 		out.hosts.addQuotas(&pending.batch)
 		out.addReceivedSeqs(&pending.batch)
 	}
@@ -255,7 +257,7 @@ func (out *writer) buildBatch() *pendingBatch {
 
 // getBulkLimit returns the bulk weight that may be in the sink, and that streams may queue for it.
 func (out *writer) getBulkLimit() int {
-	if !out.policy.storesRecords {
+	if !out.role.StoresRecords() {
 		return relayBulkWeight
 	}
 	if !out.hasReaders() {
@@ -267,13 +269,13 @@ func (out *writer) getBulkLimit() int {
 // takeItems moves the next items to pending.
 func (out *writer) takeItems(pending *pendingBatch) {
 	weight, byteCount := 0, 0
-	for out.live.len() > 0 && weight < maxBatchWeight && byteCount < maxBatchBytes {
-		item := out.live.pop()
+	for out.live.Len() > 0 && weight < maxBatchWeight && byteCount < maxBatchBytes {
+		item := out.live.Pop()
 		weight, byteCount = weight+item.weight, byteCount+item.receipt.byteCount
 		pending.items = append(pending.items, item)
 	}
 	for out.canTakeBulk(pending.bulkWeight) && byteCount < 2*maxBatchBytes {
-		item := out.bulk.pop()
+		item := out.bulk.Pop()
 		item.entry.bulkOutputs--
 		*out.getQueuedWeight(item) -= item.weight
 		pending.bulkWeight, byteCount = pending.bulkWeight+item.weight, byteCount+item.receipt.byteCount
@@ -285,14 +287,14 @@ func (out *writer) takeItems(pending *pendingBatch) {
 // It never overtakes a live item, which might belong to the same repository.
 func (out *writer) canTakeBulk(batchWeight int) bool {
 	limit := out.bulkLimit
-	return out.bulk.len() > 0 && batchWeight < limit/maxBatchesInFlight && out.bulkWeightInSink+batchWeight < limit &&
-		(out.live.len() == 0 || out.bulk.front().order < out.live.front().order)
+	return out.bulk.Len() > 0 && batchWeight < limit/maxBatchesInFlight && out.bulkWeightInSink+batchWeight < limit &&
+		(out.live.Len() == 0 || out.bulk.Front().order < out.live.Front().order)
 }
 
 func (out *writer) addCursors(pending *pendingBatch) {
 	for _, window := range out.dirtyCursors {
 		window.isDirty = false
-		pending.batch.Checkpoint = append(pending.batch.Checkpoint, CheckpointEntry{window.key, []byte(window.value)})
+		pending.batch.Checkpoint = append(pending.batch.Checkpoint, repostate.CheckpointEntry{Key: window.key, Value: []byte(window.value)})
 		if window == &out.directory.cursor {
 			pending.directorySeq, _ = strconv.ParseInt(window.value, 10, 64)
 		}
@@ -341,7 +343,7 @@ func (out *writer) acknowledge(pending *pendingBatch) {
 		out.notifyProgress()
 	}
 	out.deferral.wakeWorkers()
-	if out.live.len() > 0 || out.bulk.len() > 0 || out.directory.cursor.isDirty {
-		out.writerWake.notify()
+	if out.live.Len() > 0 || out.bulk.Len() > 0 || out.directory.cursor.isDirty {
+		out.writerWake.Notify()
 	}
 }

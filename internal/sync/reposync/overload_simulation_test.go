@@ -21,7 +21,10 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 2, "number of seeds for each scenario of TestEngineInVirtualTime")
@@ -86,8 +89,8 @@ func newOverloadSimulation(t *testing.T, seed uint64, options ...func(*overloadS
 	t.Cleanup(s.network.close)
 	t.Cleanup(func() { s.stop() })
 	s.waitUntilReady()
-	s.write(2 * defaultMaxStreamLag)
-	s.expectFreshness(freshnessTarget / 4)
+	s.write(2 * delivery.DefaultDeliveryTimeout)
+	s.expectFreshness(delivery.FreshnessTarget / 4)
 	for _, h := range s.hosts {
 		h.update(func() { clear(h.exportFetches) })
 	}
@@ -103,7 +106,7 @@ func (s *overloadSimulation) addAccount(h *mockHost) *hostedRepo {
 
 func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	node := s.network.newNode()
-	config := Config{Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
+	config := Config{Role: repostate.RoleView, Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
 	node.FS, config.RetainsSpool = s.filesystem, !s.isReplicated
 	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})
 	if err != nil {
@@ -132,12 +135,12 @@ func (s *overloadSimulation) waitUntilReady() {
 }
 
 // delayBatch is the sink's processor.
-func (s *overloadSimulation) delayBatch(ctx context.Context, batch *Batch) error {
+func (s *overloadSimulation) delayBatch(ctx context.Context, batch *repostate.Batch) error {
 	recordCount := 0
 	for _, change := range batch.Changes {
 		recordCount += 1 + len(change.Ops)
 	}
-	err := sleep(ctx, time.Duration(recordCount)*s.recordCost, nil)
+	err := syncutil.Sleep(ctx, time.Duration(recordCount)*s.recordCost, nil)
 	s.sink.update(func() {
 		for _, change := range batch.Changes {
 			if issuedAt, found := s.issuedAt[change.Head.Commit]; found && err == nil {
@@ -199,7 +202,7 @@ func (s *overloadSimulation) ignoreDelays() {
 func (s *overloadSimulation) expectStored(accounts ...*hostedRepo) {
 	s.t.Helper()
 	for _, account := range accounts {
-		if head, _ := s.sink.LoadHead(account.DID); head.Commit != account.Head.CID || head.State != Synchronized {
+		if head, _ := s.sink.LoadHead(account.DID); head.Commit != account.Head.CID || head.State != repostate.Synchronized {
 			s.t.Fatalf("head has rev=%s and state=%s, expected rev=%s", head.Rev, head.State, account.Head.Commit.Rev)
 		}
 	}
@@ -226,9 +229,9 @@ func (s *overloadSimulation) expectStaleness(minAge, maxAge time.Duration, cause
 func (s *overloadSimulation) expectRecovery() {
 	s.t.Helper()
 	s.ignoreDelays()
-	s.write(3 * defaultMaxStreamLag)
-	s.expectStaleness(0, freshnessTarget, CauseNone)
-	s.expectFreshness(freshnessTarget)
+	s.write(3 * delivery.DefaultDeliveryTimeout)
+	s.expectStaleness(0, delivery.FreshnessTarget, CauseNone)
+	s.expectFreshness(delivery.FreshnessTarget)
 	if count := readCounter(s.engine.metrics.demotions.WithLabelValues(reasonWithheld)); count > 0 {
 		s.t.Errorf("%d honest relays were demoted", count)
 	}

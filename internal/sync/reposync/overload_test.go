@@ -15,6 +15,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/repostate/statetest"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -28,7 +31,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.write(8 * time.Second)
 		s.expectStaleness(9*time.Second, 10*time.Second, CauseDeferred)
 		s.expectStored(damaged)
-		if head, _ := s.sink.LoadHead(spammers[0].DID); head.Status != StatusTakendown || head.Commit == spammers[0].Head.CID {
+		if head, _ := s.sink.LoadHead(spammers[0].DID); head.Status != repostate.StatusTakendown || head.Commit == spammers[0].Head.CID {
 			s.t.Errorf("head = %+v, expected the takedown to overtake the deferred commits", head)
 		}
 		if markers, _ := s.sink.ScanCheckpoint(markerPrefix, computePrefixEnd(markerPrefix), len(spammers)); len(markers) > 0 {
@@ -36,10 +39,10 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		}
 		s.write(drainTime*10/9 - 10*time.Second)
 		s.expectStored(spammers...)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched(damaged)
 		// Beyond the backfill, only the damage and the takedown need a head, the latter once for each relay and the audit.
-		if headCount := readCounter(s.engine.metrics.fetchedRepos.WithLabelValues(stepHead.String())) - 2*virtualAccountCount; headCount > 4 {
+		if headCount := readCounter(s.engine.metrics.fetchedRepos.WithLabelValues(repostate.StepHead.String())) - 2*virtualAccountCount; headCount > 4 {
 			s.t.Errorf("%d heads were fetched, expected at most 4", headCount)
 		}
 	},
@@ -53,7 +56,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		}
 		s.write(time.Duration(2*commitCount)*virtualRecordCost*10/9 - 2*time.Second)
 		s.expectStored(spammers...)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched()
 	},
 	"forged bulk commits": func(s *overloadSimulation) {
@@ -65,7 +68,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.relays[0].publish(slices.Repeat([]firehose.Event{forged}, 100)...)
 		}
 		s.write(15 * time.Second)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched()
 	},
 	"bulk commits beyond the link's capacity": func(s *overloadSimulation) {
@@ -77,7 +80,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.network.bytesPerSecond.Store(backlogBytes / 10)
 		s.publish(s.subjects[0].commitLargeRecords(backlogBytes)...)
 		s.write(15 * time.Second)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectStored(s.subjects[0])
 		s.expectOnlyFetched()
 		if sentBytes := s.relays[0].sentBytes.Load() + s.relays[1].sentBytes.Load(); sentBytes > backlogBytes*11/10 {
@@ -98,11 +101,11 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			relay.sentBytes.Store(0)
 		}
 		s.network.bytesPerSecond.Store(int64(backlogBytes / 10))
-		time.Sleep(freshnessTarget)
+		time.Sleep(delivery.FreshnessTarget)
 		s.publish(takeHeld()...)
 		s.write(6 * time.Second)
 		s.expectStored(s.subjects...)
-		s.expectFreshness(freshnessTarget * 3 / 2)
+		s.expectFreshness(delivery.FreshnessTarget * 3 / 2)
 		s.expectOnlyFetched()
 		if sentBytes := int(s.relays[0].sentBytes.Load() + s.relays[1].sentBytes.Load()); sentBytes > backlogBytes*3/2 {
 			s.t.Errorf("the relays sent %d bytes for a backlog of %d", sentBytes, backlogBytes)
@@ -121,7 +124,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			time.Sleep(stepDuration)
 		}
 		s.relays[0].publish(slices.Concat(steps[len(steps)-delayedStepCount:]...)...)
-		time.Sleep(freshnessTarget / 2)
+		time.Sleep(delivery.FreshnessTarget / 2)
 		s.expectStored(busy)
 	},
 	"relay that does not serve what it announced": func(s *overloadSimulation) {
@@ -135,10 +138,10 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.relays[0].publish(event)
 			s.write(virtualWriteInterval)
 			s.relays[1].publish(event)
-			s.write(stallTimeout + freshnessTarget)
+			s.write(stallTimeout + delivery.FreshnessTarget)
 			s.expectStored(s.subjects[0])
 		}
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched()
 	},
 	"directory outage": func(s *overloadSimulation) {
@@ -168,7 +171,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 	},
 	"relays that fall behind": func(s *overloadSimulation) {
 		takeBacklog := s.slowRelays(2)
-		s.write(6 * defaultMaxStreamLag)
+		s.write(6 * delivery.DefaultDeliveryTimeout)
 		s.expectStaleness(29*time.Second, 31*time.Second, CauseStreams)
 		s.publish(takeBacklog()...)
 		s.expectRecovery()
@@ -177,24 +180,24 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 	"relays that trickle": func(s *overloadSimulation) {
 		s.slowRelays(2 * maxSlowdown)
 		s.subjects[0].commit(newPost())
-		s.write(3 * defaultMaxStreamLag)
+		s.write(3 * delivery.DefaultDeliveryTimeout)
 		s.expectStored(s.subjects[0])
 	},
 	"relays that are slow without end": func(s *overloadSimulation) {
 		s.slowRelays(maxSlowdown / 2)
 		s.write(time.Minute)
 		s.subjects[0].commit(newPost())
-		s.write(maxBacklogPeriods*defaultMaxStreamLag + 2*DefaultAuditInterval)
+		s.write(maxBacklogPeriods*delivery.DefaultDeliveryTimeout + 2*DefaultAuditInterval)
 		s.expectStored(s.subjects[0])
 	},
 	"relays that follow each commit with old ones": func(s *overloadSimulation) {
 		s.relay = func(events ...firehose.Event) { s.publish(append(events, s.users[0].log[0], s.users[1].log[0])...) }
 		s.subjects[0].commit(newPost())
-		s.write(defaultMaxStreamLag + DefaultAuditInterval)
+		s.write(delivery.DefaultDeliveryTimeout + DefaultAuditInterval)
 		s.expectStored(s.subjects[0])
 	},
 	"relays that replay in real time after a restart": func(s *overloadSimulation) {
-		const maxWait = maxBacklogPeriods*defaultMaxStreamLag + 2*DefaultAuditInterval
+		const maxWait = maxBacklogPeriods*delivery.DefaultDeliveryTimeout + 2*DefaultAuditInterval
 		for range maxWait / time.Second {
 			s.publish(s.subjects[2].commit(newPost()))
 			time.Sleep(time.Second)
@@ -212,24 +215,24 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 	"relays that only replay": func(s *overloadSimulation) {
 		s.relay = func(...firehose.Event) { s.publish(s.users[s.random.IntN(len(s.users))].log[0]) }
 		s.subjects[0].commit(newPost())
-		s.write(defaultMaxStreamLag + DefaultAuditInterval)
+		s.write(delivery.DefaultDeliveryTimeout + DefaultAuditInterval)
 		s.expectStored(s.subjects[0])
 	},
 	"relays that reorder after a pause": func(s *overloadSimulation) {
 		takeHeld := s.holdEvents()
 		late := s.subjects[0].commit(newPost())
-		s.write(defaultMaxStreamLag * 3 / 4)
+		s.write(delivery.DefaultDeliveryTimeout * 3 / 4)
 		s.publish(takeHeld()...)
-		s.write(defaultAuditGrace / 2)
+		s.write(delivery.DefaultReorderBound / 2)
 		s.publish(late)
 		s.expectRecovery()
 		s.expectOnlyFetched()
 	},
 	"slow commit after a lost one on an idle host": func(s *overloadSimulation) {
 		s.subjects[0].commit(newPost())
-		time.Sleep(defaultMaxStreamLag + DefaultAuditInterval)
+		time.Sleep(delivery.DefaultDeliveryTimeout + DefaultAuditInterval)
 		slow := s.subjects[2].commit(newPost())
-		time.Sleep(defaultMaxStreamLag / 2)
+		time.Sleep(delivery.DefaultDeliveryTimeout / 2)
 		s.publish(slow)
 		s.expectRecovery()
 		s.expectOnlyFetched(s.subjects[0])
@@ -247,7 +250,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.relays[1].publish(slices.Concat(backlog[:count], events)...)
 			backlog = backlog[count:]
 		}
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectRecovery()
 		s.expectOnlyFetched()
 	},
@@ -256,10 +259,10 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			account.commit(newPost())
 		}
 		for range 3 {
-			s.directory.stopFor(2 * freshnessTarget)
-			s.write(defaultMaxStreamLag)
+			s.directory.stopFor(2 * delivery.FreshnessTarget)
+			s.write(delivery.DefaultDeliveryTimeout)
 		}
-		s.write(3 * defaultMaxStreamLag)
+		s.write(3 * delivery.DefaultDeliveryTimeout)
 		if status, _ := s.engine.GetSource(s.relays[0].url); status.Reason != reasonWithheld {
 			s.t.Errorf("source = %+v, expected it to be demoted for %s", status, reasonWithheld)
 		}
@@ -267,13 +270,13 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 	"burst at the end of a judgment period": func(s *overloadSimulation) {
 		var periodEnd time.Time
 		s.engine.withLock(func() {
-			periodEnd = s.engine.ingestion.sources[s.relays[0].url].withholding.startedAt.Add(defaultMaxStreamLag)
+			periodEnd = s.engine.ingestion.sources[s.relays[0].url].withholding.startedAt.Add(delivery.DefaultDeliveryTimeout)
 		})
 		time.Sleep(time.Until(periodEnd) - virtualRoundTrip)
 		for _, account := range s.subjects {
 			s.publish(account.commit(newPost()))
 		}
-		time.Sleep(defaultMaxStreamLag - time.Second)
+		time.Sleep(delivery.DefaultDeliveryTimeout - time.Second)
 		s.expectRecovery()
 	},
 	"replay with damage": func(s *overloadSimulation) {
@@ -289,7 +292,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			}
 			s.write(3 * virtualWriteInterval)
 		}
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectStored(damaged...)
 		s.expectOnlyFetched(damaged...)
 	},
@@ -316,7 +319,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.publish(damaged.commit(newPost()))
 		s.write(time.Second)
 		s.expectStored(damaged)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 	},
 	"hosts that never answer": func(s *overloadSimulation) {
 		for number := range 2 * maxListingRequests {
@@ -324,7 +327,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		}
 		s.write(time.Second)
 		s.subjects[0].commit(newPost())
-		s.write(2*DefaultAuditInterval + defaultAuditGrace)
+		s.write(2*DefaultAuditInterval + delivery.DefaultReorderBound)
 		s.expectStored(s.subjects[0])
 		if connectionCount := s.network.hangingCount.Load(); connectionCount == 0 || connectionCount > maxListingRequests {
 			s.t.Errorf("%d connections are open, expected 1 to %d", connectionCount, maxListingRequests)
@@ -334,21 +337,21 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		for _, relay := range s.relays {
 			relay.update(func() { relay.stalledCount = len(relay.cursors) })
 		}
-		s.write(defaultMaxStreamLag + 2*DefaultAuditInterval)
+		s.write(delivery.DefaultDeliveryTimeout + 2*DefaultAuditInterval)
 		s.ignoreDelays()
 		s.write(5 * time.Second)
-		s.expectFreshness(freshnessTarget / 4)
+		s.expectFreshness(delivery.FreshnessTarget / 4)
 	},
 	"restore from an old disk with a host down": func(s *overloadSimulation) {
-		repos, checkpoint := make(map[ids.DID]*storedRepo), map[string][]byte{}
+		repos, checkpoint := make(map[ids.DID]*statetest.Repo), map[string][]byte{}
 		s.sink.update(func() {
 			for did, stored := range s.sink.repos {
-				repos[did] = &storedRepo{head: stored.head, records: maps.Clone(stored.records)}
+				repos[did] = &statetest.Repo{Head: stored.Head, Records: maps.Clone(stored.Records)}
 			}
 			maps.Copy(checkpoint, s.sink.checkpoint)
 		})
 		s.write(s.publishBulk(s.subjects[:4], 15) + 5*time.Second)
-		s.expectFreshness(freshnessTarget)
+		s.expectFreshness(delivery.FreshnessTarget)
 		s.stop()
 		s.sink.update(func() { s.sink.repos, s.sink.checkpoint = repos, checkpoint })
 		down := s.hosts[s.random.IntN(2)]
@@ -356,7 +359,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.startEngine(false)
 		s.waitUntilReady()
 		for _, account := range s.users {
-			if actual := s.engine.GetUnconfirmed().Contains(account.DID, NewHostID(account.host.url), true); actual != (account.host == down) {
+			if actual := s.engine.GetUnconfirmed().Contains(account.DID, repostate.NewHostID(account.host.url), true); actual != (account.host == down) {
 				s.t.Fatalf("an account of %s has isUnconfirmed=%t while %s is down", account.host.url, actual, down.url)
 			}
 		}
@@ -381,3 +384,6 @@ func TestEngineInVirtualTime(t *testing.T) {
 		}
 	}
 }
+
+// The defaults of delivery.Timing: BacklogTimeout / DeliveryTimeout, and AdvanceTimeout / MinAdvance.
+const maxBacklogPeriods, maxSlowdown = 12, 10

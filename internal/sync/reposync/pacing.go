@@ -10,14 +10,6 @@ import (
 // In a view with readers, small deferred commits are live work at the rate at which new ones arrive, so that their
 // backlog does not grow. Beyond that rate they are background work, like bulk commits. See journal/catch-up-delays-reads.md.
 
-// isCatchUp reports whether a commit that arrives at this age has missed freshnessTarget in an outage that is over: the
-// stream was current at the older sample, or has gained on real time since. One that stays late delivers at the ordinary rate.
-func (w *watermark) isCatchUp(age time.Duration) bool {
-	const tolerance = freshnessTarget / 2
-	earlierAge := w.earlierAges[0]
-	return age > freshnessTarget && (earlierAge <= tolerance || age < earlierAge-tolerance)
-}
-
 // hasLiveCredit reports whether the next commit of the live lane is live work.
 func (d *deferral) hasLiveCredit() bool {
 	if !d.hasReaders() {

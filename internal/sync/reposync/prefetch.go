@@ -13,6 +13,9 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -23,9 +26,8 @@ const (
 	maxPrefetchRequests     = 8
 	maxPrefetchRequestBytes = 2 << 20
 	maxPrefetchedBytes      = maxPrefetchRequests * maxPrefetchRequestBytes
-	reasonUnservedFrame     = "unserved_frame"
 	// If a relay sends no byte for silenceTimeout, a request is left to another that has announced the same commits.
-	silenceTimeout     = freshnessTarget / 4
+	silenceTimeout     = delivery.FreshnessTarget / 4
 	prefetchRetryDelay = 200 * time.Millisecond
 	// A request delays its relay's frames by the time that it takes beyond a second and this rate.
 	minPrefetchBytesPerSecond = 1 << 20
@@ -47,16 +49,16 @@ func (s *prefetchState) isFailing(now time.Time) bool { return now.Sub(s.failedA
 
 // noteResult reports whether the frames of a failed request are worth another one.
 func (s *prefetchState) noteResult(request *prefetchRequest, err error, now time.Time) (mayRetry bool) {
-	startedAt := selectLatest(request.startedAt, now.Add(-time.Duration(request.intervalCount+1)*silenceTimeout))
+	startedAt := syncutil.SelectLatest(request.startedAt, now.Add(-time.Duration(request.intervalCount+1)*silenceTimeout))
 	dueAt := startedAt.Add(time.Second + time.Duration(request.byteCount)*time.Second/minPrefetchBytesPerSecond)
-	if delay := now.Sub(selectLatest(dueAt, s.delayedUntil)); delay > 0 {
+	if delay := now.Sub(syncutil.SelectLatest(dueAt, s.delayedUntil)); delay > 0 {
 		s.delay, s.delayedUntil = s.delay+delay, now
 	}
 	if err == nil {
 		s.failingSince, s.failedAt = time.Time{}, time.Time{}
 		return false
 	}
-	if startedAt.Sub(s.failedAt) > freshnessTarget {
+	if startedAt.Sub(s.failedAt) > delivery.FreshnessTarget {
 		s.failingSince = startedAt
 	}
 	s.failedAt = now
@@ -94,12 +96,12 @@ type prefetchRequest struct {
 }
 
 func (r *prefetchRequest) addFrame(entry *repoEntry, frame *deferredFrame) {
-	summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.announcedSeq, DID: entry.did, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
+	summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.announcedSeq, DID: entry.DID, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
 	r.announced, r.sizes, r.byteCount = append(r.announced, summary), append(r.sizes, frame.sizeBytes), r.byteCount+frame.sizeBytes
 }
 
 func (d *deferral) startPrefetcher(src *source, isBulk bool) *prefetcher {
-	p := &prefetcher{deferral: d, source: src, isBulk: isBulk, lane: deferralLane{wake: newSignal()}}
+	p := &prefetcher{deferral: d, source: src, isBulk: isBulk, lane: deferralLane{wake: syncutil.NewSignal()}}
 	for range maxPrefetchRequests {
 		d.spawn(p.run)
 	}
@@ -119,7 +121,7 @@ func (p *prefetcher) canRequest() bool {
 
 func (p *prefetcher) release(byteCount int) {
 	if p.byteCount -= byteCount; p.canRequest() {
-		p.lane.wake.notify()
+		p.lane.wake.Notify()
 	}
 }
 
@@ -130,15 +132,15 @@ func (p *prefetcher) run(ctx context.Context) error {
 	for p.waitForSignal(ctx, p.lane.wake, p.canRequest) == nil {
 		if delay := prefetchRetryDelay - time.Since(p.source.prefetch.failedAt); delay > 0 {
 			p.mu.Unlock()
-			_ = sleep(ctx, delay, nil) // The loop's condition checks ctx.
+			_ = syncutil.Sleep(ctx, delay, nil) // The loop's condition checks ctx.
 			p.mu.Lock()
 			continue
 		}
-		request, hasFailed := p.takeRuns(), time.Since(p.lostFramesAt) < freshnessTarget
+		request, hasFailed := p.takeRuns(), time.Since(p.lostFramesAt) < delivery.FreshnessTarget
 		var frames [][]byte
 		var err error
 		p.requestCount++
-		p.lane.wake.notify()
+		p.lane.wake.Notify()
 		p.mu.Unlock()
 		if len(request.runs) > 0 && !hasFailed {
 			requestCtx, stop := p.watchRequest(ctx, &request)
@@ -159,7 +161,7 @@ func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest)
 	var watcher sync.WaitGroup
 	readBytes := p.source.prefetch.readBytes.Load()
 	watcher.Go(func() {
-		for sleep(ctx, silenceTimeout, nil) == nil {
+		for syncutil.Sleep(ctx, silenceTimeout, nil) == nil {
 			request.intervalCount++
 			previousBytes := readBytes
 			if readBytes = p.source.prefetch.readBytes.Load(); readBytes > previousBytes {
@@ -181,7 +183,7 @@ func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest)
 func (run prefetchRun) hasOtherSource() bool {
 	now := time.Now()
 	return slices.ContainsFunc(run.entry.deferred.queues, func(other *deferredQueue) bool {
-		return other != run.queue && !other.isUnreliable(now) && !other.source.prefetch.isFailing(now) && other.frames.front().rev <= run.queue.frames.front().rev
+		return other != run.queue && !other.isUnreliable(now) && !other.source.prefetch.isFailing(now) && other.frames.Front().rev <= run.queue.frames.Front().rev
 	})
 }
 
@@ -201,8 +203,8 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 			continue
 		}
 		run, runBytes := prefetchRun{entry: turn.Value, queue: turn.Value.deferred.next}, 0
-		for index := range run.queue.frames.len() {
-			frame := &run.queue.frames.all()[index]
+		for index := range run.queue.frames.Len() {
+			frame := &run.queue.frames.All()[index]
 			if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
 				break
 			}
@@ -252,7 +254,7 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, er
 	if err != nil && !mayRetry {
 		p.source.prefetchFailedAt, p.lostFramesAt = now, now
 		p.source.resumedSeq = nil // Its backlog is incomplete.
-		p.reject(request.runs[0].entry.did, p.source.url, reasonUnservedFrame, err.Error())
+		p.reject(request.runs[0].entry.DID, p.source.url, verify.ReasonUnservedFrame, err.Error())
 	}
 	isLost := frames == nil && !mayRetry
 	if frames == nil {
@@ -262,7 +264,7 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, er
 		for index := range run.frameCount {
 			if isLost {
 				p.dropFrame(run.queue)
-			} else if frame := &run.queue.frames.all()[index]; frame.isRequested {
+			} else if frame := &run.queue.frames.All()[index]; frame.isRequested {
 				if frame.isRequested = false; frames != nil {
 					frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
 				}

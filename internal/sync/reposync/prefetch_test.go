@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -50,7 +51,7 @@ func TestSilentRelayLeavesItsFramesToTheOther(t *testing.T) {
 	<-requested
 	n.relays[1].publish(event)
 	n.waitUntilSynchronized(account)
-	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(reasonUnservedFrame)); count > 0 {
+	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(verify.ReasonUnservedFrame)); count > 0 {
 		t.Errorf("%d requests ran into their timeout, expected none", count)
 	}
 }
@@ -105,7 +106,7 @@ func TestPauseOfTheViewDoesNotCountAsADelayOfItsRelay(t *testing.T) {
 	})
 	n.engine().withLock(func() {
 		close(release)
-		time.Sleep(n.engine().deferral.getMaxRelayDelay() + 4*time.Second)
+		time.Sleep(n.engine().deferral.timing.FrameFetchTimeout + 4*time.Second)
 	})
 	n.waitUntilSynchronized(account)
 	n.expectFetches(account, 0, 0)

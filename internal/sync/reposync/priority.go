@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // priority is a class of repairs. Each has its own queues at a host, so a backlog of one class does not delay another.
@@ -20,11 +22,11 @@ const (
 
 func (entry *repoEntry) getPriority() priority {
 	switch {
-	case entry.isPrioritized || entry.head.State == AwaitingHost:
+	case entry.isPrioritized || entry.Head.State == repostate.AwaitingHost:
 		return priorityUrgent
-	case entry.repair.isStatusSuspected:
+	case entry.IsStatusSuspected():
 		return priorityStatus
-	case entry.head.Exists() || len(entry.held) > 0:
+	case entry.Head.Exists() || len(entry.ListBuffered()) > 0:
 		return priorityRepair
 	default:
 		return priorityBackfill

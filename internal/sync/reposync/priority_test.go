@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // limitedProxy admits a number of requests for single repositories in each window. Only the test starts a new window.
@@ -84,10 +85,10 @@ func TestStoredAccountsOvertakeTheBackfillOfARateLimitedHost(t *testing.T) {
 				damaged.commit(newPost())
 				n.publish(takenDown.setStatus(hostapi.StatusTakendown), deletion, damaged.commit(newPost()))
 				if !sendsHeaders { // Without headers nothing is reserved, so the checks need the next window.
-					time.Sleep(2 * reorderTimeout)
+					time.Sleep(2 * repostate.ReorderTimeout)
 					proxy.startWindow(windowLimit)
 				}
-				n.waitForHead(takenDown.DID, "the takedown is stored", func(head Head) bool { return head.Status == StatusTakendown })
+				n.waitForHead(takenDown.DID, "the takedown is stored", func(head repostate.Head) bool { return head.Status == repostate.StatusTakendown })
 				n.waitUntilHidden(deleted.DID)
 				n.waitUntilSynchronized(damaged)
 			})

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // Readiness waits for a host for a base time plus readinessTimePerAccount for each account that the
@@ -31,9 +32,6 @@ const (
 	maxUnfetchedAccounts = 256
 )
 
-// ReadyKey is the checkpoint key that each Engine stores just before it becomes ready.
-const ReadyKey = "ready"
-
 // confirmationState says what is known of one host's accounts.
 type confirmationState struct {
 	isStale bool // The stored accounts may come from an old disk.
@@ -49,10 +47,10 @@ type confirmationState struct {
 // readiness decides which accounts are confirmed, and when the engine is ready.
 type readiness struct {
 	*core
-	stored atomic.Pointer[Unconfirmed]
+	stored atomic.Pointer[repostate.Unconfirmed]
 	// The remaining fields are guarded by core.mu.
-	inherited Unconfirmed // The set of the previous engine, until this one has caught up.
-	queued    Unconfirmed
+	inherited repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
+	queued    repostate.Unconfirmed
 	wasReady  bool      // An earlier engine became ready with this sink.
 	mayBeOld  bool      // The hosts that are added before the catch-up ends are stale.
 	waitStart time.Time // When readiness last waited for anything but hosts.
@@ -66,16 +64,16 @@ type readiness struct {
 
 func (r *readiness) load() error {
 	var values [4]string
-	for index, key := range []string{UnconfirmedKey, ReadyKey, directoryCursorKey, webIndexKey} {
+	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, directoryCursorKey, webIndexKey} {
 		var err error
 		if values[index], err = r.loadValue(key); err != nil {
 			return err
 		}
 	}
-	r.inherited, r.wasReady, r.mayBeOld = Unconfirmed(values[0]), values[1] != "", values[2] != "" && !r.config.IsSinkCurrent
+	r.inherited, r.wasReady, r.mayBeOld = repostate.Unconfirmed(values[0]), values[1] != "", values[2] != "" && !r.config.IsSinkCurrent
 	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
 	r.stored.Store(new(r.inherited))
-	r.lacksRelayHosts = len(r.config.Relays) > 0 && (!r.wasReady || r.inherited.hasElement(elementRelayHosts))
+	r.lacksRelayHosts = len(r.config.Relays) > 0 && (!r.wasReady || r.inherited.HasElement(repostate.ElementRelayHosts))
 	err := r.scanCheckpoint(listedPrefix, func(hostURL string, _ []byte) error {
 		r.hosts.listedHosts[hostURL] = true
 		return nil
@@ -84,12 +82,12 @@ func (r *readiness) load() error {
 	if values[3] == "" {
 		r.hosts.unindexedHosts = maps.Clone(r.hosts.listedHosts)
 	}
-	if err != nil || !r.inherited.hasAccounts() {
+	if err != nil || !r.inherited.HasAccounts() {
 		return err
 	}
 	return r.scanCheckpoint(markerPrefix, func(name string, _ []byte) error {
 		_, text, _ := strings.Cut(name, "/")
-		if did := ids.DID(text); r.inherited.hasElement(newAccountElement(did)) && r.config.Slots.Contains(did.Slot()) {
+		if did := ids.DID(text); r.inherited.HasElement(repostate.NewAccountElement(did)) && r.config.Slots.Contains(did.Slot()) {
 			r.accounts[did] = struct{}{}
 		}
 		return nil
@@ -106,9 +104,9 @@ func (r *readiness) loadComparisonTimes() error {
 }
 
 func (r *readiness) newConfirmation(h *host) confirmationState {
-	isStale := r.mayBeOld && !r.isCaughtUp || r.inherited.hasElement(newHostElement(h.id, kindStaleHost))
+	isStale := r.mayBeOld && !r.isCaughtUp || r.inherited.HasElement(repostate.NewHostElement(h.id, repostate.KindStaleHost))
 	state := confirmationState{isStale: isStale, isListed: r.hosts.listedHosts[h.url] || h.url == "", comparedAt: r.comparisonTimes[h.url]}
-	if r.inherited.hasElement(newHostElement(h.id, kindUnlistedHost)) {
+	if r.inherited.HasElement(repostate.NewHostElement(h.id, repostate.KindUnlistedHost)) {
 		state.behindAt = r.startedAt
 	}
 	return state
@@ -124,7 +122,7 @@ func (e *Engine) Ready() error {
 }
 
 // GetUnconfirmed returns the set that the sink has stored under UnconfirmedKey.
-func (e *Engine) GetUnconfirmed() Unconfirmed { return *e.readiness.stored.Load() }
+func (e *Engine) GetUnconfirmed() repostate.Unconfirmed { return *e.readiness.stored.Load() }
 
 func (r *readiness) run(ctx context.Context) error {
 	for {
@@ -137,7 +135,7 @@ func (r *readiness) run(ctx context.Context) error {
 				interval = readinessPollInterval
 			}
 		})
-		if err := sleep(ctx, interval, nil); err != nil {
+		if err := syncutil.Sleep(ctx, interval, nil); err != nil {
 			return err
 		}
 	}
@@ -150,15 +148,15 @@ func (r *readiness) update(now time.Time) {
 	}
 	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
 		r.queued = unconfirmed
-		r.output.queueAfterAll(CheckpointEntry{UnconfirmedKey, unconfirmed}, func() { r.stored.Store(&unconfirmed) })
+		r.output.queueAfterAll(repostate.CheckpointEntry{Key: repostate.UnconfirmedKey, Value: unconfirmed}, func() { r.stored.Store(&unconfirmed) })
 	}
 	if r.isCaughtUp {
 		return
 	}
 	if r.reason = r.checkCaughtUp(now); r.reason == nil {
 		r.isCaughtUp, r.inherited, r.reason = true, nil, errors.New("storing the last changes")
-		r.output.queueAfterAll(CheckpointEntry{webIndexKey, []byte{1}}, nil)
-		r.output.queueAfterAll(CheckpointEntry{ReadyKey, []byte{1}}, func() { r.reason = nil })
+		r.output.queueAfterAll(repostate.CheckpointEntry{Key: webIndexKey, Value: []byte{1}}, nil)
+		r.output.queueAfterAll(repostate.CheckpointEntry{Key: repostate.ReadyKey, Value: []byte{1}}, func() { r.reason = nil })
 	}
 }
 
@@ -171,13 +169,13 @@ func (r *readiness) confirmHost(h *host) {
 	}
 	if state.isStale {
 		for entry := range h.failedRepairs {
-			r.accounts[entry.did] = struct{}{}
+			r.accounts[entry.DID] = struct{}{}
 		}
 	}
 	state.isStale, state.isCaughtUp = false, true
 	if !state.isListed {
 		state.isListed, r.hosts.listedHosts[h.url] = true, true
-		r.output.queueAfterAll(CheckpointEntry{listedPrefix + h.url, []byte{1}}, nil)
+		r.output.queueAfterAll(repostate.CheckpointEntry{Key: listedPrefix + h.url, Value: []byte{1}}, nil)
 	}
 }
 
@@ -190,39 +188,39 @@ func (h *host) updateBehindAt(now time.Time) {
 	}
 }
 
-func (r *readiness) collectUnconfirmed() Unconfirmed {
+func (r *readiness) collectUnconfirmed() repostate.Unconfirmed {
 	var elements []uint64
 	hasUnfetched := r.directory.hasUnfollowedHosts || r.lacksRelayHosts
 	if r.directory.hasUnfollowedHosts {
-		elements = append(elements, elementUnfollowedHosts)
+		elements = append(elements, repostate.ElementUnfollowedHosts)
 	}
 	if r.lacksRelayHosts {
-		elements = append(elements, elementRelayHosts)
+		elements = append(elements, repostate.ElementRelayHosts)
 	}
 	for did := range r.accounts {
-		elements = append(elements, newAccountElement(did))
+		elements = append(elements, repostate.NewAccountElement(did))
 	}
 	for did, account := range r.unresolved.accounts {
 		if !account.isStored && !account.isAbsent {
-			elements = append(elements, newAccountElement(did))
+			elements = append(elements, repostate.NewAccountElement(did))
 		}
 	}
 	for _, h := range r.hosts.byURL {
 		state := &h.confirmation
 		switch {
 		case state.isStale:
-			elements, hasUnfetched = append(elements, newHostElement(h.id, kindStaleHost)), hasUnfetched || !h.isUnused
+			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.id, repostate.KindStaleHost)), hasUnfetched || !h.isUnused
 		case (!state.isListed || !state.behindAt.IsZero()) && !h.isUnused || len(h.failedRepairs) > maxUnfetchedAccounts:
-			elements, hasUnfetched = append(elements, newHostElement(h.id, kindUnlistedHost)), true
+			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.id, repostate.KindUnlistedHost)), true
 		default:
 			for entry := range h.failedRepairs {
-				if !entry.head.Exists() {
-					elements, hasUnfetched = append(elements, newAccountElement(entry.did)), true
+				if !entry.Head.Exists() {
+					elements, hasUnfetched = append(elements, repostate.NewAccountElement(entry.DID)), true
 				}
 			}
 		}
 	}
-	return encodeUnconfirmed(elements, hasUnfetched)
+	return repostate.EncodeUnconfirmed(elements, hasUnfetched)
 }
 
 func (r *readiness) checkCaughtUp(now time.Time) error {
@@ -255,9 +253,9 @@ func (r *readiness) isAwaited(h *host, now time.Time) bool {
 		baseTime = restartBaseTime
 	}
 	// A host that answers may only be waiting for its turn at the sink.
-	progressAt := selectLatest(r.waitStart, audit.progressAt)
+	progressAt := syncutil.SelectLatest(r.waitStart, audit.progressAt)
 	if audit.lastError == nil && h.failureCount == 0 {
-		progressAt = selectLatest(progressAt, r.repairs.repairedAt)
+		progressAt = syncutil.SelectLatest(progressAt, r.repairs.repairedAt)
 	}
 	switch {
 	case state.isCaughtUp || h.policy.Banned || h.isUnused:
@@ -272,5 +270,3 @@ func (r *readiness) isAwaited(h *host, now time.Time) bool {
 		return audit.failedAt.IsZero() || audit.isBackfilling
 	}
 }
-
-func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -9,13 +9,14 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // isUnconfirmed reads the set from the sink, as a replica does.
 func (n *testNetwork) isUnconfirmed(account *testAccount) bool {
-	value, _ := n.engine().loadValue(UnconfirmedKey)
+	value, _ := n.engine().loadValue(repostate.UnconfirmedKey)
 	head, _ := n.sink.LoadHead(account.DID)
-	return Unconfirmed(value).Contains(account.DID, NewHostID(account.host.url), head.Exists())
+	return repostate.Unconfirmed(value).Contains(account.DID, repostate.NewHostID(account.host.url), head.Exists())
 }
 
 func (n *testNetwork) expectUnconfirmed(account *testAccount, expected bool) {
@@ -172,7 +173,7 @@ func (n *testNetwork) waitForNextUnconfirmedSet() {
 	e, isStored := n.engine(), false
 	e.withLock(func() {
 		e.readiness.update(time.Now())
-		e.output.queueAfterAll(CheckpointEntry{}, func() { isStored = true })
+		e.output.queueAfterAll(repostate.CheckpointEntry{}, func() { isStored = true })
 	})
 	if err := e.lockAndWaitUntil(n.t.Context(), func() bool { return isStored }); err != nil {
 		n.t.Fatal(err)

@@ -3,6 +3,8 @@ package reposync
 import (
 	"strconv"
 	"strings"
+
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // A stored cursor may be behind the stored events, so it does not show a host that its disk lacks them. A relay therefore
@@ -46,23 +48,23 @@ func (out *writer) noteReceivedSeq(src *source) {
 	}
 }
 
-func (out *writer) addReceivedSeqs(batch *Batch) {
+func (out *writer) addReceivedSeqs(batch *repostate.Batch) {
 	for _, src := range out.dirtySources {
 		src.isSeqDirty, batch.Checkpoint = false, out.ingestion.appendReceivedSeq(batch.Checkpoint, src)
 	}
 	out.dirtySources = out.dirtySources[:0]
 }
 
-func (g *ingestion) appendReceivedSeq(checkpoint Checkpoint, src *source) Checkpoint {
+func (g *ingestion) appendReceivedSeq(checkpoint repostate.Checkpoint, src *source) repostate.Checkpoint {
 	if src.host == nil || src.seq == nil || *src.seq == 0 {
 		return checkpoint
 	}
 	highestSeq := max(*src.seq, src.subscribedSeq, g.initialSeqs[src.url]) // FutureCursor lowers src.seq.
-	return append(checkpoint, CheckpointEntry{receivedPrefix + src.url, strconv.AppendInt(nil, highestSeq, 10)})
+	return append(checkpoint, repostate.CheckpointEntry{Key: receivedPrefix + src.url, Value: strconv.AppendInt(nil, highestSeq, 10)})
 }
 
 // BuildFinalCheckpoint returns the entries that a Sink stores after Run.
-func (e *Engine) BuildFinalCheckpoint() (checkpoint Checkpoint) {
+func (e *Engine) BuildFinalCheckpoint() (checkpoint repostate.Checkpoint) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, src := range e.ingestion.sources {

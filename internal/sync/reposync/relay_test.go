@@ -10,6 +10,9 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // expectRepublished waits until the types of the account's republished events are expected, and
@@ -18,7 +21,7 @@ func (n *testNetwork) expectRepublished(account *testAccount, expected string) {
 	n.t.Helper()
 	n.waitUntil("the events are republished", func() error {
 		var types []string
-		for _, change := range n.sink.getRepo(account.DID).changes {
+		for _, change := range n.sink.getRepo(account.DID).Changes {
 			for _, frame := range change.Frames {
 				event, err := firehose.Decode(frame)
 				switch event := event.(type) {
@@ -73,7 +76,7 @@ func TestRelayAcceptsOnlyTheCurrentHost(t *testing.T) {
 	stale := account.hostedRepo
 	foreign := account.clone().Apply(newPost())
 	n.hosts[1].stream.publish(foreign)
-	n.waitForRejections(reasonWrongHost, 1)
+	n.waitForRejections(verify.ReasonWrongHost, 1)
 
 	n.directory.Migrate(account.identity, n.hosts[1].url)
 	exported := account.clone()
@@ -121,7 +124,9 @@ func TestRelayFollowsAReinstalledHost(t *testing.T) {
 
 func TestAccountLimitLosesNothing(t *testing.T) {
 	lift := map[string]func(n *testNetwork, admitted *testAccount){
-		"raised":          func(n *testNetwork, _ *testAccount) { n.engine().SetHost(n.hosts[0].url, HostPolicy{AccountLimit: 3}) },
+		"raised": func(n *testNetwork, _ *testAccount) {
+			n.engine().SetHost(n.hosts[0].url, hostpolicy.Policy{AccountLimit: 3})
+		},
 		"account deleted": func(n *testNetwork, admitted *testAccount) { n.publish(admitted.setStatus(hostapi.StatusDeleted)) },
 	}
 	for name, liftLimit := range lift {
@@ -152,7 +157,7 @@ func TestAccountLimitLosesNothing(t *testing.T) {
 func TestBanLosesNothing(t *testing.T) {
 	n, account := startWithAccount(t, asRelay)
 	other := n.createAccount(n.hosts[1])
-	n.engine().SetHost(account.host.url, HostPolicy{Banned: true})
+	n.engine().SetHost(account.host.url, hostpolicy.Policy{Banned: true})
 	n.waitUntil("the host is disconnected", func() error {
 		if status, _ := n.engine().GetSource(account.host.url); status.Connected || !status.Banned {
 			return fmt.Errorf("source = %+v", status)
@@ -166,7 +171,7 @@ func TestBanLosesNothing(t *testing.T) {
 		n.waitUntilSynchronized(other)
 	}
 	n.expectNeverApplied(banned)
-	n.engine().SetHost(account.host.url, HostPolicy{})
+	n.engine().SetHost(account.host.url, hostpolicy.Policy{})
 	n.waitUntilSynchronized(account)
 }
 
@@ -239,23 +244,23 @@ func TestRelayRepublishesAnEpochWhoseHeadPrecedesTheStream(t *testing.T) {
 	}
 	for name, startEpoch := range rotations {
 		t.Run(name, func(t *testing.T) {
-			n, account := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
+			n, account := startWithAccount(t, asRelay, withoutAudit, withDeliveryTimeout(time.Hour))
 			account.host.update(func() { account.host.isDown = true }) // Its stream stays open.
 			events := startEpoch(n, account)
 			first, second := account.commit(newPost()), account.commit(newPost())
 			account.host.update(func() { account.host.isDown = false })
 			e := n.engine()
-			n.waitForHead(account.DID, "the repair is postponed or finished", func(head Head) (isPostponed bool) {
+			n.waitForHead(account.DID, "the repair is postponed or finished", func(head repostate.Head) (isPostponed bool) {
 				e.withLock(func() {
 					entry := e.entries[account.DID]
-					isPostponed = entry != nil && entry.repair.target != nil && entry.schedule.dueAt.After(time.Now())
+					isPostponed = entry != nil && entry.GetTarget() != nil && entry.schedule.dueAt.After(time.Now())
 				})
 				return isPostponed || head.Commit == second.Commit
 			})
 			n.publish(events...)
 			n.waitUntilSynchronized(account)
 			n.expectAppliedInOrder(first, second)
-			for _, change := range n.sink.getRepo(account.DID).changes {
+			for _, change := range n.sink.getRepo(account.DID).Changes {
 				for _, frame := range change.Frames {
 					if summary, _ := firehose.Peek(frame); summary.Type == firehose.TypeSync && change.Head.Data != change.Previous.Data {
 						t.Errorf("the #sync at rev=%s changes the root, expected a #commit", summary.Rev)

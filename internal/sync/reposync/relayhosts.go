@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -34,9 +35,9 @@ func (t *hostTable) runHostDiscovery(ctx context.Context, src *source) error {
 			failureCount = 0
 		} else {
 			t.logger.Debug("the relay does not list its hosts", "source", src.url, "error", err)
-			delay = computeRetryDelay(failureCount, t.config.AuditInterval)
+			delay = syncutil.ComputeRetryDelay(failureCount, t.config.AuditInterval)
 		}
-		if err := sleep(ctx, delay, nil); err != nil {
+		if err := syncutil.Sleep(ctx, delay, nil); err != nil {
 			return err
 		}
 	}

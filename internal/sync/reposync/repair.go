@@ -12,6 +12,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const (
@@ -123,34 +125,34 @@ func (q *repairQueue) Pop() any {
 func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt *host, isSuspended bool) {
 	schedule := &entry.schedule
 	previousHost := schedule.host
-	if previousHost == nil && !entry.repair.isActive() {
+	if previousHost == nil && !entry.IsRepairActive() {
 		entry.isPrioritized, schedule.behindSince = false, time.Time{}
 		return nil, false
 	}
 	previousDueAt, startedAt, behindSince := schedule.dueAt, cmp.Or(schedule.startedAt, now), schedule.behindSince
 	unschedule(entry)
-	if !entry.repair.isActive() {
+	if !entry.IsRepairActive() {
 		return nil, false
 	}
-	h := p.hosts.findHost(getHostURL(&entry.identity))
-	step, dueAt := entry.getNextStep()
+	h := p.hosts.findHost(entry.GetHostURL())
+	step, dueAt := entry.GetNextStep()
 	isFull := h != nil && previousHost == nil && !entry.isPrioritized && (h.repairCount >= p.config.MaxHostRepairs || len(p.entries) >= maxEntries)
-	if step != stepNone && (h == nil || isFull) {
-		return h, entry.suspendRepair()
+	if step != repostate.StepNone && (h == nil || isFull) {
+		return h, entry.SuspendRepair()
 	}
 	if h == nil {
 		return nil, false
 	}
-	isUntried := entry.repair.attempts == 0 || !entry.head.Exists() && entry.repair.attempts < minBackfillAttempts
-	schedule.host, schedule.startedAt, schedule.isUntried = h, startedAt, entry.repair.required && isUntried
-	schedule.behindSince = cmp.Or(behindSince, selectLatest(p.startedAt, h.audit.completedAt))
+	isUntried := entry.GetAttempts() == 0 || !entry.Head.Exists() && entry.GetAttempts() < minBackfillAttempts
+	schedule.host, schedule.startedAt, schedule.isUntried = h, startedAt, entry.IsRepairRequired() && isUntried
+	schedule.behindSince = cmp.Or(behindSince, syncutil.SelectLatest(p.startedAt, h.audit.completedAt))
 	h.repairCount++
 	if schedule.isUntried {
 		h.untriedCount++
-	} else if entry.repair.required {
+	} else if entry.IsRepairRequired() {
 		h.addFailedRepair(entry)
 	}
-	if step == stepNone {
+	if step == repostate.StepNone {
 		return nil, false
 	}
 	if dueAt.IsZero() { // Due since the previous step ended: first come, first served.
@@ -161,7 +163,7 @@ func (p *repairer) scheduleRepair(entry *repoEntry, now time.Time) (suspendedAt 
 	schedule.dueAt = dueAt
 	heap.Push(&h.queues[entry.getPriority()][h.selectLane(entry, step)], entry)
 	if schedule.index == 0 {
-		h.repairWake.notify()
+		h.repairWake.Notify()
 	}
 	return nil, false
 }
@@ -181,19 +183,19 @@ func unschedule(entry *repoEntry) {
 	*schedule = scheduleEntry{}
 }
 
-func (h *host) selectLane(entry *repoEntry, step repairStep) lane {
+func (h *host) selectLane(entry *repoEntry, step repostate.Step) lane {
 	switch {
-	case step == stepHead && entry.did.IsPLC():
+	case step == repostate.StepHead && entry.DID.IsPLC():
 		return laneHeads
-	case step == stepHead && entry.lacksDocument:
+	case step == repostate.StepHead && entry.lacksDocument:
 		return laneUnresolvedHeads
-	case step == stepHead:
+	case step == repostate.StepHead:
 		return laneWebHeads
-	case step == stepCommits && !entry.head.Commit.Defined():
+	case step == repostate.StepCommits && !entry.Head.Commit.Defined():
 		return laneHistory
-	case step == stepCommits:
+	case step == repostate.StepCommits:
 		return laneCommits
-	case step == stepPurge || h.isStandard || entry.isLarge || entry.repair.attempts >= maxBatchedAttempts:
+	case step == repostate.StepPurge || h.isStandard || entry.isLarge || entry.GetAttempts() >= maxBatchedAttempts:
 		return laneDownload
 	default:
 		return laneSnapshots
@@ -205,7 +207,7 @@ func (p *repairer) runRepairs(ctx context.Context, h *host) error {
 	for {
 		var wakeAt time.Time
 		p.withLock(func() { wakeAt = p.dispatchRepairs(h, time.Now()) })
-		if err := sleep(ctx, time.Until(wakeAt), h.repairWake); err != nil {
+		if err := syncutil.Sleep(ctx, time.Until(wakeAt), h.repairWake); err != nil {
 			return err
 		}
 	}
@@ -230,7 +232,7 @@ func (p *repairer) dispatchRepairs(h *host, now time.Time) time.Time {
 			for queue.Len() > 0 && queue.requestCount < limits.requestCount {
 				dueAt := queue.entries[0].schedule.dueAt
 				if priority != priorityUrgent {
-					dueAt = selectLatest(dueAt, h.retryAt, h.rateLimit.getResumeTime(priority))
+					dueAt = syncutil.SelectLatest(dueAt, h.retryAt, h.rateLimit.getResumeTime(priority))
 				}
 				if !dueAt.After(now) && !p.mayStartRequest(h, queue) {
 					dueAt = now.Add(inputWaitDelay)
@@ -282,10 +284,10 @@ func (p *repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 	var jobs []*repairJob
 	for len(jobs) < limit && queue.Len() > 0 && !queue.entries[0].schedule.dueAt.After(now) {
 		entry := queue.entries[0]
-		step, _ := entry.getNextStep()
-		isRestricted := (step == stepCommits || step == stepSnapshot) && entry.schedule.host.getRestriction(&entry.usage, now) != ""
+		step, _ := entry.GetNextStep()
+		isRestricted := (step == repostate.StepCommits || step == repostate.StepSnapshot) && entry.schedule.host.getRestriction(&entry.usage, now) != ""
 		if isRestricted || entry.isWaitingForInput() || p.isWaitingForStream(entry, now) {
-			if entry.preferCheck() {
+			if entry.PreferCheck() {
 				p.flush(entry, now)
 				continue
 			}
@@ -296,14 +298,14 @@ func (p *repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 		if h := entry.schedule.host; len(jobs) > 0 && h.findRoute(entry) != h.findRoute(jobs[0].entry) {
 			break
 		}
-		if !entry.did.IsPLC() || entry.isLarge && step == stepCommits {
+		if !entry.DID.IsPLC() || entry.isLarge && step == repostate.StepCommits {
 			if len(jobs) > 0 {
 				break
 			}
 			limit = 1
 		}
 		entry.pinCount++
-		jobs = append(jobs, &repairJob{entry: entry, ticket: entry.startStep(now), key: entry.identity.SigningKey})
+		jobs = append(jobs, &repairJob{entry: entry, ticket: entry.StartStep(now), key: entry.Identity.SigningKey})
 		p.flush(entry, now)
 	}
 	return jobs
@@ -312,13 +314,13 @@ func (p *repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 // isWaitingForInput reports whether a commit that may make the next step unnecessary arrived before
 // that step was due, and is still in the pipeline.
 func (entry *repoEntry) isWaitingForInput() bool {
-	step, dueAt := entry.getNextStep()
-	isConditional := step == stepHead && !entry.repair.checkRequested || step == stepCommits
+	step, dueAt := entry.GetNextStep()
+	isConditional := step == repostate.StepHead && !entry.IsCheckRequested() || step == repostate.StepCommits
 	gapEnd := ids.TID(math.MaxInt64)
-	if len(entry.held) > 0 {
-		gapEnd = entry.held[0].rev
+	if len(entry.ListBuffered()) > 0 {
+		gapEnd = entry.ListBuffered()[0].Rev
 	}
-	hasInput := entry.inputs.len() > 0 && entry.inputs.front().summary.Rev < gapEnd && entry.inputs.front().receivedAt.Before(dueAt)
+	hasInput := entry.inputs.Len() > 0 && entry.inputs.Front().summary.Rev < gapEnd && entry.inputs.Front().receivedAt.Before(dueAt)
 	return isConditional && (hasInput || entry.deferred.hasFrameBefore(gapEnd, dueAt))
 }
 
@@ -357,23 +359,23 @@ func (p *repairer) resumeRepairs(ctx context.Context, h *host) error {
 		if err := p.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) { p.resumeRepair(entry, h, now) }); err != nil {
 			return err
 		}
-		if err := sleep(ctx, minRetryDelay, nil); err != nil { // Paces the scans while memory stays full.
+		if err := syncutil.Sleep(ctx, syncutil.MinRetryDelay, nil); err != nil { // Paces the scans while memory stays full.
 			return err
 		}
 	}
 	p.withLock(func() { h.isResuming = false })
-	h.repairWake.notify()
+	h.repairWake.Notify()
 	return nil
 }
 
 func (p *repairer) resumeRepair(entry *repoEntry, h *host, now time.Time) {
 	if entry.isMarked && entry.markedHost != h.id {
-		p.output.queueCheckpoint(entry, CheckpointEntry{Key: formatMarkerKey(h.id, entry.did)})
+		p.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: formatMarkerKey(h.id, entry.DID)})
 	} else {
 		entry.isMarked, entry.markedHost = true, h.id
 	}
-	if !entry.repair.required {
-		entry.requestCheck(now, true)
+	if !entry.IsRepairRequired() {
+		entry.RequestCheck(now, true)
 	}
 }
 
@@ -395,8 +397,8 @@ func (p *repairer) runPrioritizer(ctx context.Context) error {
 			dids = append(dids, <-p.prioritized)
 		}
 		err := p.updateRepos(dids, func(_ int, entry *repoEntry, now time.Time) {
-			if !entry.repair.isActive() && entry.deferred == nil && !p.ingestion.isCatchingUp(now) {
-				entry.observeRevHint(entry.head.Rev+1, now)
+			if !entry.IsRepairActive() && entry.deferred == nil && !p.ingestion.isCatchingUp(now) {
+				entry.ObserveRevHint(entry.Head.Rev+1, now)
 			}
 			entry.isPrioritized = true
 		})
@@ -407,20 +409,20 @@ func (p *repairer) runPrioritizer(ctx context.Context) error {
 }
 
 // isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
-// are still in transit and that only a hint revealed, or that awaitsTarget or needsEpochStart applies to.
+// are still in transit and that only a hint revealed, or that AwaitsTarget or NeedsEpochStart applies to.
 func (p *repairer) isWaitingForStream(entry *repoEntry, now time.Time) bool {
-	step, _ := entry.getNextStep()
-	if target := entry.repair.target; target != nil && len(entry.held) == 0 && entry.head.State != AwaitingHost {
-		if _, isDeferred := entry.deferred.findCommit(target.rev, target.cid, now); isDeferred {
+	step, _ := entry.GetNextStep()
+	if target := entry.GetTarget(); target != nil && len(entry.ListBuffered()) == 0 && entry.Head.State != repostate.AwaitingHost {
+		if _, isDeferred := entry.deferred.findCommit(target.Rev, target.CID, now); isDeferred {
 			return true
 		}
 	}
-	isHinted := !entry.repair.required && len(entry.held) == 0 && entry.head.Commit.Defined() && entry.head.State == Synchronized
-	avoidsExport := entry.schedule.host.isStandard && entry.awaitsTarget()
-	if step != stepCommits || !isHinted && !avoidsExport && !entry.needsEpochStart() {
+	isHinted := !entry.IsRepairRequired() && len(entry.ListBuffered()) == 0 && entry.Head.Commit.Defined() && entry.Head.State == repostate.Synchronized
+	avoidsExport := entry.schedule.host.isStandard && entry.AwaitsTarget()
+	if step != repostate.StepCommits || !isHinted && !avoidsExport && !entry.NeedsEpochStart() {
 		return false
 	}
-	target := entry.repair.target
-	missing := p.audit.newMissingCommit(entry.did, target.rev, target.cid, time.Time{}, now)
-	return p.audit.classifyDelivery(entry.schedule.host, &missing, now) == deliveryInTransit
+	target := entry.GetTarget()
+	missing := p.audit.newMissingCommit(entry.DID, target.Rev, target.CID, time.Time{}, now)
+	return p.audit.classifyDelivery(entry.schedule.host, &missing, now).IsInTransit()
 }

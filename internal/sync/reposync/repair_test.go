@@ -16,6 +16,8 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // runWithBothHostKinds runs test against hosts with the extensions, and against standard hosts.
@@ -39,12 +41,12 @@ func TestBackfillIsCompleteWhenReady(t *testing.T) {
 		inactive.setStatus(hostapi.StatusTakendown)
 		n.start()
 		for _, account := range accounts {
-			if stored := n.sink.getRepo(account.DID); stored.head.Commit != account.Head.CID {
-				t.Errorf("when ready, head = %+v, expected rev=%s", stored.head, account.Head.Commit.Rev)
+			if stored := n.sink.getRepo(account.DID); stored.Head.Commit != account.Head.CID {
+				t.Errorf("when ready, head = %+v, expected rev=%s", stored.Head, account.Head.Commit.Rev)
 			}
 			n.expectFetches(account, 0, 1)
 		}
-		if stored := n.sink.getRepo(inactive.DID); stored.head.Status != StatusTakendown || len(stored.records) != 0 {
+		if stored := n.sink.getRepo(inactive.DID); stored.Head.Status != repostate.StatusTakendown || len(stored.Records) != 0 {
 			t.Errorf("inactive account = %+v, expected takendown without records", stored)
 		}
 		inactive.setStatus("")
@@ -88,7 +90,7 @@ func TestOnlyDamagedRepositoriesAreFetched(t *testing.T) {
 	n.publish(events[2], trimmed.commit(newPost()), undamaged.commit(newPost()))
 	n.waitUntilSynchronized(interior, trimmed, undamaged)
 	n.expectAppliedInOrder(events...)
-	if _, found := n.sink.getRepo(trimmed.DID).records[doomed.Path]; found {
+	if _, found := n.sink.getRepo(trimmed.DID).Records[doomed.Path]; found {
 		t.Errorf("%s survived the repair", doomed.Path)
 	}
 	// Each was exported once for the backfill.
@@ -149,7 +151,7 @@ func TestBadExportsChangeNothingAndAreRetried(t *testing.T) {
 		for count := range blocks {
 			badExports = append(badExports, car.Encode(root, blocks[:count]...))
 		}
-		changeCount := len(n.sink.getRepo(account.DID).changes)
+		changeCount := len(n.sink.getRepo(account.DID).Changes)
 		account.update(func() {
 			account.Repo, account.log = next, nil
 			account.host.alterExport = func(export []byte) []byte {
@@ -166,7 +168,7 @@ func TestBadExportsChangeNothingAndAreRetried(t *testing.T) {
 			return errors.Join(errors.New("not repaired"), n.engine().RequestRepair(t.Context(), account.DID)) // Skips the backoff.
 		})
 		n.waitUntilIdle()
-		for _, change := range n.sink.getRepo(account.DID).changes[changeCount:] {
+		for _, change := range n.sink.getRepo(account.DID).Changes[changeCount:] {
 			if change.Snapshot != nil && change.Head.Commit != next.Head.CID {
 				t.Errorf("the snapshot at rev=%s was applied, expected only rev=%s", change.Head.Rev, next.Head.Commit.Rev)
 			}
@@ -176,7 +178,7 @@ func TestBadExportsChangeNothingAndAreRetried(t *testing.T) {
 				t.Errorf("%d bad exports were not served", len(badExports))
 			}
 		})
-		for _, reason := range []string{reasonBadSignature, reasonStaleExport, string(repo.ReasonEnvelopeMismatch), string(repo.ReasonMissingBlock)} {
+		for _, reason := range []string{verify.ReasonBadSignature, repostate.ReasonStaleExport, string(repo.ReasonEnvelopeMismatch), string(repo.ReasonMissingBlock)} {
 			n.waitForRejections(reason, 1)
 		}
 	})
@@ -216,7 +218,7 @@ func TestStalledHostDelaysNoOther(t *testing.T) {
 	stalled.host.update(func() { stalled.host.beforeRequest = func(*http.Request) { <-resumed } })
 	stalled.commit(newPost())
 	n.publish(stalled.commit(newPost()))
-	n.waitForHead(stalled.DID, "the gap is reported", func(head Head) bool { return head.State == Repairing })
+	n.waitForHead(stalled.DID, "the gap is reported", func(head repostate.Head) bool { return head.State == repostate.Repairing })
 	healthy.commit(newPost())
 	n.waitUntilSynchronized(healthy)
 }
@@ -237,13 +239,15 @@ func TestStatusComesFromTheHost(t *testing.T) {
 		event := account.setStatus(hostapi.StatusTakendown)
 		event.Status = hostapi.StatusDeactivated
 		n.publish(event)
-		n.waitForHead(account.DID, "the account is taken down", func(head Head) bool { return head.Status == StatusTakendown })
+		n.waitForHead(account.DID, "the account is taken down", func(head repostate.Head) bool { return head.Status == repostate.StatusTakendown })
 		n.publish(account.setStatus(""))
 		n.waitUntilSynchronized(account)
 		n.expectFetches(account, 0, 0)
 
 		n.publish(account.setStatus(hostapi.StatusDeleted))
-		n.waitForHead(account.DID, "the account is purged", func(head Head) bool { return head.Status == StatusDeleted && !head.Commit.Defined() })
+		n.waitForHead(account.DID, "the account is purged", func(head repostate.Head) bool {
+			return head.Status == repostate.StatusDeleted && !head.Commit.Defined()
+		})
 		n.waitUntilIdle()
 		n.publish(account.setStatus(""))
 		n.waitUntilSynchronized(account)
@@ -257,7 +261,7 @@ func TestEquivocationIsRecordedAndTheHostsHeadWins(t *testing.T) {
 	fork := account.clone()
 	forked, listed := fork.Apply(newPost()), account.commit(newPost())
 	n.relays[0].publish(forked)
-	n.waitForHead(account.DID, "the fork is applied", func(head Head) bool { return head.Commit == forked.Commit })
+	n.waitForHead(account.DID, "the fork is applied", func(head repostate.Head) bool { return head.Commit == forked.Commit })
 	n.relays[1].publish(listed)
 	n.waitUntilSynchronized(account)
 	n.stop()
@@ -275,7 +279,7 @@ func TestRolledBackHostIsFollowedOnceItWritesAgain(t *testing.T) {
 	n.publish(lost)
 	n.waitUntilSynchronized(account)
 	account.update(func() { account.Repo, account.log, account.host.logID = backup, nil, 1 })
-	n.waitForRejections(reasonRollback, 1)
+	n.waitForRejections(repostate.ReasonRollback, 1)
 	if head, _ := n.sink.LoadHead(account.DID); head.Rev != lost.Rev {
 		t.Errorf("after the rollback rev=%s, expected %s to be kept", head.Rev, lost.Rev)
 	}
@@ -313,7 +317,7 @@ func TestRestartDoesNotWaitForTheGracePeriod(t *testing.T) {
 	n.publish(account.commit(newPost()))
 	n.waitUntilConsumed()
 	n.stop()
-	n.config.AuditGrace, n.config.MaxStreamLag = time.Hour, time.Hour
+	n.reorderBound, n.deliveryTimeout = time.Hour, time.Hour
 	n.publish(account.commit(newPost()))
 	n.start()
 	if head, _ := n.sink.LoadHead(account.DID); head.Commit != account.Head.CID {

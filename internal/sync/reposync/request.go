@@ -15,6 +15,10 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 const (
@@ -26,7 +30,7 @@ const (
 // repairJob is one repository's step in a request. It pins the entry.
 type repairJob struct {
 	entry  *repoEntry
-	ticket repairTicket
+	ticket repostate.StepToken
 	key    signing.PublicKey // Of the ticket's epoch. A later epoch makes the ticket obsolete.
 
 	// The outcome: a failure, or the function that gives the answer to the machine. If neither is
@@ -69,7 +73,7 @@ type repairRequest struct {
 func (r *repairRequest) run(ctx context.Context) error {
 	e := r.engine
 	r.runCtx = ctx
-	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.step.String())}
+	r.transport = &meteredTransport{byteCount: e.metrics.fetchedBytes.WithLabelValues(r.jobs[0].ticket.Step.String())}
 	r.client = e.repairs.newHostClient(r.baseURL, r.transport)
 	class := scheduler.Repair
 	if r.priority == priorityUrgent || r.lane.fetchesHeads() {
@@ -93,7 +97,7 @@ func (r *repairRequest) run(ctx context.Context) error {
 	}
 	for _, job := range r.jobs[r.answeredCount:] {
 		if r.isRefused(err) {
-			job.observe = func(now time.Time) { job.entry.repeatStep(job.ticket, now) }
+			job.observe = func(now time.Time) { job.entry.RepeatStep(job.ticket, now) }
 		} else {
 			job.failure = err
 		}
@@ -126,7 +130,7 @@ func (r *repairRequest) noteResult(err error) {
 	r.endExchange()
 	delete(h.requests, r)
 	h.rateLimit.update(r.transport.rateLimit)
-	h.repairWake.notify()
+	h.repairWake.Notify()
 	r.engine.notifyProgress() // The audit may wait for repair capacity.
 	if err != nil && r.route != nil {
 		r.route.failureCount++
@@ -138,7 +142,7 @@ func (r *repairRequest) noteResult(err error) {
 	case r.isAccountFailure(err):
 	case r.lane.fetchesHeads() || retryAfter > 0 || r.isRefused(err):
 		if !h.retryAt.After(now) { // Concurrent failures count once.
-			h.retryAt = now.Add(max(retryAfter, computeRetryDelay(h.failureCount, maxHostRetryDelay)))
+			h.retryAt = now.Add(max(retryAfter, syncutil.ComputeRetryDelay(h.failureCount, maxHostRetryDelay)))
 			h.failureCount++
 		}
 	}
@@ -195,7 +199,7 @@ func (r *repairRequest) listDIDs() []ids.DID { return listDIDs(r.jobs) }
 func listDIDs(jobs []*repairJob) []ids.DID {
 	dids := make([]ids.DID, len(jobs))
 	for i, job := range jobs {
-		dids[i] = job.entry.did
+		dids[i] = job.entry.DID
 	}
 	return dids
 }
@@ -218,11 +222,11 @@ func (r *repairRequest) deliverAnswers() (err error) {
 			return
 		}
 		for _, job := range jobs {
-			e.mirror.Lookup(job.entry.did) // Any disk read happens here, not under core.mu.
-			onlyHides := job.reportsInactivity || job.ticket.step == stepPurge
+			e.mirror.Lookup(job.entry.DID) // Any disk read happens here, not under core.mu.
+			onlyHides := job.reportsInactivity || job.ticket.Step == repostate.StepPurge
 			// An inactive did:web may never resolve again. If it does, at another host, the new epoch restores it.
-			if cause := unconfirmed[job.entry.did]; cause != nil && !(onlyHides && !job.entry.did.IsPLC()) {
-				job.failure = &rejection{reasonUnconfirmedIdentity, cause.Error()}
+			if cause := unconfirmed[job.entry.DID]; cause != nil && !(onlyHides && !job.entry.DID.IsPLC()) {
+				job.failure = &verify.Rejection{Reason: verify.ReasonUnconfirmedIdentity, Detail: cause.Error()}
 			}
 		}
 		e.mu.Lock()
@@ -233,7 +237,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		if err == nil {
 			now := time.Now()
 			for _, job := range jobs {
-				job.entry.lacksDocument = unconfirmed[job.entry.did] != nil
+				job.entry.lacksDocument = unconfirmed[job.entry.DID] != nil
 				r.deliverAnswer(job, now)
 			}
 		}
@@ -253,7 +257,7 @@ func (r *repairRequest) moveToUnresolvedLane() {
 		r.queue.requestCount--
 		r.queue = &h.queues[r.priority][laneUnresolvedHeads]
 		r.queue.requestCount++
-		h.repairWake.notify()
+		h.repairWake.Notify()
 	}
 }
 
@@ -264,30 +268,30 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 		entry.cancelSnapshot = nil
 	}
 	if job.export != nil {
-		e.hosts.chargeQuotas(r.host, entry, maxExportBytes-job.export.N, now)
+		e.hosts.chargeQuotas(r.host, entry, hostpolicy.MaxExportBytes-job.export.N, now)
 	}
 	e.refreshIdentity(entry, now)
 	if r.route != nil && !r.route.coversEntry(entry) {
-		job.failure = &rejection{reasonUnconfirmedIdentity, "the identity has changed since the key of its host's member list was checked"}
+		job.failure = &verify.Rejection{Reason: verify.ReasonUnconfirmedIdentity, Detail: "the identity has changed since the key of its host's member list was checked"}
 	}
-	isCurrent := entry.isCurrent(job.ticket)
+	isCurrent := entry.IsCurrent(job.ticket)
 	switch {
 	case job.failure != nil && isCurrent:
-		cause := toRejection(job.failure)
-		e.reject(entry.did, r.host.url, cause.reason, fmt.Sprintf("fetching the %s: %s", job.ticket.step, cause.detail))
+		cause := verify.ToRejection(job.failure)
+		e.reject(entry.DID, r.host.url, cause.Reason, fmt.Sprintf("fetching the %s: %s", job.ticket.Step, cause.Detail))
 		fallthrough
 	case job.observe == nil || job.failure != nil:
 		if !job.hasLock {
-			entry.failStep(job.ticket, now)
+			entry.FailStep(job.ticket, now)
 		} else if job.snapshot == nil {
-			entry.unlockRecords(job.ticket, now)
+			entry.UnlockRecords(job.ticket, now)
 		}
 	case isCurrent && !e.hosts.admitAccount(r.host, entry):
-		entry.suspendRepair()
+		entry.SuspendRepair()
 	default:
 		job.observe(now)
 	}
-	if len(entry.transitions) > 0 {
+	if len(entry.Transitions) > 0 {
 		r.host.audit.progressAt, e.repairs.repairedAt = now, now
 	}
 	if job.snapshot == nil {

@@ -9,6 +9,8 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // A commit that was verified with the previous key is the first input to observe a new epoch, while a fetch of commits is queued.
@@ -16,7 +18,7 @@ import (
 func TestEpochChangeDuringVerificationReschedulesTheRepair(t *testing.T) {
 	const did, formerURL, currentURL = ids.DID("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"), "https://former.test", "https://current.test"
 	node := new(virtualNetwork).newNode()
-	e, err := NewEngine(node, Config{Mirror: new(identity.Mirror), Metrics: NewMetrics(node), Slots: ids.AllSlots, Relays: []string{"https://relay.test"}}, memoryRecordSink{newMemorySink(true)})
+	e, err := NewEngine(node, Config{Role: repostate.RoleView, Mirror: new(identity.Mirror), Metrics: NewMetrics(node), Slots: ids.AllSlots, Relays: []string{"https://relay.test"}}, memoryRecordSink{newMemorySink(true)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,21 +28,21 @@ func TestEpochChangeDuringVerificationReschedulesTheRepair(t *testing.T) {
 	e.mirror = directory
 
 	entry := e.acquireEntry(did)
-	entry.setStoredHead(Head{Rev: 1, Commit: link, Data: link, Epoch: link, Host: NewHostID(formerURL), IdentityVersion: 1})
+	entry.setStoredHead(repostate.Head{Rev: 1, Commit: link, Data: link, Epoch: link, Host: repostate.NewHostID(formerURL), IdentityVersion: 1})
 	e.refreshIdentity(entry, now)
-	entry.requestCheck(now, true)
-	target := signedCommit{cid: cid.SumCBOR([]byte{1}), rev: 3, data: cid.SumCBOR([]byte{2})}
-	entry.observeHostHead(entry.startStep(now), hostHead{commit: &target}, now)
+	entry.RequestCheck(now, true)
+	target := repostate.SignedCommit{CID: cid.SumCBOR([]byte{1}), Rev: 3, Data: cid.SumCBOR([]byte{2})}
+	entry.ObserveHostHead(entry.StartStep(now), repostate.HostHead{Commit: &target}, now)
 	e.flush(entry, now)
-	if step, _ := entry.getNextStep(); step != stepCommits {
-		t.Fatalf("next step = %s, expected %s", step, stepCommits)
+	if step, _ := entry.GetNextStep(); step != repostate.StepCommits {
+		t.Fatalf("next step = %s, expected %s", step, repostate.StepCommits)
 	}
 
 	directory.add(identity.Identity{DID: did, Seq: 2, Epoch: cid.SumCBOR([]byte{3}), Host: currentURL, SigningKey: signing.GenerateK256().Public()})
-	entry.inputs.push(&input{
-		peekedEvent: peekedEvent{summary: firehose.Summary{Type: firehose.TypeCommit, DID: did, Rev: target.rev, Commit: target.cid}},
+	entry.inputs.Push(&input{
+		peekedEvent: peekedEvent{summary: firehose.Summary{Type: firehose.TypeCommit, DID: did, Rev: target.Rev, Commit: target.CID}},
 		source:      e.ingestion.sources["https://relay.test"], entry: entry, receivedAt: now, state: inputVerified, hasPassedBarrier: true,
-		verification: verification{isDecoded: true, key: former.SigningKey, commit: &provenCommit{signedCommit: target}},
+		verification: verify.Result{IsDecoded: true, Key: former.SigningKey, Commit: &repostate.ProvenCommit{SignedCommit: target}},
 	})
 	e.ingestion.deliverInputs(entry, now)
 
@@ -49,8 +51,8 @@ func TestEpochChangeDuringVerificationReschedulesTheRepair(t *testing.T) {
 		e.repairs.dispatchRepairs(h, now.Add(time.Second))
 		for request := range h.requests {
 			requestCount++
-			if step := request.jobs[0].ticket.step; h.url != currentURL || request.lane != laneHeads || step != stepHead {
-				t.Errorf("host=%s gets step=%s in lane=%d, expected host=%s, step=%s and lane=%d", h.url, step, request.lane, currentURL, stepHead, laneHeads)
+			if step := request.jobs[0].ticket.Step; h.url != currentURL || request.lane != laneHeads || step != repostate.StepHead {
+				t.Errorf("host=%s gets step=%s in lane=%d, expected host=%s, step=%s and lane=%d", h.url, step, request.lane, currentURL, repostate.StepHead, laneHeads)
 			}
 		}
 	}

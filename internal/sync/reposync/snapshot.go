@@ -12,12 +12,14 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 const (
 	// maxBatchedRecords is the size of the largest repository that shares a request with others.
 	maxBatchedRecords = 5000
-	maxExportBytes    = 16 << 30
 )
 
 var errStoppedByConsumer = errors.New("the sink stopped reading the snapshot")
@@ -31,7 +33,7 @@ type preparedSnapshot struct {
 // walkFunc visits the records of a snapshot in path order.
 type walkFunc func(visit func(path string, id cid.CID, record []byte) error) error
 
-// fetchSnapshots executes stepSnapshot for many small repositories.
+// fetchSnapshots executes StepSnapshot for many small repositories.
 func (r *repairRequest) fetchSnapshots(ctx context.Context) error {
 	batch := hostapi.RepoBatch{DIDs: r.listDIDs(), MaxRecords: maxBatchedRecords}
 	return r.client.GetRepos(ctx, batch, func(header hostapi.SectionHeader, data *hostapi.SectionReader) error {
@@ -42,7 +44,7 @@ func (r *repairRequest) fetchSnapshots(ctx context.Context) error {
 		case hostapi.ErrorTooLarge:
 			job.observe = func(now time.Time) {
 				job.entry.isLarge = true
-				job.entry.repeatStep(job.ticket, now)
+				job.entry.RepeatStep(job.ticket, now)
 			}
 		default:
 			job.failure = fmt.Errorf("getRepos returned error=%q, status=%q", header.Error, header.Status)
@@ -51,13 +53,13 @@ func (r *repairRequest) fetchSnapshots(ctx context.Context) error {
 	})
 }
 
-// download executes stepSnapshot or stepPurge for one repository.
+// download executes StepSnapshot or StepPurge for one repository.
 func (r *repairRequest) download(ctx context.Context) error {
 	job := r.getNextJob()
-	if job.ticket.step == stepPurge {
+	if job.ticket.Step == repostate.StepPurge {
 		return r.prepareSnapshot(ctx, job, nil, func(func(string, cid.CID, []byte) error) error { return nil })
 	}
-	export, err := r.client.GetRepo(ctx, job.entry.did)
+	export, err := r.client.GetRepo(ctx, job.entry.DID)
 	if err != nil {
 		return err
 	}
@@ -67,43 +69,43 @@ func (r *repairRequest) download(ctx context.Context) error {
 
 // readSnapshot verifies an export while the sink compares it with the stored records.
 func (r *repairRequest) readSnapshot(ctx context.Context, job *repairJob, export io.Reader) error {
-	r.engine.metrics.fetchedRepos.WithLabelValues(stepSnapshot.String()).Inc()
+	r.engine.metrics.fetchedRepos.WithLabelValues(repostate.StepSnapshot.String()).Inc()
 	if r.exportBuffer == nil {
 		r.exportBuffer = bufio.NewReaderSize(nil, car.StreamBufferSize)
 	}
-	job.export = &io.LimitedReader{R: export, N: maxExportBytes}
+	job.export = &io.LimitedReader{R: export, N: hostpolicy.MaxExportBytes}
 	r.exportBuffer.Reset(job.export)
 	options, release := r.reserveExportBuffer()
 	defer release()
-	options.SpoolDirectory, options.DisableSpool = r.engine.dataDirectory, job.ticket.attempts == 0 // Few exports need it.
+	options.SpoolDirectory, options.DisableSpool = r.engine.dataDirectory, job.ticket.Attempts == 0 // Few exports need it.
 	snapshot, err := repo.ReadSnapshot(r.exportBuffer, options)
-	if err == nil && snapshot.CID != job.ticket.target.cid {
+	if err == nil && snapshot.CID != job.ticket.Target.CID {
 		err = r.verifyExportHead(job, &snapshot.Head)
 	}
 	if err != nil {
 		job.failure = err
 		return r.finishJob(0)
 	}
-	return r.prepareSnapshot(ctx, job, new(toSignedCommit(&snapshot.Head)), func(visit func(string, cid.CID, []byte) error) error {
+	return r.prepareSnapshot(ctx, job, new(verify.ToSignedCommit(&snapshot.Head)), func(visit func(string, cid.CID, []byte) error) error {
 		return snapshot.Walk(repo.SnapshotVisitor{Record: visit})
 	})
 }
 
 func (r *repairRequest) verifyExportHead(job *repairJob, head *repo.Head) error {
-	result, err := checkHead(head, job.entry.did, r.engine.wallClock())
+	result, err := verify.CheckHead(head, job.entry.DID, r.engine.wallClock())
 	if err != nil {
 		return err
 	}
-	var signatures signatureBatch
-	signatures.add(&result, job.key)
-	if signatures.verify(); result.signatureError != nil {
-		return result.signatureError
+	var signatures verify.SignatureBatch
+	signatures.Add(&result, job.key)
+	if signatures.Verify(); result.SignatureError != nil {
+		return result.SignatureError
 	}
 	return nil
 }
 
 // prepareSnapshot gives the records of commit to the sink, unless the repair is no longer needed.
-func (r *repairRequest) prepareSnapshot(ctx context.Context, job *repairJob, commit *signedCommit, walk walkFunc) error {
+func (r *repairRequest) prepareSnapshot(ctx context.Context, job *repairJob, commit *repostate.SignedCommit, walk walkFunc) error {
 	e := r.engine
 	if err := r.lockRecords(job); err != nil {
 		return err
@@ -113,10 +115,10 @@ func (r *repairRequest) prepareSnapshot(ctx context.Context, job *repairJob, com
 	}
 	snapshot := &preparedSnapshot{}
 	var walkError error
-	records := func(yield func(Record, error) bool) {
+	records := func(yield func(repostate.Record, error) bool) {
 		walkError = walk(func(path string, id cid.CID, value []byte) error {
 			snapshot.recordCount++
-			if !yield(Record{Path: path, CID: id, Value: value}, nil) {
+			if !yield(repostate.Record{Path: path, CID: id, Value: value}, nil) {
 				return errStoppedByConsumer
 			}
 			return nil
@@ -124,38 +126,38 @@ func (r *repairRequest) prepareSnapshot(ctx context.Context, job *repairJob, com
 		if errors.Is(walkError, errStoppedByConsumer) {
 			walkError = nil
 		} else if walkError != nil {
-			yield(Record{}, walkError)
+			yield(repostate.Record{}, walkError)
 		}
 	}
 	var err error
 	// Not ctx, so that the sink can clean up when only the download is canceled.
-	snapshot.result, err = e.recordSink.PrepareSnapshot(r.runCtx, job.entry.did, records)
+	snapshot.result, err = e.recordSink.PrepareSnapshot(r.runCtx, job.entry.DID, records)
 	switch {
 	case walkError != nil:
 		job.failure = walkError
 		return errors.Join(r.finishJob(0), ctx.Err())
 	case err != nil:
-		return sinkError{fmt.Errorf("prepare the snapshot of did=%s: %w", job.entry.did, err)}
+		return sinkError{fmt.Errorf("prepare the snapshot of did=%s: %w", job.entry.DID, err)}
 	}
 	e.metrics.fetchedRecords.Add(float64(snapshot.recordCount))
 	job.snapshot = snapshot
 	job.observe = func(now time.Time) {
-		if job.entry.observeSnapshot(job.ticket, commit, snapshot, now) {
+		if job.entry.ObserveSnapshot(job.ticket, commit, snapshot, now) {
 			job.snapshot = nil
 		}
 	}
 	return r.finishJob(1 + snapshot.recordCount)
 }
 
-// lockRecords sets job.hasLock if the snapshot is still needed, and waits until the sink shows all
+// LockRecords sets job.hasLock if the snapshot is still needed, and waits until the sink shows all
 // earlier changes to the records.
 func (r *repairRequest) lockRecords(job *repairJob) (err error) {
 	e, entry := r.engine, job.entry
 	isStored, mustWait := false, false
 	e.withLock(func() {
-		if job.hasLock = entry.lockRecords(job.ticket); job.hasLock {
+		if job.hasLock = entry.LockRecords(job.ticket); job.hasLock {
 			entry.cancelSnapshot = r.cancel
-			if mustWait = entry.head.Exists() && entry.unackedOutputs > 0; mustWait {
+			if mustWait = entry.Head.Exists() && entry.unackedOutputs > 0; mustWait {
 				e.output.afterStored(entry, func() { isStored = true })
 			}
 		}
@@ -173,12 +175,12 @@ func (r *repairRequest) discardSnapshot(job *repairJob) error {
 		return nil
 	}
 	e, entry := r.engine, job.entry
-	if err := e.recordSink.DiscardSnapshot(r.runCtx, entry.did, job.snapshot.result); err != nil {
-		return sinkError{fmt.Errorf("discard the snapshot of did=%s: %w", entry.did, err)}
+	if err := e.recordSink.DiscardSnapshot(r.runCtx, entry.DID, job.snapshot.result); err != nil {
+		return sinkError{fmt.Errorf("discard the snapshot of did=%s: %w", entry.DID, err)}
 	}
 	e.withLock(func() {
 		now := time.Now()
-		entry.unlockRecords(job.ticket, now)
+		entry.UnlockRecords(job.ticket, now)
 		entry.pinCount--
 		e.flush(entry, now)
 	})

@@ -15,6 +15,10 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -35,7 +39,7 @@ var (
 // ingestion reads the streams, and takes their live inputs through verification and barriers to the machines.
 type ingestion struct {
 	*core
-	verifierWake signal
+	verifierWake syncutil.Signal
 	// The remaining fields are guarded by core.mu.
 	sources map[string]*source
 	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
@@ -51,7 +55,7 @@ type ingestion struct {
 type source struct {
 	url           string
 	host          *host // Nil for a relay.
-	wake, resumed signal
+	wake, resumed syncutil.Signal
 	barriers      chan *pendingBarrier // Of pointers, because even an idle source has the whole buffer.
 	spoolMutex    sync.Mutex           // Keeps concurrent writers from each creating a file. It is taken before core.mu.
 
@@ -70,7 +74,7 @@ type source struct {
 	spoolFile                      *spoolFile              // The one that takes its next frames, or nil.
 	isPaused                       bool                    // Its reader waits for resumed.
 	disconnect                     context.CancelCauseFunc // Ends the current connection attempt.
-	unverified                     queue[*input]           // Inputs that wait for a verifier.
+	unverified                     syncutil.Queue[*input]  // Inputs that wait for a verifier.
 	health                         sourceHealth
 	livePrefetcher, bulkPrefetcher *prefetcher    // Nil for a host.
 	backlogCopier                  *backlogCopier // Nil for a host.
@@ -79,8 +83,8 @@ type source struct {
 	withholding                    withholdingState
 	load                           readerLoad
 	delayedAt                      time.Time // When this node last kept it from delivering.
-	progress                       watermark
-	watermarks                     map[HostID]*watermark
+	progress                       delivery.Watermark
+	watermarks                     map[repostate.HostID]*delivery.Watermark
 	laggingAccounts                map[ids.DID]time.Time // When a relay last delivered a part of their backlog.
 	webBarrierCount, webBytes      int
 	webDelayedAt                   time.Time       // When one of its did:web barriers last exceeded maxPacedWebTime.
@@ -107,11 +111,11 @@ func (g *ingestion) addSource(sourceURL string, h *host) *source {
 		return src
 	}
 	src := &source{
-		url: sourceURL, host: h, wake: newSignal(), barriers: make(chan *pendingBarrier, maxPendingBarriers),
-		cursor: cursorWindow{key: sourcePrefix + sourceURL}, watermarks: make(map[HostID]*watermark), resumed: newSignal(),
+		url: sourceURL, host: h, wake: syncutil.NewSignal(), barriers: make(chan *pendingBarrier, maxPendingBarriers),
+		cursor: cursorWindow{key: sourcePrefix + sourceURL}, watermarks: make(map[repostate.HostID]*delivery.Watermark), resumed: syncutil.NewSignal(),
 	}
 	g.sources[sourceURL] = src
-	if g.policy.readsAhead {
+	if g.role.ReadsAhead() {
 		src.livePrefetcher, src.bulkPrefetcher = g.deferral.startPrefetcher(src, false), g.deferral.startPrefetcher(src, true)
 		src.backlogCopier = &backlogCopier{core: g.core, source: src}
 		g.spawn(src.backlogCopier.run)
@@ -145,11 +149,11 @@ func (g *ingestion) runSource(ctx context.Context, src *source) error {
 		if failureCount == 0 {
 			g.logger.Warn("subscription ended; retrying", "source", src.url, "error", err)
 		}
-		delay := computeRetryDelay(failureCount, maxReconnectDelay)
+		delay := syncutil.ComputeRetryDelay(failureCount, maxReconnectDelay)
 		if _, memberCount := g.network.SelectMember(src.url); memberCount > 1 && failureCount < maxFailoverAttempts {
 			delay = failoverDelay
 		}
-		if err := sleep(ctx, max(delay, getRetryAfter(err)), src.wake); err != nil {
+		if err := syncutil.Sleep(ctx, max(delay, getRetryAfter(err)), src.wake); err != nil {
 			return err
 		}
 	}
@@ -160,7 +164,7 @@ func (g *ingestion) subscribe(ctx context.Context, src *source) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
 	request := stream.Request{URL: src.url, Slots: &g.config.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.url)}
-	request.AcceptsAnnouncements = g.policy.readsAhead
+	request.AcceptsAnnouncements = g.role.ReadsAhead()
 	g.mu.Lock()
 	err := g.waitForSignal(ctx, src.wake, func() bool { return src.host == nil || !src.host.policy.Banned })
 	src.disconnect, request.Cursor = disconnect, src.seq
@@ -190,7 +194,7 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 		g.finish(receipt{span: src.cursor.openSpan(strconv.FormatInt(window.LastSeq, 10))})
 		// The next batch must have it, or a restart would begin at the live end again and skip what lies between.
 		g.output.cursorsWrittenAt = time.Time{}
-		g.output.writerWake.notify()
+		g.output.writerWake.Notify()
 	}
 	health, now := &src.health, time.Now()
 	// Only the first backlog is due to this node. Otherwise a source could postpone the audit for ever by reconnecting.
@@ -201,9 +205,9 @@ func (g *ingestion) noteConnection(src *source, window *stream.Window) {
 	health.lastError, health.connectedAt, health.hasExtensions = nil, now, window != nil
 	if src.host != nil {
 		// A host that was away may have been restored, which its stream need not show.
-		src.host.audit.wake.notify()
+		src.host.audit.wake.Notify()
 		src.host.retryAt = time.Time{}
-		src.host.repairWake.notify()
+		src.host.repairWake.Notify()
 	}
 }
 
@@ -236,7 +240,7 @@ func (g *ingestion) noteLostEvents(src *source, name string) {
 	src.health.eventsLostAt, src.resumedSeq = time.Now(), nil
 	for _, h := range g.hosts.byURL {
 		if src.host == nil || src.host == h {
-			h.audit.wake.notify()
+			h.audit.wake.Notify()
 		}
 	}
 }
@@ -259,7 +263,7 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 	batch := receivedFrames{events: make([]peekedEvent, 0, len(frames))}
 	for _, frame := range frames {
 		summary, announcedBytes, err := stream.Peek(frame)
-		if announcedBytes > 0 && (!g.policy.readsAhead || !summary.DID.IsPLC()) {
+		if announcedBytes > 0 && (!g.role.ReadsAhead() || !summary.DID.IsPLC()) {
 			err = errUnrequestedAnnouncement
 		}
 		if summary.Seq > 0 {
@@ -289,10 +293,10 @@ func (g *ingestion) peekFrames(frames [][]byte) receivedFrames {
 
 // noteBatch records what a batch shows about its source.
 func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime time.Time) {
-	src.noteFrames(batch, g.config.MaxStreamLag, now, wallTime)
+	src.noteFrames(batch, g.timing, now, wallTime)
 	for _, err := range batch.malformed {
-		g.reject("", src.url, reasonMalformedFrame, err.Error())
-		g.blameSource(src, reasonMalformedFrame, now)
+		g.reject("", src.url, verify.ReasonMalformedFrame, err.Error())
+		g.blameSource(src, verify.ReasonMalformedFrame, now)
 	}
 	if batch.isOutdated {
 		g.noteLostEvents(src, "OutdatedCursor")
@@ -302,7 +306,7 @@ func (g *ingestion) noteBatch(src *source, batch *receivedFrames, now, wallTime 
 		g.output.noteReceivedSeq(src)
 		// A standard source does not say where its backlog ends, and another may lie.
 		isAfterStart := wallTime.Sub(batch.newestRev.Time()) < now.Sub(g.startedAt)
-		if isAfterStart && (src.initialEndSeq == nil || now.Sub(src.health.connectedAt) > g.config.MaxStreamLag && *src.initialEndSeq > *src.seq) {
+		if isAfterStart && (src.initialEndSeq == nil || now.Sub(src.health.connectedAt) > g.timing.InitialBacklogTimeout && *src.initialEndSeq > *src.seq) {
 			src.initialEndSeq = src.seq
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -72,11 +73,11 @@ func (s *spool) getFileCapacity() int64 {
 // bulk its source, has half of what would stop the source or the account.
 func (s *spool) selectOverflow(pending *deferredQueue) (overflow overflowFrame, found bool) {
 	limit := int(s.memory.Capacity() / accountBacklogDivisor / 2)
-	if !s.policy.readsAhead {
+	if !s.role.ReadsAhead() {
 		limit = min(limit, maxResidentBytes/2)
 	}
-	index := pending.frames.len() - 1
-	frame := &pending.frames.all()[index]
+	index := pending.frames.Len() - 1
+	frame := &pending.frames.All()[index]
 	isExcess := pending.claimedBytes > limit || frame.isBulk() && pending.source.residentBytes > limit
 	if !isExcess || frame.data == nil || time.Since(s.failedAt) < demotionPeriod {
 		return overflowFrame{}, false
@@ -157,7 +158,7 @@ func (s *spool) createFile(src *source) (_ vfs.File, retainedPath string, err er
 	number := s.nameCount.Add(1)
 	name := fmt.Sprint("deferred-", number)
 	if s.config.RetainsSpool {
-		name = fmt.Sprintf(retainedFileFormat, uint64(NewHostID(src.url)), number)
+		name = fmt.Sprintf(retainedFileFormat, uint64(repostate.NewHostID(src.url)), number)
 	}
 	path := s.filesystem.PathJoin(s.dataDirectory, name)
 	file, err := s.filesystem.Create(path, vfs.WriteCategoryUnspecified)
@@ -200,7 +201,7 @@ func (s *spool) release(location spooledFrame) {
 	if file.path == "" {
 		s.discardFile(file)
 	} else { // Until the sink has its commits, a restart needs it.
-		s.output.queueAfterAll(CheckpointEntry{}, func() { s.discardFile(file) })
+		s.output.queueAfterAll(repostate.CheckpointEntry{}, func() { s.discardFile(file) })
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -33,7 +35,7 @@ const (
 // retainedFile is a file that an earlier engine has left.
 type retainedFile struct {
 	path    string
-	relayID HostID
+	relayID repostate.HostID
 	number  int64
 }
 
@@ -115,7 +117,7 @@ func (s *spool) restoreFrames(ctx context.Context) error {
 
 // openRetainedFile returns a file with one reference, and the stored cursor of its relay. core.mu is not held.
 func (s *spool) openRetainedFile(retained retainedFile) (_ *spoolFile, storedSeq int64, err error) {
-	index := slices.IndexFunc(s.config.Relays, func(relayURL string) bool { return NewHostID(relayURL) == retained.relayID })
+	index := slices.IndexFunc(s.config.Relays, func(relayURL string) bool { return repostate.NewHostID(relayURL) == retained.relayID })
 	if index < 0 {
 		return nil, 0, errors.New("its relay is not configured")
 	}
@@ -200,7 +202,7 @@ func (s *spool) waitForReplay(ctx context.Context, relay *source, lastSeq int64)
 		if isDone {
 			break
 		}
-		if err := sleep(ctx, replayPollInterval, nil); err != nil {
+		if err := syncutil.Sleep(ctx, replayPollInterval, nil); err != nil {
 			return err
 		}
 	}

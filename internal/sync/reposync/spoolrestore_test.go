@@ -14,6 +14,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -61,16 +63,16 @@ func TestRestartKeepsASpooledBacklog(t *testing.T) {
 	t.Parallel()
 	for name, trimBacklog := range map[string]func(*overloadSimulation){
 		"one restart": func(s *overloadSimulation) {
-			s.expireFrames(3 * freshnessTarget)
+			s.expireFrames(3 * delivery.FreshnessTarget)
 			s.restartEngine()
-			s.write(2 * freshnessTarget)
-			s.expectStaleness(freshnessTarget, 3*freshnessTarget, CauseDeferred)
+			s.write(2 * delivery.FreshnessTarget)
+			s.expectStaleness(delivery.FreshnessTarget, 3*delivery.FreshnessTarget, CauseDeferred)
 		},
 		"small commits and further restarts": func(s *overloadSimulation) {
 			for range 3 {
 				s.publish(commitUpdates(s.subjects[:4], 4, 1)...)
 				s.publishBulk(s.subjects[:4], 1)
-				s.expireFrames(freshnessTarget)
+				s.expireFrames(delivery.FreshnessTarget)
 				s.publishBulk(s.subjects[:4], 2) // The relays retain these.
 				s.restartEngine()
 				s.write(time.Second)
@@ -78,7 +80,7 @@ func TestRestartKeepsASpooledBacklog(t *testing.T) {
 		},
 		"small commits behind restored ones": func(s *overloadSimulation) {
 			for range 3 {
-				s.expireFrames(freshnessTarget)
+				s.expireFrames(delivery.FreshnessTarget)
 				s.restartEngine()
 				s.write(time.Second)
 				s.publish(commitUpdates(s.subjects[:4], 4, 1)...)
@@ -97,7 +99,7 @@ func TestRestartKeepsASpooledBacklog(t *testing.T) {
 // findFetchAfterDelayedSubscription restarts an engine with a partly spooled backlog, whose relays deliver nothing for delay.
 func findFetchAfterDelayedSubscription(t *testing.T, delay time.Duration) error {
 	return findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) {
-		s.expireFrames(freshnessTarget)
+		s.expireFrames(delivery.FreshnessTarget)
 		s.stop()
 		s.alterSpoolFiles(func(content []byte) []byte { // As after selectOverflow, only the newest frames are spooled.
 			for keptBytes := len(content) / 4; len(content) > keptBytes; {
@@ -138,7 +140,7 @@ func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.
 			frame := []byte("forged")
 			summary := firehose.Summary{Type: firehose.TypeCommit, Seq: 1 << 40, DID: account.DID, Rev: account.Head.Commit.Rev + 1, Commit: cid.SumCBOR(frame)}
 			header := stream.AppendAnnouncement(nil, summary, len(frame))
-			file, err := s.filesystem.Create(fmt.Sprintf(retainedFileFormat, uint64(NewHostID(s.relays[1].url)), 1), vfs.WriteCategoryUnspecified)
+			file, err := s.filesystem.Create(fmt.Sprintf(retainedFileFormat, uint64(repostate.NewHostID(s.relays[1].url)), 1), vfs.WriteCategoryUnspecified)
 			if err == nil {
 				_, err = file.Write(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header, frame))
 			}
@@ -147,7 +149,7 @@ func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.
 			}
 		}
 		s.startEngine(true)
-		s.write(freshnessTarget)
+		s.write(delivery.FreshnessTarget)
 		s.ignoreDelays()
 		s.write(3 * replayTimeout)
 		time.Sleep(replayTimeout)
@@ -159,12 +161,12 @@ func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.
 
 func TestKnownIssueForgedFrameInARestoredSpoolDelaysValidCommits(t *testing.T) {
 	t.Parallel()
-	if delay := measureDelayAfterRestart(t, false); delay > freshnessTarget {
-		t.Fatalf("commits took %s without a forged frame, expected at most %s", delay, freshnessTarget)
+	if delay := measureDelayAfterRestart(t, false); delay > delivery.FreshnessTarget {
+		t.Fatalf("commits took %s without a forged frame, expected at most %s", delay, delivery.FreshnessTarget)
 	}
 	var violation error
-	if delay := measureDelayAfterRestart(t, true); delay > freshnessTarget {
-		violation = fmt.Errorf("commits took %s, expected at most %s", delay, freshnessTarget)
+	if delay := measureDelayAfterRestart(t, true); delay > delivery.FreshnessTarget {
+		violation = fmt.Errorf("commits took %s, expected at most %s", delay, delivery.FreshnessTarget)
 	}
 	knownissue.ExpectFailure(t, violation)
 }
@@ -174,8 +176,8 @@ func TestRestartKeepsValidCopiesBesideCorruptOnes(t *testing.T) {
 	expectNoBacklogFetch(t, func(s *overloadSimulation) {
 		corrupt := s.relays[0]
 		corrupt.update(func() { corrupt.expiringSeq, corrupt.alterFetched = int64(len(corrupt.frames)), alterRecord })
-		s.write(freshnessTarget)
-		s.expireFrames(freshnessTarget)
+		s.write(delivery.FreshnessTarget)
+		s.expireFrames(delivery.FreshnessTarget)
 		s.restartEngine()
 	})
 }
@@ -199,7 +201,7 @@ func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			violation := findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) {
-				s.expireFrames(freshnessTarget)
+				s.expireFrames(delivery.FreshnessTarget)
 				s.stop()
 				s.alterSpoolFiles(func(content []byte) []byte { return alter(s, content) })
 				s.startEngine(false)
@@ -215,7 +217,7 @@ func TestDamagedSpoolCostsOnlyARepair(t *testing.T) {
 func TestRemoveSpoolLeavesNoFile(t *testing.T) {
 	t.Parallel()
 	_ = findFetchAfterTrim(t, publishWithinThePrefetchWindow, func(s *overloadSimulation) { // Fetches are expected.
-		s.expireFrames(freshnessTarget)
+		s.expireFrames(delivery.FreshnessTarget)
 		if s.stop(); len(s.listSpoolFiles()) == 0 {
 			t.Error("the engine has left no file")
 		}

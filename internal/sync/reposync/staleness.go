@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 // The values of Staleness.Cause.
@@ -31,10 +35,10 @@ func (e *Engine) GetStaleness() Staleness {
 	}
 	staleness, restored := e.measureStreamDelay(now), e.spool.restored
 	for _, src := range e.ingestion.sources {
-		if src.cursor.spans.len() == 0 || src.inputBytes+restored.inputBytes == 0 {
+		if src.cursor.spans.Len() == 0 || src.inputBytes+restored.inputBytes == 0 {
 			continue
 		}
-		if age := now.Sub(src.cursor.spans.front().openedAt); age > max(staleness.Age, freshnessTarget) {
+		if age := now.Sub(src.cursor.spans.Front().openedAt); age > max(staleness.Age, delivery.FreshnessTarget) {
 			if staleness = (Staleness{age, CauseBacklog}); src.deferredCount+restored.deferredCount > 0 {
 				staleness.Cause = CauseDeferred
 			}
@@ -47,15 +51,15 @@ func (e *Engine) GetStaleness() Staleness {
 // delivers, the age of the listings of the hosts that answer.
 func (e *core) measureStreamDelay(now time.Time) Staleness {
 	var lags []time.Duration
-	isConnected, lastContact := e.policy.subscribesToHosts, e.startedAt
+	isConnected, lastContact := e.role.SubscribesToHosts(), e.startedAt
 	for src := range e.audit.listStreams(nil) {
-		isConnected, lastContact = isConnected || src.health.isConnected, selectLatest(lastContact, src.health.disconnectedAt)
+		isConnected, lastContact = isConnected || src.health.isConnected, syncutil.SelectLatest(lastContact, src.health.disconnectedAt)
 		if now.Sub(src.health.receivedAt) < lagWindow && e.isLagPlausible(src, now) {
 			lags = append(lags, src.health.lag)
 		}
 	}
-	if len(lags) > 0 && (slices.Min(lags) <= freshnessTarget || !e.audit.isFetchingOverdue(now)) {
-		if lag := slices.Min(lags); lag > freshnessTarget {
+	if len(lags) > 0 && (slices.Min(lags) <= delivery.FreshnessTarget || !e.audit.isFetchingOverdue(now)) {
+		if lag := slices.Min(lags); lag > delivery.FreshnessTarget {
 			return Staleness{lag, CauseStreams}
 		}
 		return Staleness{slices.Min(lags), CauseNone}
@@ -63,7 +67,7 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 	var listingAge, missingAge time.Duration
 	for _, h := range e.hosts.byURL {
 		audit := &h.audit
-		if lastContact = selectLatest(lastContact, audit.completedAt); audit.isComplete && audit.lastError == nil && !h.isUnused && !h.policy.Banned {
+		if lastContact = syncutil.SelectLatest(lastContact, audit.completedAt); audit.isComplete && audit.lastError == nil && !h.isUnused && !h.policy.Banned {
 			listingAge = max(listingAge, now.Sub(audit.completedAt))
 			if !audit.missingSince.IsZero() {
 				missingAge = max(missingAge, now.Sub(audit.missingSince))
@@ -71,7 +75,7 @@ func (e *core) measureStreamDelay(now time.Time) Staleness {
 		}
 	}
 	switch {
-	case isConnected && !e.audit.isFetchingOverdue(now) && missingAge <= freshnessTarget:
+	case isConnected && !e.audit.isFetchingOverdue(now) && missingAge <= delivery.FreshnessTarget:
 		return Staleness{0, CauseNone}
 	case listingAge == 0:
 		return Staleness{now.Sub(lastContact), CauseStreams}
@@ -87,13 +91,13 @@ const maxCommitAge = 365 * 24 * time.Hour
 // host's clock can be wrong. So a lag is refuted if the audit has since found nothing missing from the hosts that src delivers.
 func (e *core) isLagPlausible(src *source, now time.Time) bool {
 	lag := src.health.lag
-	if lag <= freshnessTarget || lag > maxCommitAge {
-		return lag <= freshnessTarget
+	if lag <= delivery.FreshnessTarget || lag > maxCommitAge {
+		return lag <= delivery.FreshnessTarget
 	}
 	isRefuted := false
 	for hostID, position := range src.watermarks {
-		if h := e.hosts.byID[hostID]; now.Sub(position.receivedAt) < 2*lagWindow {
-			if h == nil || lag <= now.Add(freshnessTarget).Sub(h.audit.getComparedTime()) {
+		if h := e.hosts.byID[hostID]; now.Sub(position.ReceivedAt) < 2*lagWindow {
+			if h == nil || lag <= now.Add(delivery.FreshnessTarget).Sub(h.audit.getComparedTime()) {
 				return true
 			}
 			isRefuted = true
@@ -104,8 +108,8 @@ func (e *core) isLagPlausible(src *source, now time.Time) bool {
 
 // getComparedTime returns a time before which every commit of the host is applied or being repaired, or the zero time.
 func (s *auditState) getComparedTime() time.Time {
-	if s.cursor.spans.len() > 0 {
-		return s.cursor.spans.front().openedAt
+	if s.cursor.spans.Len() > 0 {
+		return s.cursor.spans.Front().openedAt
 	}
 	return s.completedAt
 }
@@ -129,10 +133,10 @@ func (e *core) measureFailingHosts() map[string]time.Duration {
 	ages := make(map[string]time.Duration)
 	for _, h := range failing[:min(len(failing), maxReportedHosts)] {
 		if h.isOutOfContact(now) {
-			contactAt := selectLatest(e.startedAt, h.audit.completedAt)
+			contactAt := syncutil.SelectLatest(e.startedAt, h.audit.completedAt)
 			for src := range e.audit.listStreams(h) {
 				if position := src.watermarks[h.id]; position != nil {
-					contactAt = selectLatest(contactAt, position.advancedAt.Add(-max(0, position.age)))
+					contactAt = syncutil.SelectLatest(contactAt, position.AdvancedAt.Add(-max(0, position.Age)))
 				}
 			}
 			ages[h.url] = now.Sub(contactAt)
@@ -164,7 +168,7 @@ func (h *host) addFailedRepair(entry *repoEntry) {
 func (h *host) findOldestFailure() *repoEntry {
 	isBehind := func(entry *repoEntry) bool {
 		_, isFailed := h.failedRepairs[entry]
-		return isFailed && !entry.isErasedAhead && (entry.repair.activationDeadline.IsZero() || entry.head.State != AwaitingHost)
+		return isFailed && !entry.IsErasedAhead() && !entry.AwaitsActivation()
 	}
 	if !isBehind(h.oldestFailure) {
 		h.oldestFailure = nil
@@ -177,14 +181,14 @@ func (h *host) findOldestFailure() *repoEntry {
 	return h.oldestFailure
 }
 
-// measurePendingRepairs returns how far the repairs are behind that have taken longer than freshnessTarget to reach a signed
+// measurePendingRepairs returns how far the repairs are behind that have taken longer than delivery.FreshnessTarget to reach a signed
 // head, or 0. It examines those that are first in a queue, or last in a request.
 func (h *host) measurePendingRepairs(now time.Time) (age time.Duration) {
 	if h.untriedCount == 0 {
 		return 0
 	}
 	addEntry := func(entry *repoEntry) {
-		if entry.schedule.isUntried && entry.repair.target != nil && entry.head.State != AwaitingHost && now.Sub(entry.schedule.startedAt) > freshnessTarget {
+		if entry.schedule.isUntried && entry.GetTarget() != nil && entry.Head.State != repostate.AwaitingHost && now.Sub(entry.schedule.startedAt) > delivery.FreshnessTarget {
 			age = max(age, now.Sub(entry.schedule.behindSince))
 		}
 	}

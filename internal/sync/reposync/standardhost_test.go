@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestSweepContinuesAfterAnEmptyPageAndAMalformedRow(t *testing.T) {
@@ -46,7 +47,7 @@ func TestHostWhoseProxyRefusesOtherMethodsIsRepaired(t *testing.T) {
 			n.start()
 			n.waitUntilSynchronized(account)
 			account.setStatus(hostapi.StatusDeactivated)
-			n.waitForHead(account.DID, "the account is hidden", func(head Head) bool { return head.Status == StatusDeactivated })
+			n.waitForHead(account.DID, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusDeactivated })
 		})
 	}
 }
@@ -56,7 +57,7 @@ func TestDeactivationDuringADownloadIsNotLost(t *testing.T) {
 	account := n.createAccount(n.hosts[0])
 	account.setStatus(hostapi.StatusDeactivated)
 	n.start()
-	n.waitForHead(account.DID, "the account is known", Head.Exists)
+	n.waitForHead(account.DID, "the account is known", repostate.Head.Exists)
 	isDownloading, release := make(chan struct{}), make(chan struct{})
 	account.host.update(func() {
 		account.host.replaceResponse = func(r *http.Request, body []byte) []byte {
@@ -93,7 +94,7 @@ func (n *testNetwork) waitUntilAudited(h *mockHost) {
 }
 
 func TestCommitBehindARelaysSyncIsNotAwaitedFromTheStream(t *testing.T) {
-	n, account := startWithAccount(t, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Hour })
+	n, account := startWithAccount(t, withoutAudit, withDeliveryTimeout(time.Hour))
 	account.commit(newPost())
 	// The second event starts a check before the gap of the first has timed out.
 	n.relays[0].publish(account.Head.NewSyncEvent(1, account.Now()), &firehose.Account{Seq: 1, DID: account.DID, Time: account.Now(), Status: hostapi.StatusDeactivated})
@@ -109,7 +110,7 @@ func TestAccountsAroundAFailingPageOfASweepAreRepaired(t *testing.T) {
 			n, accounts := startWithAccounts(t, 3, withStandardHosts)
 			h := n.hosts[0]
 			accounts[2].setStatus(hostapi.StatusDeactivated)
-			n.waitForHead(accounts[2].DID, "the account is hidden", func(head Head) bool { return !head.Active() })
+			n.waitForHead(accounts[2].DID, "the account is hidden", func(head repostate.Head) bool { return !head.Active() })
 			h.update(func() {
 				h.listsOneRepoPerPage, h.refusalStatus = true, test.status
 				h.refuseRequest = func(r *http.Request) bool {
@@ -121,7 +122,7 @@ func TestAccountsAroundAFailingPageOfASweepAreRepaired(t *testing.T) {
 			accounts[2].setStatus("")
 			n.waitUntilSynchronized(append(accounts, n.createAccount(h))...)
 			h.update(func() { accounts[0].status = hostapi.StatusDeactivated }) // It stays on the first page.
-			n.waitForHead(accounts[0].DID, "the account is hidden", func(head Head) bool { return !head.Active() })
+			n.waitForHead(accounts[0].DID, "the account is hidden", func(head repostate.Head) bool { return !head.Active() })
 		})
 	}
 }

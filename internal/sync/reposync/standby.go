@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -42,7 +43,7 @@ func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *
 				discovery.dueAt = now.Add(memberRefreshInterval)
 				requests.Go(func() error {
 					if network.LearnMembers(ctx, service) != nil {
-						discovery.dueAt = now.Add(computeRetryDelay(discovery.failureCount, memberRefreshInterval))
+						discovery.dueAt = now.Add(syncutil.ComputeRetryDelay(discovery.failureCount, memberRefreshInterval))
 						discovery.failureCount++
 					}
 					return nil
@@ -50,7 +51,7 @@ func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *
 			}
 		}
 		_ = requests.Wait() // No request returns an error.
-		if sleep(ctx, memberDiscoveryInterval, nil) != nil {
+		if syncutil.Sleep(ctx, memberDiscoveryInterval, nil) != nil {
 			return nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const (
@@ -72,7 +73,7 @@ type SourceStatus struct {
 	InitialSeq *int64 `json:"-"`
 	// ExchangeCount is the number of subscriptions and repair requests that this engine has begun.
 	ExchangeCount int64 `json:"-"`
-	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of HostPolicy.AccountLimit.
+	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of Policy.AccountLimit.
 	Banned        bool  `json:"banned,omitempty"`
 	// IsStandard says that neither the host's stream nor its listing has the extensions.
 	IsStandard bool `json:"-"`
@@ -104,34 +105,34 @@ func (e *core) reject(did ids.DID, sourceURL, reason, detail string) *Rejection 
 	return rejection
 }
 
-func (e *core) recordFinding(entry *repoEntry, found finding, now time.Time) {
-	sourceURL := entry.identity.Host
-	if found.source != nil {
-		sourceURL = found.source.url
-		e.ingestion.blameSource(found.source, found.reason, now)
+func (e *core) recordFinding(entry *repoEntry, found repostate.Finding, now time.Time) {
+	sourceURL := entry.Identity.Host
+	if src, isFromStream := found.Source.(*source); isFromStream {
+		sourceURL = src.url
+		e.ingestion.blameSource(src, found.Reason, now)
 	}
-	rejection := e.reject(entry.did, sourceURL, found.reason, found.detail)
-	if found.block == nil {
+	rejection := e.reject(entry.DID, sourceURL, found.Reason, found.Detail)
+	if found.Block == nil {
 		return
 	}
-	e.logger.Warn("host contradicts its own signed commits", "did", entry.did, "host", sourceURL, "reason", found.reason, "detail", found.detail)
-	if value, err := json.Marshal(Evidence{*rejection, found.storedCommit, found.block}); err == nil {
-		e.output.queueCheckpoint(entry, CheckpointEntry{Key: evidencePrefix + string(entry.did), Value: value})
+	e.logger.Warn("host contradicts its own signed commits", "did", entry.DID, "host", sourceURL, "reason", found.Reason, "detail", found.Detail)
+	if value, err := json.Marshal(Evidence{*rejection, found.StoredCommit, found.Block}); err == nil {
+		e.output.queueCheckpoint(entry, repostate.CheckpointEntry{Key: evidencePrefix + string(entry.DID), Value: value})
 	}
 }
 
 // recordTransition updates the metrics and the sources' health.
-func (e *core) recordTransition(step *transition) {
+func (e *core) recordTransition(step *repostate.Transition) {
 	previous := &step.Previous
 	if previous.Exists() && previous.Epoch != step.Head.Epoch {
 		e.metrics.epochChanges.Inc()
 	}
 	switch {
-	case step.cause == causeMetadata:
-	case step.cause == causeCommit && step.commit.source != nil:
-		age := e.wallClock().Sub(step.Head.Rev.Time())
-		if step.commit.source.load.appliedCount++; age <= maxCurrentLag && step.Head.Rev.Time().After(step.commit.source.withholding.startedAt) {
-			step.commit.source.withholding.appliedCount++
+	case step.Cause == repostate.CauseMetadata:
+	case step.Cause == repostate.CauseCommit && step.Commit.Source != nil:
+		src, age := step.Commit.Source.(*source), e.wallClock().Sub(step.Head.Rev.Time())
+		if src.load.appliedCount++; age <= maxCurrentLag && step.Head.Rev.Time().After(src.withholding.startedAt) {
+			src.withholding.appliedCount++
 		}
 		e.metrics.appliedCommits.Inc()
 		if age <= maxCommitAge {
@@ -140,7 +141,7 @@ func (e *core) recordTransition(step *transition) {
 	case !previous.Exists():
 		e.metrics.repairs.WithLabelValues("backfill").Inc()
 	default:
-		e.metrics.repairs.WithLabelValues([...]string{causeCommit: "commit", causeAdoption: "head", causeSnapshot: "snapshot", causePurge: "purge"}[step.cause]).Inc()
+		e.metrics.repairs.WithLabelValues([...]string{repostate.CauseCommit: "commit", repostate.CauseFastForward: "head", repostate.CauseSnapshot: "snapshot", repostate.CausePurge: "purge"}[step.Cause]).Inc()
 	}
 }
 
@@ -166,14 +167,14 @@ func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 	usage := e.hosts.accountUsage[did]
 	if entry := e.entries[did]; entry != nil {
 		usage = entry.usage
-		nextStep, _ := entry.getNextStep()
-		if step := cmp.Or(entry.repair.inFlight, nextStep); step != stepNone {
+		nextStep, _ := entry.GetNextStep()
+		if step := cmp.Or(entry.GetStepInFlight(), nextStep); step != repostate.StepNone {
 			status.RepairStep = step.String()
 		}
 		for _, pending := range entry.deferred.listQueues() {
-			status.DeferredCommits = max(status.DeferredCommits, pending.frames.len())
+			status.DeferredCommits = max(status.DeferredCommits, pending.frames.Len())
 		}
-		status.RepairAttempts, status.PendingInputs, status.HeldCommits = entry.repair.attempts, entry.inputs.len(), len(entry.held)
+		status.RepairAttempts, status.PendingInputs, status.HeldCommits = entry.GetAttempts(), entry.inputs.Len(), len(entry.ListBuffered())
 	}
 	status.Restriction = e.hosts.byURL[id.Host].getRestriction(&usage, time.Now())
 	return status, nil

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestCommitAfterReactivationIsNeverStoredAsInactive(t *testing.T) {
@@ -15,14 +16,14 @@ func TestCommitAfterReactivationIsNeverStoredAsInactive(t *testing.T) {
 		n, account := startWithAccount(t, hostKind, withoutAudit)
 		late := account.commit(newPost())
 		n.publish(account.setStatus(hostapi.StatusDeactivated))
-		n.waitForHead(account.DID, "the account is deactivated", func(head Head) bool { return head.Status == StatusDeactivated })
+		n.waitForHead(account.DID, "the account is deactivated", func(head repostate.Head) bool { return head.Status == repostate.StatusDeactivated })
 		n.publish(late)
-		n.waitForHead(account.DID, "a commit from before the deactivation is applied", func(head Head) bool { return head.Rev == late.Rev && !head.Active() })
+		n.waitForHead(account.DID, "a commit from before the deactivation is applied", func(head repostate.Head) bool { return head.Rev == late.Rev && !head.Active() })
 
 		activation, commit := account.setStatus(""), account.commit(newPost())
 		n.publish(activation, commit)
 		n.waitUntilSynchronized(account)
-		for _, change := range n.sink.getRepo(account.DID).changes {
+		for _, change := range n.sink.getRepo(account.DID).Changes {
 			if change.Head.Rev == commit.Rev && !change.Head.Active() {
 				t.Errorf("rev=%s was stored with status=%q, expected active", commit.Rev, change.Head.Status)
 			}
@@ -41,8 +42,8 @@ func TestIdentityEventOfAKnownAccountIsPassedOn(t *testing.T) {
 		n, account := startWithAccount(t, withoutAudit)
 		n.publish(&firehose.Identity{Seq: 1, DID: account.DID, Time: time.Now()})
 		n.waitUntil("the sink is asked to check the handle", func() error {
-			changes := n.sink.getRepo(account.DID).changes
-			if !slices.ContainsFunc(changes, func(change Change) bool { return change.NeedsHandleCheck && change.Identity != nil }) {
+			changes := n.sink.getRepo(account.DID).Changes
+			if !slices.ContainsFunc(changes, func(change repostate.Change) bool { return change.NeedsHandleCheck && change.Identity != nil }) {
 				return fmt.Errorf("changes = %+v", changes)
 			}
 			return nil
@@ -71,7 +72,7 @@ func TestAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
 			})
 		}
 		remove(accounts[0])
-		n.waitForHead(accounts[0].DID, "the account is hidden", func(head Head) bool { return head.Status == StatusDeleted })
+		n.waitForHead(accounts[0].DID, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusDeleted })
 		n.stop()
 		remove(accounts[1])
 		n.start()

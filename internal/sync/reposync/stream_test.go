@@ -17,6 +17,8 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // corrupt returns a copy of event with one bit of its last block flipped.
@@ -53,7 +55,7 @@ func TestNewAccountAndItsCommitsComeFromTheStreamOnce(t *testing.T) {
 	n.waitUntilConsumed()
 	n.expectAppliedInOrder(events...)
 	n.expectFetches(account, 0, 0)
-	if handle := n.sink.getRepo(account.DID).handle; handle == "" {
+	if handle := n.sink.getRepo(account.DID).Handle; handle == "" {
 		t.Error("the first change has no identity")
 	}
 	n.waitUntilIdle()
@@ -83,7 +85,7 @@ func TestReplayWithReorderingIsAppliedInOrder(t *testing.T) {
 
 func TestCorruptFirstCopyDoesNotSuppressTheValidOne(t *testing.T) {
 	// The second relay omits 19 of the 20 commits, for which it is rightly demoted after MaxStreamLag.
-	n, account := startWithAccount(t, withoutAudit, withMaxStreamLag(time.Hour))
+	n, account := startWithAccount(t, withoutAudit, withDeliveryTimeout(time.Hour))
 	account.host.setDown(true)
 	var events []*firehose.Commit
 	for range 20 {
@@ -107,7 +109,7 @@ func TestInvalidEventsChangeNoState(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit)
 	before := n.sink.getRepo(account.DID)
 	var existingPath string
-	for existingPath = range before.records {
+	for existingPath = range before.Records {
 	}
 
 	forger := account.clone()
@@ -130,15 +132,15 @@ func TestInvalidEventsChangeNoState(t *testing.T) {
 	n.relays[0].publish(&firehose.Account{Seq: 1, DID: account.DID, Time: time.Now(), Status: "takendown"})
 	n.relays[0].publishFrame(malformedRev)
 	n.relays[0].publishFrame([]byte("not a frame"))
-	for _, reason := range []string{reasonFutureRev, reasonUnknownDID, string(repo.ReasonInversionMismatch)} {
+	for _, reason := range []string{verify.ReasonFutureRev, verify.ReasonUnknownDID, string(repo.ReasonInversionMismatch)} {
 		n.waitForRejections(reason, 1)
 	}
-	for _, reason := range []string{reasonBadSignature, reasonMalformedFrame, string(repo.ReasonEnvelopeMismatch)} {
+	for _, reason := range []string{verify.ReasonBadSignature, verify.ReasonMalformedFrame, string(repo.ReasonEnvelopeMismatch)} {
 		n.waitForRejections(reason, 2)
 	}
 	n.waitUntilIdle()
-	if after := n.sink.getRepo(account.DID); len(after.changes) != len(before.changes) {
-		t.Fatalf("invalid events caused the changes %+v", after.changes[len(before.changes):])
+	if after := n.sink.getRepo(account.DID); len(after.Changes) != len(before.Changes) {
+		t.Fatalf("invalid events caused the changes %+v", after.Changes[len(before.Changes):])
 	}
 	n.relays[0].publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
@@ -201,7 +203,7 @@ func TestEachCommitTakesEffectOnceAcrossFailedBatches(t *testing.T) {
 	var events []*firehose.Commit
 	for batchCount := range 4 {
 		n.sink.update(func() {
-			n.sink.beforeStore = func(_ context.Context, batch *Batch) error {
+			n.sink.beforeStore = func(_ context.Context, batch *repostate.Batch) error {
 				if batchCount -= min(1, len(batch.Changes)); batchCount < 0 {
 					return errDisk
 				}
@@ -328,7 +330,7 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 func (n *testNetwork) pauseSink() (resume func()) {
 	resumed := make(chan struct{})
 	n.sink.update(func() {
-		n.sink.beforeStore = func(ctx context.Context, _ *Batch) error {
+		n.sink.beforeStore = func(ctx context.Context, _ *repostate.Batch) error {
 			select {
 			case <-resumed:
 			case <-ctx.Done():

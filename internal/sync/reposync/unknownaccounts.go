@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const (
@@ -46,17 +48,17 @@ type webLookup struct {
 func (l *webLookup) hasResult() bool { return time.Since(l.resolvedAt) < lookupLifetime }
 
 // IsUnconfirmed reports whether such an account must not be reported as absent.
-func (u *UnknownAccounts) IsUnconfirmed(unconfirmed Unconfirmed, resolver *identity.Resolver, did ids.DID) bool {
+func (u *UnknownAccounts) IsUnconfirmed(unconfirmed repostate.Unconfirmed, resolver *identity.Resolver, did ids.DID) bool {
 	switch {
 	case unconfirmed.IsEmpty():
 		return false
-	case unconfirmed.hasElement(newAccountElement(did)):
+	case unconfirmed.HasElement(repostate.NewAccountElement(did)):
 		return true
 	case did.IsPLC() || !unconfirmed.HasUnfetched():
 		return false
 	}
 	hostURL, hasResult := u.findHost(resolver, did)
-	return !hasResult || hostURL != "" && (unconfirmed.Contains(did, NewHostID(hostURL), false) || unconfirmed.hasElement(elementRelayHosts))
+	return !hasResult || hostURL != "" && (unconfirmed.Contains(did, repostate.NewHostID(hostURL), false) || unconfirmed.HasElement(repostate.ElementRelayHosts))
 }
 
 func (u *UnknownAccounts) findHost(resolver *identity.Resolver, did ids.DID) (hostURL string, hasResult bool) {
@@ -75,9 +77,9 @@ func (u *UnknownAccounts) findHost(resolver *identity.Resolver, did ids.DID) (ho
 	if u.current[did] = lookup; lookup.resolvedAt.Before(lookup.startedAt) && time.Now().After(u.nextWaitAt) {
 		done, waitTime, waitStart := lookup.done, lookupWaitTime-time.Since(lookup.startedAt), time.Now()
 		u.mu.Unlock()
-		_ = sleep(context.Background(), waitTime, done) // That context does not end.
+		_ = syncutil.Sleep(context.Background(), waitTime, done) // That context does not end.
 		u.mu.Lock()
-		u.nextWaitAt = selectLatest(u.nextWaitAt, time.Now().Add(lookupPauseFactor*time.Since(waitStart)))
+		u.nextWaitAt = syncutil.SelectLatest(u.nextWaitAt, time.Now().Add(lookupPauseFactor*time.Since(waitStart)))
 	}
 	return lookup.hostURL, lookup.hasResult()
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const (
@@ -24,10 +26,10 @@ var errOtherHost = errors.New("the document names another host")
 // unresolvedAccount is an account that a host has listed while its identity was unavailable: its did:web document
 // could not be fetched, or the directory did not have its sign-up yet.
 type unresolvedAccount struct {
-	hostID       HostID
+	hostID       repostate.HostID
 	isStored     bool
-	isAbsent     bool   // The last attempt showed that it has no document, or one that names another host.
-	otherHostID  HostID // The last other host that was asked for it.
+	isAbsent     bool             // The last attempt showed that it has no document, or one that names another host.
+	otherHostID  repostate.HostID // The last other host that was asked for it.
 	failureCount int
 	retryAt      time.Time
 }
@@ -36,7 +38,7 @@ type unresolvedAccount struct {
 type unresolvedTable struct {
 	*core
 	accounts   map[ids.DID]*unresolvedAccount
-	hostCounts map[HostID]int
+	hostCounts map[repostate.HostID]int
 }
 
 func (t *unresolvedTable) load() error {
@@ -47,8 +49,8 @@ func (t *unresolvedTable) load() error {
 			return err
 		}
 		head, err := t.loadHead(did)
-		t.accounts[did] = &unresolvedAccount{hostID: HostID(hostID), isStored: head.Exists()}
-		t.hostCounts[HostID(hostID)]++
+		t.accounts[did] = &unresolvedAccount{hostID: repostate.HostID(hostID), isStored: head.Exists()}
+		t.hostCounts[repostate.HostID(hostID)]++
 		return err
 	})
 }
@@ -63,31 +65,31 @@ func (t *unresolvedTable) addAccount(did ids.DID, h *host, isStored bool, cause 
 	}
 	t.accounts[did] = &unresolvedAccount{hostID: h.id, isStored: isStored, isAbsent: isIdentityAbsent(cause) || errors.Is(cause, errOtherHost)}
 	t.hostCounts[h.id]++
-	row := CheckpointEntry{unresolvedPrefix + string(did), strconv.AppendUint(nil, uint64(h.id), 10)}
+	row := repostate.CheckpointEntry{Key: unresolvedPrefix + string(did), Value: strconv.AppendUint(nil, uint64(h.id), 10)}
 	t.output.queueOutput(&outputItem{entry: &repoEntry{}, checkpoint: row, receipt: span.newReceipt()}, true)
 	return true
 }
 
 // resumeAccount replaces the entry's row, if it has one, by a repair. Its identity has just been confirmed.
 func (t *unresolvedTable) resumeAccount(entry *repoEntry, now time.Time) {
-	account, hostID := t.accounts[entry.did], NewHostID(entry.identity.Host)
+	account, hostID := t.accounts[entry.DID], repostate.NewHostID(entry.Identity.Host)
 	if account == nil {
 		return
 	}
 	// Only the document of a stored did:web is fetched periodically.
-	isRetained := !entry.did.IsPLC() && !entry.head.Exists() && hostID != account.hostID
+	isRetained := !entry.DID.IsPLC() && !entry.Head.Exists() && hostID != account.hostID
 	if isRetained {
 		if account.isAbsent = true; account.otherHostID == hostID {
 			return
 		}
 		account.otherHostID = hostID
 	}
-	if t.hosts.findHost(getHostURL(&entry.identity)) != nil && !entry.head.Exists() {
-		t.readiness.accounts[entry.did] = struct{}{}
+	if t.hosts.findHost(entry.GetHostURL()) != nil && !entry.Head.Exists() {
+		t.readiness.accounts[entry.DID] = struct{}{}
 	}
-	entry.requestCheck(now, true)
+	entry.RequestCheck(now, true)
 	if t.flushEffects(entry, now); !isRetained {
-		t.removeAccount(entry.did)
+		t.removeAccount(entry.DID)
 	}
 }
 
@@ -104,7 +106,7 @@ func (t *unresolvedTable) removeAccount(did ids.DID) {
 	if t.hostCounts[hostID]--; t.hostCounts[hostID] == 0 {
 		delete(t.hostCounts, hostID)
 	}
-	t.output.queueAfterAll(CheckpointEntry{Key: unresolvedPrefix + string(did)}, nil)
+	t.output.queueAfterAll(repostate.CheckpointEntry{Key: unresolvedPrefix + string(did)}, nil)
 }
 
 func (t *unresolvedTable) runRetries(ctx context.Context) error {
@@ -123,7 +125,7 @@ func (t *unresolvedTable) runRetries(ctx context.Context) error {
 		})
 		resolved := slices.DeleteFunc(due, func(did ids.DID) bool { return failures[did] != nil })
 		err = t.updateRepos(resolved, func(_ int, entry *repoEntry, now time.Time) { t.resumeAccount(entry, now) })
-		if err := cmp.Or(err, sleep(ctx, t.config.AuditInterval, nil)); err != nil {
+		if err := cmp.Or(err, syncutil.Sleep(ctx, t.config.AuditInterval, nil)); err != nil {
 			return err
 		}
 	}
@@ -135,7 +137,7 @@ func (t *unresolvedTable) selectDue(now time.Time) (due []ids.DID) {
 	defer t.mu.Unlock()
 	for did, account := range t.accounts {
 		if !now.Before(account.retryAt) && len(due) < markerPageSize {
-			account.retryAt = now.Add(computeRetryDelay(account.failureCount, maxResolutionDelay))
+			account.retryAt = now.Add(syncutil.ComputeRetryDelay(account.failureCount, maxResolutionDelay))
 			account.failureCount++
 			due = append(due, did)
 		}

@@ -2,12 +2,13 @@ package reposync
 
 import (
 	"context"
-	"fmt"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 const (
@@ -18,13 +19,11 @@ const (
 	// storedRecordCost is the processor time that a view needs to store an operation or a commit, which
 	// the scheduler charges to the turn that verified it if it is bulk. See journal/purge-margin.md.
 	storedRecordCost = 40 * time.Microsecond
-	// maxFormerKeys bounds the signature checks that tell an old epoch's commit from a forgery.
-	maxFormerKeys = 3
 )
 
 // verifyQueue holds the live inputs. It serves the sources in turn, so that none can starve another.
 type verifyQueue struct {
-	sources      queue[*source] // Those with waiting inputs.
+	sources      syncutil.Queue[*source] // Those with waiting inputs.
 	count        int
 	overdueCount int // Those of count that have passed their barrier.
 }
@@ -32,15 +31,15 @@ type verifyQueue struct {
 func (g *ingestion) queueVerification(in *input) {
 	waiting := &g.verifyQueue
 	in.state = inputQueued
-	if in.source.unverified.len() == 0 {
-		waiting.sources.push(in.source)
+	if in.source.unverified.Len() == 0 {
+		waiting.sources.Push(in.source)
 	}
-	in.source.unverified.push(in)
+	in.source.unverified.Push(in)
 	if waiting.count++; in.hasPassedBarrier {
 		waiting.overdueCount++
 	}
 	if waiting.isDue() {
-		g.verifierWake.notify()
+		g.verifierWake.Notify()
 	}
 }
 
@@ -53,7 +52,7 @@ func (q *verifyQueue) isDue() bool { return q.overdueCount > 0 || q.count >= max
 type verifyTask struct {
 	input    *input
 	isLoaded bool
-	head     Head
+	head     repostate.Head
 	key      signing.PublicKey // To check the signature with, if hasKey is set.
 	hasKey   bool
 }
@@ -63,7 +62,7 @@ type verifier struct {
 	engine     *core
 	tasks      []verifyTask
 	byteCount  int // Of the tasks' frames.
-	signatures signatureBatch
+	signatures verify.SignatureBatch
 }
 
 func (g *ingestion) runVerifier(ctx context.Context) error {
@@ -99,10 +98,10 @@ func (v *verifier) exchangeTasks() bool {
 		return false
 	}
 	for waiting.count > 0 && !v.isFull() {
-		src := waiting.sources.pop()
-		in := src.unverified.pop()
-		if src.unverified.len() > 0 {
-			waiting.sources.push(src)
+		src := waiting.sources.Pop()
+		in := src.unverified.Pop()
+		if src.unverified.Len() > 0 {
+			waiting.sources.Push(src)
 		}
 		if waiting.count--; in.hasPassedBarrier {
 			waiting.overdueCount--
@@ -111,7 +110,7 @@ func (v *verifier) exchangeTasks() bool {
 		e.ingestion.resumeIfDrained(src)
 	}
 	if waiting.isDue() {
-		e.ingestion.verifierWake.notify()
+		e.ingestion.verifierWake.Notify()
 	}
 	return true
 }
@@ -123,7 +122,7 @@ func (v *verifier) isFull() bool {
 // addTask and deliverTasks are called with core.mu held.
 func (v *verifier) addTask(in *input, frameBytes int) {
 	in.state, v.byteCount = inputVerifying, v.byteCount+frameBytes
-	v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.entry.isLoaded, head: in.entry.head})
+	v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.entry.isLoaded, head: in.entry.Head})
 }
 
 func (v *verifier) deliverTasks(now time.Time) {
@@ -158,38 +157,25 @@ func (v *verifier) verifyTasks(ticket *scheduler.Ticket) error {
 		if found && in.source.host != nil && id.Host != in.source.url {
 			continue
 		}
-		if !result.isDecoded {
-			*result = e.checkFrame(in.frame, wallTime)
+		if !result.IsDecoded {
+			*result = verify.CheckFrame(in.frame, e.role, wallTime)
 		}
 		task.key, task.hasKey = id.SigningKey, found
 	}
 	for i := range v.tasks {
 		task := &v.tasks[i]
-		if result := &task.input.verification; result.commit != nil && task.hasKey && result.key != task.key {
-			if v.signatures.add(result, task.key); e.policy.storesRecords && task.input.isBulk {
-				ticket.Charge(time.Duration(1+len(result.commit.ops)) * storedRecordCost)
+		if result := &task.input.verification; result.Commit != nil && task.hasKey && result.Key != task.key {
+			if v.signatures.Add(result, task.key); e.role.StoresRecords() && task.input.isBulk {
+				ticket.Charge(time.Duration(1+len(result.Commit.Ops)) * storedRecordCost)
 			}
 		}
 	}
-	e.metrics.signatureBatchSizes.Observe(float64(len(v.signatures.items)))
-	v.signatures.verify()
+	e.metrics.signatureBatchSizes.Observe(float64(v.signatures.Len()))
+	v.signatures.Verify()
 	for i := range v.tasks {
-		if in := v.tasks[i].input; in.verification.signatureError != nil {
-			e.ingestion.detectOldEpoch(in.summary.DID, &in.verification)
+		if in := v.tasks[i].input; in.verification.SignatureError != nil {
+			in.verification.DetectOldEpoch(in.summary.DID, e.mirror.FormerKeys(in.summary.DID))
 		}
 	}
 	return nil
-}
-
-// detectOldEpoch changes the reason of a signature error if the commit is an earlier epoch's, which
-// an honest source may still deliver.
-func (g *ingestion) detectOldEpoch(did ids.DID, result *verification) {
-	isOld := !did.IsPLC() // A did:web has no history.
-	formerKeys := g.mirror.FormerKeys(did)
-	for _, key := range formerKeys[:min(len(formerKeys), maxFormerKeys)] {
-		isOld = isOld || key.Verify(result.digest, result.signature) == nil
-	}
-	if isOld {
-		result.signatureError = &rejection{reasonOldEpoch, fmt.Sprintf("commit %s at rev=%s is signed by a former key", result.commit.cid, result.commit.rev)}
-	}
 }

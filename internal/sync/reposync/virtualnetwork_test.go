@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/pipetest"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -154,7 +155,7 @@ func (d *virtualDirectory) CountAccountsByHost() map[string]int64 {
 func (d *virtualDirectory) StartBarrier() barrierTicket {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return virtualTicket(selectLatest(time.Now(), d.downUntil).Add(virtualRoundTrip))
+	return virtualTicket(syncutil.SelectLatest(time.Now(), d.downUntil).Add(virtualRoundTrip))
 }
 
 func (d *virtualDirectory) stopFor(duration time.Duration) {
@@ -167,5 +168,5 @@ func (d *virtualDirectory) stopFor(duration time.Duration) {
 type virtualTicket time.Time
 
 func (t virtualTicket) Wait(ctx context.Context, _ ...ids.DID) error {
-	return sleep(ctx, time.Until(time.Time(t)), nil)
+	return syncutil.Sleep(ctx, time.Until(time.Time(t)), nil)
 }

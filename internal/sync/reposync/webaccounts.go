@@ -16,7 +16,9 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // No log announces a change of a did:web, and only the mirror that has fetched its document knows it. So the checkpoint
@@ -42,13 +44,13 @@ type webIdentityRow struct {
 	Handle     string  `json:"handle,omitempty"`
 }
 
-func encodeWebIdentity(id *identity.Identity) CheckpointEntry {
+func encodeWebIdentity(id *identity.Identity) repostate.CheckpointEntry {
 	row := webIdentityRow{Epoch: id.Epoch, Host: id.Host, Handle: id.Handle}
 	if id.SigningKey.Defined() {
 		row.SigningKey = id.SigningKey.DIDKey()
 	}
 	value, _ := json.Marshal(row) // A defined CID and strings cannot fail.
-	return CheckpointEntry{webPrefix + string(id.DID), value}
+	return repostate.CheckpointEntry{Key: webPrefix + string(id.DID), Value: value}
 }
 
 // restoreWebIdentities gives the mirror the identities that the stored heads were verified with. It runs before any input is read.
@@ -104,7 +106,7 @@ func (f *directoryFollower) runWebChecks(ctx context.Context) error {
 			}
 			after = page[len(page)-1].DID
 		}
-		if err := sleep(ctx, webCheckIntervals*f.config.AuditInterval, nil); err != nil {
+		if err := syncutil.Sleep(ctx, webCheckIntervals*f.config.AuditInterval, nil); err != nil {
 			return err
 		}
 	}
@@ -114,7 +116,7 @@ func (f *directoryFollower) runWebChecks(ctx context.Context) error {
 func (f *directoryFollower) forgetUnlessUsed(id identity.Identity) (isStored bool, err error) {
 	isUsed := func() (hasEntry bool) {
 		f.withLock(func() { hasEntry = f.entries[id.DID] != nil })
-		var head Head
+		var head repostate.Head
 		head, err = f.loadHead(id.DID)
 		isStored = head.Exists() && f.config.Slots.Contains(id.DID.Slot())
 		return hasEntry || isStored || err != nil
@@ -160,9 +162,9 @@ func (f *directoryFollower) checkWebAccounts(ctx context.Context, identities []i
 		}
 	}
 	err = f.updateRepos(dids, func(_ int, entry *repoEntry, _ time.Time) {
-		if !hasRow[entry.did] {
-			f.output.queueCheckpoint(entry, encodeWebIdentity(&entry.identity))
+		if !hasRow[entry.DID] {
+			f.output.queueCheckpoint(entry, encodeWebIdentity(&entry.Identity))
 		}
 	})
-	return cmp.Or(err, sleep(ctx, time.Duration(len(dids))*webCheckPause, nil))
+	return cmp.Or(err, syncutil.Sleep(ctx, time.Duration(len(dids))*webCheckPause, nil))
 }

@@ -11,6 +11,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
 // createWebAccount creates a did:web account with one post on h, and publishes nothing.
@@ -47,7 +49,7 @@ func TestEngineWithAnotherMirrorAuditsStoredWebAccounts(t *testing.T) {
 	web.isRemoved.Store(true)
 	n.start()
 	account.setStatus(hostapi.StatusTakendown)
-	n.waitForHead(account.DID, "the account is hidden", func(head Head) bool { return head.Status == StatusTakendown })
+	n.waitForHead(account.DID, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusTakendown })
 }
 
 func TestMoveOfAWebAccountIsNoticedWithoutAnEvent(t *testing.T) {
@@ -101,7 +103,7 @@ func TestRelayRepublishesTheWholeBacklogOfAWebAccount(t *testing.T) {
 
 func TestQuickCommitsOfAWebAccountNeedNoDownload(t *testing.T) {
 	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
-		n, account, _ := startWithWebAccount(t, hostKind, withoutAudit, func(n *testNetwork) { n.config.MaxStreamLag = time.Minute })
+		n, account, _ := startWithWebAccount(t, hostKind, withoutAudit, withDeliveryTimeout(time.Minute))
 		n.waitUntilIdle()
 		commitCount, exportCount := account.getFetchCounts()
 		kept, removed := newPost(), newPost()
@@ -206,7 +208,7 @@ func TestSlowWebDocumentDoesNotPauseItsHostsStream(t *testing.T) {
 		}
 		return nil
 	})
-	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(reasonUnconfirmedIdentity)); count > 0 {
+	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(verify.ReasonUnconfirmedIdentity)); count > 0 {
 		t.Error("the stream waited for the timeout of the document")
 	}
 }

@@ -6,10 +6,11 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
-	// A relay is judged once in each Config.MaxStreamLag. It is demoted if it skipped
+	// A relay is judged once in each Timing.OmissionCheckInterval. It is demoted if it skipped
 	// maxWithheldCommits and did not deliver them in a whole period after that, or if it delivered less
 	// than half as many current commits as were applied, without lagging.
 	maxWithheldCommits = 3
@@ -50,8 +51,8 @@ func (w *withholdingState) noteEvent(summary *firehose.Summary, wallTime time.Ti
 func (u *headAudit) noteSkipped(h *host, missing *missingCommit) {
 	for src := range u.listStreams(nil) {
 		evidence := &src.withholding
-		isAccountable := src.health.isConnected && src.health.connectedAt.Before(missing.createdAt)
-		if isAccountable && u.hasPassed(src, h, missing) && len(evidence.skipped[0]) < maxSkippedCommits {
+		isAccountable := src.health.isConnected && src.health.connectedAt.Before(missing.CreatedAt)
+		if isAccountable && src.findWatermark(h.id).HasPassed(u.timing, &missing.Commit) && len(evidence.skipped[0]) < maxSkippedCommits {
 			if evidence.skipped[0] == nil {
 				evidence.skipped[0] = make(map[ids.DID]ids.TID)
 			}
@@ -64,7 +65,7 @@ func (u *headAudit) noteSkipped(h *host, missing *missingCommit) {
 func (u *headAudit) runWithholdingChecks(ctx context.Context) error {
 	for {
 		periodStart := time.Now()
-		if err := sleep(ctx, u.config.MaxStreamLag, nil); err != nil {
+		if err := syncutil.Sleep(ctx, u.timing.OmissionCheckInterval, nil); err != nil {
 			return err
 		}
 		u.withLock(func() { u.judgeRelays(periodStart, time.Now()) })

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -142,7 +143,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	if err := s.restorePolicies(ctx, metadata); err != nil {
 		return err
 	}
-	config := reposync.Config{Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
+	config := reposync.Config{Role: repostate.RoleView, Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent = s.diskAge == diskCurrent

@@ -1,4 +1,4 @@
-package reposync
+package repostate
 
 import (
 	"crypto/sha256"

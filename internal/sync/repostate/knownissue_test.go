@@ -1,4 +1,4 @@
-package reposync
+package repostate
 
 import (
 	"fmt"
@@ -12,11 +12,11 @@ import (
 func TestKnownIssueDeactivationAfterAMoveIsDelayedByARestart(t *testing.T) {
 	now, link := time.Now(), cid.SumCBOR(nil)
 	stored := Head{Rev: 1, Commit: link, Data: link, Epoch: link, Host: NewHostID("https://new.test"), State: AwaitingHost}
-	restarted := repoMachine{storesRecords: true, head: stored}
-	restarted.requestCheck(now, true)
-	restarted.observeHostHead(restarted.startStep(now), hostHead{status: StatusDeactivated}, now)
+	restarted := Machine{storesRecords: true, Head: stored}
+	restarted.RequestCheck(now, true)
+	restarted.ObserveHostHead(restarted.StartStep(now), HostHead{Status: StatusDeactivated}, now)
 	var violation error
-	if restarted.head.Status != StatusDeactivated {
+	if restarted.Head.Status != StatusDeactivated {
 		violation = fmt.Errorf("the host's answer is ignored; %d of %d attempts are made", restarted.repair.attempts, maxActivationAttempts)
 	}
 	knownissue.ExpectFailure(t, violation)

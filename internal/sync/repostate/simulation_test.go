@@ -1,4 +1,4 @@
-package reposync
+package repostate_test
 
 import (
 	"flag"
@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/repostate/statetest"
 )
 
 var (
@@ -27,8 +29,9 @@ type scheduledEvent struct {
 // simulation plays the Engine's part for one machine, in a world whose faults follow from a seed.
 type simulation struct {
 	*world
-	machine *repoMachine
-	stored  storedRepo
+	role    repostate.Role
+	machine *repostate.Machine
+	stored  statetest.Repo
 	// isMarked is the repair marker in the checkpoint, and listedVersion the audit cursor.
 	isMarked      bool
 	listedVersion string
@@ -81,29 +84,29 @@ func (s *simulation) injects(fault string, weight float64) bool {
 }
 
 // deliver gives an input to the machine after its barrier, and checks the effects.
-func (s *simulation) deliver(observe func(m *repoMachine)) {
+func (s *simulation) deliver(observe func(m *repostate.Machine)) {
 	m := s.machine
-	m.observeIdentity(s.identity, s.now)
+	m.ObserveIdentity(s.identity, s.now)
 	observe(m)
-	for _, step := range m.transitions {
-		s.logf("  transition: cause=%d rev=%s state=%s status=%d", step.cause, step.Head.Rev, step.Head.State, step.Head.Status)
+	for _, step := range m.Transitions {
+		s.logf("  transition: cause=%d rev=%s state=%s status=%d", step.Cause, step.Head.Rev, step.Head.State, step.Head.Status)
 		s.checkTransition(step)
 	}
-	m.transitions, m.findings = nil, nil
-	s.isMarked = m.repair.required || s.isMarked && m.hasUnfinishedRepair()
-	if m.hasUnfinishedRepair() && !s.isMarked {
-		s.failf("state=%s is stored without a repair marker", m.head.State)
+	m.Transitions, m.Findings = nil, nil
+	s.isMarked = m.IsRepairRequired() || s.isMarked && m.HasUnfinishedRepair()
+	if m.HasUnfinishedRepair() && !s.isMarked {
+		s.failf("state=%s is stored without a repair marker", m.Head.State)
 	}
 }
 
 // checkTransition compares a transition with the promises, using only the world's truth.
-func (s *simulation) checkTransition(step transition) {
-	if err := s.stored.apply(step.Change, s.machine.storesRecords); err != nil {
+func (s *simulation) checkTransition(step repostate.Transition) {
+	if err := s.stored.Apply(step.Change, s.role.StoresRecords()); err != nil {
 		s.failf("%w", err)
 	}
 	previous, head, current := step.Previous, step.Head, s.getCurrentHost()
 	if head.Epoch != s.identity.Epoch {
-		if step.cause == causeMetadata && head.Status == previous.Status && head.State == Repairing && previous.State == Synchronized {
+		if step.Cause == repostate.CauseMetadata && head.Status == previous.Status && head.State == repostate.Repairing && previous.State == repostate.Synchronized {
 			return // Starting a repair is no input, so it passes no barrier.
 		}
 		s.failf("a transition names an epoch that has ended")
@@ -112,32 +115,32 @@ func (s *simulation) checkTransition(step transition) {
 		s.failf("status=%d never came from the current host", head.Status)
 	}
 	commit := s.commits[head.Commit]
-	isShown := commit != nil && head.State != AwaitingHost
+	isShown := commit != nil && head.State != repostate.AwaitingHost
 	switch {
 	case !isShown:
 	case commit.isSuperseded:
-		s.failf("%s was issued after its epoch ended", commit.block)
+		s.failf("%s was issued after its epoch ended", commit.Block)
 	case commit.keyIndex != s.keyIndex:
-		s.failf("%s is shown though its key is not current", commit.block)
-	case !current.history[commit.cid]:
-		s.failf("%s is shown though the current host never had it", commit.block)
+		s.failf("%s is shown though its key is not current", commit.Block)
+	case !current.history[commit.CID]:
+		s.failf("%s is shown though the current host never had it", commit.Block)
 	case !head.Active() && commit.issuer == current && !slices.Contains(current.statuses[commit.statusIndex:], head.Status):
-		s.failf("%s is shown with status=%d, which ended before it", commit.block, head.Status)
-	case s.machine.storesRecords && !maps.Equal(s.stored.records, commit.records):
-		s.failf("the records differ from those of %s", commit.block)
-	case step.cause == causeCommit && commit.prev.Defined() && previous.Commit.Defined() && commit.prev != previous.Commit:
-		s.failf("%s was applied after a gap", commit.block)
+		s.failf("%s is shown with status=%d, which ended before it", commit.Block, head.Status)
+	case s.role.StoresRecords() && !maps.Equal(s.stored.Records, commit.records):
+		s.failf("the records differ from those of %s", commit.Block)
+	case step.Cause == repostate.CauseCommit && commit.Prev.Defined() && previous.Commit.Defined() && commit.Prev != previous.Commit:
+		s.failf("%s was applied after a gap", commit.Block)
 	}
 }
 
 // publish sends a commit over two unreliable streams.
 func (s *simulation) publish(commit *worldCommit, issuer *worldHost) {
-	s.logf("issued: %s rev=%s superseded=%t", commit.block, commit.rev, commit.isSuperseded)
+	s.logf("issued: %s rev=%s superseded=%t", commit.Block, commit.Rev, commit.isSuperseded)
 	if s.injects("commit withheld", 1) {
 		return
 	}
 	for range 2 {
-		delay, base := reorderTimeout/2, commit.parent
+		delay, base := repostate.ReorderTimeout/2, commit.parent
 		if s.injects("commit delayed", 1) {
 			delay = 10 * time.Second
 		}
@@ -151,19 +154,19 @@ func (s *simulation) publish(commit *worldCommit, issuer *worldHost) {
 
 func (s *simulation) receiveCommit(commit, base *worldCommit, issuer *worldHost, isUnproven bool) {
 	m := s.machine
-	if isDuplicate(&m.head, commit.rev, commit.cid) { // Before the barrier, as in the Engine.
+	if repostate.IsDuplicate(&m.Head, commit.Rev, commit.CID) { // Before the barrier, as in the Engine.
 		return
 	}
-	s.logf("received: %s unproven=%t altered=%t", commit.block, isUnproven, base != commit.parent)
-	s.deliver(func(m *repoMachine) {
+	s.logf("received: %s unproven=%t altered=%t", commit.Block, isUnproven, base != commit.parent)
+	s.deliver(func(m *repostate.Machine) {
 		proven := prove(commit, base)
-		proven.fromHost = !m.storesRecords
+		proven.IsFromHost = !s.role.StoresRecords()
 		switch {
-		case commit.keyIndex != s.keyIndex || proven.fromHost && issuer != s.getCurrentHost():
+		case commit.keyIndex != s.keyIndex || proven.IsFromHost && issuer != s.getCurrentHost():
 		case isUnproven:
-			m.observeSync(&provenCommit{signedCommit: proven.signedCommit, fromHost: proven.fromHost}, true, s.now)
+			m.ObserveSync(&repostate.ProvenCommit{SignedCommit: proven.SignedCommit, IsFromHost: proven.IsFromHost}, true, s.now)
 		default:
-			m.observeCommit(proven, !s.injects("reorder buffer full", 0.3), s.now)
+			m.ObserveCommit(proven, !s.injects("reorder buffer full", 0.3), s.now)
 		}
 	})
 }
@@ -172,12 +175,12 @@ func (s *simulation) receiveCommit(commit, base *worldCommit, issuer *worldHost,
 func (s *simulation) runAudit() {
 	h, m := s.getCurrentHost(), s.machine
 	head, status := h.head, h.status
-	version := fmt.Sprint(len(s.hosts), string(head.block), status, len(h.statuses))
+	version := fmt.Sprint(len(s.hosts), string(head.Block), status, len(h.statuses))
 	s.scheduleAt(s.now.Add(2*time.Second), func() {
 		if version != s.listedVersion && m == s.machine && h == s.getCurrentHost() {
 			s.listedVersion = version
-			s.logf("listed: %s status=%d", head.block, status)
-			s.deliver(func(m *repoMachine) { m.observeListing(status, head.rev, head.cid, s.now) })
+			s.logf("listed: %s status=%d", head.Block, status)
+			s.deliver(func(m *repostate.Machine) { m.ObserveListing(status, head.Rev, head.CID, s.now) })
 		}
 		s.runAudit()
 	})
@@ -187,91 +190,91 @@ func (s *simulation) runAudit() {
 // and the answer arrives at a later one.
 func (s *simulation) startRepairStep() {
 	m := s.machine
-	if step, dueAt := m.getNextStep(); step == stepNone || dueAt.After(s.now) {
+	if step, dueAt := m.GetNextStep(); step == repostate.StepNone || dueAt.After(s.now) {
 		return
 	}
 	if s.injects("repair suspended", 0.2) {
-		s.deliver(func(m *repoMachine) {
-			if m.suspendRepair() {
-				m.requestCheck(s.now.Add(time.Second), true)
+		s.deliver(func(m *repostate.Machine) {
+			if m.SuspendRepair() {
+				m.RequestCheck(s.now.Add(time.Second), true)
 			}
 		})
 		return
 	}
-	if s.injects("fetch postponed", 0.5) && m.preferCheck() {
+	if s.injects("fetch postponed", 0.5) && m.PreferCheck() {
 		return
 	}
-	h := s.hosts[m.identity.Seq-1]
-	ticket := m.startStep(s.now)
-	s.logf("step: %s", ticket.step)
-	if ticket.step != stepHead && ticket.head.Exists() {
+	h := s.hosts[m.Identity.Seq-1]
+	token := m.StartStep(s.now)
+	s.logf("step: %s", token.Step)
+	if token.Step != repostate.StepHead && token.Head.Exists() {
 		s.fetchCount++
 	}
-	s.deliver(func(*repoMachine) {})
+	s.deliver(func(*repostate.Machine) {})
 	s.schedule(time.Second, func() {
 		if m != s.machine {
 			return
 		}
-		observe := s.answerStep(ticket, h)
+		observe := s.answerStep(token, h)
 		delay := []time.Duration{10 * time.Millisecond, time.Second}[s.random.IntN(2)]
 		if s.injects("answer delayed", 1) {
 			delay = 10 * time.Second
 		}
 		s.schedule(delay, func() {
 			if m == s.machine {
-				s.logf("answer: %s", ticket.step)
+				s.logf("answer: %s", token.Step)
 				s.deliver(observe)
 			}
 		})
 	})
 }
 
-func (s *simulation) answerStep(ticket repairTicket, h *worldHost) func(*repoMachine) {
-	fail := func(m *repoMachine) { m.failStep(ticket, s.now) }
+func (s *simulation) answerStep(token repostate.StepToken, h *worldHost) func(*repostate.Machine) {
+	fail := func(m *repostate.Machine) { m.FailStep(token, s.now) }
 	head, status := h.head, h.status
-	isBadlySigned := status == StatusActive && head.keyIndex != h.keyIndex
+	isBadlySigned := status == repostate.StatusActive && head.keyIndex != h.keyIndex
 	switch {
-	case ticket.step == stepPurge:
-		return s.answerSnapshot(ticket, nil, recordSet{})
+	case token.Step == repostate.StepPurge:
+		return s.answerSnapshot(token, nil, statetest.RecordSet{})
 	case s.injects("request failed", 1) || isBadlySigned:
 		return fail
-	case ticket.step == stepHead:
-		answer := hostHead{status: status}
+	case token.Step == repostate.StepHead:
+		answer := repostate.HostHead{Status: status}
 		if !h.isStandard {
-			answer.rev = head.rev
+			answer.Rev = head.Rev
 		}
-		if status == StatusActive {
-			answer.commit = &head.signedCommit
+		if status == repostate.StatusActive {
+			answer.Commit = &head.SignedCommit
 		}
-		return func(m *repoMachine) { m.observeHostHead(ticket, answer, s.now) }
-	case ticket.step == stepCommits:
-		var commits []*provenCommit
-		for _, commit := range h.listCommits(ticket.head.Rev) {
+		return func(m *repostate.Machine) { m.ObserveHostHead(token, answer, s.now) }
+	case token.Step == repostate.StepCommits:
+		var commits []*repostate.ProvenCommit
+		for _, commit := range h.listCommits(token.Head.Rev) {
 			if commit.keyIndex != h.keyIndex {
 				break
 			}
 			commits = append(commits, prove(commit, commit.parent))
 		}
-		return func(m *repoMachine) { m.observeFetchedCommits(ticket, commits, s.now) }
-	case status != StatusActive:
+		return func(m *repostate.Machine) { m.ObserveFetchedCommits(token, commits, s.now) }
+	case status != repostate.StatusActive:
 		return fail
 	case head.parent != nil && head.parent.keyIndex == h.keyIndex && s.injects("stale export", 1):
 		head = head.parent
 	}
-	return s.answerSnapshot(ticket, &head.signedCommit, maps.Clone(head.records))
+	return s.answerSnapshot(token, &head.SignedCommit, maps.Clone(head.records))
 }
 
-func (s *simulation) answerSnapshot(ticket repairTicket, commit *signedCommit, records recordSet) func(*repoMachine) {
-	if !s.machine.lockRecords(ticket) {
-		return func(*repoMachine) {}
+func (s *simulation) answerSnapshot(token repostate.StepToken, commit *repostate.SignedCommit, records statetest.RecordSet) func(*repostate.Machine) {
+	if !s.machine.LockRecords(token) {
+		return func(*repostate.Machine) {}
 	}
-	baseRoot, isTruncated := s.stored.head.Data, s.injects("export truncated", 1)
-	return func(m *repoMachine) {
-		if s.stored.head.Data != baseRoot {
+	baseRoot, isTruncated := s.stored.Head.Data, s.injects("export truncated", 1)
+	return func(m *repostate.Machine) {
+		if s.stored.Head.Data != baseRoot {
 			s.failf("the records changed while a snapshot was being prepared")
 		}
-		if isTruncated || !m.observeSnapshot(ticket, commit, records, s.now) {
-			m.unlockRecords(ticket, s.now)
+		if isTruncated || !m.ObserveSnapshot(token, commit, records, s.now) {
+			m.UnlockRecords(token, s.now)
 		}
 	}
 }
@@ -282,15 +285,15 @@ func (s *simulation) changeWorld() {
 	switch {
 	case s.injects("migration", 0.3):
 		s.migrate()
-		s.schedule(3*time.Second, func() { s.deliver(func(*repoMachine) {}) })
+		s.schedule(3*time.Second, func() { s.deliver(func(*repostate.Machine) {}) })
 	case len(s.hosts) > 1 && s.injects("migration nullified", 0.5):
 		s.nullifyMigration()
-		s.schedule(3*time.Second, func() { s.deliver(func(*repoMachine) {}) })
-	case h.status == StatusActive && s.injects("migration aborted", 0.5): // Before the directory changes.
-		s.changeStatus(StatusDeactivated)
+		s.schedule(3*time.Second, func() { s.deliver(func(*repostate.Machine) {}) })
+	case h.status == repostate.StatusActive && s.injects("migration aborted", 0.5): // Before the directory changes.
+		s.changeStatus(repostate.StatusDeactivated)
 		s.schedule(2*time.Second, func() {
 			if h == s.getCurrentHost() {
-				s.changeStatus(StatusActive)
+				s.changeStatus(repostate.StatusActive)
 				s.publish(s.write(h, 1), h)
 			}
 		})
@@ -301,13 +304,13 @@ func (s *simulation) changeWorld() {
 		h.head = s.pickAncestor(h.head)
 		s.publish(s.write(h, 1), h)
 	case s.injects("log trimmed", 0.5):
-		h.retainedFrom = h.head.rev
+		h.retainedFrom = h.head.Rev
 	case s.injects("status changed", 0.4):
-		s.changeStatus([]AccountStatus{StatusTakendown, StatusDeactivated, StatusDeleted}[s.random.IntN(3)])
+		s.changeStatus([]repostate.AccountStatus{repostate.StatusTakendown, repostate.StatusDeactivated, repostate.StatusDeleted}[s.random.IntN(3)])
 	case s.injects("invented hint", 0.5):
-		s.deliver(func(m *repoMachine) {
-			m.observeStatusHint(StatusTakendown, s.now)
-			m.observeRevHint(ids.NewTID(s.now.AddDate(1, 0, 0), 0), s.now)
+		s.deliver(func(m *repostate.Machine) {
+			m.ObserveStatusHint(repostate.StatusTakendown, s.now)
+			m.ObserveRevHint(ids.NewTID(s.now.AddDate(1, 0, 0), 0), s.now)
 		})
 	case s.injects("replay", 0.5):
 		for _, commit := range s.log {
@@ -316,18 +319,18 @@ func (s *simulation) changeWorld() {
 	case s.injects("crash", 0.3):
 		s.restartMachine()
 	case s.injects("sink backed up", 0.5):
-		head, records, isMarked, listedVersion := s.stored.head, maps.Clone(s.stored.records), s.isMarked, s.listedVersion
+		head, records, isMarked, listedVersion := s.stored.Head, maps.Clone(s.stored.Records), s.isMarked, s.listedVersion
 		s.restoreBackup = func() {
-			s.stored, s.isMarked, s.listedVersion = storedRepo{head: head, records: maps.Clone(records)}, isMarked, listedVersion
+			s.stored, s.isMarked, s.listedVersion = statetest.Repo{Head: head, Records: maps.Clone(records)}, isMarked, listedVersion
 		}
 	case s.restoreBackup != nil && s.injects("sink restored", 0.5):
 		s.restoreBackup()
 		s.restartMachine()
-	case s.stored.head.Exists() && s.random.IntN(8) == 0: // A reader waits for a revision, which is no fault.
-		s.deliver(func(m *repoMachine) { m.observeRevHint(m.head.Rev+1, s.now) })
-	case h.status != StatusActive:
+	case s.stored.Head.Exists() && s.random.IntN(8) == 0: // A reader waits for a revision, which is no fault.
+		s.deliver(func(m *repostate.Machine) { m.ObserveRevHint(m.Head.Rev+1, s.now) })
+	case h.status != repostate.StatusActive:
 		if s.random.IntN(2) == 0 {
-			s.changeStatus(StatusActive)
+			s.changeStatus(repostate.StatusActive)
 		}
 	default:
 		s.publish(s.write(h, 1+s.random.IntN(2)), h)
@@ -335,21 +338,22 @@ func (s *simulation) changeWorld() {
 }
 
 func (s *simulation) restartMachine() {
-	s.machine = &repoMachine{did: simulatedDID, storesRecords: s.machine.storesRecords, head: s.stored.head}
+	s.machine = new(repostate.NewMachine(simulatedDID, s.role))
+	s.machine.Head = s.stored.Head
 	if s.isMarked {
-		s.deliver(func(m *repoMachine) { m.requestCheck(s.now, true) })
+		s.deliver(func(m *repostate.Machine) { m.RequestCheck(s.now, true) })
 	}
 }
 
-func (s *simulation) changeStatus(status AccountStatus) {
+func (s *simulation) changeStatus(status repostate.AccountStatus) {
 	h := s.getCurrentHost()
 	s.logf("status: %d", status)
 	s.setStatus(status)
-	if status == StatusActive && h.head.keyIndex != h.keyIndex {
+	if status == repostate.StatusActive && h.head.keyIndex != h.keyIndex {
 		s.publish(s.write(h, 0), h)
 	}
 	if !s.injects("hint withheld", 1) {
-		s.schedule(time.Second, func() { s.deliver(func(m *repoMachine) { m.observeStatusHint(status, s.now) }) })
+		s.schedule(time.Second, func() { s.deliver(func(m *repostate.Machine) { m.ObserveStatusHint(status, s.now) }) })
 	}
 }
 
@@ -358,7 +362,7 @@ func (s *simulation) runUntil(end time.Time) {
 	for s.violation == nil && s.now.Before(end) {
 		s.startRepairStep()
 		next := s.events[0]
-		if step, dueAt := s.machine.getNextStep(); step != stepNone && dueAt.Before(next.at) {
+		if step, dueAt := s.machine.GetNextStep(); step != repostate.StepNone && dueAt.Before(next.at) {
 			if dueAt.After(s.now) {
 				s.now = dueAt
 			}
@@ -371,20 +375,20 @@ func (s *simulation) runUntil(end time.Time) {
 
 // checkConverged runs once the faults have long ended.
 func (s *simulation) checkConverged() {
-	h, m, head := s.getCurrentHost(), s.machine, s.stored.head
-	isBehindRollback := h.head.rev < head.Rev // Revisions never decrease within an epoch.
+	h, m, head := s.getCurrentHost(), s.machine, s.stored.Head
+	isBehindRollback := h.head.Rev < head.Rev // Revisions never decrease within an epoch.
 	switch {
-	case m.repair.isActive() || len(m.held) > 0 || m.heldBytes != 0 || s.isMarked:
-		s.failf("work remains: repair=%+v, %d held commits, isMarked=%t", m.repair, len(m.held), s.isMarked)
-	case h.status == StatusDeleted && head.Commit.Defined():
+	case m.IsRepairActive() || len(m.ListBuffered()) > 0 || m.GetBufferedBytes() != 0 || s.isMarked:
+		s.failf("work remains: isRepairActive=%t, %d buffered commits, isMarked=%t", m.IsRepairActive(), len(m.ListBuffered()), s.isMarked)
+	case h.status == repostate.StatusDeleted && head.Commit.Defined():
 		s.failf("a deleted account still has content")
-	case h.status == StatusDeleted && !head.Exists():
+	case h.status == repostate.StatusDeleted && !head.Exists():
 	case head.Status != h.status && (head.Commit.Defined() || !isBehindRollback):
 		s.failf("status=%d, expected %d", head.Status, h.status)
-	case h.status == StatusActive && !isBehindRollback && (head.Commit != h.head.cid || head.State != Synchronized):
-		s.failf("head has rev=%s and state=%s, expected %s at rev=%s", head.Rev, head.State, h.head.block, h.head.rev)
-	case h.status == StatusActive && isBehindRollback && !h.history[head.Commit] && head.Commit.Defined():
-		s.failf("rev=%s from a former host blocks the current host's rev=%s", head.Rev, h.head.rev)
+	case h.status == repostate.StatusActive && !isBehindRollback && (head.Commit != h.head.CID || head.State != repostate.Synchronized):
+		s.failf("head has rev=%s and state=%s, expected %s at rev=%s", head.Rev, head.State, h.head.Block, h.head.Rev)
+	case h.status == repostate.StatusActive && isBehindRollback && !h.history[head.Commit] && head.Commit.Defined():
+		s.failf("rev=%s from a previous host blocks the current host's rev=%s", head.Rev, h.head.Rev)
 	case s.faultRate == 0 && s.fetchCount > 0:
 		s.failf("an undamaged repository was fetched %d times", s.fetchCount)
 	}
@@ -393,8 +397,11 @@ func (s *simulation) checkConverged() {
 func runSimulation(seed uint64, faultCounts map[string]int) *simulation {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{world: newWorld(random), faultCounts: faultCounts, faultRate: []float64{0, 0.03, 0.1, 0.3}[random.IntN(4)]}
-	s.machine = &repoMachine{did: simulatedDID, storesRecords: random.IntN(3) > 0}
-	s.logf("storesRecords=%t faultRate=%v", s.machine.storesRecords, s.faultRate)
+	if s.role = repostate.RoleRelay; random.IntN(3) > 0 {
+		s.role = repostate.RoleView
+	}
+	s.machine = new(repostate.NewMachine(simulatedDID, s.role))
+	s.logf("storesRecords=%t faultRate=%v", s.role.StoresRecords(), s.faultRate)
 	const duration = 20 * time.Second
 	s.faultsEndAt = s.now.Add(duration)
 	s.publish(s.write(s.getCurrentHost(), random.IntN(2)), s.getCurrentHost())
@@ -420,7 +427,7 @@ func TestSimulatedFaultSchedules(t *testing.T) {
 	failureCount := 0
 	for seed := uint64(1); seed <= *simulationCount && failureCount < 10; seed++ {
 		if err := runSimulation(seed, faultCounts).violation; err != nil {
-			t.Errorf("%v; replay with: go test ./internal/sync/reposync -run %s -simulation-seed %d", err, t.Name(), seed)
+			t.Errorf("%v; replay with: go test ./internal/sync/repostate -run %s -simulation-seed %d", err, t.Name(), seed)
 			failureCount++
 		}
 	}

@@ -1,10 +1,11 @@
-package reposync
+package repostate
 
 import (
 	"context"
 	"iter"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -95,4 +96,15 @@ type Change struct {
 	Frames [][]byte
 	// Block is the signed commit of Head, if the change has moved to that commit, or has reactivated it in a RecordSink.
 	Block []byte
+}
+
+// MaxCommitRecordBytes bounds the records of Change.Ops. It is reached only by a commit whose operations share blocks.
+const MaxCommitRecordBytes = firehose.MaxBlocksSize
+
+// CountRecordBytes returns the size of the records that ops write.
+func CountRecordBytes(ops []repo.Op) (byteCount int) {
+	for index := range ops {
+		byteCount += len(ops[index].Record)
+	}
+	return byteCount
 }

@@ -1,11 +1,23 @@
-package reposync
+package verify
 
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 )
+
+func TestRevisionMayBeAheadByTheClockSkew(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	if err := checkRev(ids.NewTID(now.Add(maxClockSkew), 0), now); err != nil {
+		t.Errorf("checkRev(at the limit) error = %v", err)
+	}
+	if err := checkRev(ids.NewTID(now.Add(maxClockSkew+time.Microsecond), 0), now); err == nil {
+		t.Error("checkRev(above the limit) succeeded")
+	}
+}
 
 func TestCommitRecordBytesLimit(t *testing.T) {
 	const limit, sharedBytes, sharedCount = 2_000_000, 100_000, 19

@@ -1,4 +1,4 @@
-package reposync
+package repostate_test
 
 import (
 	"fmt"
@@ -12,6 +12,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/repostate/statetest"
 )
 
 // The simulated world: one account, its directory entry and its hosts. It shares no logic with the
@@ -23,9 +25,9 @@ var simulatedKey = signing.DerivePrivateKey(signing.K256, []byte("simulation")).
 
 // worldCommit is a commit with the truth about it.
 type worldCommit struct {
-	signedCommit
+	repostate.SignedCommit
 	parent   *worldCommit
-	records  recordSet
+	records  statetest.RecordSet
 	keyIndex int
 	// isSuperseded says that a host issued it after the directory had named another.
 	isSuperseded bool
@@ -37,13 +39,13 @@ type worldCommit struct {
 type worldHost struct {
 	head         *worldCommit
 	keyIndex     int
-	status       AccountStatus
+	status       repostate.AccountStatus
 	clockOffset  time.Duration
 	isStandard   bool
-	retainedFrom ids.TID         // getCommits serves the commits above it.
-	statuses     []AccountStatus // Every status so far, in order.
+	retainedFrom ids.TID                   // getCommits serves the commits above it.
+	statuses     []repostate.AccountStatus // Every status so far, in order.
 	// Everything that it has reported or served while it was current.
-	reportedStatuses map[AccountStatus]bool
+	reportedStatuses map[repostate.AccountStatus]bool
 	history          map[cid.CID]bool
 }
 
@@ -71,11 +73,11 @@ func (w *world) addHost(head *worldCommit) {
 	h := &worldHost{
 		head: head, keyIndex: w.keyIndex, isStandard: w.random.IntN(3) == 0,
 		clockOffset:      time.Duration(w.random.IntN(120)-60) * time.Second,
-		statuses:         []AccountStatus{StatusActive},
-		reportedStatuses: map[AccountStatus]bool{StatusActive: true}, history: make(map[cid.CID]bool),
+		statuses:         []repostate.AccountStatus{repostate.StatusActive},
+		reportedStatuses: map[repostate.AccountStatus]bool{repostate.StatusActive: true}, history: make(map[cid.CID]bool),
 	}
 	for commit := head; commit != nil; commit = commit.parent {
-		h.history[commit.cid], h.retainedFrom = true, head.rev
+		h.history[commit.CID], h.retainedFrom = true, head.Rev
 	}
 	w.startEpoch(h)
 }
@@ -95,10 +97,10 @@ func (w *world) migrate() {
 		w.keyIndex = len(w.hosts)
 	}
 	w.addHost(backup)
-	w.setStatus(StatusDeactivated)
+	w.setStatus(repostate.StatusDeactivated)
 }
 
-func (w *world) setStatus(status AccountStatus) {
+func (w *world) setStatus(status repostate.AccountStatus) {
 	h := w.getCurrentHost()
 	h.status, h.reportedStatuses[status] = status, true
 	h.statuses = append(h.statuses, status)
@@ -124,13 +126,13 @@ func (w *world) pickAncestor(commit *worldCommit) *worldCommit {
 
 // write makes h commit up to changeCount changes. Few paths and values make equal roots common.
 func (w *world) write(h *worldHost, changeCount int) *worldCommit {
-	commit := &worldCommit{parent: h.head, records: recordSet{}, keyIndex: h.keyIndex, isSuperseded: h != w.getCurrentHost()}
+	commit := &worldCommit{parent: h.head, records: statetest.RecordSet{}, keyIndex: h.keyIndex, isSuperseded: h != w.getCurrentHost()}
 	commit.issuer, commit.statusIndex = h, len(h.statuses)-1
-	commit.rev = ids.NewTID(w.now.Add(h.clockOffset), 0)
+	commit.Rev = ids.NewTID(w.now.Add(h.clockOffset), 0)
 	if h.head != nil {
-		commit.records, commit.rev = maps.Clone(h.head.records), max(commit.rev, h.head.rev+1)
+		commit.records, commit.Rev = maps.Clone(h.head.records), max(commit.Rev, h.head.Rev+1)
 		if !h.isStandard {
-			commit.prev = h.head.cid
+			commit.Prev = h.head.CID
 		}
 	}
 	for range changeCount {
@@ -141,19 +143,19 @@ func (w *world) write(h *worldHost, changeCount int) *worldCommit {
 			commit.records[path] = cid.SumCBOR([]byte{byte(w.random.IntN(2))})
 		}
 	}
-	commit.block = fmt.Appendf(nil, "commit %d", len(w.log))
-	commit.cid, commit.data = cid.SumCBOR(commit.block), commit.records.computeRoot()
-	h.head, h.history[commit.cid], w.commits[commit.cid], w.log = commit, true, commit, append(w.log, commit)
+	commit.Block = fmt.Appendf(nil, "commit %d", len(w.log))
+	commit.CID, commit.Data = cid.SumCBOR(commit.Block), commit.records.ComputeRoot()
+	h.head, h.history[commit.CID], w.commits[commit.CID], w.log = commit, true, commit, append(w.log, commit)
 	return commit
 }
 
 // prove returns the event that leads from base, which may be nil, to commit. Anybody can build it
 // for any base, because only the commit is signed.
-func prove(commit, base *worldCommit) *provenCommit {
+func prove(commit, base *worldCommit) *repostate.ProvenCommit {
 	if base == nil {
-		base = &worldCommit{signedCommit: signedCommit{data: recordSet{}.computeRoot()}}
+		base = &worldCommit{SignedCommit: repostate.SignedCommit{Data: statetest.RecordSet{}.ComputeRoot()}}
 	}
-	proven := &provenCommit{signedCommit: commit.signedCommit, prevData: base.data, since: base.rev, frame: commit.block, sizeBytes: len(commit.block)}
+	proven := &repostate.ProvenCommit{SignedCommit: commit.SignedCommit, PrevData: base.Data, Since: base.Rev, Frame: commit.Block, SizeBytes: len(commit.Block)}
 	paths := maps.Clone(commit.records)
 	maps.Copy(paths, base.records)
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
@@ -162,7 +164,7 @@ func prove(commit, base *worldCommit) *provenCommit {
 			op.Action = repo.ActionDelete
 		}
 		if op.CID != op.Prev {
-			proven.ops = append(proven.ops, op)
+			proven.Ops = append(proven.Ops, op)
 		}
 	}
 	return proven
@@ -170,11 +172,11 @@ func prove(commit, base *worldCommit) *provenCommit {
 
 // listCommits is getCommits: everything after since, or nothing.
 func (h *worldHost) listCommits(since ids.TID) []*worldCommit {
-	if h.isStandard || h.status != StatusActive || since < h.retainedFrom {
+	if h.isStandard || h.status != repostate.StatusActive || since < h.retainedFrom {
 		return nil
 	}
 	var commits []*worldCommit
-	for commit := h.head; commit != nil && commit.rev > since; commit = commit.parent {
+	for commit := h.head; commit != nil && commit.Rev > since; commit = commit.parent {
 		commits = append(commits, commit)
 	}
 	slices.Reverse(commits)

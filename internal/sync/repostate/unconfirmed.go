@@ -1,4 +1,4 @@
-package reposync
+package repostate
 
 import (
 	"cmp"
@@ -20,25 +20,25 @@ type Unconfirmed []byte
 
 // An element is a hash of a host URL or a DID, with one of these kinds in its low bits.
 const (
-	kindStaleHost    = iota // All accounts of the host.
-	kindUnlistedHost        // Those of its accounts that are not stored.
+	KindStaleHost    = iota // All accounts of the host.
+	KindUnlistedHost        // Those of its accounts that are not stored.
 	kindAccount
-	// elementUnfollowedHosts stands for every account that is not stored, because not all hosts are audited.
-	elementUnfollowedHosts
+	// ElementUnfollowedHosts stands for every account that is not stored, because not all hosts are audited.
+	ElementUnfollowedHosts
 	kindMask     = 3
 	elementBytes = 8
 )
 
-// elementRelayHosts stands for the did:web accounts on hosts that only a relay could name.
-var elementRelayHosts = newHostElement(NewHostID("relay hosts"), kindUnlistedHost)
+// ElementRelayHosts stands for the did:web accounts on hosts that only a relay could name.
+var ElementRelayHosts = NewHostElement(NewHostID("relay hosts"), KindUnlistedHost)
 
-func newHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
+func NewHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
 
-func newAccountElement(did ids.DID) uint64 {
-	return newHostElement(NewHostID(string(did)), kindAccount)
+func NewAccountElement(did ids.DID) uint64 {
+	return NewHostElement(NewHostID(string(did)), kindAccount)
 }
 
-func encodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
+func EncodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
 	encoded := make(Unconfirmed, 1, 1+len(elements)*elementBytes)
 	if hasUnfetched {
 		encoded[0] = 1
@@ -60,12 +60,12 @@ func (u Unconfirmed) HasUnfetched() bool { return len(u) > 0 && u[0] == 1 }
 // Contains reports whether an account is unconfirmed. hostID is that of its stored head if isStored,
 // and otherwise that of the host that the directory names.
 func (u Unconfirmed) Contains(did ids.DID, hostID HostID, isStored bool) bool {
-	return !u.IsEmpty() && (u.hasElement(newHostElement(hostID, kindStaleHost)) ||
-		!isStored && (u.hasElement(newHostElement(hostID, kindUnlistedHost)) || u.hasElement(elementUnfollowedHosts)) ||
-		u.hasElement(newAccountElement(did)))
+	return !u.IsEmpty() && (u.HasElement(NewHostElement(hostID, KindStaleHost)) ||
+		!isStored && (u.HasElement(NewHostElement(hostID, KindUnlistedHost)) || u.HasElement(ElementUnfollowedHosts)) ||
+		u.HasElement(NewAccountElement(did)))
 }
 
-func (u Unconfirmed) hasAccounts() bool {
+func (u Unconfirmed) HasAccounts() bool {
 	for index := elementBytes; index < len(u); index += elementBytes {
 		if u[index]&kindMask == kindAccount {
 			return true
@@ -74,9 +74,12 @@ func (u Unconfirmed) hasAccounts() bool {
 	return false
 }
 
-func (u Unconfirmed) hasElement(element uint64) bool {
+func (u Unconfirmed) HasElement(element uint64) bool {
 	_, found := sort.Find((len(u)-1)/elementBytes, func(index int) int {
 		return cmp.Compare(element, binary.BigEndian.Uint64(u[1+index*elementBytes:]))
 	})
 	return found
 }
+
+// ReadyKey is the checkpoint key that each Engine stores just before it becomes ready.
+const ReadyKey = "ready"

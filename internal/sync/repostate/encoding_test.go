@@ -1,4 +1,4 @@
-package reposync
+package repostate
 
 import (
 	"bytes"
@@ -61,7 +61,7 @@ func TestCheckpointIsStoredUnderItsPrefix(t *testing.T) {
 		t.Fatal(err)
 	}
 	for limit, expected := range map[int]Checkpoint{2: written[1:3], 10: written[1:4]} {
-		if actual, err := ReadCheckpoint(db, []byte("x"), "r/", computePrefixEnd("r/"), limit); err != nil || !cmp.Equal(actual, expected) {
+		if actual, err := ReadCheckpoint(db, []byte("x"), "r/", "r0", limit); err != nil || !cmp.Equal(actual, expected) {
 			t.Errorf("ReadCheckpoint(limit=%d) = %v, %v, expected %v", limit, actual, err, expected)
 		}
 	}

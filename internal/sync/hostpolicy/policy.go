@@ -1,0 +1,111 @@
+package hostpolicy
+
+import (
+	"cmp"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+// MaxExportBytes bounds the export of one repository.
+const MaxExportBytes = 16 << 30
+
+// defaultAccountQuota admits the largest export, and after it far more than a host's write limits allow.
+var defaultAccountQuota = ByteQuota{BurstBytes: MaxExportBytes, BytesPerSecond: 1 << 20}
+
+// Policy is what an operator allows a host. Lifting a restriction loses nothing: the engine resumes
+// the host's stream and its audit at their cursors, and fetches what it refused.
+type Policy struct {
+	Banned bool `json:"banned"`
+	// AccountLimit is the number of accounts beyond which a relay refuses new ones. 0 means no limit.
+	AccountLimit int64 `json:"accountLimit,omitempty"`
+	// HostQuota limits what a view takes from all of the host's accounts together. Default: no limit.
+	HostQuota ByteQuota `json:"hostQuota,omitzero"`
+	// AccountQuota limits what it takes from each. Default: 16 GiB, then 1 MiB/s.
+	AccountQuota ByteQuota `json:"accountQuota,omitzero"`
+}
+
+func (p *Policy) getAccountQuota() ByteQuota { return cmp.Or(p.AccountQuota, defaultAccountQuota) }
+
+// ByteQuota is a token bucket. A commit or an export costs its size plus 1 KiB, so that also limits
+// their rate. The zero ByteQuota selects the default.
+type ByteQuota struct {
+	BurstBytes     int64 `json:"burstBytes"`
+	BytesPerSecond int64 `json:"bytesPerSecond"`
+}
+
+// Update is the input of social.mumble.view.updateHost. An absent field is left unchanged.
+type Update struct {
+	Hostname     string     `json:"hostname"`
+	Banned       *bool      `json:"banned,omitempty"`
+	HostQuota    *ByteQuota `json:"hostQuota,omitempty"`
+	AccountQuota *ByteQuota `json:"accountQuota,omitempty"`
+}
+
+// The values of RepoStatus.Restriction, which are also reasons of rejections.
+const (
+	RestrictionBanned       = "host_banned"
+	RestrictionHostQuota    = "host_quota"
+	RestrictionAccountQuota = "account_quota"
+)
+
+// Usage is the state of one token bucket. A change of its quota empties it, and so does a restart.
+type Usage struct {
+	quota     ByteQuota
+	usedBytes float64
+	chargedAt time.Time
+}
+
+func (u *Usage) getUsedBytes(quota ByteQuota, now time.Time) float64 {
+	if u.quota != quota || u.usedBytes == 0 {
+		return 0
+	}
+	return max(0, u.usedBytes-now.Sub(u.chargedAt).Seconds()*float64(quota.BytesPerSecond))
+}
+
+func (u *Usage) charge(quota ByteQuota, byteCount int64, now time.Time) {
+	if quota != (ByteQuota{}) {
+		*u = Usage{quota, u.getUsedBytes(quota, now) + float64(byteCount), now}
+	}
+}
+
+// isExceeded reports whether the last charge went beyond the quota. So one input of any size is admitted.
+func (u *Usage) isExceeded(quota ByteQuota, now time.Time) bool {
+	return u.getUsedBytes(quota, now) > float64(quota.BurstBytes)
+}
+
+// IsEmpty reports whether the bucket has drained, so that it need not be kept.
+func (u *Usage) IsEmpty(now time.Time) bool { return u.getUsedBytes(u.quota, now) == 0 }
+
+// Charge counts a commit or an export of byteCount bytes against the quotas of its host and its account.
+func (p *Policy) Charge(hostUsage, accountUsage *Usage, byteCount int64, now time.Time) {
+	const overheadBytes = 1 << 10
+	hostUsage.charge(p.HostQuota, byteCount+overheadBytes, now)
+	accountUsage.charge(p.getAccountQuota(), byteCount+overheadBytes, now)
+}
+
+// GetRestriction returns why no content is taken from an account now, or "".
+func (p *Policy) GetRestriction(hostUsage, accountUsage *Usage, now time.Time) string {
+	switch {
+	case p.Banned:
+		return RestrictionBanned
+	case accountUsage.isExceeded(p.getAccountQuota(), now):
+		return RestrictionAccountQuota
+	case hostUsage.isExceeded(p.HostQuota, now):
+		return RestrictionHostQuota
+	default:
+		return ""
+	}
+}
+
+// Apply returns policy with the fields that u sets. An invalid update gives an *xrpc.Error.
+func (u *Update) Apply(policy Policy) (Policy, error) {
+	policy.Banned = *cmp.Or(u.Banned, &policy.Banned)
+	policy.HostQuota, policy.AccountQuota = *cmp.Or(u.HostQuota, &policy.HostQuota), *cmp.Or(u.AccountQuota, &policy.AccountQuota)
+	for _, quota := range []ByteQuota{policy.HostQuota, policy.AccountQuota} {
+		if quota != (ByteQuota{}) && (quota.BurstBytes <= 0 || quota.BytesPerSecond <= 0) {
+			return Policy{}, xrpc.InvalidRequest("burstBytes=%d and bytesPerSecond=%d must both be positive, or both 0 for the default", quota.BurstBytes, quota.BytesPerSecond)
+		}
+	}
+	return policy, nil
+}
