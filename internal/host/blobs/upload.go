@@ -28,8 +28,8 @@ const (
 	maxMimeTypeBytes = 255
 	// sniffedBytes is what http.DetectContentType looks at.
 	sniffedBytes = 512
-	// maxUploadBufferBytes is the size of a part of an upload to S3.
-	maxUploadBufferBytes = 8 << 20
+	// maxUploadBufferBytes is what an upload to S3 holds: two parts.
+	maxUploadBufferBytes = 16 << 20
 )
 
 // authenticateUpload also accepts a service token of the account, with which a video service uploads its result.

@@ -9,7 +9,9 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -22,6 +24,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -29,6 +32,10 @@ const (
 	// so that S3's 10,000 parts hold 4 TB.
 	basePartBytes = 8 << 20
 	partsPerSize  = 100
+	// partBufferCount bounds the parts of one upload that are being read or sent.
+	partBufferCount = 2
+	// smallObjectBytes is what an upload reads before it allocates a whole part.
+	smallObjectBytes = 2 << 20
 	// silenceTimeout ends a request during which the server sends nothing.
 	silenceTimeout = 30 * time.Second
 	// maxRetryDelay keeps the client's own three attempts short. Callers retry for longer.
@@ -130,7 +137,11 @@ func (b *Bucket) Swap(ctx context.Context, key string, expected Version, data []
 // Upload implements Store.
 func (b *Bucket) Upload(ctx context.Context, key string, body io.Reader) error {
 	var part bytes.Buffer
-	if _, err := part.ReadFrom(io.LimitReader(body, basePartBytes)); err != nil {
+	_, err := part.ReadFrom(io.LimitReader(body, smallObjectBytes))
+	if err == nil && part.Len() == smallObjectBytes {
+		err = fillPart(&part, body, basePartBytes)
+	}
+	if err != nil {
 		return err
 	}
 	if part.Len() < basePartBytes {
@@ -150,22 +161,52 @@ func (b *Bucket) Upload(ctx context.Context, key string, body io.Reader) error {
 	return err
 }
 
-// uploadParts sends part and then the rest of body, and completes the upload.
+// fillPart reads until part has partBytes or body ends. A buffer that grew by itself would take twice that.
+func fillPart(part *bytes.Buffer, body io.Reader, partBytes int) error {
+	part.Grow(partBytes - part.Len() + bytes.MinRead)
+	_, err := part.ReadFrom(io.LimitReader(body, int64(partBytes-part.Len())))
+	return err
+}
+
+// uploadParts sends part and then the rest of body, and completes the upload. It reads a part while others are sent.
 func (b *Bucket) uploadParts(ctx context.Context, key string, uploadID *string, part *bytes.Buffer, body io.Reader) error {
+	freeParts := make(chan *bytes.Buffer, partBufferCount)
+	for range partBufferCount - 1 {
+		freeParts <- new(bytes.Buffer)
+	}
+	var mutex sync.Mutex
 	var completed types.CompletedMultipartUpload
+	requests, requestCtx := errgroup.WithContext(ctx)
 	for number := int32(1); part.Len() > 0; number++ {
-		output, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: b.name, Key: b.getKey(key), UploadId: uploadID, PartNumber: aws.Int32(number), Body: bytes.NewReader(part.Bytes()),
+		sent := part
+		requests.Go(func() error {
+			output, err := b.client.UploadPart(requestCtx, &s3.UploadPartInput{
+				Bucket: b.name, Key: b.getKey(key), UploadId: uploadID, PartNumber: aws.Int32(number), Body: bytes.NewReader(sent.Bytes()),
+			})
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			completed.Parts = append(completed.Parts, types.CompletedPart{ETag: output.ETag, PartNumber: aws.Int32(number)})
+			freeParts <- sent
+			return nil
 		})
-		if err != nil {
-			return err
+		select {
+		case part = <-freeParts:
+		case <-requestCtx.Done():
+			return cmp.Or(requests.Wait(), context.Cause(ctx))
 		}
-		completed.Parts = append(completed.Parts, types.CompletedPart{ETag: output.ETag, PartNumber: aws.Int32(number)})
 		part.Reset()
-		if _, err := part.ReadFrom(io.LimitReader(body, basePartBytes*int64(1+number/partsPerSize))); err != nil {
+		if err := fillPart(part, body, basePartBytes*int(1+number/partsPerSize)); err != nil {
+			_ = requests.Wait() // The failure of body is the cause.
 			return err
 		}
 	}
+	if err := requests.Wait(); err != nil {
+		return err
+	}
+	slices.SortFunc(completed.Parts, func(a, b types.CompletedPart) int { return cmp.Compare(*a.PartNumber, *b.PartNumber) })
 	_, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: b.name, Key: b.getKey(key), UploadId: uploadID, MultipartUpload: &completed,
 	})
