@@ -71,6 +71,7 @@ type Directory struct {
 func Open(node *daemon.Node, config Config) (*Directory, error) {
 	config.Replication.Migrations = []replication.Migration{buildTree, nil} // The second step starts the archive.
 	config.Replication.ArchivesLog = true
+	node.GuardDiskSpace()
 	return openMember(node, config)
 }
 

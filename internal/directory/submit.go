@@ -37,6 +37,9 @@ func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) erro
 }
 
 func (d *Directory) submit(w http.ResponseWriter, r *http.Request) error {
+	if err := d.Group.CheckGrowth(); err != nil {
+		return err
+	}
 	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
 		return err
 	}
