@@ -4,8 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/url"
+	"strings"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
@@ -51,14 +51,14 @@ func (c *Client) deleteReactions(ctx context.Context, collection, postURI string
 	})
 }
 
-// maxDuplicatePages limits the search for a duplicate that the view has taken down, which every undo makes.
-const maxDuplicatePages = 10
+// maxTakedownReads is the number of taken-down records that an undo reads one by one. With more, it lists their collection.
+const maxTakedownReads = 20
 
 // waitsForWritesKey marks a context whose reads must include the last write despite Options.AllowStaleReads.
 type waitsForWritesKey struct{}
 
 // deleteDuplicates deletes the record that findRecord reads from the view, until that names no other.
-// It then reads the host's newest records, or the whole collection if the view lags, hides the subject or names no record at all.
+// It then checks those that the view has taken down, or the whole collection if the view lags, hides the subject or names no record at all.
 func (c *Client) deleteDuplicates(
 	ctx context.Context, collection, subject string, findRecord func(context.Context) (uri string, err error),
 ) (result WriteResult, err error) {
@@ -69,14 +69,14 @@ func (c *Client) deleteDuplicates(
 	for deletedURI := ""; ; {
 		uri, err := findRecord(viewCtx)
 		if err != nil || uri == deletedURI {
-			deleted, listingErr := c.deleteListedRecords(ctx, collection, subject, result, math.MaxInt)
+			deleted, listingErr := c.deleteListedRecords(ctx, collection, subject, result)
 			if listingErr == nil && err != nil && deleted.Commit.Rev == "" && c.isAtFormerHost(ctx, err) {
 				return deleted, fmt.Errorf("the account has left %s, whose copy may lack the record; sign in at its current host: %w", c.Session().Host, err)
 			}
 			return deleted, listingErr
 		}
 		if uri == "" {
-			return c.deleteListedRecords(ctx, collection, subject, result, maxDuplicatePages)
+			return c.deleteTakenDownRecords(viewCtx, collection, subject, result)
 		}
 		if syntax.ATURI(uri).Collection().String() != collection {
 			return result, fmt.Errorf("the view names %.300q, expected a record of %s", uri, collection)
@@ -85,6 +85,50 @@ func (c *Client) deleteDuplicates(
 			return result, err
 		}
 		deletedURI = uri
+	}
+}
+
+// deleteTakenDownRecords is deleteListedRecords for the records that the view omits.
+func (c *Client) deleteTakenDownRecords(ctx context.Context, collection, subject string, result WriteResult) (WriteResult, error) {
+	recordKeys, isComplete := c.listTakenDownKeys(ctx, collection)
+	if !isComplete {
+		return c.deleteListedRecords(ctx, collection, subject, result)
+	}
+	for _, recordKey := range recordKeys {
+		var record struct {
+			URI   string
+			Value json.RawMessage
+		}
+		params := url.Values{"repo": {c.Session().DID}, "collection": {collection}, "rkey": {recordKey}}
+		err := c.Query(ctx, "com.atproto.repo.getRecord", params, xrpc.RequireFields(&record, "uri", "value"))
+		if err == nil && readSubject(record.Value) == subject {
+			result, err = c.DeleteRecord(ctx, record.URI)
+		}
+		if err != nil && !HasErrorName(err, "RecordNotFound") && !HasErrorName(err, "RecordTakendown") {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// listTakenDownKeys is not complete if the view cannot answer, or has more than maxTakedownReads.
+func (c *Client) listTakenDownKeys(ctx context.Context, collection string) (recordKeys []string, isComplete bool) {
+	params := url.Values{"did": {c.Session().DID}, "collection": {collection}}
+	for {
+		var page struct {
+			Cursor  string
+			Records []struct{ Path string }
+		}
+		if c.QueryView(ctx, "social.mumble.view.listTakedownPaths", params, xrpc.RequireFields(&page, "records")) != nil {
+			return nil, false
+		}
+		for _, record := range page.Records {
+			recordKeys = append(recordKeys, strings.TrimPrefix(record.Path, collection+"/"))
+		}
+		if len(recordKeys) > maxTakedownReads || page.Cursor <= params.Get("cursor") {
+			return recordKeys, len(recordKeys) <= maxTakedownReads && page.Cursor == ""
+		}
+		params.Set("cursor", page.Cursor)
 	}
 }
 
@@ -102,9 +146,9 @@ func (c *Client) isAtFormerHost(ctx context.Context, viewErr error) bool {
 }
 
 // deleteListedRecords deletes the records about subject, a DID or an AT URI. It returns result if there is none.
-func (c *Client) deleteListedRecords(ctx context.Context, collection, subject string, result WriteResult, maxPages int) (WriteResult, error) {
+func (c *Client) deleteListedRecords(ctx context.Context, collection, subject string, result WriteResult) (WriteResult, error) {
 	params := url.Values{"repo": {c.Session().DID}, "collection": {collection}, "limit": {"100"}}
-	for range maxPages {
+	for {
 		var page struct {
 			Cursor  string
 			Records []struct {
@@ -125,11 +169,10 @@ func (c *Client) deleteListedRecords(ctx context.Context, collection, subject st
 			}
 		}
 		if page.Cursor == "" || page.Cursor == params.Get("cursor") {
-			break
+			return result, nil
 		}
 		params.Set("cursor", page.Cursor)
 	}
-	return result, nil
 }
 
 // readSubject returns "" for a record that names no subject.

@@ -17,7 +17,6 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestUndoReadsTheRepositoryIfTheViewCannotAnswer(t *testing.T) {
@@ -143,10 +142,18 @@ func TestUnlikeDeletesADuplicateThatTheViewHasTakenDown(t *testing.T) {
 }
 
 // unlikeAfterManyLikes undoes two likes of a post that precede 1,100 others. The view omits the first, to which isDeleted refers.
-func unlikeAfterManyLikes(t *testing.T) (listingCount int, isDeleted bool) {
-	visibleURIs := make(chan string, 1)
+func unlikeAfterManyLikes(t *testing.T, listsTakedowns bool) (listingCount int, isDeleted bool) {
+	visibleURIs, hiddenPaths := make(chan string, 1), make(chan string, 1)
 	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Mumble-Repo-Rev", r.Header.Get("Mumble-Min-Rev"))
+		if strings.HasSuffix(r.URL.Path, ".listTakedownPaths") && listsTakedowns {
+			if r.URL.Query().Has("cursor") {
+				_, _ = io.WriteString(w, `{"records":[{"path":"app.bsky.feed.like/deleted"},{"path":"`+<-hiddenPaths+`"}]}`)
+			} else {
+				_, _ = io.WriteString(w, `{"records":[],"cursor":"app.bsky.feed.like/2"}`)
+			}
+			return
+		}
 		_, _ = io.WriteString(w, `{"posts":[{"viewer":{"like":"`+<-visibleURIs+`"}}]}`)
 	}))
 	defer view.Close()
@@ -157,6 +164,7 @@ func unlikeAfterManyLikes(t *testing.T) (listingCount int, isDeleted bool) {
 	hidden, err := alice.Like(t.Context(), posted.Ref)
 	visible, visibleErr := alice.Like(t.Context(), posted.Ref)
 	visibleURIs <- visible.URI
+	hiddenPaths <- "app.bsky.feed.like/" + path.Base(hidden.URI)
 	close(visibleURIs)
 	write := map[string]any{"$type": "com.atproto.repo.applyWrites#create", "collection": "app.bsky.feed.like",
 		"value": map[string]any{"$type": "app.bsky.feed.like", "createdAt": "2026-01-02T03:04:05Z", "subject": other.Ref}}
@@ -182,18 +190,13 @@ func (c *listingCounter) RoundTrip(request *http.Request) (*http.Response, error
 	return http.DefaultTransport.RoundTrip(request)
 }
 
-func TestUndoLimitsItsListingIfTheViewIsCurrent(t *testing.T) {
-	if listingCount, _ := unlikeAfterManyLikes(t); listingCount != 10 {
-		t.Errorf("listingCount = %d, expected 10", listingCount)
+func TestUndoDeletesAnOldRecordThatTheViewHasTakenDown(t *testing.T) {
+	if listingCount, isDeleted := unlikeAfterManyLikes(t, true); !isDeleted || listingCount != 0 {
+		t.Errorf("isDeleted=%t after listingCount=%d, expected true without a listing", isDeleted, listingCount)
 	}
-}
-
-func TestKnownIssueUndoKeepsAnOldRecordThatTheViewHasTakenDown(t *testing.T) {
-	var violation error
-	if _, isDeleted := unlikeAfterManyLikes(t); !isDeleted {
-		violation = errors.New("isDeleted = false, expected true")
+	if _, isDeleted := unlikeAfterManyLikes(t, false); !isDeleted {
+		t.Error("the record stays if the view cannot list its takedowns")
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestUndoFailsAtAFormerHost(t *testing.T) {

@@ -65,6 +65,16 @@ func TestTakedownsHideAndAreReported(t *testing.T) {
 	}
 	waitForResponses("app.bsky.feed.getAuthorFeed", "actor", `"feed":[]`, "AccountTakedown")
 	waitForResponses("social.mumble.view.listRecords", "did", `"takendown":true`, "RepoTakendown")
+	v.putRecord(accounts[0], bsky.PostCollection, "3kaaaaaaaaaa3", map[string]any{"text": "kept", "createdAt": "2026-01-01T00:00:00Z"})
+	for collection, expected := range map[string]string{
+		bsky.PostCollection: `"records":[{"path":"app.bsky.feed.post/3kaaaaaaaaaa2"`, bsky.LikeCollection: `"records":[]`, "com.example.item": `"records":[]`, "like": "InvalidRequest",
+	} {
+		v.waitForResponse("social.mumble.view.listTakedownPaths", url.Values{"did": {string(accounts[0].DID)}, "collection": {collection}}, expected)
+	}
+	params := url.Values{"did": {string(accounts[0].DID)}, "collection": {bsky.PostCollection}, "limit": {"1"}}
+	v.waitForResponse("social.mumble.view.listTakedownPaths", params, `"cursor":"app.bsky.feed.post/3kaaaaaaaaaa2"`)
+	params.Set("cursor", "app.bsky.feed.post/3kaaaaaaaaaa2")
+	v.waitForResponse("social.mumble.view.listTakedownPaths", params, `"records":[]`)
 	v.waitForResponse("app.bsky.feed.getPosts", url.Values{"uris": {uri}}, `"posts":[]`)
 
 	var first, second TakedownList

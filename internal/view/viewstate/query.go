@@ -52,6 +52,9 @@ const (
 	// The entries are candidates: they include every match up to the last one, and the caller must check
 	// each against its record. A page can be shorter than Limit with More set, but is then not empty.
 	QuerySearch
+	// QueryTakedownPaths: DID, Key (a collection), Path (exclusive cursor), Limit. The Records of that collection that are
+	// taken down, as in QueryPaths without values, More, Cursor. A page can be empty with More set.
+	QueryTakedownPaths
 )
 
 // Query is one read. It is comparable, so it can be a map key. An empty cursor selects the first

@@ -1,7 +1,9 @@
 package repostore
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
@@ -80,6 +82,37 @@ func (f *fill) readPaths(query *viewstate.Query, result *viewstate.Result) error
 		if !query.WithValues {
 			record.Value = nil
 		}
+		result.Records = append(result.Records, record)
+		return true, err
+	})
+}
+
+// maxTakedownScanRows bounds the work of one QueryTakedownPaths, at a few milliseconds.
+const maxTakedownScanRows = 20_000
+
+// readTakedownPaths reads no record of an account that has never had one taken down.
+func (f *fill) readTakedownPaths(query *viewstate.Query, result *viewstate.Result) error {
+	if account, _, err := loadAccount(f.snapshot, query.DID); err != nil || !account.hasRecordTakedowns {
+		return err
+	}
+	prefix, pathPrefix := newDIDKey(tableRecord, query.DID), query.Key+"/"
+	bounds := store.PrefixBounds(prefix)
+	bounds.LowerBound = newSuccessorKey(newPathKey(tableRecord, query.DID, max(query.Path, pathPrefix)))
+	rowCount, lastPath := 0, ""
+	return f.scanPage(bounds, false, func(key, value []byte) (bool, error) {
+		path, err := compact.DecodePath(key[len(prefix):])
+		if err != nil || !strings.HasPrefix(path, pathPrefix) {
+			return false, err
+		}
+		if rowCount++; rowCount > maxTakedownScanRows || len(result.Records) == query.Limit {
+			result.More, result.Cursor = true, lastPath
+			return false, nil
+		}
+		if lastPath = path; !bytes.HasPrefix(value, takedownMarker) {
+			return true, nil
+		}
+		record, err := decodeRecordValue(query.DID, path, value)
+		record.Value = nil
 		result.Records = append(result.Records, record)
 		return true, err
 	})

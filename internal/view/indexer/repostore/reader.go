@@ -119,7 +119,7 @@ func (r *Reader) checkQueries(queries []viewstate.Query) error {
 }
 
 func (r *Reader) validateQuery(query *viewstate.Query) error {
-	if query.Kind < viewstate.QueryAccount || query.Kind > viewstate.QuerySearch {
+	if query.Kind < viewstate.QueryAccount || query.Kind > viewstate.QueryTakedownPaths {
 		return fmt.Errorf("kind=%d is unknown", query.Kind)
 	}
 	for _, text := range [...]string{string(query.DID), query.Path, string(query.After.Source), query.After.Path} {
@@ -132,7 +132,7 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 	}
 	minLimit := 0
 	switch query.Kind {
-	case viewstate.QueryList, viewstate.QuerySourceEntries, viewstate.QueryPaths, viewstate.QueryAccounts, viewstate.QuerySearch:
+	case viewstate.QueryList, viewstate.QuerySourceEntries, viewstate.QueryPaths, viewstate.QueryAccounts, viewstate.QuerySearch, viewstate.QueryTakedownPaths:
 		minLimit = 1
 	}
 	if query.Limit < minLimit || query.Limit > viewstate.MaxQueryLimit {
@@ -209,6 +209,8 @@ func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) err
 		return f.readSourceCount(query, result)
 	case viewstate.QueryPaths:
 		return f.readPaths(query, result)
+	case viewstate.QueryTakedownPaths:
+		return f.readTakedownPaths(query, result)
 	case viewstate.QuerySearch:
 		return f.readSearch(query, result)
 	default:

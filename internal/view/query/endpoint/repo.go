@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/query/cache"
@@ -79,9 +81,22 @@ func getRepoStatus(c *Call) error {
 	return nil
 }
 
-// listRecords reads the partition directly: an audit lists each record once, so caching them would
+func listRecords(c *Call) error { return c.listPaths(viewstate.QueryPaths, "") }
+
+func listTakedownPaths(c *Call) error {
+	collection, err := c.Params.GetRequired("collection")
+	if err != nil {
+		return err
+	}
+	if _, err := syntax.ParseNSID(collection); err != nil {
+		return xrpc.InvalidRequest("collection=%.100q is not an NSID", collection)
+	}
+	return c.listPaths(viewstate.QueryTakedownPaths, collection)
+}
+
+// listPaths reads the partition directly: an audit lists each record once, so caching them would
 // only evict useful cells.
-func listRecords(c *Call) error {
+func (c *Call) listPaths(kind viewstate.QueryKind, collection string) error {
 	limit, err := c.Params.getInteger("limit", defaultRecordPageLength, 1, maxRecordPageLength)
 	if err != nil {
 		return err
@@ -98,7 +113,7 @@ func listRecords(c *Call) error {
 	c.Finish = func(ctx context.Context, source *cache.Cache) error {
 		results, err := source.ReadUncached(ctx, did, []viewstate.Query{
 			{Kind: viewstate.QueryAccount, DID: did},
-			{Kind: viewstate.QueryPaths, DID: did, Path: cursor, Limit: limit},
+			{Kind: kind, DID: did, Key: collection, Path: cursor, Limit: limit},
 		})
 		if err != nil {
 			return err

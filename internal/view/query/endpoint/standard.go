@@ -51,6 +51,7 @@ func ListStandard() []Endpoint {
 		{"com.atproto.identity.resolveHandle", ViewerUnused, resolveHandle},
 		{"social.mumble.view.getRepoStatus", ViewerUnused, getRepoStatus},
 		{"social.mumble.view.listRecords", ViewerUnused, listRecords},
+		{"social.mumble.view.listTakedownPaths", ViewerUnused, listTakedownPaths},
 	}
 }
 
