@@ -129,7 +129,11 @@ type receivedMessage struct {
 	Visible, First, Last bool
 	FirstSlot, LastSlot  int
 	Cursor               string
-	Ops                  []struct {
+	Revs                 []struct {
+		DID ids.DID
+		Rev ids.TID
+	}
+	Ops []struct {
 		Action, Path string
 		CID          cid.CID
 		Record       json.RawMessage
@@ -149,6 +153,12 @@ func (c *consumer) applyNextMessage() error {
 	switch c.typeCounts[message.Type]++; message.Type {
 	case TypeCursor:
 		c.params.Set("cursor", message.Cursor)
+		for _, advanced := range message.Revs {
+			if advanced.Rev < c.revisions[advanced.DID] {
+				return fmt.Errorf("message %.300s follows rev=%s", payload, c.revisions[advanced.DID])
+			}
+			c.revisions[advanced.DID] = advanced.Rev
+		}
 		return nil
 	case TypeReset:
 		slots := ids.SlotRange{First: message.FirstSlot, Last: message.LastSlot}
@@ -252,6 +262,30 @@ func TestCopyConvergesThroughDisconnectionsDuringTheBackfill(t *testing.T) {
 	c.readUntilConverged()
 	if c.typeCounts[TypeReset] != 0 || c.typeCounts[TypeSnapshot] != 0 || c.typeCounts[TypeChange] < 20 {
 		t.Errorf("resuming gave messages %v, expected the 20 changes, and no reset or snapshot", c.typeCounts)
+	}
+}
+
+func TestFilteredStreamReportsTheRevisionsOfOtherCommits(t *testing.T) {
+	f := startFixture(t)
+	c := f.newConsumer(url.Values{"collection": {"com.example.*"}})
+	c.readUntilConverged()
+	for _, isResumed := range []bool{false, true} {
+		expected := make(map[ids.DID]ids.TID)
+		for _, account := range slices.Repeat(f.Accounts, 3) {
+			post, err := account.Post(t.Context(), "not selected")
+			if err != nil {
+				t.Fatal(err)
+			}
+			expected[account.DID] = post.Commit.Rev
+		}
+		if isResumed {
+			c.reconnect()
+		}
+		for !maps.Equal(c.revisions, expected) {
+			if err := c.applyNextMessage(); err != nil || len(c.lastMessage.Ops) > 0 {
+				t.Fatalf("revisions = %v, message = %+v, error = %v; expected %v", c.revisions, c.lastMessage, err, expected)
+			}
+		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package changestream
 
 import (
+	"maps"
+	"slices"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/scan"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -22,7 +25,8 @@ type accountMessage struct {
 	operations      []viewstate.RecordChange
 }
 
-// newAccountMessage returns false if step tells a subscriber with filter nothing.
+// newAccountMessage returns false if step changes no record that filter selects. The message then has a type only if
+// step is a commit.
 func newAccountMessage(step *scan.Step, filter filter) (message accountMessage, isRelevant bool) {
 	if page := step.Page; page != nil {
 		message = accountMessage{messageType: TypeSnapshot, account: &page.Account, isFirst: page.IsFirst, isLast: page.IsLast}
@@ -103,8 +107,19 @@ func encodeReset(e *jsonEncoder, slots ids.SlotRange) {
 	e.putSyntax("}")
 }
 
-func encodeCursor(e *jsonEncoder, cursor string) {
+func encodeCursor(e *jsonEncoder, cursor string, revs map[ids.DID]ids.TID) {
 	e.putString(`{"$type":`, TypeCursor)
 	e.putString(`,"cursor":`, cursor)
+	if len(revs) > 0 {
+		separator := `,"revs":[`
+		for _, did := range slices.Sorted(maps.Keys(revs)) {
+			e.putSyntax(separator)
+			e.putString(`{"did":`, string(did))
+			e.putString(`,"rev":`, revs[did].String())
+			e.putSyntax("}")
+			separator = ","
+		}
+		e.putSyntax("]")
+	}
 	e.putSyntax("}")
 }

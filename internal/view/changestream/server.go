@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
@@ -73,7 +74,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.serveWebSocket(w, r, func() error { return nil }, rejectMessage, func(ctx context.Context, connection *connection) error {
-		subscription := &subscription{connection: connection, filter: filter, barrier: s.barrier, recordRate: s.recordRate, cursors: cursors}
+		subscription := &subscription{connection: connection, filter: filter, barrier: s.barrier, recordRate: s.recordRate, cursors: cursors, pendingRevs: make(map[ids.DID]ids.TID)}
 		return readPartitions(ctx, s.routing, subscription.readPartition)
 	})
 }

@@ -18,7 +18,10 @@ import (
 const (
 	// idleCursorInterval is how often the cursor is sent while there is no other message.
 	idleCursorInterval = time.Second
-	retryDelay         = 100 * time.Millisecond
+	// The revisions of commits that the filter omits wait for one #cursor for about revsInterval, or until there are maxPendingRevs.
+	revsInterval   = 50 * time.Millisecond
+	maxPendingRevs = 1000
+	retryDelay     = 100 * time.Millisecond
 )
 
 // connectionError ends a subscription, whereas the failure of a partition is retried.
@@ -69,6 +72,8 @@ type subscription struct {
 	// connection.mutex guards these, so that cursors covers exactly the messages that were sent.
 	cursors        cursorSet
 	lastCursorTime time.Time
+	// pendingRevs are the revisions that complete copies have reached since their last message.
+	pendingRevs map[ids.DID]ids.TID
 }
 
 // readPartition sends the messages of one partition until an error occurs.
@@ -109,16 +114,22 @@ func (s *subscription) sendSteps(slots ids.SlotRange, steps []scan.Step) error {
 	needsCursor := !isResumed || time.Since(s.lastCursorTime) >= idleCursorInterval
 	if !isResumed {
 		s.sendMessage(func(e *jsonEncoder) { encodeReset(e, slots) })
+		maps.DeleteFunc(s.pendingRevs, func(did ids.DID, _ ids.TID) bool { return slots.Contains(did.Slot()) })
 		maps.DeleteFunc(s.cursors, func(other ids.SlotRange, _ scan.Cursor) bool { return viewstate.HaveCommonSlot(other, slots) })
 	}
 	for index := range steps {
 		if message, isRelevant := newAccountMessage(&steps[index], s.filter); isRelevant {
 			s.sendMessage(message.encode)
+			delete(s.pendingRevs, message.account.DID)
 			needsCursor = true
+		} else if message.messageType == TypeChange {
+			s.pendingRevs[message.account.DID] = message.account.Rev
 		}
 	}
+	needsCursor = needsCursor || len(s.pendingRevs) >= maxPendingRevs || len(s.pendingRevs) > 0 && time.Since(s.lastCursorTime) >= revsInterval
 	if s.cursors[slots] = steps[len(steps)-1].Cursor; needsCursor {
-		s.sendMessage(func(e *jsonEncoder) { encodeCursor(e, s.cursors.format(s.filter)) })
+		s.sendMessage(func(e *jsonEncoder) { encodeCursor(e, s.cursors.format(s.filter), s.pendingRevs) })
+		clear(s.pendingRevs)
 		s.lastCursorTime = time.Now()
 	}
 	if err := s.writer.Flush(); err != nil {
