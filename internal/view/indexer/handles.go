@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -133,7 +134,9 @@ func (v *handleVerifier) claimTasks(tasks []repostore.HandleTask) map[string][]r
 func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.HandleTask) error {
 	identities := make([]identity.Identity, len(tasks))
 	lookup := &handleLookup{isOutdated: make(map[ids.DID]bool, len(tasks))}
+	wasMoving := make(map[ids.DID]bool, len(tasks))
 	for index, task := range tasks {
+		wasMoving[task.Identity.DID] = v.isMoving(task.Identity.DID)
 		identities[index], lookup.isOutdated[task.Identity.DID] = task.Identity, false
 	}
 	v.mutex.Lock()
@@ -149,7 +152,9 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 			continue
 		}
 		stored := tasks[index].NewResult(result)
-		stored.IsReassigned = result.IsReassigned
+		// A new view shows no handle that does not resolve, so neither does this one, except while a new host activates the account.
+		did := tasks[index].Identity.DID
+		stored.IsReassigned = result.IsReassigned || !result.Verified && result.Err == nil && !wasMoving[did] && !v.isMoving(did)
 		results = append(results, stored)
 	}
 	if err := ctx.Err(); err != nil {
@@ -163,6 +168,12 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	}
 	v.earliestScheduled = min(v.earliestScheduled, skippedDueTime)
 	return err
+}
+
+func (v *handleVerifier) isMoving(did ids.DID) bool {
+	x := v.session.indexer
+	head, _ := x.machine.LoadHead(x.group.Reader(), did) // A failure of the store stops the member.
+	return head.State == reposync.AwaitingHost
 }
 
 // proposeResults repeats, after results, the requests that arrived during lookup. It holds the mutex so that any

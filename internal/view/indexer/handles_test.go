@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,4 +100,43 @@ func TestIdentityEventDuringALookupCausesAnotherLookup(t *testing.T) {
 	requireNoError(t, err)
 	resolver.answers <- account.DID
 	waitForQuery("the request that arrived during a lookup")
+}
+
+// switchedResolver answers each TXT query with did while isPresent is set. No name has an address.
+type switchedResolver struct {
+	hangingResolver
+	isPresent *atomic.Bool
+}
+
+func (r switchedResolver) LookupTXT(_ context.Context, name string) ([]string, error) {
+	if r.isPresent.Load() {
+		return []string{"did=" + string(r.did)}, nil
+	}
+	return nil, &net.DNSError{Name: name, IsNotFound: true}
+}
+
+func TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving(t *testing.T) {
+	view := newTestView(t)
+	account := identity.Identity{DID: "did:web:alice.test", Handle: "alice.example.com", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
+	member, resolver := view.startGroup(ids.AllSlots, 1, true).Members[0], switchedResolver{hangingResolver{account.DID}, new(atomic.Bool)}
+	requireNoError(t, member.Stop())
+	member.Config.Resolver = resolver
+	member.Start()
+	session := waitForSession(t, member)
+	lookUpHandle := func(isPresent bool, state reposync.SyncState) (verifiedHandle string) {
+		resolver.isPresent.Store(isPresent)
+		stored := &repostore.Identity{Host: account.Host, SigningKey: account.SigningKey, ClaimedHandle: account.Handle}
+		applyUpdates(t, session, repostore.Update{DID: account.DID, Head: reposync.Head{Rev: 1, Epoch: cid.SumCBOR(nil), State: state}, Identity: stored})
+		tasks, err := repostore.ListHandleTasks(member.Service.group.Reader(), 0, "", time.Now().Add(48*time.Hour).UnixMicro(), 1)
+		requireNoError(t, err, session.handles.verifyHandles(t.Context(), tasks))
+		result, err := repostore.LoadSignedAccount(member.Service.group.Reader(), account.DID)
+		requireNoError(t, err)
+		return result.Handle
+	}
+	handles := []string{
+		lookUpHandle(true, reposync.Synchronized), lookUpHandle(false, reposync.AwaitingHost), lookUpHandle(false, reposync.Synchronized), lookUpHandle(true, reposync.Synchronized),
+	}
+	if expected := []string{account.Handle, account.Handle, "", account.Handle}; !slices.Equal(handles, expected) {
+		t.Errorf("handles = %q, expected %q", handles, expected)
+	}
 }

@@ -90,7 +90,7 @@ type HandleResult struct {
 	DueTime      int64
 	IsVerified   bool
 	IsUnknown    bool // The handle could not be resolved now.
-	IsReassigned bool // The handle resolves to another account.
+	IsReassigned bool // The handle resolves to another account, or to none while the account is not moving.
 	IsRequest    bool // This is no outcome, and asks for a verification of the handle of DID.
 }
 
