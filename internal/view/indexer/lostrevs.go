@@ -16,6 +16,9 @@ import (
 func (s *sink) findLostRevs(change *reposync.Change) viewstate.RevSet {
 	previous, head := &change.Previous, &change.Head
 	var lost []viewstate.RevRange
+	for _, reported := range change.LostRevs {
+		lost = append(lost, viewstate.RevRange(reported))
+	}
 	if change.ChildRev != 0 && (previous.State == reposync.AwaitingHost || head.Data == previous.Data) {
 		// The signed link skips these. A host signs an unchanged tree after a move, a rotation or a restore.
 		lost = append(lost, viewstate.RevRange{First: previous.Rev + 1, Last: change.ChildRev - 1})
