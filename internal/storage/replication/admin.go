@@ -127,7 +127,7 @@ func (g *Group) addMember(ctx context.Context, url string) error {
 	if status.Membership.GroupID != "" && status.Membership.GroupID != groupID {
 		return xrpc.InvalidRequest("%s belongs to another group; start the new member with an empty data directory, and this group's members in --member", url)
 	}
-	if status.MemberURL != "" && status.MemberURL != url {
+	if status.MemberURL != url {
 		return xrpc.InvalidRequest("the node at %s has --member-url=%s; a member is added by that URL", url, status.MemberURL)
 	}
 	if version := daemon.FormatVersion + int(status.SupportedMigrations); version < g.FormatVersion() {

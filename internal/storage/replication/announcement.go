@@ -17,7 +17,7 @@ type announcement struct {
 	SupportedMigrations int64           `json:"supportedMigrations,omitempty"`
 	Rollbacks           rollbackRecord  `json:"rollbacks,omitzero"`
 	ReplicatedIndex     uint64          `json:"replicatedIndex,omitempty"`
-	SupportsQuiescence  bool            `json:"supportsQuiescence,omitempty"`
+	SupportsQuiescence  bool            `json:"supportsQuiescence,omitempty"` // Always true; the previous release reads it.
 	QuiescentTerm       uint64          `json:"quiescentTerm,omitempty"`
 	Boundaries          []epochBoundary `json:"boundaries,omitempty"`
 	// Members is the membership as of MembershipIndex. A member that was cut off during its removal learns of it here.

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -88,6 +89,16 @@ func (m membership) mergeRecord(state *startup.Archive) membership {
 		m.GroupID, m.Index, m.Members = manifest.GroupID, manifest.MembershipIndex, newMembership(manifest.Voters).Members
 	}
 	return m
+}
+
+// excludeReplacedDisks counts each member from before an operator's restore as failed. state may be nil.
+func (p pollResult) excludeReplacedDisks(state *startup.Archive) {
+	for url, status := range p.statuses {
+		if state != nil && state.Err == nil && status.LastID.Index > 0 && state.Manifest.IsReplaced(status.Service.Incarnation) && status.Membership.GroupID != "" {
+			delete(p.statuses, url)
+			p.failures[url] = fmt.Errorf("%s has a disk from before the service was restored, and needs an empty data directory", url)
+		}
+	}
 }
 
 // checkRecordedRun lets the record prove that the disk is current, or refute the witness.

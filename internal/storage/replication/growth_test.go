@@ -1,12 +1,10 @@
 package replication_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestEmptyFirstMemberRejoinsItsGrownGroup(t *testing.T) {
@@ -48,22 +46,4 @@ func TestEmptyFirstMemberWaitsForTheMembersThatItsMachineKnows(t *testing.T) {
 	}
 	cluster.Start()
 	requireList(t, first, "a", "12")
-}
-
-func TestKnownIssueEmptyFirstMemberFormsASecondGroupWhileTheOthersAreDown(t *testing.T) {
-	t.Parallel()
-	cluster, _ := startGrownGroup(t, new(true))
-	first := cluster.Members[0]
-	stopMembers(t, cluster.Members...)
-	requireNoError(t, os.RemoveAll(first.Config.DataDir))
-	first.SimulateReboot()
-	first.Start()
-	first.WaitUntilReady()
-	list, err := first.Service.readList(t.Context(), "a")
-	requireNoError(t, err)
-	var violation error
-	if list != "12" {
-		violation = fmt.Errorf("the member serves %q, expected \"12\"", list)
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -16,7 +16,6 @@ import (
 	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func requireExit(t *testing.T, member *listInstance, reason string) {
@@ -116,24 +115,6 @@ func TestDiskFromAGroupOfOneWaitsForTheMembersThatItsMachineKnows(t *testing.T) 
 	cluster.Members[1].Start()
 	cluster.Members[2].Start()
 	requireList(t, first, "a", "12")
-}
-
-func TestKnownIssueDiskFromAGroupOfOneServesWhileTheOthersAreDown(t *testing.T) {
-	t.Parallel()
-	cluster, rollBack := startGrownGroup(t, new(true))
-	first := cluster.Members[0]
-	stopMembers(t, cluster.Members...)
-	rollBack()
-	first.SimulateReboot()
-	first.Start()
-	first.WaitUntilReady()
-	list, err := first.Service.readList(t.Context(), "a")
-	requireNoError(t, err)
-	var violation error
-	if list != "12" {
-		violation = fmt.Errorf("the member serves %q, expected \"12\"", list)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestDiskWithAnAbandonedHistoryIsRefused(t *testing.T) {
@@ -331,4 +312,28 @@ func TestBackupOfAStateThatMayBeOldIsRefused(t *testing.T) {
 	}
 	requireNoError(t, member.Service.ConfirmCurrent(t.Context()))
 	requireNoError(t, requestBackup())
+}
+
+// Without a record, the three members have the same disks and flags as in TestLostMajorityWaitsForAVoterWithAcknowledgedWrites.
+func TestLostMajorityWithoutAnArchiveContinuesOnceARemovedMemberAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := replicationtest.Start(t, "test", 4, openListService)
+	lost, survivor, removed := cluster.Members[:2], cluster.Members[2], cluster.Members[3]
+	appendValue(t, survivor, "a=1")
+	requireSameEvents(t, cluster.Members)
+	stopMembers(t, survivor)
+	appendValue(t, lost[0], "b=1")
+	requireNoError(t, newAdminClient(t, lost[0]).Procedure(t.Context(), replication.RemoveMemberNSID, replication.MemberRequest{URL: removed.URL}, nil))
+	waitForUnreadiness(t, removed, "removed")
+	for _, member := range []*listInstance{removed, lost[0], lost[1]} {
+		stopMembers(t, member)
+		requireNoError(t, os.RemoveAll(member.Config.DataDir))
+	}
+	for _, member := range cluster.Members[:3] {
+		member.Start()
+	}
+	waitForUnreadiness(t, lost[0], removed.URL)
+	removed.Start() // The documented remedy.
+	survivor.WaitUntilReady()
+	requireList(t, survivor, "a", "1")
 }

@@ -98,13 +98,9 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 		return fmt.Errorf("%s is in another group, or this member is not running", hello.URL)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
-	idleInterval := transport.IdleKeepaliveInterval
-	if !hello.SupportsQuiescence {
-		idleInterval = g.getProbeInterval()
-	}
 	tasks.Go(func() error {
 		defer conn.Close()
-		return acknowledged.SendKeepalives(ctx, g.getProbeInterval(), idleInterval)
+		return acknowledged.SendKeepalives(ctx, g.getProbeInterval(), transport.IdleKeepaliveInterval)
 	})
 	tasks.Go(func() error {
 		progress.Reset()

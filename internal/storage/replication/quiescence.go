@@ -43,8 +43,8 @@ func (g *Group) quiesceIfIdle() {
 		return
 	}
 	isIdle := g.leadership != nil && g.quiescence.periodIndex == g.lastID.Index && g.quiescence.roundCount <= maxQuiescentRounds
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isIdle = isIdle && progress.Match == g.lastID.Index && (id == g.id || g.announcements[id].SupportsQuiescence)
+	g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isIdle = isIdle && progress.Match == g.lastID.Index
 	})
 	g.startQuiescencePeriod()
 	if isIdle && g.canQuiesce() && !g.isQuiescent.Swap(true) {

@@ -79,7 +79,11 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	var poll pollResult
 	if r.id != standaloneID {
 		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.newest.mergeRecord(state).listVoterURLs()))
+		poll.excludeReplacedDisks(state)
 		if err := r.mergeMemberships(poll, &r.newest); err != nil {
+			if alone := startup.Decide(r.buildStartInput(state, pollResult{}, r.newest)); state != nil && alone.Action == startup.Refuse {
+				return conflictError{alone.Reason} // The record knows which history is obsolete.
+			}
 			return err
 		}
 		if err := r.mergeGenerations(poll); err != nil {

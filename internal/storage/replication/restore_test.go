@@ -121,6 +121,18 @@ func TestFormerDisksDoNotStartAfterARestore(t *testing.T) {
 	})
 }
 
+func TestFormerDiskBesideTheRestoredGroupIsNamedAsReplaced(t *testing.T) {
+	t.Parallel()
+	service := startArchivedService(t, 3)
+	member := service.members[2]
+	formerDisk := member.copyDisk()
+	service.requireRestorable("a", "")
+	stopMembers(t, member.listInstance)
+	member.mountDisk(formerDisk)
+	member.Start()
+	requireExit(t, member.listInstance, "has been replaced")
+}
+
 func TestRestoreToATimeCanBeRepeatedWithAnother(t *testing.T) {
 	t.Parallel()
 	service, published := newArchivedService(t, 0), eventHistory{}

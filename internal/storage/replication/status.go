@@ -26,7 +26,6 @@ type statusRequest struct {
 
 type memberStatus struct {
 	announcement
-	// MemberURL is empty in the response of an earlier release.
 	MemberURL  string     `json:"memberUrl,omitempty"`
 	Membership membership `json:"membership"`
 	Term       uint64     `json:"term"`

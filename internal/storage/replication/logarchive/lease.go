@@ -99,7 +99,7 @@ func (m *Manifest) Reconcile(member *Member) error {
 		return fmt.Errorf("%w: the archive has another service with this public URL", ErrSuperseded)
 	case m.Incarnation < member.Incarnation:
 		return fmt.Errorf("the archive has incarnation %d of this service, which has reached %d, so it is an old copy", m.Incarnation, member.Incarnation)
-	case member.Incarnation <= m.ReplacedIncarnation, member.IsLeader && member.isSoleVoter() && member.Incarnation < m.Incarnation:
+	case m.IsReplaced(member.Incarnation), member.IsLeader && member.isSoleVoter() && member.Incarnation < m.Incarnation:
 		return fmt.Errorf("%w: the service was restored as incarnation %d, and this disk has incarnation %d", ErrSuperseded, m.Incarnation, member.Incarnation)
 	case !member.IsLeader:
 	case isOtherGroup, member.isSoleVoter() && (m.MembershipIndex > member.MembershipIndex || m.Lease.Holder != "" && !holdsLease):

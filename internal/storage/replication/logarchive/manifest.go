@@ -138,6 +138,11 @@ func (l *Log) UpdateManifest(ctx context.Context, update func(*Manifest) error) 
 	return manifest, err
 }
 
+// IsReplaced reports whether an operator's restore has ended an incarnation, or one after it.
+func (m *Manifest) IsReplaced(incarnation uint64) bool {
+	return m.ReplacedIncarnation > 0 && incarnation <= m.ReplacedIncarnation
+}
+
 func (m *Manifest) getLastTimeline() Timeline { return m.Timelines[len(m.Timelines)-1] }
 
 func (m *Manifest) getLastSnapshot() Snapshot { return m.Snapshots[len(m.Snapshots)-1] }

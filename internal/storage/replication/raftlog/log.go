@@ -142,23 +142,27 @@ func (l *Log) replayRecords() error {
 
 // AlignWithStore makes the log continue a store whose last applied entry is applied.
 func (l *Log) AlignWithStore(applied EntryID) error {
-	switch term, _ := l.Term(applied.Index); {
-	case l.base.Index > applied.Index:
-		return fmt.Errorf("%w: it starts after index %d, but the store ends at index %d", eventlog.ErrCorrupt, l.base.Index, applied.Index)
-	case l.base.Index == applied.Index:
-		l.base = applied
-	case term != applied.Term: // The process ended between installing a snapshot and recording that.
+	base := l.GetBaseID()
+	if base.Index > applied.Index {
+		return fmt.Errorf("%w: it starts after index %d, but the store ends at index %d", eventlog.ErrCorrupt, base.Index, applied.Index)
+	}
+	if term, _ := l.Term(applied.Index); base.Index < applied.Index && term != applied.Term { // A snapshot was installed.
 		if err := l.Reset(applied); err != nil {
 			return err
 		}
 		if err := l.Files.Commit(); err != nil {
 			return err
 		}
-	case l.base.Term == 0 && l.base.Index > 0: // The term of the last trimmed entry is not stored.
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.base.Index == applied.Index {
+		l.base = applied
+	} else if l.base.Term == 0 && l.base.Index > 0 { // The term of the last trimmed entry is not stored.
 		l.discardThrough(l.base.Index + 1)
 	}
 	// A crash can keep entries, or a snapshot, and lose the hard state that was written after them.
-	last := l.GetLastID()
+	last := l.getLastID()
 	if l.HardState.Term < last.Term {
 		l.HardState.Term, l.HardState.Vote = last.Term, raft.None
 	}
@@ -309,6 +313,11 @@ func (l *Log) getEndOffset(index uint64) int64 {
 func (l *Log) GetLastID() EntryID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.getLastID()
+}
+
+// getLastID requires mutex.
+func (l *Log) getLastID() EntryID {
 	if len(l.slots) == 0 {
 		return l.base
 	}

@@ -189,7 +189,7 @@ func (in Input) checkLineage() error {
 	case disk.GroupID == "" && slices.ContainsFunc(in.Peers, func(peer Member) bool { return peer.GroupID != "" }):
 		return errors.New("the data directories of another member and of this one hold unrelated histories; empty the one that is not wanted, or correct --member")
 	case disk.IsBackup:
-	case manifest.ReplacedIncarnation > 0 && disk.Incarnation <= manifest.ReplacedIncarnation:
+	case manifest.IsReplaced(disk.Incarnation):
 		return fmt.Errorf("%w: the service was restored as incarnation %d, and this disk has incarnation %d; move the data directory away",
 			logarchive.ErrSuperseded, manifest.Incarnation, disk.Incarnation)
 	case disk.GroupID != manifest.GroupID && manifest.GroupID != "" && !slices.Equal(manifest.Voters, []string{disk.URL}):
