@@ -241,14 +241,6 @@ func TestReturningAccountIsNotErased(t *testing.T) {
 	a.expectNotErased(a.host, a.source.DID, afterWindow)
 }
 
-func TestChangedPublicURLErasesNoAccount(t *testing.T) {
-	f := newFixture(t)
-	f.post(f.alice)
-	f.restartWith(func() { f.host.Config.PublicURL = strings.Replace(f.host.URL, "localhost", "127.0.0.1", 1) })
-	f.check(f.call(f.host.API.XRPC, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID}))
-	f.expectNotErased(f.host, f.alice.DID, time.Now().AddDate(1, 0, 0))
-}
-
 func TestDelayedPreferencesDoNotReplaceTheLastCopy(t *testing.T) {
 	a := startArrival(t)
 	const method = "app.bsky.actor.putPreferences"

@@ -149,6 +149,9 @@ func (h *Host) Run(ctx context.Context) error {
 // lead starts a term, admits writes, and runs the leader's tasks until ctx is canceled.
 func (h *Host) lead(ctx context.Context) error {
 	store := h.backend.Store
+	if err := h.checkPublicURL(ctx); errors.Is(err, errPublicURLChanged) {
+		return err
+	}
 	watcher := h.identities.NewWatcher()
 	err := h.startTerm(ctx, watcher)
 	for err != nil && xrpc.ToError(err).Status != http.StatusInternalServerError && ctx.Err() == nil {
@@ -172,6 +175,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
 		{"completing a recovery", time.Second, h.recovery.CompleteRecovery},
+		{"storing the public URL", time.Minute, h.storePublicURL},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},
 		{"collecting blobs", time.Hour, h.collectBlobs},
 		{"finding orphaned blobs in the archive", 24 * time.Hour, h.markOrphanedBlobs},
