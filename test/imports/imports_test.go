@@ -3,6 +3,7 @@ package imports
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -86,6 +87,25 @@ func TestTiersOfAViewDoNotImportEachOther(t *testing.T) {
 			if isWithin(name, []string{tiers[1-index]}) {
 				t.Errorf("%s imports %s", tier, name)
 			}
+		}
+	}
+}
+
+// syncParts are in ascending order: each imports only those before it.
+var syncParts = []string{
+	"auditgateway", "verify", "delivery", "env", "hostclient", "checkpoint", "peer", "repotable", "output", "accountlimit",
+	"identitysync", "backlog", "ingest", "audit", "repair", "readiness",
+}
+
+func TestPartsOfRepositorySyncImportDownward(t *testing.T) {
+	const engine = "internal/sync/reposync"
+	for _, line := range listPackages(t, `{{range .Imports}}{{$.ImportPath}} {{.}}{{"\n"}}{{end}}`, engine+"/...") {
+		importer, imported, _ := strings.Cut(line, " "+module)
+		if importer == engine || !isWithin(imported, []string{engine}) {
+			continue
+		}
+		if index := slices.Index(syncParts, path.Base(imported)); index < 0 || index >= slices.Index(syncParts, path.Base(importer)) {
+			t.Errorf("%s imports %s, which is not before it in %v", importer, imported, syncParts)
 		}
 	}
 }

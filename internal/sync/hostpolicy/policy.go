@@ -17,6 +17,8 @@ var defaultAccountQuota = ByteQuota{BurstBytes: MaxExportBytes, BytesPerSecond: 
 // the host's stream and its audit at their cursors, and fetches what it refused.
 type Policy struct {
 	Banned bool `json:"banned"`
+	// Gone says that a view no longer waits for the host to confirm its accounts. The host is still audited.
+	Gone bool `json:"gone,omitempty"`
 	// AccountLimit is the number of accounts beyond which a relay refuses new ones. 0 means no limit.
 	AccountLimit int64 `json:"accountLimit,omitempty"`
 	// HostQuota limits what a view takes from all of the host's accounts together. Default: no limit.
@@ -38,6 +40,7 @@ type ByteQuota struct {
 type Update struct {
 	Hostname     string     `json:"hostname"`
 	Banned       *bool      `json:"banned,omitempty"`
+	Gone         *bool      `json:"gone,omitempty"`
 	HostQuota    *ByteQuota `json:"hostQuota,omitempty"`
 	AccountQuota *ByteQuota `json:"accountQuota,omitempty"`
 }
@@ -100,7 +103,7 @@ func (p *Policy) GetRestriction(hostUsage, accountUsage *Usage, now time.Time) s
 
 // Apply returns policy with the fields that u sets. An invalid update gives an *xrpc.Error.
 func (u *Update) Apply(policy Policy) (Policy, error) {
-	policy.Banned = *cmp.Or(u.Banned, &policy.Banned)
+	policy.Banned, policy.Gone = *cmp.Or(u.Banned, &policy.Banned), *cmp.Or(u.Gone, &policy.Gone)
 	policy.HostQuota, policy.AccountQuota = *cmp.Or(u.HostQuota, &policy.HostQuota), *cmp.Or(u.AccountQuota, &policy.AccountQuota)
 	for _, quota := range []ByteQuota{policy.HostQuota, policy.AccountQuota} {
 		if quota != (ByteQuota{}) && (quota.BurstBytes <= 0 || quota.BytesPerSecond <= 0) {

@@ -31,8 +31,8 @@ type SignedCommit struct {
 	Block []byte
 }
 
-// ProvenCommit is a SignedCommit whose operations turn the MST PrevData into data. PrevData, since
-// and ops are unsigned, so they are trusted only once PrevData equals the stored root.
+// ProvenCommit is a SignedCommit whose operations turn the MST PrevData into Data. PrevData, Since
+// and Ops are unsigned, so they are trusted only once PrevData equals the stored root.
 type ProvenCommit struct {
 	SignedCommit
 	PrevData  cid.CID // Undefined for a #sync.

@@ -158,6 +158,7 @@ func (m *Machine) setRepairing() {
 	}
 }
 
+// IsCurrent reports whether the step of token is still in flight, so that its answer counts.
 func (m *Machine) IsCurrent(token StepToken) bool {
 	return m.repair.inFlight != StepNone && m.repair.stepID == token.stepID
 }

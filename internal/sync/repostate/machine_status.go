@@ -63,3 +63,6 @@ func (m *Machine) GetStepInFlight() Step { return m.repair.inFlight }
 
 // ObserveLinkedTarget records that signed prev links lead from the target of token to its head.
 func (m *Machine) ObserveLinkedTarget(token StepToken) { m.repair.linkedTarget = token.Target }
+
+// StoresRecords is that of the machine's Role.
+func (m *Machine) StoresRecords() bool { return m.storesRecords }

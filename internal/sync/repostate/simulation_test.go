@@ -32,7 +32,7 @@ type simulation struct {
 	role    repostate.Role
 	machine *repostate.Machine
 	stored  statetest.Repo
-	// isMarked is the repair marker in the checkpoint, and listedVersion the audit cursor.
+	// IsMarked is the repair marker in the checkpoint, and listedVersion the audit cursor.
 	isMarked      bool
 	listedVersion string
 	// restoreBackup, if set, returns those three fields to an earlier state.
@@ -171,7 +171,7 @@ func (s *simulation) receiveCommit(commit, base *worldCommit, issuer *worldHost,
 	})
 }
 
-// runAudit lists the current host's head if it changed, and compares it after a grace period.
+// RunHost lists the current host's head if it changed, and compares it after a grace period.
 func (s *simulation) runAudit() {
 	h, m := s.getCurrentHost(), s.machine
 	head, status := h.head, h.status

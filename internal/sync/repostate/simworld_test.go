@@ -68,7 +68,7 @@ func newWorld(random *rand.Rand) *world {
 
 func (w *world) getCurrentHost() *worldHost { return w.hosts[len(w.hosts)-1] }
 
-// addHost starts a new epoch on a host that has head.
+// AddHost starts a new epoch on a host that has head.
 func (w *world) addHost(head *worldCommit) {
 	h := &worldHost{
 		head: head, keyIndex: w.keyIndex, isStandard: w.random.IntN(3) == 0,

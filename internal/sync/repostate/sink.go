@@ -94,6 +94,9 @@ type Change struct {
 	// Frames are the events that a plain Sink republishes, in order, with its own sequence
 	// numbers (firehose.AppendWithSeq).
 	Frames [][]byte
+	// IsHistory says, for a plain Sink, that the change was fetched, not streamed, before the first listing of the account's
+	// host was complete.
+	IsHistory bool
 	// Block is the signed commit of Head, if the change has moved to that commit, or has reactivated it in a RecordSink.
 	Block []byte
 }

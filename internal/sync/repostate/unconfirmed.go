@@ -32,12 +32,15 @@ const (
 // ElementRelayHosts stands for the did:web accounts on hosts that only a relay could name.
 var ElementRelayHosts = NewHostElement(NewHostID("relay hosts"), KindUnlistedHost)
 
+// NewHostElement returns the element for the accounts of a host that kind selects.
 func NewHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
 
+// NewAccountElement returns the element for one account.
 func NewAccountElement(did ids.DID) uint64 {
 	return NewHostElement(NewHostID(string(did)), kindAccount)
 }
 
+// EncodeUnconfirmed sorts elements, and returns their set.
 func EncodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
 	encoded := make(Unconfirmed, 1, 1+len(elements)*elementBytes)
 	if hasUnfetched {
@@ -65,6 +68,7 @@ func (u Unconfirmed) Contains(did ids.DID, hostID HostID, isStored bool) bool {
 		u.HasElement(NewAccountElement(did)))
 }
 
+// HasAccounts reports whether any element is that of a single account.
 func (u Unconfirmed) HasAccounts() bool {
 	for index := elementBytes; index < len(u); index += elementBytes {
 		if u[index]&kindMask == kindAccount {
@@ -74,6 +78,7 @@ func (u Unconfirmed) HasAccounts() bool {
 	return false
 }
 
+// HasElement reports whether the set has exactly this element.
 func (u Unconfirmed) HasElement(element uint64) bool {
 	_, found := sort.Find((len(u)-1)/elementBytes, func(index int) int {
 		return cmp.Compare(element, binary.BigEndian.Uint64(u[1+index*elementBytes:]))

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
@@ -54,7 +55,7 @@ func checkExpiringBacklog(t *testing.T, isReplicated bool) {
 				spammers := s.subjects[:4]
 				byteCount, drainTime := s.publishBeyondThePrefetchWindow(spammers)
 				s.write(2 * delivery.FreshnessTarget)
-				if usedBytes := s.engine.spool.space.Used(); usedBytes > 0 {
+				if usedBytes := s.engine.backlog.GetSpoolBytes(); usedBytes > 0 {
 					t.Errorf("the spool has %d bytes, although no frame expires", usedBytes)
 				}
 				if alterFetched != nil {
@@ -65,10 +66,10 @@ func checkExpiringBacklog(t *testing.T, isReplicated bool) {
 				s.expectStored(spammers...)
 				s.expectOnlyFetched()
 				s.expectFreshness(delivery.FreshnessTarget)
-				if fetchedBytes := int(readCounter(s.engine.metrics.prefetchedBytes)); alterFetched == nil && fetchedBytes > byteCount*5/4 {
+				if fetchedBytes := int(readCounter(s.engine.env.Metrics.PrefetchedBytes)); alterFetched == nil && fetchedBytes > byteCount*5/4 {
 					t.Errorf("%d bytes were fetched for frames of %d bytes", fetchedBytes, byteCount)
 				}
-				if usedBytes := s.engine.spool.space.Used() + s.engine.memory.Used(); usedBytes > 0 {
+				if usedBytes := s.engine.backlog.GetSpoolBytes() + s.engine.env.Memory.Used(); usedBytes > 0 {
 					t.Errorf("%d bytes of the spool and the memory budget are still used", usedBytes)
 				}
 			})
@@ -78,7 +79,7 @@ func checkExpiringBacklog(t *testing.T, isReplicated bool) {
 
 // publishBeyondThePrefetchWindow returns the size of its frames, and the time that the sink needs for them.
 func (s *overloadSimulation) publishBeyondThePrefetchWindow(accounts []*hostedRepo) (byteCount int, drainTime time.Duration) {
-	const recordBytes, commitCount = 512 << 10, 4 * maxPrefetchedBytes / (512 << 10)
+	const recordBytes, commitCount = 512 << 10, 4 * backlog.MaxPrefetchedBytes / (512 << 10)
 	for number := range commitCount {
 		writes := newBulkWrites(number)
 		writes[0] = repotest.Put("app.bsky.feed.post/large", map[string]any{"text": strings.Repeat("x", recordBytes), "number": number})
@@ -118,7 +119,7 @@ func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
-		s.engine.withLock(func() { s.engine.spool.failedAt = time.Now() })
+		s.hasFullDisk.Store(true)
 		_, drainTime := s.publishBeyondThePrefetchWindow(s.subjects[:4])
 		s.expireFrames(3 * delivery.FreshnessTarget)
 		s.write(2 * drainTime)
@@ -149,7 +150,7 @@ func findFetchAfterTrim(t *testing.T, publishBacklog func(*overloadSimulation, [
 		s.write(2 * drainTime)
 		s.expectStored(spammers...)
 		time.Sleep(delivery.FreshnessTarget)
-		if usedBytes := s.engine.spool.space.Used() + s.engine.memory.Used(); usedBytes > 0 {
+		if usedBytes := s.engine.backlog.GetSpoolBytes() + s.engine.env.Memory.Used(); usedBytes > 0 {
 			t.Errorf("%d bytes of the spool and the memory budget are still used", usedBytes)
 		}
 		s.expectNoSpoolFiles()
@@ -195,7 +196,7 @@ func TestTruncatedResponseDoesNotPauseTheCopyingOfABacklog(t *testing.T) {
 				return frame
 			}
 		})
-		s.write(copyRetryDelay)
+		s.write(backlog.CopyRetryDelay)
 		s.expireFrames(0)
 	})
 }
@@ -214,12 +215,11 @@ func TestFramesBehindTrimmedOnesAreCopied(t *testing.T) {
 		trimmedSeq := (firstSeq + lastSeq) / 2
 		relay.update(func() { relay.trimmedSeq, relay.expiringSeq = trimmedSeq, lastSeq })
 		time.Sleep(delivery.FreshnessTarget)
-		s.engine.withLock(func() {
+		s.engine.env.WithLock(func() {
 			for _, account := range s.subjects[:4] {
-				for _, frame := range s.engine.entries[account.DID].deferred.queues[0].frames.All() {
-					if frame.isAnnounced() && frame.announcedSeq > trimmedSeq {
-						t.Fatalf("the retained frame with seq=%d was not copied", frame.announcedSeq)
-					}
+				entry := s.engine.repos.Entries[account.DID]
+				if lastSeq := s.engine.backlog.FindLastReference(entry); lastSeq > trimmedSeq || !s.engine.backlog.HasFrames(entry) {
+					t.Fatalf("the retained frame with seq=%d was not copied, or no frame is deferred", lastSeq)
 				}
 			}
 		})
@@ -262,8 +262,8 @@ func TestCorruptSpooledFrameDoesNotDisplaceTheOtherRelaysCopy(t *testing.T) {
 				s.expireFrames(3 * delivery.FreshnessTarget)
 				for range 10 { // The corrupt frames get their turns.
 					s.write(time.Second)
-					s.engine.withLock(func() {
-						for _, entry := range s.engine.entries {
+					s.engine.env.WithLock(func() {
+						for _, entry := range s.engine.repos.Entries {
 							if entry.IsRepairActive() {
 								s.t.Fatal("an account has a repair, although a reliable relay's commits are queued")
 							}

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/reposync/peer"
 )
 
 func TestSourceIsReadOnlyAsFastAsItIsVerified(t *testing.T) {
@@ -14,19 +15,20 @@ func TestSourceIsReadOnlyAsFastAsItIsVerified(t *testing.T) {
 	n, account := startWithAccount(t, asRelay, withoutAudit)
 	e := n.engine()
 	n.sink.update(func() { // No verifier can load a head meanwhile.
-		for number := range 2 * (e.ingestion.getPacingLimit() + maxFramesPerRead) {
+		for number := range 2 * (e.ingest.GetPacingLimit() + maxFramesPerRead) {
 			n.publish(&firehose.Identity{DID: formatTestDID(number), Time: time.Now()})
 		}
 		n.publish(account.commit(newPost()))
 		n.waitUntil("the reader waits, and the delay counts as this node's", func() (err error) {
-			e.withLock(func() {
-				src := e.ingestion.sources[account.host.url]
-				queuedCount := src.unverified.Len()
-				if limit := e.ingestion.getPacingLimit() + maxFramesPerRead; queuedCount > limit {
+			e.env.WithLock(func() {
+				src := e.peers.Sources[account.host.url]
+				status := e.ingest.GetQueueStatus(src)
+				queuedCount := status.UnverifiedCount
+				if limit := e.ingest.GetPacingLimit() + maxFramesPerRead; queuedCount > limit {
 					t.Errorf("%d inputs wait for a verifier, expected at most %d", queuedCount, limit)
 				}
-				if !src.isPaused || time.Since(src.delayedAt) > lagWindow {
-					err = fmt.Errorf("%d inputs are queued, isPaused = %t, delayedAt = %s", queuedCount, src.isPaused, src.delayedAt)
+				if !status.IsPaused || time.Since(src.DelayedAt) > peer.LagWindow {
+					err = fmt.Errorf("%d inputs are queued, isPaused = %t, delayedAt = %s", queuedCount, status.IsPaused, src.DelayedAt)
 				}
 			})
 			return err

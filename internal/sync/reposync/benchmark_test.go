@@ -88,7 +88,7 @@ func runPipelineBenchmark(b *testing.B, commitsPerSecond int) {
 		relay.update(func() { relay.frames = frames })
 	}
 	n.waitUntil("all commits are applied", func() error {
-		if count := readCounter(n.engine().metrics.appliedCommits); count < b.N {
+		if count := readCounter(n.engine().env.Metrics.AppliedCommits); count < b.N {
 			return fmt.Errorf("%d of %d", count, b.N)
 		}
 		return nil

@@ -12,6 +12,8 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
+	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -26,7 +28,7 @@ func (r *hostedRepo) commitLargeRecords(byteCount int) (events []firehose.Event)
 
 // getDeferredBacklogBytes returns more than a paused sink, its queue and the verifiers take.
 func getDeferredBacklogBytes() int {
-	return 2*maxBulkWeightInSink*bytesPerWeight + (runtime.GOMAXPROCS(0)+8)*repo.MaxRecordSize
+	return 2*output.MaxBulkWeightInSink*output.BytesPerWeight + (runtime.GOMAXPROCS(0)+8)*repo.MaxRecordSize
 }
 
 func TestDeferredCommitsLetLiveOnesPassAndAreNotFetched(t *testing.T) {
@@ -67,7 +69,7 @@ func TestDeferredCommitsSurviveARestart(t *testing.T) {
 
 func TestAccountBeyondItsShareOfTheBacklogIsRepaired(t *testing.T) {
 	const shareBytes = 24 << 20
-	n, spammer := startWithAccount(t, withFullDisk, func(n *testNetwork) { n.bufferBytes = 2 * accountBacklogDivisor * shareBytes })
+	n, spammer := startWithAccount(t, withFullDisk, func(n *testNetwork) { n.bufferBytes = 2 * backlog.AccountBacklogDivisor * shareBytes })
 	spammer.host.setDown(true)
 	resume := n.pauseSink()
 	n.relays[0].publish(spammer.commitLargeRecords(getDeferredBacklogBytes() + shareBytes)...)
@@ -100,9 +102,9 @@ func TestVerifiedDeletesReleaseTheirFramesFromTheBudget(t *testing.T) {
 		n.relays[0].publish(event)
 	}
 	n.waitUntilDelivered(spammer)
-	n.engine().withLock(func() {
-		if claimedBytes := int(n.engine().memory.Used()); claimedBytes == 0 || claimedBytes > frameBytes/2 {
-			t.Errorf("inputBytes = %d for queued commits with %d bytes of blocks, expected between 1 and half of that", claimedBytes, frameBytes)
+	n.engine().env.WithLock(func() {
+		if reservedBytes := int(n.engine().env.Memory.Used()); reservedBytes == 0 || reservedBytes > frameBytes/2 {
+			t.Errorf("inputBytes = %d for queued commits with %d bytes of blocks, expected between 1 and half of that", reservedBytes, frameBytes)
 		}
 	})
 	resume()
@@ -114,10 +116,10 @@ func TestVerifiedDeletesReleaseTheirFramesFromTheBudget(t *testing.T) {
 
 // fillPausedSink publishes small commits until the sink has all the batches that it takes, so that later output stays queued.
 func (n *testNetwork) fillPausedSink(account *testAccount) {
-	for batchCount := 0; batchCount < maxBatchesInFlight; {
+	for batchCount := 0; batchCount < output.MaxBatchesInFlight; {
 		n.publish(account.commit(newPost()))
 		n.waitUntilDelivered(account)
-		n.engine().withLock(func() { batchCount = n.engine().output.batchesInFlight })
+		n.engine().env.WithLock(func() { batchCount = n.engine().output.BatchesInFlight })
 	}
 }
 
@@ -125,9 +127,9 @@ func (n *testNetwork) fillPausedSink(account *testAccount) {
 func (n *testNetwork) waitUntilDelivered(account *testAccount) {
 	e, rev := n.engine(), account.log[len(account.log)-1].Rev
 	n.waitUntil("the last commit is delivered", func() (err error) {
-		e.withLock(func() {
-			if head := e.peekHead(account.DID); head == nil || head.Rev != rev {
-				err = fmt.Errorf("head = %+v with inputBytes = %d, expected rev=%s", head, e.memory.Used(), rev)
+		e.env.WithLock(func() {
+			if head := e.repos.PeekHead(account.DID); head == nil || head.Rev != rev {
+				err = fmt.Errorf("head = %+v with inputBytes = %d, expected rev=%s", head, e.env.Memory.Used(), rev)
 			}
 		})
 		return err
@@ -142,11 +144,11 @@ func TestDetachedCommitDoesNotReferToItsFrame(t *testing.T) {
 		deletes = append(deletes, repotest.Delete(post.Path))
 	}
 	creation, deletion := account.commit(posts...), account.commit(deletes...)
-	if result := verify.CheckFrame(creation.Append(nil), n.engine().role, time.Now()); result.Commit.Frame == nil {
+	if result := verify.CheckFrame(creation.Append(nil), n.engine().env.Role, time.Now()); result.Commit.Frame == nil {
 		t.Error("a commit with records is detached from the frame that holds them")
 	}
 	frame, copied := deletion.Append(nil), deletion.Append(nil)
-	actual, expected := verify.CheckFrame(frame, n.engine().role, time.Now()), verify.CheckFrame(copied, n.engine().role, time.Now())
+	actual, expected := verify.CheckFrame(frame, n.engine().env.Role, time.Now()), verify.CheckFrame(copied, n.engine().env.Role, time.Now())
 	clear(frame)
 	if actual.Commit.Frame != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("verification = %+v after its frame of %d bytes was overwritten, expected %+v", actual, len(frame), expected)

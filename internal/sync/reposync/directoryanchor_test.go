@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 )
 
 func TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit)
 	last := n.createAccount(n.hosts[1])
 	n.waitUntil("the sink has the last identity change", func() error {
-		if anchor, _ := n.engine().loadValue(directoryAnchorKey); !strings.HasSuffix(anchor, string(last.DID)) {
+		if anchor, _ := n.engine().env.LoadValue(checkpoint.DirectoryAnchorKey); !strings.HasSuffix(anchor, string(last.DID)) {
 			return fmt.Errorf("the anchor is %q", anchor)
 		}
 		return nil
@@ -26,8 +27,8 @@ func TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.sink.update(func() {
-		n.sink.checkpoint[directoryCursorKey] = fmt.Append(nil, seq)
-		n.sink.checkpoint[directoryAnchorKey] = fmt.Appendf(nil, "%d %s", seq, last.DID)
+		n.sink.checkpoint[checkpoint.DirectoryCursorKey] = fmt.Append(nil, seq)
+		n.sink.checkpoint[checkpoint.DirectoryAnchorKey] = fmt.Appendf(nil, "%d %s", seq, last.DID)
 	})
 	n.config.IsSinkCurrent = true
 	for _, h := range n.hosts { // A comparison with their listings would reveal the change too.

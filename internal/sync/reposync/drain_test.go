@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -71,8 +72,8 @@ func TestBanByNameAppliesToAHostWithoutTLSThatIsFollowedLater(t *testing.T) {
 	if _, err := e.UpdateHost(t.Context(), hostpolicy.Update{Hostname: "host.test:8080", Banned: new(true)}); err != nil {
 		t.Fatal(err)
 	}
-	e.withLock(func() {
-		if h := e.hosts.findHost("http://host.test:8080"); !h.policy.Banned {
+	e.env.WithLock(func() {
+		if h := e.peers.FindHost("http://host.test:8080"); !h.Policy.Banned {
 			t.Error("the host is not banned")
 		}
 	})
@@ -87,12 +88,12 @@ func TestFirstCursorIsStoredNoLaterThanTheFirstEvent(t *testing.T) {
 	n.startWithoutStreams()
 	n.waitUntilSynchronized(account)
 	e := n.engine()
-	e.withLock(func() { e.output.cursorsWrittenAt = time.Now().Add(time.Hour) }) // No periodic write is due.
+	e.env.WithLock(func() { e.output.CursorsWrittenAt = time.Now().Add(time.Hour) }) // No periodic write is due.
 	h.stream.setDown(false)
 	n.waitUntil("the engine is subscribed", h.stream.checkSubscribed)
 	n.publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
-	if cursor, _ := e.loadValue(sourcePrefix + h.url); cursor == "" {
+	if cursor, _ := e.env.LoadValue(checkpoint.SourcePrefix + h.url); cursor == "" {
 		t.Error("the commit is stored, but no cursor")
 	}
 }

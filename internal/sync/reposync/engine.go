@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,24 +13,30 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/auditgateway"
+	"mumble.social/mumble/internal/sync/reposync/accountlimit"
+	"mumble.social/mumble/internal/sync/reposync/audit"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/identitysync"
+	"mumble.social/mumble/internal/sync/reposync/ingest"
+	"mumble.social/mumble/internal/sync/reposync/output"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/readiness"
+	"mumble.social/mumble/internal/sync/reposync/repair"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
 
 const (
 	defaultCacheBytes     = 32 << 20
+	defaultMaxHosts       = 10_000
 	defaultMaxHostRepairs = 32 << 10
-	maxPrioritizedQueue   = 4096
 )
 
 // DefaultAuditInterval is the default of Config.AuditInterval.
 const DefaultAuditInterval = 2 * time.Second
-
-// ErrStopped is returned by calls that were waiting when Run returned.
-var ErrStopped = errors.New("repository sync has stopped")
 
 // Config configures an Engine.
 type Config struct {
@@ -64,7 +71,22 @@ type Config struct {
 
 // Engine verifies and orders the repositories of one slot range, and writes them to a Sink.
 // Its methods are safe for concurrent use. Run may be called once.
-type Engine struct{ *core }
+type Engine struct {
+	config  Config
+	monitor *env.Monitor // The one mutex of all parts.
+	env     *env.Env
+
+	peers     *peer.Table
+	repos     *repotable.Table
+	output    *output.Writer
+	limiter   *accountlimit.Limiter
+	directory *identitysync.Follower
+	backlog   *backlog.Backlog
+	ingest    *ingest.Pipeline
+	repairs   *repair.Repairer
+	audit     *audit.Audit
+	readiness *readiness.Tracker
+}
 
 // NewEngine returns an engine that writes to sink. It starts no goroutine.
 func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, error) {
@@ -87,89 +109,57 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	config.MaxHosts = cmp.Or(config.MaxHosts, defaultMaxHosts)
-	e := &Engine{newCore(node, config, sink)}
-	if config.AuditGateway.BaseURL != "" {
-		e.audit.auditGateway = auditgateway.NewClient(config.AuditGateway, config.Slots, config.AuditInterval)
-		e.spawn(e.audit.auditGateway.Run)
+	e := &Engine{config: config, monitor: env.NewMonitor()}
+	e.env = &env.Env{
+		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Relays: config.Relays, AuditInterval: config.AuditInterval,
+		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread,
+		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
+		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
+		WallClock: node.Now, StartedAt: time.Now(),
 	}
-	if err := errors.Join(e.hosts.loadQuotas(), e.hosts.loadHostPolicies(), e.readiness.load(), e.unresolved.load(), e.ingestion.loadInitialSeqs()); err != nil {
+	if err := e.createParts(node); err != nil {
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {
-		e.ingestion.addSource(relayURL, nil)
+		if e.peers.Sources[relayURL] == nil {
+			e.addSource(relayURL, nil)
+		}
 	}
 	return e, nil
 }
 
 // Run blocks until ctx is canceled or the sink fails. All of its goroutines have exited on return.
 func (e *Engine) Run(ctx context.Context) error {
-	e.metrics.attach(e)
-	defer e.metrics.detach(e)
-	defer e.memory.ReleaseAll()
-	defer e.spool.closeFiles()
+	e.config.Metrics.attach(e)
+	defer e.config.Metrics.detach(e)
+	defer e.env.Memory.ReleaseAll()
+	defer e.backlog.Close()
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return e.output.runWriter(groupCtx, group) })
+	group.Go(func() error { return e.output.Run(groupCtx, group) })
 	group.Go(func() error {
-		if err := e.directory.restoreWebIdentities(); err != nil {
+		e.env.WithLock(e.startParts)
+		if err := e.directory.Start(groupCtx); err != nil {
 			return err
 		}
-		directorySeq, err := e.directory.initializeDirectoryCursor(groupCtx)
-		if err != nil {
+		if err := e.backlog.RestoreFrames(groupCtx); err != nil {
 			return err
 		}
-		if err := e.spool.restoreFrames(groupCtx); err != nil {
-			return err
-		}
-		e.startTasks(groupCtx, group, directorySeq)
-		<-groupCtx.Done()
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.group = nil
+		e.monitor.RunTasks(groupCtx, group)
 		return nil
 	})
 	err := group.Wait()
-	close(e.stopped)
+	e.monitor.Stop()
 	if ctx.Err() != nil {
 		return nil
 	}
 	return fmt.Errorf("repository sync: %w", err)
 }
 
-func (e *core) startTasks(ctx context.Context, group *errgroup.Group, directorySeq int64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.group, e.ctx = group, ctx
-	for range e.processorCount {
-		e.spawn(e.ingestion.runVerifier)
-		e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, scheduler.Bulk) })
-		e.spawn(func(ctx context.Context) error { return e.deferral.runWorker(ctx, scheduler.Live) })
-	}
-	e.spawn(func(ctx context.Context) error { return e.directory.followDirectory(ctx, directorySeq) })
-	e.spawn(e.directory.runPeriodicBarriers)
-	e.spawn(e.ingestion.runSampling)
-	e.spawn(e.ingestion.runWatermarkSampling)
-	e.spawn(e.audit.runWithholdingChecks)
-	e.spawn(e.audit.runOmissionScans)
-	e.spawn(e.audit.checkLegacyAccounts)
-	e.spawn(e.repairs.runPrioritizer)
-	e.spawn(e.repairs.runRouteDiscovery)
-	e.spawn(e.readiness.run)
-	e.spawn(e.directory.runWebChecks)
-	e.spawn(e.unresolved.runRetries)
-	for _, task := range e.deferredTasks {
-		e.spawn(task)
-	}
-	e.deferredTasks = nil
-}
-
 // Prioritize says that readers wait for these repositories. Their repairs go first, and the host
 // is asked if no commit arrives shortly. It does not block.
 func (e *Engine) Prioritize(dids ...ids.DID) {
 	for _, did := range dids {
-		select {
-		case e.repairs.prioritized <- did:
-		default: // The readers will ask again.
-		}
+		e.repairs.Prioritize(did)
 	}
 }
 
@@ -182,14 +172,52 @@ func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
 	if err := e.Barrier(ctx, did); err != nil {
 		return err
 	}
-	if _, found := e.mirror.Lookup(did); !found {
+	if _, found := e.env.Identities.Lookup(did); !found {
 		return fmt.Errorf("%w: did=%s", ErrUnknownDID, did)
 	}
-	return e.updateRepos([]ids.DID{did}, func(_ int, entry *repoEntry, now time.Time) {
+	return e.repos.Update([]ids.DID{did}, func(_ int, entry *repotable.Entry, now time.Time) {
 		entry.RetryNow(now)
-		entry.isPrioritized = true
+		entry.IsPrioritized = true
 	})
 }
 
 // ErrUnknownDID reports a DID that the directory does not have.
 var ErrUnknownDID = errors.New("the directory does not have this DID")
+
+// Barrier returns once every identity change that the directory acknowledged before the call is
+// readable in the sink. That includes the documents of any did:web in dids.
+func (e *Engine) Barrier(ctx context.Context, dids ...ids.DID) error {
+	return e.directory.StoreIdentities(ctx, dids...)
+}
+
+// IdentityTime returns the start of the last completed Barrier, or the zero time. The engine runs
+// one every 250 ms.
+func (e *Engine) IdentityTime() time.Time {
+	e.env.Lock()
+	defer e.env.Unlock()
+	return e.directory.GetIdentityTime()
+}
+
+// Ready returns nil once the sink has caught up since Run started: the directory and the streams'
+// backlogs are applied, and each host is confirmed, has failed or has used up its time. The accounts
+// of the latter are in the Unconfirmed set. After that it never fails again.
+func (e *Engine) Ready() error {
+	e.env.Lock()
+	defer e.env.Unlock()
+	return e.readiness.Check()
+}
+
+// GetUnconfirmed returns the set that the sink has stored under UnconfirmedKey.
+func (e *Engine) GetUnconfirmed() repostate.Unconfirmed { return e.readiness.GetUnconfirmed() }
+
+// Rejection is the refusal of an input, or the failure of a repair.
+type Rejection = peer.Rejection
+
+// UnknownAccounts decides whether an account that is neither stored nor in the directory may exist.
+type UnknownAccounts = identitysync.UnknownAccounts
+
+// ErrStopped is returned by calls that were waiting when Run returned.
+var ErrStopped = env.ErrStopped
+
+// RemoveSpool deletes the files that an engine with Config.RetainsSpool has left. No such engine may be running.
+func RemoveSpool(node *daemon.Node) { backlog.RemoveSpool(node) }

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/ingest"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -58,7 +59,7 @@ func TestMigrationWithAStaleHost(t *testing.T) {
 				t.Errorf("the account became %q, expected it to stay active", change.Head.Status)
 			}
 		}
-		if count := readCounter(n.engine().metrics.rejections.WithLabelValues(verify.ReasonBadSignature)); count != 0 {
+		if count := readCounter(n.engine().env.Metrics.Rejections.WithLabelValues(verify.ReasonBadSignature)); count != 0 {
 			t.Errorf("%d commits of the former host were taken for forgeries", count)
 		}
 	})
@@ -206,7 +207,7 @@ func TestHangingWebLookupDelaysNoOtherAccount(t *testing.T) {
 	}
 	n.relays[0].publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
-	if status, _ := n.engine().GetRepoStatus(event.DID); status.PendingInputs > maxWebInputs {
-		t.Errorf("%d inputs wait for the document, expected at most %d", status.PendingInputs, maxWebInputs)
+	if status, _ := n.engine().GetRepoStatus(event.DID); status.PendingInputs > ingest.MaxWebInputs {
+		t.Errorf("%d inputs wait for the document, expected at most %d", status.PendingInputs, ingest.MaxWebInputs)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
@@ -25,9 +26,9 @@ import (
 // twice the engine's estimate.
 func (s *overloadSimulation) scheduleSink() {
 	s.sink.update(func() {
-		s.recordCost = 2 * storedRecordCost
+		s.recordCost = 2 * output.StoredRecordCost
 		s.sink.beforeStore = func(ctx context.Context, batch *repostate.Batch) error {
-			turn, err := s.engine.scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "apply"})
+			turn, err := s.engine.env.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "apply"})
 			defer turn.Release()
 			for index := 0; index < len(batch.Changes) && err == nil; index++ {
 				err = errors.Join(s.delayBatch(ctx, &repostate.Batch{Changes: batch.Changes[index : index+1]}), turn.Yield(ctx))
@@ -47,7 +48,7 @@ func (s *overloadSimulation) startReads(load float64) (stop func() time.Duration
 		for syncutil.Sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
 			reads.Go(func() {
 				arrival := time.Now()
-				turn, _ := s.engine.scheduler.Acquire(context.Background(), scheduler.Key{Class: scheduler.Read})
+				turn, _ := s.engine.env.Scheduler.Acquire(context.Background(), scheduler.Key{Class: scheduler.Read})
 				defer turn.Release()
 				mutex.Lock()
 				maxDelay = max(maxDelay, time.Since(arrival))
@@ -190,7 +191,7 @@ func (s *overloadSimulation) startRequests(load float64, maxDelay time.Duration)
 		for syncutil.Sleep(ctx, time.Duration(float64(scheduler.Slice)/load), nil) == nil {
 			reads.Go(func() {
 				arrival := time.Now()
-				turn, err := s.engine.scheduler.Admit(context.Background(), scheduler.Key{Class: scheduler.Read})
+				turn, err := s.engine.env.Scheduler.Admit(context.Background(), scheduler.Key{Class: scheduler.Read})
 				if readCount.Add(1); time.Since(arrival) > maxDelay {
 					lateCount.Add(1)
 				}
@@ -224,23 +225,6 @@ func TestCatchUpThatIsSlowToStoreLeavesTheProcessorToReads(t *testing.T) {
 		}
 		s.expectStored(s.subjects...)
 	})
-}
-
-// Each bulk commit is in progress for a whole round trip to the sink, so the window bounds a purge's rate.
-func TestThrottledBackgroundWindowGrowsWithTheProcessors(t *testing.T) {
-	measureWindow := func(processorCount int) int {
-		d := &deferral{core: &core{processorCount: processorCount, role: repostate.RoleView}, isThrottled: true}
-		d.output = &writer{core: d.core}
-		for d.output.bulkLimit = d.output.getBulkLimit(); d.hasBackgroundCapacity(); {
-			d.backgroundWeight++
-		}
-		return d.backgroundWeight
-	}
-	for _, processorCount := range []int{2, 16, 32} {
-		if actual, expected := measureWindow(processorCount), processorCount*measureWindow(1); actual != expected {
-			t.Errorf("the window of %d processors is %d, expected %d", processorCount, actual, expected)
-		}
-	}
 }
 
 func TestPurgeAndRepairFinishBesideReadsThatStayLate(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 )
 
-// padFrame returns the frame of event with SizeBytes, which an unknown field fills.
+// padFrame returns the frame of event with sizeBytes, which an unknown field fills.
 func padFrame(event *firehose.Commit, sizeBytes int) []byte {
 	const field, lengthBytes = "zzzzzzzzzzzzzzzz", 5
 	event.Seq = 1

@@ -3,46 +3,37 @@ package reposync
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
-	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 )
 
 // HostPolicyPrefix and a URL are the checkpoint key of a view's Policy, as JSON.
-const HostPolicyPrefix = policyPrefix
+const HostPolicyPrefix = checkpoint.PolicyPrefix
 
 // SetHost makes a relay's engine follow a host, or changes its policy. It also ends any delay before
 // the next connection attempt. It may be called before Run. The caller stores hosts and policies.
 func (e *Engine) SetHost(hostURL string, policy hostpolicy.Policy) {
 	// Hosts compare their state with this cursor, even while Run waits for the directory.
-	storedSeq, _ := e.loadSeq(sourcePrefix + hostURL) // runSource repeats the read, and returns its error.
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	h := e.hosts.byURL[hostURL]
+	storedSeq, _ := e.env.LoadSeq(checkpoint.SourcePrefix + hostURL) // runSource repeats the read, and returns its error.
+	e.env.Lock()
+	defer e.env.Unlock()
+	h := e.peers.ByURL[hostURL]
 	if h == nil {
-		h = e.hosts.addHost(hostURL)
-		h.source = e.ingestion.addSource(hostURL, h)
-		h.source.seq = storedSeq
+		h = e.peers.AddHost(hostURL)
+		h.Source = e.addSource(hostURL, h)
+		h.Source.Seq = storedSeq
 	}
-	if policy.Banned && h.source.disconnect != nil {
-		h.source.disconnect(errBanned)
+	if policy.Banned && h.Source.Disconnect != nil {
+		h.Source.Disconnect(errBanned)
 	}
-	h.source.wake.Notify()
-	e.hosts.setPolicy(h, policy)
-}
-
-func (t *hostTable) setPolicy(h *host, policy hostpolicy.Policy) {
-	if h.policy.Banned && !policy.Banned {
-		h.unbannedAt = time.Now()
-	}
-	h.policy = policy
-	h.audit.wake.Notify()
-	h.repairWake.Notify()
-	t.notifyProgress()
+	h.Source.Wake.Notify()
+	e.peers.SetPolicy(h, policy)
 }
 
 // UpdateHost changes a view's policy for a host, which need not be known yet, and returns the result
@@ -52,15 +43,15 @@ func (e *Engine) UpdateHost(ctx context.Context, update hostpolicy.Update) (host
 	if err != nil {
 		return hostpolicy.Policy{}, xrpc.InvalidRequest("hostname: %v", err)
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if plainURL := "http://" + netclient.Hostname(hostURL); e.hosts.byURL[hostURL] == nil && e.hosts.byURL[plainURL] != nil {
+	e.env.Lock()
+	defer e.env.Unlock()
+	if plainURL := "http://" + netclient.Hostname(hostURL); e.peers.ByURL[hostURL] == nil && e.peers.ByURL[plainURL] != nil {
 		hostURL = plainURL
 	}
-	if err := hostpolicy.CheckTarget(update.Hostname, hostURL, maps.Keys(e.hosts.byURL)); err != nil {
+	if err := hostpolicy.CheckTarget(update.Hostname, hostURL, maps.Keys(e.peers.ByURL)); err != nil {
 		return hostpolicy.Policy{}, err
 	}
-	policy, err := update.Apply(e.hosts.getPolicy(hostURL))
+	policy, err := update.Apply(e.peers.GetPolicy(hostURL))
 	if err != nil {
 		return hostpolicy.Policy{}, err
 	}
@@ -69,60 +60,30 @@ func (e *Engine) UpdateHost(ctx context.Context, update hostpolicy.Update) (host
 
 // ReplaceHostPolicy sets a view's whole policy for the URL in its checkpoint key, and returns once the sink has stored it.
 func (e *Engine) ReplaceHostPolicy(ctx context.Context, hostURL string, policy hostpolicy.Policy) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	e.env.Lock()
+	defer e.env.Unlock()
 	return e.storeHostPolicy(ctx, hostURL, policy)
 }
 
-// storeHostPolicy requires core.mu.
+// storeHostPolicy requires the engine's mutex.
 func (e *Engine) storeHostPolicy(ctx context.Context, hostURL string, policy hostpolicy.Policy) error {
 	value, err := json.Marshal(policy)
 	if err != nil {
 		return err
 	}
-	if e.hosts.hostPolicies[hostURL] = policy; e.hosts.byURL[hostURL] != nil {
-		e.hosts.setPolicy(e.hosts.byURL[hostURL], policy)
+	if e.peers.HostPolicies[hostURL] = policy; e.peers.ByURL[hostURL] != nil {
+		e.peers.SetPolicy(e.peers.ByURL[hostURL], policy)
 	}
 	isStored := false
-	e.output.queueAfterAll(repostate.CheckpointEntry{Key: policyPrefix + hostURL, Value: value}, func() { isStored = true })
-	return e.waitUntil(ctx, func() bool { return isStored })
+	e.output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.PolicyPrefix + hostURL, Value: value}, func() { isStored = true })
+	return e.env.WaitUntil(ctx, func() bool { return isStored })
 }
 
 // GetHostPolicy returns a view's policy for the host at a normalized URL.
 func (e *Engine) GetHostPolicy(hostURL string) hostpolicy.Policy {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.hosts.getPolicy(hostURL)
+	e.env.Lock()
+	defer e.env.Unlock()
+	return e.peers.GetPolicy(hostURL)
 }
 
-// getPolicy returns a view's policy. One that was set by a bare name before the host was known is stored under https.
-func (t *hostTable) getPolicy(hostURL string) hostpolicy.Policy {
-	if policy, isSet := t.hostPolicies[hostURL]; isSet {
-		return policy
-	}
-	return t.hostPolicies["https://"+netclient.Hostname(hostURL)]
-}
-
-func (t *hostTable) loadHostPolicies() error {
-	return t.scanCheckpoint(policyPrefix, func(hostURL string, value []byte) error {
-		var policy hostpolicy.Policy
-		err := json.Unmarshal(value, &policy)
-		t.hostPolicies[hostURL] = policy
-		return err
-	})
-}
-
-// chargeQuotas counts a commit or an export of an account on h.
-func (t *hostTable) chargeQuotas(h *host, entry *repoEntry, byteCount int64, now time.Time) {
-	if h != nil && t.role.StoresRecords() {
-		h.policy.Charge(&h.usage, &entry.usage, byteCount, now)
-	}
-}
-
-// getRestriction returns why no content is taken from an account on h now, or "". h may be nil.
-func (h *host) getRestriction(accountUsage *hostpolicy.Usage, now time.Time) string {
-	if h == nil {
-		return ""
-	}
-	return h.policy.GetRestriction(&h.usage, accountUsage, now)
-}
+var errBanned = errors.New("the host is banned")

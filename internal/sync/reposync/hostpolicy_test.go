@@ -95,9 +95,19 @@ func TestFullHostTableReplacesDeadHosts(t *testing.T) {
 	})
 	established.commit(newPost())
 	n.waitUntilSynchronized(established, n.createAccount(n.hosts[1]))
-	n.engine().withLock(func() {
-		if hostCount := len(n.engine().hosts.byURL); hostCount > maxHosts {
+	n.engine().env.WithLock(func() {
+		if hostCount := len(n.engine().peers.ByURL); hostCount > maxHosts {
 			t.Errorf("%d hosts are followed, expected at most %d", hostCount, maxHosts)
 		}
 	})
+}
+
+func TestAccountsOfAHostThatIsDeclaredGoneAreNotUnconfirmed(t *testing.T) {
+	n, account := startWithAccount(t)
+	n.stop()
+	account.host.setDown(true)
+	n.start()
+	n.expectUnconfirmed(account, true)
+	n.updateHost(hostpolicy.Update{Gone: new(true)})
+	n.waitUntilConfirmed(account)
 }

@@ -10,7 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
-	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -29,7 +29,7 @@ func TestHostThatIsListedButFailsRepairsIsStale(t *testing.T) {
 	h.update(func() {
 		h.refusalStatus, h.refuseRequest = http.StatusBadGateway, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "getHeads") }
 	})
-	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+	_ = e.repos.Update([]ids.DID{account.DID}, func(_ int, entry *repotable.Entry, now time.Time) { entry.RequestCheck(now, true) })
 	waitForStaleness(true)
 	h.update(func() { h.refuseRequest = func(*http.Request) bool { return false } })
 	waitForStaleness(false)
@@ -39,42 +39,16 @@ func TestStalenessOfAFailingHostIncludesTheLagOfItsStream(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit)
 	n.waitUntilIdle()
 	e := n.engine()
-	e.withLock(func() {
-		h, now := e.hosts.byURL[account.host.url], time.Now()
-		e.startedAt, h.audit.completedAt, h.audit.lastError = now.Add(-time.Hour), now.Add(-time.Hour), errors.New("injected failure")
-		for src := range e.audit.listStreams(h) {
-			delete(src.watermarks, h.id)
-			e.ingestion.notePosition(src, h.id, ids.NewTID(now.Add(-time.Minute), 0), now, now)
+	e.env.WithLock(func() {
+		h, now := e.peers.ByURL[account.host.url], time.Now()
+		e.env.StartedAt, h.Audit.CompletedAt, h.Audit.LastError = now.Add(-time.Hour), now.Add(-time.Hour), errors.New("injected failure")
+		for src := range e.peers.ListStreams(h) {
+			delete(src.Watermarks, h.ID)
+			e.peers.RecordPosition(src, h.ID, ids.NewTID(now.Add(-time.Minute), 0), now, now)
 		}
 	})
 	if age := e.measureFailingHosts()[account.host.url]; age < time.Minute || age >= time.Hour {
 		t.Errorf("staleness = %v, expected the age of the last commit, one minute", age)
-	}
-}
-
-func TestStalenessIncludesRepairsThatWaitForAWorkingHost(t *testing.T) {
-	n, account := startWithAccount(t, withoutAudit)
-	n.waitUntilIdle()
-	e := n.engine()
-	for state, isStale := range map[repostate.SyncState]bool{repostate.Synchronized: true, repostate.AwaitingHost: false} {
-		entry := &repoEntry{schedule: scheduleEntry{startedAt: time.Now().Add(-time.Minute), behindSince: time.Now().Add(-time.Minute), dueAt: time.Now().Add(time.Hour), isUntried: true}}
-		entry.Machine = repostate.NewMachine(account.DID, repostate.RoleView)
-		entry.Head.State = state
-		entry.RequestCheck(time.Now(), true)
-		entry.ObserveHostHead(entry.StartStep(time.Now()), repostate.HostHead{Commit: &repostate.SignedCommit{Rev: 1, CID: account.Head.CID, Data: account.Head.CID}}, time.Now())
-		var h *host
-		e.withLock(func() {
-			h = e.hosts.byURL[account.host.url]
-			h.untriedCount++
-			h.queues[priorityRepair][laneDownload].Push(entry)
-		})
-		if age := e.measureFailingHosts()[h.url]; age >= time.Minute != isStale {
-			t.Errorf("staleness = %v in state %v, expected the repair's age: %t", age, state, isStale)
-		}
-		e.withLock(func() {
-			h.untriedCount--
-			h.queues[priorityRepair][laneDownload].Pop()
-		})
 	}
 }
 
@@ -92,7 +66,7 @@ func TestStalenessOfAFailingFetchCountsFromTheMissingCommit(t *testing.T) {
 			account.commit(newPost())
 			committedAt := time.Now()
 			time.Sleep(time.Second) // Until a listing reveals the commit.
-			_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+			_ = e.repos.Update([]ids.DID{account.DID}, func(_ int, entry *repotable.Entry, now time.Time) { entry.RequestCheck(now, true) })
 			n.waitForRejections(verify.ReasonHostFailure, 3)
 			if age, lag := e.measureFailingHosts()[h.url], time.Since(committedAt); age < lag-time.Second/2 {
 				t.Errorf("staleness = %v, expected about %v", age, lag)

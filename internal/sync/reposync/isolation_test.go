@@ -9,6 +9,8 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/repair"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -23,14 +25,13 @@ func TestHangingDocumentsDelayNoCheckOfTheirHostsOtherAccounts(t *testing.T) {
 		web.current.Store(nil)
 		n.waitUntil("the check that waits for its document has freed its slot", func() error {
 			err := errors.New("no such request is in progress")
-			_ = e.updateRepos([]ids.DID{hanging.DID}, func(_ int, entry *repoEntry, now time.Time) {
-				entry.lacksDocument = false // Each attempt is like the first.
+			_ = e.repos.Update([]ids.DID{hanging.DID}, func(_ int, entry *repotable.Entry, now time.Time) {
+				entry.IsDocumentMissing = false // Each attempt is like the first.
 				entry.RequestCheck(now, true)
-				h := e.hosts.byURL[account.host.url]
-				for request := range h.requests {
-					if queue := &h.queues[priorityRepair][laneUnresolvedHeads]; request.lane == laneWebHeads && request.queue == queue {
-						queue.requestCount, err = queue.requestCount+laneLimits[laneUnresolvedHeads].requestCount, nil // Others hold every slot.
-					}
+				h := e.peers.ByURL[account.host.url]
+				hasMoved := e.repairs.CountRequests(h, repair.KindWebHeads) == 0 && e.repairs.CountRequests(h, repair.KindUnresolvedHeads) > 0
+				if hasMoved && e.repairs.GetTaskStatus(entry).Kind == repair.KindWebHeads && entry.GetStepInFlight() == repostate.StepHead {
+					err = nil
 				}
 			})
 			return err
@@ -47,11 +48,11 @@ func TestUnavailableDocumentMovesItsAccountToItsOwnLane(t *testing.T) {
 	n.waitUntilIdle()
 	web.isRemoved.Store(true)
 	e := n.engine()
-	_ = e.updateRepos([]ids.DID{account.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+	_ = e.repos.Update([]ids.DID{account.DID}, func(_ int, entry *repotable.Entry, now time.Time) { entry.RequestCheck(now, true) })
 	n.waitForRejections(verify.ReasonUnconfirmedIdentity, 1)
-	e.withLock(func() {
-		if actual := e.hosts.byURL[account.host.url].selectLane(e.entries[account.DID], repostate.StepHead); actual != laneUnresolvedHeads {
-			t.Errorf("lane = %d, expected %d", actual, laneUnresolvedHeads)
+	e.env.WithLock(func() {
+		if actual := e.repairs.GetTaskStatus(e.repos.Entries[account.DID]).Kind; actual != repair.KindUnresolvedHeads {
+			t.Errorf("lane = %d, expected %d", actual, repair.KindUnresolvedHeads)
 		}
 	})
 }
@@ -65,10 +66,10 @@ func TestAccountThatAStandardHostCannotServeDoesNotPauseItsRequests(t *testing.T
 			h.update(func() {
 				h.refusalStatus, h.refuseRequest = status, func(r *http.Request) bool { return r.FormValue("did") == string(broken.DID) }
 			})
-			_ = e.updateRepos([]ids.DID{broken.DID}, func(_ int, entry *repoEntry, now time.Time) { entry.RequestCheck(now, true) })
+			_ = e.repos.Update([]ids.DID{broken.DID}, func(_ int, entry *repotable.Entry, now time.Time) { entry.RequestCheck(now, true) })
 			n.waitForRejections(verify.ReasonHostFailure, 3)
-			e.withLock(func() {
-				if failureCount := e.hosts.byURL[h.url].failureCount; failureCount > 0 != isPauseExpected {
+			e.env.WithLock(func() {
+				if failureCount := e.peers.ByURL[h.url].Repairs.FailureCount; failureCount > 0 != isPauseExpected {
 					t.Errorf("the host has failureCount=%d, expected a pause: %t", failureCount, isPauseExpected)
 				}
 			})

@@ -9,10 +9,11 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
+	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/peer"
 )
 
 func withDeliveryTimeout(lag time.Duration) networkOption {
@@ -35,7 +36,7 @@ func startWithAccounts(t *testing.T, count int, options ...networkOption) (*test
 func (n *testNetwork) waitUntilListed(countBefore int, duration time.Duration) {
 	n.t.Helper()
 	n.waitUntil("the audit has listed the change", func() error {
-		if readCounter(n.engine().metrics.auditedHeads) == countBefore {
+		if readCounter(n.engine().env.Metrics.AuditedHeads) == countBefore {
 			return errors.New("no head was listed")
 		}
 		return nil
@@ -45,8 +46,8 @@ func (n *testNetwork) waitUntilListed(countBefore int, duration time.Duration) {
 
 func (n *testNetwork) expectNoDemotion() {
 	n.t.Helper()
-	if count := readCounter(n.engine().metrics.demotions.WithLabelValues(reasonWithheld)); count > 0 {
-		n.t.Errorf("%d demotions for %s, expected none", count, reasonWithheld)
+	if count := readCounter(n.engine().env.Metrics.Demotions.WithLabelValues(peer.ReasonOmittedCommits)); count > 0 {
+		n.t.Errorf("%d demotions for %s, expected none", count, peer.ReasonOmittedCommits)
 	}
 }
 
@@ -54,7 +55,7 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 	n, accounts := startWithAccounts(t, 1, withDeliveryTimeout(time.Hour))
 	lagging, other := accounts[0], n.createAccount(n.hosts[1])
 	n.publish(other.log[0])
-	listedCount := readCounter(n.engine().metrics.auditedHeads)
+	listedCount := readCounter(n.engine().env.Metrics.AuditedHeads)
 	queued := lagging.commit(newPost())
 	n.engine().Prioritize(lagging.DID) // A waiting reader changes nothing.
 	n.waitUntilListed(listedCount, 0)
@@ -68,11 +69,11 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 }
 
 func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1+2*accountBacklogDivisor, withDeliveryTimeout(2*time.Second), func(n *testNetwork) { n.bufferBytes = 2 * maxResidentBytes })
+	n, accounts := startWithAccounts(t, 1+2*backlog.AccountBacklogDivisor, withDeliveryTimeout(2*time.Second), func(n *testNetwork) { n.bufferBytes = 2 * backlog.MaxResidentBytes })
 	user, writers := accounts[0], accounts[1:]
 	resume := n.pauseSink()
 	for _, writer := range writers {
-		n.publish(writer.commitLargeRecords(3 * maxResidentBytes / 2 / len(writers))...)
+		n.publish(writer.commitLargeRecords(3 * backlog.MaxResidentBytes / 2 / len(writers))...)
 	}
 	n.publish(user.commit(newPost()))
 	time.Sleep(2 * n.deliveryTimeout)
@@ -147,7 +148,7 @@ func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
 		}
 		return nil
 	})
-	listedCount := readCounter(n.engine().metrics.auditedHeads)
+	listedCount := readCounter(n.engine().env.Metrics.AuditedHeads)
 	n.publish(account.commit(newPost()))
 	account.host.setDown(false)
 	n.waitUntilListed(listedCount, 5*n.reorderBound)
@@ -157,7 +158,7 @@ func TestViewThatWasCutOffWaitsForItsRelaysToReconnect(t *testing.T) {
 }
 
 func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
-	n, accounts := startWithAccounts(t, 1+2*maxWithheldCommits, withDeliveryTimeout(3*time.Second))
+	n, accounts := startWithAccounts(t, 1+2*peer.MaxOmittedCommits, withDeliveryTimeout(3*time.Second))
 	late, withholding := n.relays[0], n.relays[1]
 	var skipped []firehose.Event
 	for _, account := range accounts[1:] {
@@ -169,7 +170,7 @@ func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
 			late.publish(skipped...)
 			skipped = nil
 		}
-		if status, _ := n.engine().GetSource(withholding.url); !status.Demoted || status.Reason != reasonWithheld {
+		if status, _ := n.engine().GetSource(withholding.url); !status.Demoted || status.Reason != peer.ReasonOmittedCommits {
 			return fmt.Errorf("source = %+v", status)
 		}
 		return nil
@@ -179,44 +180,12 @@ func TestOnlyARelayThatNeverDeliversSkippedCommitsIsDemoted(t *testing.T) {
 	}
 }
 
-func TestBacklogNeedsLocalEvidenceOrProgress(t *testing.T) {
-	const sampleCount, maxLag, longLag = 100, 4 * time.Second, time.Hour
-	for name, test := range map[string]struct {
-		isBusy                        bool
-		lag, progress                 time.Duration // At the start, and in each sample.
-		rejectedCount, newCommitCount int
-		expected                      bool
-	}{
-		"overloaded":                  {isBusy: true, newCommitCount: 1, expected: true},
-		"flooded with duplicates":     {isBusy: true},
-		"flooded with invalid events": {isBusy: true, newCommitCount: 1, rejectedCount: 2},
-		"falling behind":              {lag: time.Minute, progress: tickInterval / 4, expected: true},
-		"trickling":                   {lag: time.Minute, progress: tickInterval / 100},
-		"replaying one commit":        {lag: longLag},
-	} {
-		src, now := &source{}, time.Unix(1_800_000_000, 0)
-		firstTime := now.Add(-test.lag)
-		for i := range sampleCount {
-			if test.isBusy {
-				src.load.beginBatch(now)
-				src.load.endBatch(test.newCommitCount, 1, now.Add(tickInterval))
-			}
-			now = now.Add(tickInterval)
-			src.progress.Advance(new(delivery.NewTiming(time.Second, maxLag)), ids.NewTID(firstTime.Add(time.Duration(i)*test.progress), 0), now, now)
-			if src.load.appliedCount, src.load.rejectedCount = 1, test.rejectedCount; src.load.sample(now) {
-				src.delayedAt = now
-			}
-		}
-		if actual := now.Sub(syncutil.SelectLatest(src.delayedAt, src.progress.AdvancedAt)) < maxLag; actual != test.expected {
-			t.Errorf("%s: excused = %t, expected %t", name, actual, test.expected)
-		}
-	}
-}
-
 func TestSilentRelayCannotPostponeARepairWhileBatchesAreDelayed(t *testing.T) {
-	n, accounts := startWithAccounts(t, 2, withDeliveryTimeout(2*tickInterval))
+	n, accounts := startWithAccounts(t, 2, withDeliveryTimeout(2*env.TickInterval))
 	n.sink.update(func() {
-		n.sink.beforeStore = func(ctx context.Context, _ *repostate.Batch) error { return syncutil.Sleep(ctx, 2*tickInterval, nil) }
+		n.sink.beforeStore = func(ctx context.Context, _ *repostate.Batch) error {
+			return syncutil.Sleep(ctx, 2*env.TickInterval, nil)
+		}
 	})
 	withheld := accounts[0].commit(newPost())
 	n.waitUntil("the commit is repaired", func() error {

@@ -18,10 +18,11 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/hostmembers"
+	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// mockStream serves subscribeRepos from frames in memory, as a standard peer unless hasExtensions is set.
+// mockStream serves subscribeRepos from frames in memory, as a standard peer unless HasExtensions is set.
 type mockStream struct {
 	mu            sync.Mutex
 	frames        [][]byte // frames[i] has the sequence number i+1.
@@ -149,7 +150,7 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, 
 		announces := s.announces
 		var keepalive <-chan time.Time
 		if s.hasExtensions {
-			keepalive = time.After(tickInterval)
+			keepalive = time.After(env.TickInterval)
 		}
 		s.mu.Unlock()
 		for _, frame := range frames {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
@@ -26,7 +27,9 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/env"
 )
 
 // engineService runs an Engine with its mirror as a daemon.
@@ -117,12 +120,7 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 	}
 	if n.hasFullDisk {
 		node = new(*node)
-		node.FS = errorfs.Wrap(node.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWriteAt {
-				return syscall.ENOSPC
-			}
-			return nil
-		}))
+		node.FS = failWrites(node.FS, func() bool { return true })
 	}
 	config := n.config
 	config.Mirror, config.Metrics = mirror, NewMetrics(node)
@@ -198,12 +196,12 @@ func (n *testNetwork) waitUntil(description string, check func() error) {
 func (n *testNetwork) waitUntilConsumed() {
 	n.t.Helper()
 	for i := range 2 {
-		key, lastSeq := sourcePrefix+n.hosts[i].url, n.getStream(i).getLastSeq()
+		key, lastSeq := checkpoint.SourcePrefix+n.hosts[i].url, n.getStream(i).getLastSeq()
 		if n.sink.storesRecords {
-			key = sourcePrefix + n.relays[i].url
+			key = checkpoint.SourcePrefix + n.relays[i].url
 		}
 		n.waitUntil("the cursor is stored", func() error {
-			if value, _ := n.engine().loadValue(key); lastSeq > 0 && value != strconv.FormatInt(lastSeq, 10) {
+			if value, _ := n.engine().env.LoadValue(key); lastSeq > 0 && value != strconv.FormatInt(lastSeq, 10) {
 				return fmt.Errorf("cursor %q = %q, expected %d", key, value, lastSeq)
 			}
 			return nil
@@ -290,7 +288,7 @@ func readCounter(counter prometheus.Counter) int {
 func (n *testNetwork) waitForRejections(reason string, count int) {
 	n.t.Helper()
 	n.waitUntil("inputs are rejected with reason "+reason, func() error {
-		if actual := readCounter(n.engine().metrics.rejections.WithLabelValues(reason)); actual < count {
+		if actual := readCounter(n.engine().env.Metrics.Rejections.WithLabelValues(reason)); actual < count {
 			return fmt.Errorf("%d rejections, expected %d", actual, count)
 		}
 		return nil
@@ -302,13 +300,13 @@ func (n *testNetwork) waitUntilIdle() {
 	n.t.Helper()
 	n.waitUntil("the engine is idle", func() (err error) {
 		e := n.engine()
-		markers, _ := n.sink.ScanCheckpoint(markerPrefix, computePrefixEnd(markerPrefix), 1)
+		markers, _ := n.sink.ScanCheckpoint(checkpoint.MarkerPrefix, env.ComputePrefixEnd(checkpoint.MarkerPrefix), 1)
 		var preparedCount int
 		n.sink.update(func() { preparedCount = n.sink.preparedCount })
-		e.withLock(func() {
-			if len(e.entries)+len(e.ingestion.firstCopies)+int(e.memory.Used())+e.heldBytes+len(markers)+preparedCount != 0 {
+		e.env.WithLock(func() {
+			if len(e.repos.Entries)+e.ingest.CountLiveCommits()+int(e.env.Memory.Used())+e.repos.BufferedBytes+len(markers)+preparedCount != 0 {
 				err = fmt.Errorf("entries=%d firstCopies=%d inputBytes=%d heldBytes=%d markers=%v preparedCount=%d",
-					len(e.entries), len(e.ingestion.firstCopies), e.memory.Used(), e.heldBytes, markers, preparedCount)
+					len(e.repos.Entries), e.ingest.CountLiveCommits(), e.env.Memory.Used(), e.repos.BufferedBytes, markers, preparedCount)
 			}
 		})
 		return err
@@ -346,4 +344,14 @@ func (n *testNetwork) expectAppliedInOrder(events ...*firehose.Commit) {
 	if !slices.Equal(actual, expected) {
 		n.t.Errorf("applied revisions %v, expected %v", actual, expected)
 	}
+}
+
+// failWrites returns a filesystem on which no spool file can be written while isFull.
+func failWrites(filesystem vfs.FS, isFull func() bool) vfs.FS {
+	return errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && isFull() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
 }

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 )
 
 func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
@@ -116,7 +117,7 @@ func TestErasedAccountThatReturnsAtALowerRevisionIsUnconfirmed(t *testing.T) {
 func TestRepeatedCompleteListingWaitsForTheStreams(t *testing.T) {
 	n, account := startWithAccount(t, withDeliveryTimeout(time.Hour))
 	n.stop()
-	n.sink.update(func() { delete(n.sink.checkpoint, auditPrefix+account.host.url) })
+	n.sink.update(func() { delete(n.sink.checkpoint, checkpoint.AuditPrefix+account.host.url) })
 	event := account.commit(newPost())
 	n.node.Start()
 	n.waitUntilListed(0, 2*repostate.ReorderTimeout)
@@ -174,7 +175,7 @@ func TestNewAccountOfAFailingHostIsUnconfirmedAndHoldsNoCursor(t *testing.T) {
 
 func TestAccountThatAnEarlierReleaseStoredWithoutItsHostIsHidden(t *testing.T) {
 	n, foreign := startWithAccount(t, func(n *testNetwork) { n.config.IsSinkCurrent = true })
-	h, key := foreign.host, legacyUnlistedPrefix+string(foreign.DID)
+	h, key := foreign.host, checkpoint.LegacyUnlistedPrefix+string(foreign.DID)
 	n.stop()
 	h.update(func() {
 		delete(h.repos, foreign.DID)
@@ -184,7 +185,7 @@ func TestAccountThatAnEarlierReleaseStoredWithoutItsHostIsHidden(t *testing.T) {
 	n.node.Start()
 	n.waitUntilHidden(foreign.DID)
 	n.waitUntil("the key is deleted", func() error {
-		if value, _ := n.engine().loadValue(key); value != "" {
+		if value, _ := n.engine().env.LoadValue(key); value != "" {
 			return fmt.Errorf("key %q = %q", key, value)
 		}
 		return nil

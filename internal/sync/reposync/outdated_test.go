@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net/http"
 	"testing"
-	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -22,7 +22,7 @@ func TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted(t *testing.T) {
 		n.waitUntilSynchronized(kept)
 		for range 2 {
 			n.waitUntil("the host is listed", func() error {
-				if value, _ := n.engine().loadValue(listedPrefix + h.url); value == "" {
+				if value, _ := n.engine().env.LoadValue(checkpoint.ListedPrefix + h.url); value == "" {
 					return errors.New("it is not")
 				}
 				return nil
@@ -107,23 +107,4 @@ func TestListedWebAccountIsFetchedOnceItsDocumentNamesThatHost(t *testing.T) {
 	n.waitUntilIdle()
 	web.current.Store(account.hostedRepo)
 	n.waitUntilSynchronized(account)
-}
-
-func TestAbsenceOfAWebDocumentIsLookedUpAgainBeforeItIsUsed(t *testing.T) {
-	n, stored := startWithAccount(t)
-	stored.host.setDown(true)
-	account, web := n.createWebAccount(t, stored.host)
-	var accounts UnknownAccounts
-	resolver := n.engine().config.Mirror.Resolver()
-	web.isDeleted.Store(true)
-	accounts.findHost(resolver, web.did)
-	lookup := accounts.current[web.did]
-	<-lookup.done
-	web.isDeleted.Store(false)
-	lookup.startedAt = lookup.startedAt.Add(-lookupRetryDelay - time.Second)
-	lookup.resolvedAt = lookup.startedAt
-	accounts.findHost(resolver, web.did)
-	if <-lookup.done; lookup.hostURL != account.host.url {
-		t.Errorf("hostURL = %q after %s, expected %q", lookup.hostURL, lookupRetryDelay, account.host.url)
-	}
 }

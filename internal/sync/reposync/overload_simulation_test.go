@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/peer"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 2, "number of seeds for each scenario of TestEngineInVirtualTime")
@@ -39,6 +41,7 @@ const (
 // overloadSimulation is a view's Engine with a slow sink, distant peers and steady writes. The seed selects the
 // writers, the damage and the relays that announce large commits; goroutine scheduling is not deterministic.
 type overloadSimulation struct {
+	hasFullDisk atomic.Bool
 	*testNetwork
 	network    *virtualNetwork
 	directory  *virtualDirectory
@@ -107,7 +110,7 @@ func (s *overloadSimulation) addAccount(h *mockHost) *hostedRepo {
 func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	node := s.network.newNode()
 	config := Config{Role: repostate.RoleView, Mirror: &identity.Mirror{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
-	node.FS, config.RetainsSpool = s.filesystem, !s.isReplicated
+	node.FS, config.RetainsSpool = failWrites(s.filesystem, s.hasFullDisk.Load), !s.isReplicated
 	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})
 	if err != nil {
 		s.t.Fatal(err)
@@ -116,7 +119,7 @@ func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 }
 
 func (s *overloadSimulation) runEngine(node *daemon.Node, engine *Engine) {
-	engine.mirror, engine.processorCount = s.directory, virtualProcessorCount
+	engine.env.Identities, engine.env.ProcessorCount = s.directory, virtualProcessorCount
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- engine.Run(ctx) }()
@@ -232,7 +235,7 @@ func (s *overloadSimulation) expectRecovery() {
 	s.write(3 * delivery.DefaultDeliveryTimeout)
 	s.expectStaleness(0, delivery.FreshnessTarget, CauseNone)
 	s.expectFreshness(delivery.FreshnessTarget)
-	if count := readCounter(s.engine.metrics.demotions.WithLabelValues(reasonWithheld)); count > 0 {
+	if count := readCounter(s.engine.env.Metrics.Demotions.WithLabelValues(peer.ReasonOmittedCommits)); count > 0 {
 		s.t.Errorf("%d honest relays were demoted", count)
 	}
 }

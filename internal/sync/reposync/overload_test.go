@@ -17,7 +17,13 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/repostate/statetest"
+	"mumble.social/mumble/internal/sync/reposync/audit"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/hostclient"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/repair"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -34,7 +40,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		if head, _ := s.sink.LoadHead(spammers[0].DID); head.Status != repostate.StatusTakendown || head.Commit == spammers[0].Head.CID {
 			s.t.Errorf("head = %+v, expected the takedown to overtake the deferred commits", head)
 		}
-		if markers, _ := s.sink.ScanCheckpoint(markerPrefix, computePrefixEnd(markerPrefix), len(spammers)); len(markers) > 0 {
+		if markers, _ := s.sink.ScanCheckpoint(checkpoint.MarkerPrefix, env.ComputePrefixEnd(checkpoint.MarkerPrefix), len(spammers)); len(markers) > 0 {
 			s.t.Errorf("%d repositories count as damaged while their commits are deferred", len(markers))
 		}
 		s.write(drainTime*10/9 - 10*time.Second)
@@ -42,7 +48,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched(damaged)
 		// Beyond the backfill, only the damage and the takedown need a head, the latter once for each relay and the audit.
-		if headCount := readCounter(s.engine.metrics.fetchedRepos.WithLabelValues(repostate.StepHead.String())) - 2*virtualAccountCount; headCount > 4 {
+		if headCount := readCounter(s.engine.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String())) - 2*virtualAccountCount; headCount > 4 {
 			s.t.Errorf("%d heads were fetched, expected at most 4", headCount)
 		}
 	},
@@ -131,14 +137,14 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		for index, alter := range []func([]byte) []byte{
 			func([]byte) []byte { return nil },
 			func(frame []byte) []byte { return make([]byte, len(frame)) },
-			func(frame []byte) []byte { time.Sleep(2 * stallTimeout); return frame },
+			func(frame []byte) []byte { time.Sleep(2 * hostclient.StallTimeout); return frame },
 		} {
 			s.relays[0].update(func() { s.relays[0].announces, s.relays[0].alterFetched = true, alter })
 			event := s.subjects[0].commit(newBulkWrites(index)...)
 			s.relays[0].publish(event)
 			s.write(virtualWriteInterval)
 			s.relays[1].publish(event)
-			s.write(stallTimeout + delivery.FreshnessTarget)
+			s.write(hostclient.StallTimeout + delivery.FreshnessTarget)
 			s.expectStored(s.subjects[0])
 		}
 		s.expectFreshness(delivery.FreshnessTarget)
@@ -255,7 +261,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectOnlyFetched()
 	},
 	"withholding during local delays": func(s *overloadSimulation) {
-		for _, account := range s.subjects[:4*maxWithheldCommits] {
+		for _, account := range s.subjects[:4*peer.MaxOmittedCommits] {
 			account.commit(newPost())
 		}
 		for range 3 {
@@ -263,14 +269,14 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			s.write(delivery.DefaultDeliveryTimeout)
 		}
 		s.write(3 * delivery.DefaultDeliveryTimeout)
-		if status, _ := s.engine.GetSource(s.relays[0].url); status.Reason != reasonWithheld {
-			s.t.Errorf("source = %+v, expected it to be demoted for %s", status, reasonWithheld)
+		if status, _ := s.engine.GetSource(s.relays[0].url); status.Reason != peer.ReasonOmittedCommits {
+			s.t.Errorf("source = %+v, expected it to be demoted for %s", status, peer.ReasonOmittedCommits)
 		}
 	},
 	"burst at the end of a judgment period": func(s *overloadSimulation) {
 		var periodEnd time.Time
-		s.engine.withLock(func() {
-			periodEnd = s.engine.ingestion.sources[s.relays[0].url].withholding.startedAt.Add(delivery.DefaultDeliveryTimeout)
+		s.engine.env.WithLock(func() {
+			periodEnd = s.engine.peers.Sources[s.relays[0].url].Omissions.StartedAt.Add(delivery.DefaultDeliveryTimeout)
 		})
 		time.Sleep(time.Until(periodEnd) - virtualRoundTrip)
 		for _, account := range s.subjects {
@@ -303,11 +309,11 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 			h.url, slowHosts[i] = s.network.serve(handler), h
 			h.beforeRequest = func(r *http.Request) {
 				if strings.HasSuffix(r.URL.Path, hostapi.MethodGetRepos) {
-					time.Sleep(stallTimeout)
+					time.Sleep(hostclient.StallTimeout)
 				}
 			}
 		}
-		for range laneLimits[laneSnapshots].requestCount {
+		for range repair.MaxSnapshotRequests {
 			for _, h := range slowHosts {
 				s.publish(s.addAccount(h).commit(newPost()))
 			}
@@ -322,15 +328,15 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectFreshness(delivery.FreshnessTarget)
 	},
 	"hosts that never answer": func(s *overloadSimulation) {
-		for number := range 2 * maxListingRequests {
+		for number := range 2 * audit.MaxListingRequests {
 			s.directory.add(identity.Identity{DID: formatTestDID(number), Host: fmt.Sprint("http://localhost:", 10_000+number)})
 		}
 		s.write(time.Second)
 		s.subjects[0].commit(newPost())
 		s.write(2*DefaultAuditInterval + delivery.DefaultReorderBound)
 		s.expectStored(s.subjects[0])
-		if connectionCount := s.network.hangingCount.Load(); connectionCount == 0 || connectionCount > maxListingRequests {
-			s.t.Errorf("%d connections are open, expected 1 to %d", connectionCount, maxListingRequests)
+		if connectionCount := s.network.hangingCount.Load(); connectionCount == 0 || connectionCount > audit.MaxListingRequests {
+			s.t.Errorf("%d connections are open, expected 1 to %d", connectionCount, audit.MaxListingRequests)
 		}
 	},
 	"stalled connections": func(s *overloadSimulation) {
@@ -365,7 +371,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		}
 		s.expectStored(slices.Concat(s.users, s.subjects)...)
 		down.setDown(false)
-		time.Sleep(2 * maxHostRetryDelay)
+		time.Sleep(2 * hostclient.MaxHostRetryDelay)
 		if !s.engine.GetUnconfirmed().IsEmpty() {
 			s.t.Error("accounts are unconfirmed, expected their host to confirm them")
 		}

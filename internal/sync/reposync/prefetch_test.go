@@ -51,7 +51,7 @@ func TestSilentRelayLeavesItsFramesToTheOther(t *testing.T) {
 	<-requested
 	n.relays[1].publish(event)
 	n.waitUntilSynchronized(account)
-	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(verify.ReasonUnservedFrame)); count > 0 {
+	if count := readCounter(n.engine().env.Metrics.Rejections.WithLabelValues(verify.ReasonUnservedFrame)); count > 0 {
 		t.Errorf("%d requests ran into their timeout, expected none", count)
 	}
 }
@@ -74,7 +74,7 @@ func TestAnnouncedForgeriesCannotPostponeARepair(t *testing.T) {
 		n.relays[0].publish(forger.Apply(repotest.Put("app.bsky.feed.post/a", map[string]any{"text": strings.Repeat("x", 300<<10), "number": number})))
 	}
 	n.waitUntil("the forgeries are deferred", func() error {
-		if readCounter(n.engine().metrics.deferredCommits) < forgeryCount {
+		if readCounter(n.engine().env.Metrics.DeferredCommits) < forgeryCount {
 			return errors.New("some have not arrived")
 		}
 		return nil
@@ -99,14 +99,14 @@ func TestPauseOfTheViewDoesNotCountAsADelayOfItsRelay(t *testing.T) {
 	}
 	<-requested
 	n.waitUntil("the commits are deferred", func() error {
-		if readCounter(n.engine().metrics.deferredCommits) < commitCount {
+		if readCounter(n.engine().env.Metrics.DeferredCommits) < commitCount {
 			return errors.New("some have not arrived")
 		}
 		return nil
 	})
-	n.engine().withLock(func() {
+	n.engine().env.WithLock(func() {
 		close(release)
-		time.Sleep(n.engine().deferral.timing.FrameFetchTimeout + 4*time.Second)
+		time.Sleep(n.engine().env.Timing.FrameFetchTimeout + 4*time.Second)
 	})
 	n.waitUntilSynchronized(account)
 	n.expectFetches(account, 0, 0)

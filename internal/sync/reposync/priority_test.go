@@ -108,25 +108,3 @@ func TestReadinessDoesNotWaitForTheNextWindowOfARateLimit(t *testing.T) {
 		t.Error("every account is confirmed, expected those that are not fetched to be unconfirmed")
 	}
 }
-
-func TestParseRateLimit(t *testing.T) {
-	now := time.Unix(1_800_000_000, 0)
-	hostDate := now.Add(-time.Hour).UTC().Format(http.TimeFormat)
-	for name, test := range map[string]struct {
-		limit, remaining, reset, date string
-		expected                      rateLimit
-	}{
-		"seconds":                  {"300", "7", "30", "", rateLimit{300, 7, now.Add(30 * time.Second)}},
-		"Unix time":                {"300", "7", "1800000030", "", rateLimit{300, 7, now.Add(30 * time.Second)}},
-		"host clock an hour early": {"300", "7", "1799996430", hostDate, rateLimit{300, 7, now.Add(30 * time.Second)}},
-		"distant reset":            {"300", "7", "999999999999", "", rateLimit{300, 7, now.Add(maxRetryAfter)}},
-		"missing reset":            {"300", "7", "", "", rateLimit{}},
-		"negative":                 {"300", "-1", "30", "", rateLimit{}},
-		"overflow":                 {"9223372036854775807", "7", "30", "", rateLimit{}},
-	} {
-		header := http.Header{"Ratelimit-Limit": {test.limit}, "Ratelimit-Remaining": {test.remaining}, "Ratelimit-Reset": {test.reset}, "Date": {test.date}}
-		if actual := parseRateLimit(header, now); actual != test.expected {
-			t.Errorf("%s: parseRateLimit() = %+v, expected %+v", name, actual, test.expected)
-		}
-	}
-}

@@ -10,11 +10,12 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/readiness"
 )
 
 // isUnconfirmed reads the set from the sink, as a replica does.
 func (n *testNetwork) isUnconfirmed(account *testAccount) bool {
-	value, _ := n.engine().loadValue(repostate.UnconfirmedKey)
+	value, _ := n.engine().env.LoadValue(repostate.UnconfirmedKey)
 	head, _ := n.sink.LoadHead(account.DID)
 	return repostate.Unconfirmed(value).Contains(account.DID, repostate.NewHostID(account.host.url), head.Exists())
 }
@@ -171,11 +172,11 @@ func TestRelayConfirmsNoAccountOfAnUnreachableHost(t *testing.T) {
 func (n *testNetwork) waitForNextUnconfirmedSet() {
 	n.t.Helper()
 	e, isStored := n.engine(), false
-	e.withLock(func() {
-		e.readiness.update(time.Now())
-		e.output.queueAfterAll(repostate.CheckpointEntry{}, func() { isStored = true })
+	e.env.WithLock(func() {
+		e.readiness.Update(time.Now())
+		e.output.QueueAfterAll(repostate.CheckpointEntry{}, func() { isStored = true })
 	})
-	if err := e.lockAndWaitUntil(n.t.Context(), func() bool { return isStored }); err != nil {
+	if err := e.env.LockAndWaitUntil(n.t.Context(), func() bool { return isStored }); err != nil {
 		n.t.Fatal(err)
 	}
 }
@@ -193,7 +194,7 @@ func (n *testNetwork) waitUntilUnconfirmed(account *testAccount) {
 func truncateExport(export []byte) []byte { return export[:len(export)-1] }
 
 func TestManyUnverifiableAccountsDoNotHideTheirHost(t *testing.T) {
-	n, accounts := startWithAccounts(t, maxUnfetchedAccounts+2, func(n *testNetwork) { n.config.MaxHostRepairs = 2 * maxUnfetchedAccounts })
+	n, accounts := startWithAccounts(t, readiness.MaxUnfetchedAccounts+2, func(n *testNetwork) { n.config.MaxHostRepairs = 2 * readiness.MaxUnfetchedAccounts })
 	n.stop()
 	for _, account := range accounts[1:] {
 		account.commit(newPost())

@@ -12,6 +12,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -183,25 +185,25 @@ func TestFloodingHostStaysWithinItsBudget(t *testing.T) {
 }
 
 func testFloodingHost(t *testing.T, hasFullDisk bool) {
-	n, flooder := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.bufferBytes, n.hasFullDisk = 3*maxResidentBytes, hasFullDisk })
+	n, flooder := startWithAccount(t, asRelay, withoutAudit, func(n *testNetwork) { n.bufferBytes, n.hasFullDisk = 3*backlog.MaxResidentBytes, hasFullDisk })
 	other := n.createAccount(n.hosts[1])
 	resume := n.pauseSink()
 	n.fillPausedSink(flooder)
-	const commitCount = 2 * maxResidentBytes / repo.MaxRecordSize
-	n.publish(flooder.commitLargeRecords(2 * maxResidentBytes)...)
+	const commitCount = 2 * backlog.MaxResidentBytes / repo.MaxRecordSize
+	n.publish(flooder.commitLargeRecords(2 * backlog.MaxResidentBytes)...)
 	n.hosts[1].stream.publish(other.log[0])
 	e := n.engine()
 	n.waitUntil("the flooding host is blocked and the other is verified", func() (err error) {
-		e.withLock(func() {
-			hasBacklog := e.ingestion.sources[flooder.host.url].inputBytes >= maxResidentBytes-2*repo.MaxRecordSize
+		e.env.WithLock(func() {
+			hasBacklog := e.peers.Sources[flooder.host.url].Memory.ByteCount >= backlog.MaxResidentBytes-2*repo.MaxRecordSize
 			if !hasFullDisk {
-				hasBacklog = e.spool.space.Used() >= maxResidentBytes
+				hasBacklog = e.backlog.GetSpoolBytes() >= backlog.MaxResidentBytes
 			}
-			if head := e.peekHead(other.DID); !hasBacklog || head == nil || !head.Exists() {
-				err = fmt.Errorf("inputBytes = %d, other head = %+v", int(e.memory.Used()), head)
+			if head := e.repos.PeekHead(other.DID); !hasBacklog || head == nil || !head.Exists() {
+				err = fmt.Errorf("inputBytes = %d, other head = %+v", int(e.env.Memory.Used()), head)
 			}
-			if limit := maxResidentBytes + firehose.MaxFrameSize; int(e.memory.Used()) > limit {
-				t.Errorf("inputBytes = %d, expected at most %d", int(e.memory.Used()), limit)
+			if limit := backlog.MaxResidentBytes + firehose.MaxFrameSize; int(e.env.Memory.Used()) > limit {
+				t.Errorf("inputBytes = %d, expected at most %d", int(e.env.Memory.Used()), limit)
 			}
 		})
 		return err
@@ -251,9 +253,9 @@ func TestRelayRepublishesAnEpochWhoseHeadPrecedesTheStream(t *testing.T) {
 			account.host.update(func() { account.host.isDown = false })
 			e := n.engine()
 			n.waitForHead(account.DID, "the repair is postponed or finished", func(head repostate.Head) (isPostponed bool) {
-				e.withLock(func() {
-					entry := e.entries[account.DID]
-					isPostponed = entry != nil && entry.GetTarget() != nil && entry.schedule.dueAt.After(time.Now())
+				e.env.WithLock(func() {
+					entry := e.repos.Entries[account.DID]
+					isPostponed = entry != nil && entry.GetTarget() != nil && e.repairs.GetTaskStatus(entry).DueAt.After(time.Now())
 				})
 				return isPostponed || head.Commit == second.Commit
 			})
@@ -296,7 +298,7 @@ func TestRelayStoresTheReceivedSeqWithEachCommit(t *testing.T) {
 		n.publish(account.commit(newPost()))
 		expected += " #commit"
 		n.expectRepublished(account, expected)
-		key := receivedPrefix + n.hosts[0].url
+		key := checkpoint.ReceivedPrefix + n.hosts[0].url
 		entries, err := n.sink.ScanCheckpoint(key, key+"\x00", 1)
 		if lastSeq := n.hosts[0].stream.getLastSeq(); err != nil || len(entries) != 1 || string(entries[0].Value) != fmt.Sprint(lastSeq) {
 			t.Fatalf("entries = %q, error = %v; expected seq %d", entries, err, lastSeq)

@@ -17,6 +17,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/repair"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -34,7 +36,7 @@ func TestBackfillIsCompleteWhenReady(t *testing.T) {
 		for i := range 40 {
 			accounts = append(accounts, n.createAccount(n.hosts[i%2]))
 		}
-		for batch := range slices.Chunk(newPosts(maxBatchedRecords), firehose.MaxOps) {
+		for batch := range slices.Chunk(newPosts(repair.MaxBatchedRecords), firehose.MaxOps) {
 			accounts[0].commit(batch...) // One record more than a batched request takes.
 		}
 		inactive := n.createAccount(n.hosts[0])
@@ -114,7 +116,7 @@ func TestViewConvergesAndRestartsWithEveryRelayDown(t *testing.T) {
 	n.createAccount(n.hosts[1])
 	n.start()
 	n.waitUntil("the second host's audit cursor is stored", func() error {
-		if cursor, err := n.engine().loadValue(auditPrefix + n.hosts[1].url); cursor == "" {
+		if cursor, err := n.engine().env.LoadValue(checkpoint.AuditPrefix + n.hosts[1].url); cursor == "" {
 			return errors.Join(errors.New("no cursor"), err)
 		}
 		return nil
@@ -197,7 +199,7 @@ func TestRepairResumesAfterARestart(t *testing.T) {
 	var expectedCursor string
 	account.host.update(func() { expectedCursor = fmt.Sprintf("0-%d", account.changedAt) })
 	n.waitUntil("the audit cursor has passed the commit", func() error {
-		if cursor, _ := n.engine().loadValue(auditPrefix + account.host.url); cursor != expectedCursor {
+		if cursor, _ := n.engine().env.LoadValue(checkpoint.AuditPrefix + account.host.url); cursor != expectedCursor {
 			return fmt.Errorf("cursor = %q, expected %q", cursor, expectedCursor)
 		}
 		return nil
@@ -302,8 +304,8 @@ func TestRepairsBeyondTheMemoryLimitAreResumed(t *testing.T) {
 		n.publish(account.commit(newPost()))
 	}
 	n.waitUntilConsumed()
-	n.engine().withLock(func() {
-		if count := n.engine().hosts.byURL[n.hosts[0].url].repairCount; count > maxRepairs {
+	n.engine().env.WithLock(func() {
+		if count := n.engine().peers.ByURL[n.hosts[0].url].Repairs.Count; count > maxRepairs {
 			t.Errorf("%d repairs are in memory, expected at most %d", count, maxRepairs)
 		}
 	})

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/sync/reposync/repair"
 )
 
 func TestHostThatFailedOnceIsRepairedWhileOthersHoldEveryRequest(t *testing.T) {
 	n, account := startWithAccount(t)
-	n.engine().withLock(func() { n.engine().repairs.requestCount += maxRequestCount })
+	n.engine().env.WithLock(func() { n.engine().repairs.RequestCount += repair.MaxRequestCount })
 	hasFailed := false
 	account.host.update(func() {
 		account.host.refuseRequest = func(r *http.Request) bool {

@@ -4,14 +4,9 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 	"testing"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 func withMinimumBuffer(n *testNetwork) { n.bufferBytes = daemon.MinBufferBytes }
@@ -43,8 +38,8 @@ func TestBacklogBeyondTheMemoryBudgetDelaysOnlyItsAccount(t *testing.T) {
 				n.expectAppliedInOrder(spammer.log[1:]...)
 			}
 			n.waitUntil("the memory and the files are released", func() error {
-				if e.memory.Used()+e.spool.space.Used() > 0 {
-					return fmt.Errorf("%d bytes of memory and %d of files are used", e.memory.Used(), e.spool.space.Used())
+				if e.env.Memory.Used()+e.backlog.GetSpoolBytes() > 0 {
+					return fmt.Errorf("%d bytes of memory and %d of files are used", e.env.Memory.Used(), e.backlog.GetSpoolBytes())
 				}
 				return nil
 			})
@@ -62,7 +57,7 @@ func TestSpooledCopiesOfTwoRelaysAreAppliedOnceAndSurviveARestart(t *testing.T) 
 	n.fillPausedSink(spammer)
 	n.publish(append(spammer.commitLargeRecords(daemon.MinBufferBytes/4), user.commit(newPost()))...)
 	n.waitUntilDelivered(user)
-	if n.engine().spool.space.Used() == 0 {
+	if n.engine().backlog.GetSpoolBytes() == 0 {
 		t.Error("no frame is in the spool")
 	}
 	n.stop()
@@ -71,28 +66,9 @@ func TestSpooledCopiesOfTwoRelaysAreAppliedOnceAndSurviveARestart(t *testing.T) 
 	n.waitUntilSynchronized(user, spammer)
 	n.expectAppliedInOrder(spammer.log[1:]...)
 	n.waitUntil("the files are released", func() error {
-		if usedBytes := n.engine().spool.space.Used(); usedBytes > 0 {
+		if usedBytes := n.engine().backlog.GetSpoolBytes(); usedBytes > 0 {
 			return fmt.Errorf("%d bytes of files are used", usedBytes)
 		}
 		return nil
 	})
-}
-
-type slowCreateFilesystem struct{ vfs.FS }
-
-func (f slowCreateFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	time.Sleep(100 * time.Millisecond)
-	return f.FS.Create(name, category)
-}
-
-// Each file counts with its whole capacity.
-func TestConcurrentWritersShareOneSpoolFile(t *testing.T) {
-	s, src := newSpool(&core{}, &daemon.Node{FS: slowCreateFilesystem{vfs.NewMem()}, Memory: scheduler.NewBudget(daemon.MinBufferBytes)}), &source{}
-	var writers sync.WaitGroup
-	for range maxCopyRequests {
-		writers.Go(func() { s.writeFrame(src, []byte("frame")) })
-	}
-	if writers.Wait(); len(s.files) != 1 {
-		t.Errorf("the spool has %d files, expected 1", len(s.files))
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/knownissue"
@@ -103,8 +104,8 @@ func findFetchAfterDelayedSubscription(t *testing.T, delay time.Duration) error 
 		s.stop()
 		s.alterSpoolFiles(func(content []byte) []byte { // As after selectOverflow, only the newest frames are spooled.
 			for keptBytes := len(content) / 4; len(content) > keptBytes; {
-				headerBytes := headerLengthBytes + int(binary.BigEndian.Uint16(content))
-				_, sizeBytes, _ := stream.Peek(content[headerLengthBytes:headerBytes])
+				headerBytes := backlog.HeaderLengthBytes + int(binary.BigEndian.Uint16(content))
+				_, sizeBytes, _ := stream.Peek(content[backlog.HeaderLengthBytes:headerBytes])
 				content = content[headerBytes+sizeBytes:]
 			}
 			return content
@@ -126,7 +127,7 @@ func TestRestoredFramesWaitForADelayedSubscription(t *testing.T) {
 
 func TestKnownIssueRestartDuringARelayOutageFetchesASpooledBacklog(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, findFetchAfterDelayedSubscription(t, 3*replayTimeout))
+	knownissue.ExpectFailure(t, findFetchAfterDelayedSubscription(t, 3*backlog.ReplayTimeout))
 }
 
 // measureDelayAfterRestart returns the longest delay of one account's commits after a restart. With hasForgedFrame,
@@ -140,7 +141,7 @@ func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.
 			frame := []byte("forged")
 			summary := firehose.Summary{Type: firehose.TypeCommit, Seq: 1 << 40, DID: account.DID, Rev: account.Head.Commit.Rev + 1, Commit: cid.SumCBOR(frame)}
 			header := stream.AppendAnnouncement(nil, summary, len(frame))
-			file, err := s.filesystem.Create(fmt.Sprintf(retainedFileFormat, uint64(repostate.NewHostID(s.relays[1].url)), 1), vfs.WriteCategoryUnspecified)
+			file, err := s.filesystem.Create(fmt.Sprintf(backlog.RetainedFileFormat, uint64(repostate.NewHostID(s.relays[1].url)), 1), vfs.WriteCategoryUnspecified)
 			if err == nil {
 				_, err = file.Write(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(header))), header, frame))
 			}
@@ -151,8 +152,8 @@ func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.
 		s.startEngine(true)
 		s.write(delivery.FreshnessTarget)
 		s.ignoreDelays()
-		s.write(3 * replayTimeout)
-		time.Sleep(replayTimeout)
+		s.write(3 * backlog.ReplayTimeout)
+		time.Sleep(backlog.ReplayTimeout)
 		s.expectStored(s.users...)
 		s.sink.update(func() { maxDelay = s.maxDelay })
 	})
@@ -224,7 +225,7 @@ func TestRemoveSpoolLeavesNoFile(t *testing.T) {
 		node := s.network.newNode()
 		defer node.Network.Close()
 		node.FS = s.filesystem
-		RemoveSpool(node)
+		backlog.RemoveSpool(node)
 		s.expectNoSpoolFiles()
 		s.startEngine(false)
 	})

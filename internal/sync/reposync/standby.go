@@ -15,8 +15,7 @@ import (
 const (
 	memberDiscoveryInterval = time.Second
 	// Members are asked for again after memberRefreshInterval, and after a failure with a backoff up to that.
-	memberRefreshInterval    = 10 * time.Minute
-	maxConcurrentDiscoveries = 16
+	memberRefreshInterval = 10 * time.Minute
 )
 
 // memberDiscovery is when one service is next asked for its members.
@@ -25,7 +24,7 @@ type memberDiscovery struct {
 	failureCount int
 }
 
-// LearnSourceMembers keeps the members of the relays and of the mirror's hosts known until ctx is
+// LearnSourceMembers keeps the members of the relays and of the directory replica's hosts known until ctx is
 // canceled. A replica that runs no Engine yet needs them: the failure that makes it the leader may
 // also have stopped the member at a service's URL, and only that member can name the others.
 func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *identity.Mirror, relays []string) error {
@@ -56,3 +55,5 @@ func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *
 		}
 	}
 }
+
+const maxConcurrentDiscoveries = 16

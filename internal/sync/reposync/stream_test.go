@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -263,7 +264,7 @@ func TestExpiredAndFutureCursorsAreRepaired(t *testing.T) {
 				relay.setDown(false)
 			}
 			n.waitUntilSynchronized(account)
-			if count := readCounter(n.engine().metrics.cursorLosses.WithLabelValues(name)); count == 0 {
+			if count := readCounter(n.engine().env.Metrics.CursorLosses.WithLabelValues(name)); count == 0 {
 				t.Errorf("no %s was counted", name)
 			}
 			n.waitUntil("the engine is subscribed again", n.relays[0].checkSubscribed)
@@ -320,7 +321,7 @@ func TestLiveCommitOvertakesAPurge(t *testing.T) {
 	n.waitUntilSynchronized(spammer, user)
 	n.sink.update(func() {
 		order := n.sink.order[len(n.sink.order)-batchCount-1:]
-		if index, limit := slices.Index(order, user.DID), maxBulkWeightInSink/firehose.MaxOps+1; index > limit {
+		if index, limit := slices.Index(order, user.DID), output.MaxBulkWeightInSink/firehose.MaxOps+1; index > limit {
 			t.Errorf("the live commit was stored after %d purge commits, expected at most %d", index, limit)
 		}
 	})

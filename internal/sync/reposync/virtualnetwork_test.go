@@ -23,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync/env"
 )
 
 // The surroundings of a real Engine inside a synctest bubble.
@@ -152,7 +153,7 @@ func (d *virtualDirectory) CountAccountsByHost() map[string]int64 {
 	return counts
 }
 
-func (d *virtualDirectory) StartBarrier() barrierTicket {
+func (d *virtualDirectory) StartBarrier() env.Barrier {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return virtualTicket(syncutil.SelectLatest(time.Now(), d.downUntil).Add(virtualRoundTrip))

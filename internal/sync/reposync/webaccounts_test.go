@@ -12,6 +12,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/identitysync"
+	"mumble.social/mumble/internal/sync/reposync/ingest"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -91,7 +93,7 @@ func TestRelayRepublishesTheWholeBacklogOfAWebAccount(t *testing.T) {
 	n.waitUntilConsumed()
 	n.stop()
 	var backlog []*firehose.Commit
-	for range 8 * maxWebInputs {
+	for range 8 * ingest.MaxWebInputs {
 		backlog = append(backlog, account.commit(newPost()))
 		n.publish(backlog[len(backlog)-1])
 	}
@@ -122,7 +124,7 @@ func TestHangingDocumentsOfOneHostDelayNoOther(t *testing.T) {
 	n.start()
 	n.waitUntilSynchronized(account)
 	e := n.engine()
-	for e.ingestion.webBarriers.TryAcquire(n.hosts[0].url, 1) { // As many documents as that host can make hang.
+	for e.ingest.WebBarriers.TryAcquire(n.hosts[0].url, 1) { // As many documents as that host can make hang.
 	}
 	n.hosts[1].stream.publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
@@ -144,10 +146,10 @@ func TestWebIdentityWithoutAnAccountIsForgotten(t *testing.T) {
 }
 
 func (n *testNetwork) isUnknownUnconfirmed(did ids.DID) bool {
-	var accounts UnknownAccounts
+	var accounts identitysync.UnknownAccounts
 	resolver := n.engine().config.Mirror.Resolver()
-	accounts.findHost(resolver, did)
-	<-accounts.current[did].done
+	accounts.IsUnconfirmed(n.engine().GetUnconfirmed(), resolver, did)
+	accounts.Wait()
 	return accounts.IsUnconfirmed(n.engine().GetUnconfirmed(), resolver, did)
 }
 
@@ -200,7 +202,7 @@ func TestListedAccountWithoutADocumentIsAbsent(t *testing.T) {
 func TestSlowWebDocumentDoesNotPauseItsHostsStream(t *testing.T) {
 	n, account := startWithAccount(t, asRelay, withoutAudit)
 	hanging := &hostedRepo{Repo: repotest.New(startWebIdentity(t).did, n.directory.NewKey()), host: account.host}
-	n.publish(hanging.commitLargeRecords(2 * maxPacedWebBytes)...)
+	n.publish(hanging.commitLargeRecords(2 * ingest.MaxPacedWebBytes)...)
 	n.publish(account.commit(newPost()))
 	n.waitUntil("the stream has been read to its end", func() error {
 		if status, _ := n.engine().GetSource(account.host.url); status.Seq < account.host.stream.getLastSeq() {
@@ -208,7 +210,7 @@ func TestSlowWebDocumentDoesNotPauseItsHostsStream(t *testing.T) {
 		}
 		return nil
 	})
-	if count := readCounter(n.engine().metrics.rejections.WithLabelValues(verify.ReasonUnconfirmedIdentity)); count > 0 {
+	if count := readCounter(n.engine().env.Metrics.Rejections.WithLabelValues(verify.ReasonUnconfirmedIdentity)); count > 0 {
 		t.Error("the stream waited for the timeout of the document")
 	}
 }

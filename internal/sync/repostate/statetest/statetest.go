@@ -16,6 +16,7 @@ import (
 // RecordSet maps the paths of a repository to the CIDs of its records.
 type RecordSet map[string]cid.CID
 
+// ComputeRoot returns the root of the MST of the records.
 func (records RecordSet) ComputeRoot() cid.CID {
 	var builder mst.Builder
 	for _, path := range slices.Sorted(maps.Keys(records)) {

@@ -168,6 +168,7 @@ func CheckHead(head *repo.Head, did ids.DID, wallTime time.Time) (Result, error)
 	}, checkRev(head.Commit.Rev, wallTime)
 }
 
+// ToSignedCommit converts a head, whose signature the caller checks.
 func ToSignedCommit(head *repo.Head) repostate.SignedCommit {
 	return repostate.SignedCommit{CID: head.CID, Rev: head.Commit.Rev, Data: head.Commit.Data, Prev: head.Commit.Prev, Block: head.Block}
 }
@@ -178,6 +179,7 @@ type SignatureBatch struct {
 	results []*Result
 }
 
+// Add queues the check of result's signature with key.
 func (b *SignatureBatch) Add(result *Result, key signing.PublicKey) {
 	b.items = append(b.items, signing.BatchItem{Key: key, Digest: result.digest, Signature: result.signature})
 	b.results = append(b.results, result)

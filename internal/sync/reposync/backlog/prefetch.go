@@ -1,0 +1,276 @@
+package backlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/hostclient"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/verify"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// A relay with the extension only announces bulk and late commits, so that they do not fill the connection that
+// carries the live ones. Each is fetched from one relay, shortly before its time slice. See journal/deferral.md.
+const (
+	// The window allows about 100 MB/s at a round trip of 150 ms.
+	maxPrefetchRequests     = 8
+	maxPrefetchRequestBytes = 2 << 20
+	MaxPrefetchedBytes      = maxPrefetchRequests * maxPrefetchRequestBytes
+	// If a relay sends no byte for silenceTimeout, a request is left to another that has announced the same commits.
+	silenceTimeout     = delivery.FreshnessTarget / 4
+	prefetchRetryDelay = 200 * time.Millisecond
+	// A request delays its relay's frames by the time that it takes beyond a second and this rate.
+	minPrefetchBytesPerSecond = 1 << 20
+)
+
+var errSilentRelay = errors.New("the relay has sent nothing, and another has the same commits")
+
+// prefetchState is what has been observed of one relay's getFrames. The engine's mutex guards it.
+type prefetchState struct {
+	// The requests from failingSince to FailedAt have all failed, in ways that may pass. A success resets both.
+	failingSince, failedAt time.Time
+	// delay is the time, up to delayedUntil, in which some request was overdue.
+	delay        time.Duration
+	delayedUntil time.Time
+	readBytes    atomic.Int64 // Of all requests, which share one link. It needs no lock.
+}
+
+func (s *prefetchState) isFailing(now time.Time) bool {
+	return now.Sub(s.failedAt) < peer.UnhealthyPeriod
+}
+
+// recordResult reports whether the frames of a failed request are worth another one.
+func (s *prefetchState) recordResult(request *prefetchRequest, err error, now time.Time) (mayRetry bool) {
+	startedAt := syncutil.SelectLatest(request.startedAt, now.Add(-time.Duration(request.intervalCount+1)*silenceTimeout))
+	dueAt := startedAt.Add(time.Second + time.Duration(request.byteCount)*time.Second/minPrefetchBytesPerSecond)
+	if delay := now.Sub(syncutil.SelectLatest(dueAt, s.delayedUntil)); delay > 0 {
+		s.delay, s.delayedUntil = s.delay+delay, now
+	}
+	if err == nil {
+		s.failingSince, s.failedAt = time.Time{}, time.Time{}
+		return false
+	}
+	if startedAt.Sub(s.failedAt) > delivery.FreshnessTarget {
+		s.failingSince = startedAt
+	}
+	s.failedAt = now
+	return !errors.Is(err, stream.ErrFrameNotServed) && !hostapi.IsUnsupported(err) && now.Sub(s.failingSince) < hostclient.StallTimeout
+}
+
+// prefetcher fetches one relay's referenced frames for one work queue. The engine's mutex guards it.
+type prefetcher struct {
+	*Backlog
+	source       *sourceBacklog
+	isBulk       bool
+	work         workQueue // The repositories whose next frame it has to fetch.
+	requestCount int
+	byteCount    int // Of the frames that are being fetched or wait in memory.
+	// lostFramesAt is when this work queue last gave up on a request. A relay that has trimmed bulk frames still has the live ones.
+	lostFramesAt time.Time
+}
+
+// prefetchRun is the frames at the front of a queue that one request covers. They stay there until it ends.
+type prefetchRun struct {
+	entry      *repotable.Entry
+	queue      *deferredQueue
+	frameCount int
+}
+
+// prefetchRequest is one call of stream.GetFrames.
+type prefetchRequest struct {
+	runs       []prefetchRun
+	references []firehose.Summary
+	sizes      []int
+	byteCount  int
+	startedAt  time.Time
+	// intervalCount is the number of silenceTimeout intervals that have passed. A pause of this process is only one.
+	intervalCount int
+}
+
+func (r *prefetchRequest) addFrame(entry *repotable.Entry, frame *deferredFrame) {
+	summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.referencedSeq, DID: entry.DID, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
+	r.references, r.sizes, r.byteCount = append(r.references, summary), append(r.sizes, frame.sizeBytes), r.byteCount+frame.sizeBytes
+}
+
+func (d *Backlog) startPrefetcher(src *sourceBacklog, isBulk bool) *prefetcher {
+	p := &prefetcher{Backlog: d, source: src, isBulk: isBulk, work: workQueue{wake: syncutil.NewSignal()}}
+	for range maxPrefetchRequests {
+		d.env.Spawn(p.run)
+	}
+	return p
+}
+
+// canRequest reports whether a request may start. On a full link, bulk requests go one at a time.
+func (p *prefetcher) canRequest() bool {
+	isLinkFull := p.isBulk && p.requestCount > 0 && p.source.MayHaveFullLink(time.Now())
+	return p.work.waiting.Len() > 0 && p.byteCount < MaxPrefetchedBytes && !isLinkFull
+}
+
+func (p *prefetcher) release(byteCount int) {
+	if p.byteCount -= byteCount; p.canRequest() {
+		p.work.wake.Notify()
+	}
+}
+
+func (p *prefetcher) run(ctx context.Context) error {
+	client := hostclient.New(p.env.Network, &hostclient.Transport{ByteCount: p.env.Metrics.PrefetchedBytes, SharedCount: &p.source.prefetch.readBytes})
+	p.env.Lock()
+	defer p.env.Unlock()
+	for p.env.WaitForSignal(ctx, p.work.wake, p.canRequest) == nil {
+		if delay := prefetchRetryDelay - time.Since(p.source.prefetch.failedAt); delay > 0 {
+			p.env.Unlock()
+			_ = syncutil.Sleep(ctx, delay, nil) // The loop's condition checks ctx.
+			p.env.Lock()
+			continue
+		}
+		request, hasFailed := p.takeRuns(), time.Since(p.lostFramesAt) < delivery.FreshnessTarget
+		var frames [][]byte
+		var err error
+		p.requestCount++
+		p.work.wake.Notify()
+		p.env.Unlock()
+		if len(request.runs) > 0 && !hasFailed {
+			requestCtx, stop := p.watchRequest(ctx, &request)
+			frames, err = request.fetchFrames(requestCtx, client, p.source.URL)
+			stop()
+		}
+		p.env.Lock()
+		if p.requestCount--; ctx.Err() == nil {
+			p.finishRequest(&request, frames, err, time.Now())
+		}
+	}
+	return ctx.Err()
+}
+
+// watchRequest returns a context that ends once the relay is silent while another could supply frames of the request.
+func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	readBytes := p.source.prefetch.readBytes.Load()
+	watcher.Go(func() {
+		for syncutil.Sleep(ctx, silenceTimeout, nil) == nil {
+			request.intervalCount++
+			previousBytes := readBytes
+			if readBytes = p.source.prefetch.readBytes.Load(); readBytes > previousBytes {
+				continue
+			}
+			p.env.WithLock(func() {
+				if slices.ContainsFunc(request.runs, prefetchRun.hasOtherSource) {
+					cancel(errSilentRelay)
+				}
+			})
+		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
+}
+
+func (run prefetchRun) hasOtherSource() bool {
+	now := time.Now()
+	return slices.ContainsFunc(run.queue.repo.queues, func(other *deferredQueue) bool {
+		return other != run.queue && !other.isUnreliable(now) && !other.source.prefetch.isFailing(now) && other.frames.Front().rev <= run.queue.frames.Front().rev
+	})
+}
+
+func (p *prefetcher) takeRuns() (request prefetchRequest) {
+	waiting := &p.work.waiting
+	request.startedAt = time.Now()
+	// A repository gets one run per round trip, and a request takes every time slice that fits: a busy account's is the last.
+	maxRunBytes := max(repotable.MaxVerifyBatchBytes, maxPrefetchRequestBytes/waiting.Len())
+	for waiting.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
+		item := p.takeRepo(&p.work)
+		if item == nil {
+			continue
+		}
+		if state := p.byEntry[item.Value]; p.source.prefetch.isFailing(request.startedAt) && state.selectQueue(request.startedAt) != state.next {
+			p.resumeRepo(item.Value, request.startedAt)
+			p.repos.ReleaseIfIdle(item.Value)
+			continue
+		}
+		run, runBytes := prefetchRun{entry: item.Value, queue: p.byEntry[item.Value].next}, 0
+		for index := range run.queue.frames.Len() {
+			frame := &run.queue.frames.All()[index]
+			if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
+				break
+			}
+			if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isReference() {
+				frame.isRequested = true
+				request.addFrame(run.entry, frame)
+			}
+		}
+		waiting.Charge(item.Key, p.computeCost(run.entry, runBytes)-item.Cost)
+		request.runs = append(request.runs, run)
+	}
+	p.byteCount += request.byteCount
+	return request
+}
+
+func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, relayURL string) ([][]byte, error) {
+	ctx, cancel := activetime.WithTimeout(ctx, hostclient.StallTimeout)
+	defer cancel()
+	frames, err := stream.GetFrames(ctx, client, relayURL, r.listSeqs(), r.sizes)
+	for index, frame := range frames {
+		if err := r.checkEnvelope(index, frame); err != nil {
+			return nil, err
+		}
+	}
+	return frames, err
+}
+
+func (r *prefetchRequest) listSeqs() []int64 {
+	seqs := make([]int64, len(r.references))
+	for index, summary := range r.references {
+		seqs[index] = summary.Seq
+	}
+	return seqs
+}
+
+func (r *prefetchRequest) checkEnvelope(index int, frame []byte) error {
+	if summary, _ := firehose.Peek(frame); summary != r.references[index] {
+		return fmt.Errorf("%w: it is %+v, but was announced as %+v", stream.ErrFrameNotServed, summary, r.references[index])
+	}
+	return nil
+}
+
+// finishRequest stores the frames of a request. Unless it will be repeated, missing frames are forgotten like any that a
+// relay does not deliver: the other relay supplies them, or else the host.
+func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, err error, now time.Time) {
+	mayRetry := (frames != nil || err != nil) && p.source.prefetch.recordResult(request, err, now)
+	if err != nil && !mayRetry {
+		p.source.PrefetchFailedAt, p.lostFramesAt = now, now
+		p.source.ResumedSeq = nil // Its backlog is incomplete.
+		p.peers.Reject(request.runs[0].entry.DID, p.source.URL, verify.ReasonUnservedFrame, err.Error())
+	}
+	isLost := frames == nil && !mayRetry
+	if frames == nil {
+		p.release(request.byteCount)
+	}
+	for _, run := range request.runs {
+		for index := range run.frameCount {
+			if isLost {
+				p.dropFrame(run.queue)
+			} else if frame := &run.queue.frames.All()[index]; frame.isRequested {
+				if frame.isRequested = false; frames != nil {
+					frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
+				}
+			}
+		}
+		p.resumeRepo(run.entry, now)
+		p.repos.ReleaseIfIdle(run.entry)
+	}
+}

@@ -1,0 +1,164 @@
+package backlog
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// deferredFrame is an unverified commit that waits for its time slice, in data, in the spool or in its relay's log.
+type deferredFrame struct {
+	rev                ids.TID
+	commit             cid.CID
+	data               []byte
+	token              checkpoint.Token
+	sizeBytes, opCount int
+	spooled            spooledFrame
+	isShared           bool      // Its source's reader may be copying data to the spool.
+	isRequested        bool      // A prefetcher is fetching it.
+	copyStartedAt      time.Time // When its relay's copier first requested it.
+	seq                int64
+	referencedSeq      int64       // 0 unless it arrived as an announcement.
+	prefetcher         *prefetcher // The one whose window includes data, if any.
+}
+
+func newDeferredFrame(event *repotable.PeekedEvent, token checkpoint.Token) deferredFrame {
+	frame := deferredFrame{seq: event.Summary.Seq, rev: event.Summary.Rev, commit: event.Summary.Commit, data: event.Frame, sizeBytes: len(event.Frame), opCount: event.Summary.OpCount, token: token}
+	if event.ReferencedBytes > 0 {
+		frame.data, frame.sizeBytes, frame.referencedSeq = nil, event.ReferencedBytes, event.Summary.Seq
+	}
+	return frame
+}
+
+func (f *deferredFrame) isBulk() bool { return stream.IsBulk(f.opCount, f.sizeBytes) }
+
+// isReference reports whether the frame has yet to be fetched from its relay.
+func (f *deferredFrame) isReference() bool {
+	return f.referencedSeq != 0 && f.data == nil && f.spooled.file == nil
+}
+
+// isReady reports whether a worker can deliver the frame without waiting.
+func (f *deferredFrame) isReady() bool { return !f.isReference() && f.token.Span.HasPassedBarrier }
+
+// deferredQueue holds one source's deferred commits of one repository, in order of arrival.
+type deferredQueue struct {
+	repo          *deferredRepo
+	source        *sourceBacklog
+	frames        syncutil.Queue[deferredFrame]
+	removedCount  int
+	reservedBytes int  // The memory budget of frames.
+	isSuspect     bool // Its last run did not advance the head.
+	isBacklog     bool // Its source's copier gets each new frame.
+}
+
+// deferredRepo is the deferred work of one repository. Its methods accept a nil receiver, which has none.
+type deferredRepo struct {
+	queues    []*deferredQueue // Only the one whose run is in progress may be empty.
+	item      *scheduler.Entry[*repotable.Entry]
+	work      *workQueue     // That of item.
+	next      *deferredQueue // The one that item is for.
+	isRunning bool           // A worker or a prefetcher has its next frames.
+	waiters   []frameWaiter
+}
+
+// frameWaiter calls onDone once the frame at a position of a queue has been delivered or dropped.
+type frameWaiter struct {
+	queue        *deferredQueue
+	position     int
+	rev          ids.TID
+	commit       cid.CID
+	isReassigned bool
+	onDone       func(now time.Time)
+}
+
+// reassignWaiters lets those whose frames came from a Byzantine source wait for another's copy. That happens only once, so
+// that relays cannot postpone a repair in turns.
+func (d *deferredRepo) reassignWaiters(now time.Time) {
+	for index, waiter := range d.waiters {
+		if waiter.isReassigned || !waiter.queue.source.Health.HasSentInvalidData(now) {
+			continue
+		}
+		if other, found := d.findCommit(waiter.rev, waiter.commit, now); found {
+			other.isReassigned, other.onDone = true, waiter.onDone
+			d.waiters[index] = other
+		}
+	}
+}
+
+func (d *deferredRepo) listQueues() []*deferredQueue {
+	if d == nil {
+		return nil
+	}
+	return d.queues
+}
+
+func (d *deferredRepo) findQueue(src *peer.Source) *deferredQueue {
+	for _, candidate := range d.listQueues() {
+		if candidate.source.Source == src {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// findCommit returns the position of a frame that claims to be the commit, from a source that has sent no invalid data recently.
+func (d *deferredRepo) findCommit(rev ids.TID, commit cid.CID, now time.Time) (waiter frameWaiter, found bool) {
+	for _, candidate := range d.listQueues() {
+		if index, found := candidate.findReliableCommit(rev, commit, now); found {
+			return frameWaiter{queue: candidate, position: candidate.removedCount + index, rev: rev, commit: commit}, true
+		}
+	}
+	return frameWaiter{}, false
+}
+
+func (q *deferredQueue) findReliableCommit(rev ids.TID, commit cid.CID, now time.Time) (index int, found bool) {
+	if q.source.Health.HasSentInvalidData(now) || q.isUnreliable(now) {
+		return 0, false
+	}
+	frames := q.frames.All()
+	index = sort.Search(len(frames), func(index int) bool { return frames[index].rev >= rev })
+	return index, index < len(frames) && frames[index].commit == commit
+}
+
+// selectQueue returns the queue that most probably continues the chain.
+func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
+	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
+		first, second := &a.frames.All()[0], &b.frames.All()[0]
+		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev),
+			compareBools(first.isReference() && a.source.prefetch.isFailing(now), second.isReference() && b.source.prefetch.isFailing(now)),
+			compareBools(first.isReference(), second.isReference()))
+	})
+}
+
+func (q *deferredQueue) isUnreliable(now time.Time) bool {
+	return q.isSuspect || now.Sub(q.source.PrefetchFailedAt) < peer.UnhealthyPeriod
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// canDropFront reports whether the next frame is a duplicate that need not be read.
+func (q *deferredQueue) canDropFront(head *repostate.Head) bool {
+	frame := &q.frames.All()[0]
+	return repostate.IsDuplicate(head, frame.rev, frame.commit)
+}

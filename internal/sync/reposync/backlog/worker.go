@@ -1,0 +1,188 @@
+package backlog
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
+)
+
+// spooledInput is an input whose frame is in the spool. A worker releases thimmediately it has delivered the input.
+type spooledInput struct {
+	input      *repotable.Input
+	location   spooledFrame
+	sizeBytes  int
+	isInMemory bool
+}
+
+// worker verifies and delivers one batch of runs at a time.
+type worker struct {
+	*Backlog
+	class         scheduler.Class
+	batch         repotable.InputBatch
+	inputs        []*repotable.Input // Those in batch.
+	spooledInputs []spooledInput
+	weight        int       // Its part of verifyingWeight.
+	takenAt       time.Time // When it took its runs.
+}
+
+func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
+	w, wake := &worker{Backlog: d, class: class, batch: d.pipeline.NewBatch()}, d.bulk.wake
+	if class == scheduler.Live {
+		wake = d.live.wake
+	}
+	for hasWork := false; ; {
+		if d.env.WithLock(func() { hasWork = d.selectWork(class) != nil }); !hasWork {
+			select {
+			case <-wake:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if err := w.verifyBatch(ctx); err != nil {
+			return err
+		}
+		if err := w.deliverBatch(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// verifyBatch selects its runs only once it has a processor, so that they are the most deserving then.
+func (w *worker) verifyBatch(ctx context.Context) error {
+	permit, err := w.env.AcquireProcessor(ctx, w.class, "deferred")
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	w.env.WithLock(func() {
+		if w.class.IsBackground() {
+			w.isThrottled = w.env.HasReaders() && permit.IsThrottled()
+		}
+		w.takenAt = time.Now()
+		w.takeRuns()
+	})
+	if err := w.readSpooledFrames(); err != nil {
+		return err
+	}
+	return w.batch.Verify(&permit)
+}
+
+func (w *worker) readSpooledFrames() error {
+	for _, spooled := range w.spooledInputs {
+		if spooled.isInMemory {
+			continue
+		}
+		frame, err := spooled.readFrame()
+		if err != nil {
+			return err
+		}
+		w.env.WithLock(func() { spooled.input.Frame = frame })
+	}
+	return nil
+}
+
+func (w *worker) takeRuns() {
+	for work := w.selectWork(w.class); work != nil && !w.batch.IsFull(); work = w.selectWork(w.class) {
+		item := w.takeRepo(work)
+		if item == nil {
+			continue
+		}
+		entry, startBytes := item.Value, w.batch.GetByteCount()
+		pending := w.byEntry[entry].next
+		firstRev := pending.frames.Front().rev
+		isBulk := w.class.IsBackground() || entry.UnackedOutputs >= MaxLiveInputs
+		for hasCapacity := true; hasCapacity && pending.frames.Len() > 0 && !w.batch.IsFull(); {
+			frame := &pending.frames.All()[0]
+			if !frame.isReady() || frame.isBulk() && work == &w.live {
+				break
+			}
+			hasCapacity = w.chargeFrame(frame)
+			w.addInput(entry, pending.source.Source, w.removeFrame(pending), isBulk)
+		}
+		entry.Inputs.Back().OnDelivered = func(now time.Time) { w.finishRun(entry, pending, firstRev, now) }
+		work.waiting.Charge(item.Key, w.computeCost(entry, w.batch.GetByteCount()-startBytes)-item.Cost)
+	}
+	if w.weight > 0 {
+		w.prefersBulk = !w.prefersBulk
+	}
+	w.WakeWorkers()
+}
+
+// chargeFrame accounts for a frame that the worker takes, and reports whether its run may go on.
+func (w *worker) chargeFrame(frame *deferredFrame) bool {
+	if w.class == scheduler.Live {
+		w.spendLiveCredit()
+		return w.hasLiveCredit()
+	}
+	weight := frame.estimateWeight()
+	w.weight, w.verifyingWeight, w.backgroundWeight = w.weight+weight, w.verifyingWeight+weight, w.backgroundWeight+weight
+	return w.hasBackgroundCapacity()
+}
+
+func (w *worker) addInput(entry *repotable.Entry, src *peer.Source, frame deferredFrame, isBulk bool) {
+	span := frame.token.Span
+	in := &repotable.Input{
+		PeekedEvent: repotable.PeekedEvent{Summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.DID, Rev: frame.rev, Commit: frame.commit}, Frame: frame.data},
+		Source:      src, ReceivedAt: span.OpenedAt, Entry: entry, Token: frame.token,
+		IsBulk: isBulk, HasPosition: true,
+	}
+	if frame.spooled.file != nil {
+		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes, frame.data != nil})
+	}
+	entry.Inputs.Push(in)
+	w.inputs = append(w.inputs, in)
+	w.batch.Add(in, frame.sizeBytes)
+}
+
+func (w *worker) deliverBatch(ctx context.Context) error {
+	unconfirmed, err := w.confirmIdentities(ctx)
+	if err != nil {
+		return err
+	}
+	w.env.Lock()
+	defer w.env.Unlock()
+	now := time.Now()
+	for _, in := range w.inputs {
+		in.HasPassedBarrier, in.BarrierError = true, unconfirmed[in.Summary.DID]
+	}
+	w.batch.Deliver(now)
+	clear(w.inputs)
+	w.inputs = w.inputs[:0]
+	for _, spooled := range w.spooledInputs {
+		w.spool.release(spooled.location)
+	}
+	w.spooledInputs = nil
+	if weight, takenAt := w.weight, w.takenAt; weight > 0 {
+		w.verifyingWeight, w.weight = w.verifyingWeight-weight, 0
+		w.output.QueueAfterAll(repostate.CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
+		w.WakeWorkers()
+	}
+	return nil
+}
+
+// confirmIdentities confirms the DIDs that the barriers of their frames do not cover by themselves.
+func (w *worker) confirmIdentities(ctx context.Context) (map[ids.DID]error, error) {
+	didsBySpan, unconfirmed := make(map[*checkpoint.Span][]ids.DID), make(map[ids.DID]error)
+	for _, in := range w.inputs {
+		span := in.Token.Span
+		didsBySpan[span] = append(didsBySpan[span], in.Summary.DID)
+	}
+	for span, dids := range didsBySpan {
+		causes, err := env.WaitForBarrier(ctx, span.Barrier, dids...)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(unconfirmed, causes)
+	}
+	return unconfirmed, nil
+}

@@ -1,0 +1,62 @@
+package env
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
+)
+
+// IdentityPageSize is the limit for one call of ChangesSince or ListWebIdentities.
+const IdentityPageSize = 1024
+
+// identitySource is the engine's access to the directory: an identity.Mirror, except in simulations.
+type identitySource interface {
+	Lookup(did ids.DID) (identity.Identity, bool)
+	FormerKeys(did ids.DID) []signing.PublicKey
+	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
+	ListWebIdentities(after ids.DID, limit int) ([]identity.Identity, error)
+	StoreWebIdentity(resolved identity.Identity) error
+	ForgetWebIdentity(did ids.DID) error
+	HasRotationKey(did ids.DID, key signing.PublicKey) bool
+	Seq() int64
+	MayLag() bool
+	LastBarrierStart() time.Time
+	CountAccountsByHost() map[string]int64
+	StartBarrier() Barrier
+}
+
+// Barrier is an identity.Ticket.
+type Barrier interface {
+	Wait(ctx context.Context, dids ...ids.DID) error
+}
+
+type replicaSource struct{ *identity.Mirror }
+
+// NewIdentitySource returns the access to a replica of the directory.
+func NewIdentitySource(replica *identity.Mirror) identitySource { return replicaSource{replica} }
+
+func (m replicaSource) StartBarrier() Barrier { return m.Mirror.StartBarrier() }
+
+// WaitForBarrier waits for barrier, however long the directory is unavailable, and
+// returns those of dids for which it does not hold. It fails only if ctx is canceled.
+func WaitForBarrier(ctx context.Context, barrier Barrier, dids ...ids.DID) (unconfirmed map[ids.DID]error, err error) {
+	err = barrier.Wait(ctx, dids...)
+	if partial, ok := errors.AsType[*identity.UnconfirmedError](err); ok {
+		return partial.Causes, ctx.Err()
+	}
+	return nil, err
+}
+
+// HasIdentity reports whether the directory replica knows did.
+func (e *Env) HasIdentity(did ids.DID) bool {
+	_, found := e.Identities.Lookup(did)
+	return found
+}
+
+// MaxPacedWebTime is the duration above which the barrier of a did:web counts as slow.
+const MaxPacedWebTime = delivery.FreshnessTarget / 4

@@ -1,0 +1,202 @@
+package ingest
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/verify"
+	"mumble.social/mumble/internal/sync/stream"
+)
+
+// inputOverheadBytes are charged to the memory budget beside each frame.
+const inputOverheadBytes = 1 << 10
+
+// receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection, while
+// the source has its share of the memory budget or is being slowed down.
+func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames [][]byte) error {
+	batch := g.peekFrames(frames)
+	src.Load.BeginBatch(time.Now())
+	defer func() { src.Load.EndBatch(batch.newCommitCount, len(frames), time.Now()) }()
+	if err := g.env.Memory.Acquire(ctx, src.URL, int64(batch.byteCount)); err != nil {
+		return err
+	}
+	barrier := g.env.Identities.StartBarrier()
+	admitted := g.admitFrames(src, &batch, barrier)
+	if admitted.writeOverflow != nil {
+		admitted.writeOverflow()
+	}
+	if len(admitted.inputs)+len(admitted.deferred) > 0 {
+		select {
+		case src.barriers <- &admitted.pendingBarrier:
+		case <-g.env.Done(): // Not ctx: inputs without a barrier would block their repositories.
+		}
+	}
+	if batch.streamError != nil {
+		return batch.streamError
+	}
+	if admitted.isPaused {
+		select {
+		case <-src.resumed: // A notification from an earlier connection only admits one more batch.
+		case <-ctx.Done():
+		}
+	}
+	if admitted.penalty > 0 {
+		return syncutil.Sleep(ctx, admitted.penalty, nil)
+	}
+	return context.Cause(ctx)
+}
+
+// admission is what a source's reader has to do about a batch once it has released the engine's mutex.
+type admission struct {
+	pendingBarrier
+	writeOverflow func() // May be nil.
+	isPaused      bool
+	penalty       time.Duration
+}
+
+// admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
+func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames, barrier env.Barrier) (admitted admission) {
+	now, wallTime := time.Now(), g.env.WallClock()
+	g.env.Lock()
+	defer g.env.Unlock()
+	g.recordBatch(src, batch, now, wallTime)
+	cursor := ""
+	if src.Seq != nil {
+		cursor = strconv.FormatInt(*src.Seq, 10)
+	}
+	// What no input takes over from this token is released at the end.
+	remainder := checkpoint.Token{Span: src.Cursor.OpenSpan(cursor), Tenant: &src.Memory, ByteCount: batch.byteCount}
+	remainder.Span.OpenedAt, remainder.Span.Barrier, src.Memory.ByteCount = now, barrier, src.Memory.ByteCount+batch.byteCount
+	remainder.Span.InputBytes = batch.byteCount
+	admitted.barrier, admitted.span = barrier, remainder.Span
+	duplicateCount, hasReaders := 0, g.env.HasReaders()
+	for i := range batch.events {
+		event := &batch.events[i]
+		src.Omissions.RecordEvent(&event.Summary, wallTime)
+		head := g.repos.PeekHead(event.Summary.DID)
+		hasPosition, position := head != nil && head.Exists() && event.IsCommit(), &src.Progress
+		if hasPosition {
+			position = src.FindWatermark(head.Host)
+			g.peers.RecordPosition(src.Source, head.Host, event.Summary.Rev, now, wallTime)
+			if event.IsDuplicate(head) {
+				duplicateCount++
+				stream.RecycleFrame(event.Frame)
+				continue
+			}
+		}
+		entry, token := g.repos.Acquire(event.Summary.DID), remainder.Split(len(event.Frame)+inputOverheadBytes)
+		if event.IsCommit() && src.Host == nil {
+			g.peers.RecordLaggingAccount(src.Source, position, &event.Summary, max(len(event.Frame), event.ReferencedBytes), now)
+		}
+		isCatchUp := hasReaders && position.IsCatchUp(wallTime.Sub(event.Summary.Rev.Time()))
+		switch {
+		case event.IsCommit() && src.Host == nil && g.refusesUnread(src, entry):
+			g.output.Finish(token)
+			g.repos.ReleaseIfIdle(entry)
+		case !event.IsCommit() || !entry.DID.IsPLC() || !isCatchUp && !g.shouldDefer(src, entry, event):
+			if in := (&repotable.Input{PeekedEvent: *event, Source: src.Source, ReceivedAt: now, Entry: entry, Token: token, HasPosition: hasPosition}); g.admit(in) {
+				admitted.inputs = append(admitted.inputs, in)
+			}
+		default:
+			g.backlog.Add(src.Source, entry, event, token, isCatchUp)
+			admitted.deferred = append(admitted.deferred, entry)
+		}
+	}
+	g.output.Finish(remainder)
+	if len(admitted.deferred) > 0 {
+		admitted.writeOverflow = g.backlog.TakeOverflow(src.Source)
+	}
+	g.env.Metrics.Duplicates.Add(float64(duplicateCount))
+	batch.newCommitCount = batch.commitCount - duplicateCount
+	src.isPaused = g.isAhead(src, g.GetPacingLimit())
+	admitted.isPaused, admitted.penalty, src.Health.Penalty = src.isPaused, src.Health.Penalty, 0
+	return admitted
+}
+
+// refusesUnread reports whether a relay's commit is left to the head audit, because its host is banned or
+// its account has its share of the backlog.
+func (g *Pipeline) refusesUnread(src *subscription, entry *repotable.Entry) bool {
+	reason := verify.ReasonAccountBacklog
+	if h := g.peers.ByID[entry.Head.Host]; h != nil && h.Policy.Banned {
+		reason = hostpolicy.RestrictionBanned
+	} else if !g.backlog.IsFull(src.Source, entry) {
+		return false
+	} else {
+		src.ResumedSeq = nil // Its backlog is incomplete.
+	}
+	g.peers.Reject(entry.DID, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
+	return true
+}
+
+// shouldDefer reports whether a commit must give way to others.
+func (g *Pipeline) shouldDefer(src *subscription, entry *repotable.Entry, event *repotable.PeekedEvent) bool {
+	if stream.IsBulk(event.Summary.OpCount, len(event.Frame)) || event.ReferencedBytes > 0 || g.backlog.MustQueue(src.Source, entry) {
+		return true
+	}
+	if limit := backlog.MaxLiveInputs - entry.UnackedOutputs; entry.Inputs.Len() >= limit && countInputs(entry, src.Source) >= limit {
+		return true
+	}
+	// Under congestion every commit takes the fair queue, or busy accounts would pass those that wait there.
+	isCongested := g.verifyQueue.count >= backlog.MaxLiveQueue || g.output.CountLiveItems() >= backlog.MaxLiveQueue || g.backlog.IsCongested()
+	return g.env.Role.ReadsAhead() && isCongested
+}
+
+// GetPacingLimit returns the number of inputs that a host's stream may have waiting for a verifier:
+// one batch for each, twice over, because its reader resumes at half of it. A frame that waited longer would
+// have left the processor's caches. See journal/relay-cost-per-commit.md.
+func (g *Pipeline) GetPacingLimit() int { return 2 * g.env.ProcessorCount * maxVerifyBatchSize }
+
+// isAhead reports whether further frames of src must wait in its own log.
+func (g *Pipeline) isAhead(src *subscription, maxUnverified int) bool {
+	awaitsDocuments := (src.webBarrierCount >= maxPacedWebBarriers || src.webBytes >= MaxPacedWebBytes) && time.Since(src.webDelayedAt) > peer.UnhealthyPeriod
+	return !g.env.Role.ReadsAhead() && (src.unverified.Len() > maxUnverified || g.backlog.GetResidentBytes(src.Source) >= backlog.MaxResidentBytes || awaitsDocuments)
+}
+
+// resumeIfDrained wakes the reader of a paused source that is no longer ahead.
+func (g *Pipeline) resumeIfDrained(src *subscription) {
+	if src.isPaused && !g.isAhead(src, g.GetPacingLimit()/2) {
+		src.isPaused = false
+		src.resumed.Notify()
+	}
+}
+
+// admit adds a live input to its repository, and reports whether it needs the source's barrier.
+func (g *Pipeline) admit(in *repotable.Input) bool {
+	entry := in.Entry
+	isWeb := !entry.DID.IsPLC()
+	if isWeb && !g.admitWebInput(in) {
+		g.peers.Reject(entry.DID, in.Source.URL, verify.ReasonUnconfirmedIdentity, "too many inputs wait for a did:web document")
+		g.output.Finish(in.Token)
+		g.repos.ReleaseIfIdle(entry)
+		return false
+	}
+	entry.Inputs.Push(in)
+	first := g.firstCopies[in.Summary.Commit]
+	if first == nil || first.Entry != entry {
+		if in.IsCommit() && first == nil {
+			g.firstCopies[in.Summary.Commit] = in
+		}
+		g.queueVerification(in)
+	}
+	return !isWeb
+}
+
+// countInputs returns the number of the entry's inputs from src, up to MaxLiveInputs.
+func countInputs(entry *repotable.Entry, src *peer.Source) (inputCount int) {
+	for _, in := range entry.Inputs.All() {
+		if in.Source == src {
+			if inputCount++; inputCount == backlog.MaxLiveInputs {
+				break
+			}
+		}
+	}
+	return inputCount
+}

@@ -1,0 +1,180 @@
+package ingest
+
+import (
+	"context"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/output"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/verify"
+)
+
+const (
+	// A verifier takes up to this many inputs at a time: enough to fill the SIMD lanes of signing.VerifyBatch.
+	maxVerifyBatchSize = 32
+)
+
+// verifyQueue holds the live inputs. It serves the sources in turn, so that none can starve another.
+type verifyQueue struct {
+	sources      syncutil.Queue[*subscription] // Those with waiting inputs.
+	count        int
+	overdueCount int // Those of count that have passed their barrier.
+}
+
+func (g *Pipeline) queueVerification(in *repotable.Input) {
+	waiting, src := &g.verifyQueue, g.findSubscription(in.Source)
+	in.State = repotable.InputQueued
+	if src.unverified.Len() == 0 {
+		waiting.sources.Push(src)
+	}
+	src.unverified.Push(in)
+	if waiting.count++; in.HasPassedBarrier {
+		waiting.overdueCount++
+	}
+	if waiting.isDue() {
+		g.verifierWake.Notify()
+	}
+}
+
+// isDue reports whether inputs should be verified now. They wait until they fill a batch or
+// one has passed its barrier: none can be delivered before that anyway, and a signature in a full
+// batch costs a fraction of a single one.
+func (q *verifyQueue) isDue() bool { return q.overdueCount > 0 || q.count >= maxVerifyBatchSize }
+
+// verifyTask is an input with a copy of its repository's head, which is used without the engine's mutex.
+type verifyTask struct {
+	input    *repotable.Input
+	isLoaded bool
+	head     repostate.Head
+	key      signing.PublicKey // To check the signature with, if hasKey is set.
+	hasKey   bool
+}
+
+// verifier decodes and verifies inputs. It changes only their verification.
+type verifier struct {
+	pipeline   *Pipeline
+	tasks      []verifyTask
+	byteCount  int // Of the tasks' frames.
+	signatures verify.SignatureBatch
+}
+
+func (g *Pipeline) runVerifier(ctx context.Context) error {
+	for v := (&verifier{pipeline: g}); ; {
+		select {
+		case <-g.verifierWake:
+		case <-ctx.Done():
+		}
+		if err := v.verifyLiveInputs(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// verifyLiveInputs verifies and delivers batches until none is due.
+func (v *verifier) verifyLiveInputs(ctx context.Context) error {
+	permit, err := v.pipeline.env.AcquireProcessor(ctx, scheduler.Live, "streams")
+	defer permit.Release()
+	for err == nil && v.exchangeTasks() {
+		if err = permit.Yield(ctx); err == nil {
+			err = v.Verify(&permit)
+		}
+	}
+	return err
+}
+
+// exchangeTasks delivers the finished tasks and takes the next ones, and reports whether there are any.
+func (v *verifier) exchangeTasks() bool {
+	g, waiting := v.pipeline, &v.pipeline.verifyQueue
+	g.env.Lock()
+	defer g.env.Unlock()
+	if v.Deliver(time.Now()); !waiting.isDue() {
+		return false
+	}
+	for waiting.count > 0 && !v.IsFull() {
+		src := waiting.sources.Pop()
+		in := src.unverified.Pop()
+		if src.unverified.Len() > 0 {
+			waiting.sources.Push(src)
+		}
+		if waiting.count--; in.HasPassedBarrier {
+			waiting.overdueCount--
+		}
+		v.Add(in, len(in.Frame))
+		g.resumeIfDrained(src)
+	}
+	if waiting.isDue() {
+		g.verifierWake.Notify()
+	}
+	return true
+}
+
+func (v *verifier) GetByteCount() int { return v.byteCount }
+
+func (v *verifier) IsFull() bool {
+	return len(v.tasks) >= maxVerifyBatchSize || v.byteCount >= repotable.MaxVerifyBatchBytes
+}
+
+// Add and Deliver are called with the engine's mutex held.
+func (v *verifier) Add(in *repotable.Input, frameBytes int) {
+	in.State, v.byteCount = repotable.InputVerifying, v.byteCount+frameBytes
+	v.tasks = append(v.tasks, verifyTask{input: in, isLoaded: in.Entry.IsLoaded, head: in.Entry.Head})
+}
+
+func (v *verifier) Deliver(now time.Time) {
+	for i := range v.tasks {
+		in := v.tasks[i].input
+		in.State = repotable.InputVerified
+		in.Entry.SetStoredHead(v.tasks[i].head)
+		v.pipeline.DeliverInputs(in.Entry, now)
+	}
+	clear(v.tasks)
+	v.tasks, v.byteCount = v.tasks[:0], 0
+}
+
+// Verify checks signatures with the keys that the directory replica has now, while the barriers are still
+// in progress. Pipeline.deliver sends an input back if its key turns out to be another.
+func (v *verifier) Verify(permit *scheduler.Ticket) error {
+	g := v.pipeline
+	wallTime := g.env.WallClock()
+	for i := range v.tasks {
+		task := &v.tasks[i]
+		in, result := task.input, &task.input.Verification
+		if !task.isLoaded {
+			var err error
+			if task.head, err = g.env.LoadHead(in.Summary.DID); err != nil {
+				return err
+			}
+		}
+		if in.IsDuplicate(&task.head) {
+			continue
+		}
+		id, found := g.env.Identities.Lookup(in.Summary.DID)
+		if found && in.Source.Host != nil && id.Host != in.Source.URL {
+			continue
+		}
+		if !result.IsDecoded {
+			*result = verify.CheckFrame(in.Frame, g.env.Role, wallTime)
+		}
+		task.key, task.hasKey = id.SigningKey, found
+	}
+	for i := range v.tasks {
+		task := &v.tasks[i]
+		if result := &task.input.Verification; result.Commit != nil && task.hasKey && result.Key != task.key {
+			if v.signatures.Add(result, task.key); g.env.Role.StoresRecords() && task.input.IsBulk {
+				permit.Charge(time.Duration(1+len(result.Commit.Ops)) * output.StoredRecordCost)
+			}
+		}
+	}
+	g.env.Metrics.SignatureBatchSizes.Observe(float64(v.signatures.Len()))
+	v.signatures.Verify()
+	for i := range v.tasks {
+		if in := v.tasks[i].input; in.Verification.SignatureError != nil {
+			in.Verification.DetectOldEpoch(in.Summary.DID, g.env.Identities.FormerKeys(in.Summary.DID))
+		}
+	}
+	return nil
+}

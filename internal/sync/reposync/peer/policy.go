@@ -1,0 +1,38 @@
+package peer
+
+import (
+	"encoding/json"
+	"time"
+
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+)
+
+// SetPolicy applies a policy to a host that is followed.
+func (t *Table) SetPolicy(h *Host, policy hostpolicy.Policy) {
+	if h.Policy.Banned && !policy.Banned {
+		h.UnbannedAt = time.Now()
+	}
+	h.Policy = policy
+	h.Audit.Wake.Notify()
+	h.Repairs.Wake.Notify()
+	t.env.NotifyProgress()
+}
+
+// GetPolicy returns a view's policy. One that was set by a bare name before the host was known is stored under https.
+func (t *Table) GetPolicy(hostURL string) hostpolicy.Policy {
+	if policy, isSet := t.HostPolicies[hostURL]; isSet {
+		return policy
+	}
+	return t.HostPolicies["https://"+netclient.Hostname(hostURL)]
+}
+
+func (t *Table) loadHostPolicies() error {
+	return t.env.ScanCheckpoint(checkpoint.PolicyPrefix, func(hostURL string, value []byte) error {
+		var policy hostpolicy.Policy
+		err := json.Unmarshal(value, &policy)
+		t.HostPolicies[hostURL] = policy
+		return err
+	})
+}

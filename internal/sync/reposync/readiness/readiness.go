@@ -1,0 +1,259 @@
+// Package readiness decides, host by host, which accounts the sink may answer for, and when the engine is ready.
+package readiness
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/output"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/repotable"
+)
+
+// Readiness waits for a host for a base time plus readinessTimePerAccount for each account that the
+// directory gives it, and for the base time without progress. So a host cannot extend the wait by anything
+// that it sends. Its accounts stay unconfirmed for as long as it takes. See journal/readiness-per-host.md.
+const (
+	backfillBaseTime        = 30 * time.Second
+	restartBaseTime         = 5 * time.Second
+	readinessTimePerAccount = 100 * time.Millisecond
+	// unseenHostTime is how long a restart waits for the first answer of a host that has never been listed.
+	unseenHostTime        = 500 * time.Millisecond
+	readinessPollInterval = 10 * time.Millisecond
+	// MaxUnfetchedAccounts is how many of a host's accounts that are not stored are listed one by one. With more failed
+	// repairs, all such accounts of the host are unconfirmed.
+	MaxUnfetchedAccounts = 256
+)
+
+// Repairs is the state of the repairs. See repair.Repairer for its methods.
+type Repairs interface {
+	ListFailed(h *peer.Host) map[*repotable.Entry]struct{}
+	GetRepairedAt() time.Time
+	GetBackfillResumeTime(h *peer.Host) time.Time
+}
+
+// Dependencies are the other parts that readiness reads.
+type Dependencies struct {
+	Peers   *peer.Table
+	Repos   *repotable.Table
+	Output  *output.Writer
+	Repairs Repairs
+	// Unresolved yields the listed accounts that are not stored because their identity is unavailable.
+	Unresolved iter.Seq[ids.DID]
+}
+
+// Tracker maintains the set of unconfirmed accounts. The engine's mutex guards it, apart from stored.
+type Tracker struct {
+	Dependencies
+	env    *env.Env
+	stored atomic.Pointer[repostate.Unconfirmed]
+
+	inherited       repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
+	queued          repostate.Unconfirmed
+	wasReady        bool      // An earlier engine became ready with this sink.
+	mayBeOld        bool      // The hosts that are added before the catch-up ends are stale.
+	needsRelayHosts bool      // No relay had listed its hosts for this sink at the start.
+	waitStart       time.Time // When readiness last waited for anything but hosts.
+	isCaughtUp      bool      // All that readiness needs is applied, but perhaps not stored.
+	reason          error     // Nil once the engine is ready.
+}
+
+// NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
+func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent bool) (*Tracker, error) {
+	r := &Tracker{Dependencies: dependencies, env: environment}
+	var values [3]string
+	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, checkpoint.DirectoryCursorKey} {
+		var err error
+		if values[index], err = r.env.LoadValue(key); err != nil {
+			return nil, err
+		}
+	}
+	r.inherited, r.wasReady, r.mayBeOld = repostate.Unconfirmed(values[0]), values[1] != "", values[2] != "" && !isSinkCurrent
+	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
+	r.stored.Store(new(r.inherited))
+	r.needsRelayHosts = len(r.env.Relays) > 0 && (!r.wasReady || r.inherited.HasElement(repostate.ElementRelayHosts))
+	if !r.inherited.HasAccounts() {
+		return r, nil
+	}
+	return r, r.env.ScanCheckpoint(checkpoint.MarkerPrefix, func(name string, _ []byte) error {
+		_, text, _ := strings.Cut(name, "/")
+		if did := ids.DID(text); r.inherited.HasElement(repostate.NewAccountElement(did)) && r.env.Slots.Contains(did.Slot()) {
+			r.Repos.Unconfirmed[did] = struct{}{}
+		}
+		return nil
+	})
+}
+
+// AddHost sets what is unconfirmed of a new host. The engine's mutex is held.
+func (r *Tracker) AddHost(h *peer.Host) {
+	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
+	if r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindUnlistedHost)) {
+		h.Confirmation.BehindAt = r.env.StartedAt
+	}
+}
+
+// Check returns nil once the engine is ready, and otherwise what it waits for. The engine's mutex is held.
+func (r *Tracker) Check() error { return r.reason }
+
+// GetUnconfirmed returns the set that the sink has stored. It needs no lock.
+func (r *Tracker) GetUnconfirmed() repostate.Unconfirmed { return *r.stored.Load() }
+
+// Run keeps the stored set current until ctx ends.
+func (r *Tracker) Run(ctx context.Context) error {
+	for {
+		interval := env.TickInterval
+		r.env.WithLock(func() {
+			if r.Peers.HasHosts {
+				r.Update(time.Now())
+			}
+			if !r.isCaughtUp {
+				interval = readinessPollInterval
+			}
+		})
+		if err := syncutil.Sleep(ctx, interval, nil); err != nil {
+			return err
+		}
+	}
+}
+
+// Update confirms the hosts that have caught up, and queues the set if it has changed. The engine's mutex is held.
+func (r *Tracker) Update(now time.Time) {
+	for _, h := range r.Peers.ByURL {
+		r.confirmHost(h)
+		updateBehindAt(h, now)
+	}
+	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
+		r.queued = unconfirmed
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: repostate.UnconfirmedKey, Value: unconfirmed}, func() { r.stored.Store(&unconfirmed) })
+	}
+	if r.isCaughtUp {
+		return
+	}
+	if r.reason = r.checkCaughtUp(now); r.reason == nil {
+		r.isCaughtUp, r.inherited, r.reason = true, nil, errors.New("storing the last changes")
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.WebIndexKey, Value: []byte{1}}, nil)
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: repostate.ReadyKey, Value: []byte{1}}, func() { r.reason = nil })
+	}
+}
+
+// confirmHost confirms h once its listing has revealed all damage, and each repair has been tried.
+func (r *Tracker) confirmHost(h *peer.Host) {
+	state := &h.Confirmation
+	isCompared := h.Audit.IsComplete && h.Audit.DeferredCount == 0 && !(h.Audit.HasOmissions && state.IsStale) && (h.Source == nil || h.Source.Health.HasAttempted)
+	if state.IsCaughtUp || !isCompared || !h.HasTriedRepairs() {
+		return
+	}
+	if state.IsStale {
+		for entry := range r.Repairs.ListFailed(h) {
+			r.Repos.Unconfirmed[entry.DID] = struct{}{}
+		}
+	}
+	state.IsStale, state.IsCaughtUp = false, true
+	if !state.IsListed {
+		state.IsListed, r.Peers.ListedHosts[h.URL] = true, true
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.ListedPrefix + h.URL, Value: []byte{1}}, nil)
+	}
+}
+
+func updateBehindAt(h *peer.Host, now time.Time) {
+	audit, state := &h.Audit, &h.Confirmation
+	if audit.IsFailing(now) || audit.HasDroppedAccounts {
+		state.BehindAt = now
+	} else if audit.CompletedAt.After(state.BehindAt) && h.HasTriedRepairs() {
+		state.BehindAt = time.Time{}
+	}
+}
+
+func (r *Tracker) collectUnconfirmed() repostate.Unconfirmed {
+	var elements []uint64
+	areRelayHostsMissing := r.needsRelayHosts && !r.Peers.HasRelayHosts
+	hasUnfetched := r.Peers.HasUnfollowedHosts || areRelayHostsMissing
+	if r.Peers.HasUnfollowedHosts {
+		elements = append(elements, repostate.ElementUnfollowedHosts)
+	}
+	if areRelayHostsMissing {
+		elements = append(elements, repostate.ElementRelayHosts)
+	}
+	for did := range r.Repos.Unconfirmed {
+		elements = append(elements, repostate.NewAccountElement(did))
+	}
+	for did := range r.Unresolved {
+		elements = append(elements, repostate.NewAccountElement(did))
+	}
+	for _, h := range r.Peers.ByURL {
+		state := &h.Confirmation
+		switch {
+		case h.Policy.Gone:
+		case state.IsStale:
+			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.ID, repostate.KindStaleHost)), hasUnfetched || !h.IsUnused
+		case (!state.IsListed || !state.BehindAt.IsZero()) && !h.IsUnused || len(r.Repairs.ListFailed(h)) > MaxUnfetchedAccounts:
+			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.ID, repostate.KindUnlistedHost)), true
+		default:
+			for entry := range r.Repairs.ListFailed(h) {
+				if !entry.Head.Exists() {
+					elements, hasUnfetched = append(elements, repostate.NewAccountElement(entry.DID)), true
+				}
+			}
+		}
+	}
+	return repostate.EncodeUnconfirmed(elements, hasUnfetched)
+}
+
+func (r *Tracker) checkCaughtUp(now time.Time) error {
+	isBehind := r.Peers.IsCatchingUp(now) || r.Peers.IsConnecting()
+	if isBehind || r.waitStart.IsZero() {
+		r.waitStart = now
+	}
+	if isBehind {
+		return errors.New("reading the backlog of the relays")
+	}
+	if (!r.wasReady || r.mayBeOld) && r.Peers.IsDiscoveringHosts() && now.Sub(r.waitStart) < restartBaseTime {
+		return errors.New("reading the hosts of the relays")
+	}
+	var pending []*peer.Host
+	for _, h := range r.Peers.ByURL {
+		if r.isAwaited(h, now) {
+			pending = append(pending, h)
+		}
+	}
+	if len(pending) > 0 {
+		return fmt.Errorf("catching up with %d of %d hosts, such as %s (%d repairs pending)", len(pending), len(r.Peers.ByURL), pending[0].URL, pending[0].Repairs.Count)
+	}
+	return nil
+}
+
+// isAwaited reports whether readiness waits for h.
+func (r *Tracker) isAwaited(h *peer.Host, now time.Time) bool {
+	state, audit, baseTime := &h.Confirmation, &h.Audit, backfillBaseTime
+	if r.wasReady {
+		baseTime = restartBaseTime
+	}
+	// A host that answers may only be waiting for its turn at the sink.
+	progressAt := syncutil.SelectLatest(r.waitStart, audit.ProgressAt)
+	if audit.LastError == nil && h.Repairs.FailureCount == 0 {
+		progressAt = syncutil.SelectLatest(progressAt, r.Repairs.GetRepairedAt())
+	}
+	switch {
+	case state.IsCaughtUp || h.Policy.Banned || h.Policy.Gone || h.IsUnused:
+		return false
+	case r.wasReady && !state.IsListed && !audit.HasAnswered && now.Sub(r.waitStart) > unseenHostTime:
+		return false
+	case now.Sub(r.waitStart) > baseTime+time.Duration(h.AccountCount)*readinessTimePerAccount || now.Sub(progressAt) > baseTime:
+		return false
+	case r.Repairs.GetBackfillResumeTime(h).Sub(now) > baseTime: // Its listings go on, but are no progress.
+		return false
+	default:
+		return audit.FailedAt.IsZero() || audit.IsBackfilling
+	}
+}

@@ -1,0 +1,72 @@
+package repotable
+
+import (
+	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+)
+
+// Entry is a repository with work in progress. It exists until that work is done and the sink
+// has acknowledged all of its changes, so the sink's head is current for any DID without an entry.
+// The engine's mutex guards every field but DID.
+type Entry struct {
+	repostate.Machine
+	IsLoaded bool // Head is valid. No change is made before then.
+	PinCount int  // Its backlog, and goroutines that use it without the engine's mutex.
+
+	Inputs        syncutil.Queue[*Input] // In order of arrival, which is the order of delivery.
+	HasWebBarrier bool
+	WebBytes      int // The memory budget of a did:web's inputs.
+	// RetainedSpans keeps the cursors of buffered commits from advancing until they are applied or the
+	// repair is in the checkpoint.
+	RetainedSpans []*checkpoint.Span
+	chargedBytes  int // The part of Table.BufferedBytes.
+
+	QueuedOutputs     int // Not yet in a batch.
+	BulkOutputs       int // Those of QueuedOutputs that are in the bulk queue.
+	UnackedOutputs    int
+	UnackedIdentities int // Those of UnackedOutputs that change the identity.
+
+	// IsMarked says that the checkpoint has, or will have, a repair marker under MarkedHost.
+	IsMarked   bool
+	MarkedHost repostate.HostID
+
+	IsPrioritized     bool
+	IsLarge           bool // The host refused to export it in a batch.
+	IsDocumentMissing bool // The last barrier of this did:web failed.
+	Usage             hostpolicy.Usage
+	// BehindSince is, during a repair, a time before which the host had nothing that the entry lacks, as far as this node knows.
+	BehindSince time.Time
+	// CancelSnapshot ends the request that has locked the records.
+	CancelSnapshot func()
+}
+
+// SetStoredHead takes a head that was read while the entry existed.
+func (entry *Entry) SetStoredHead(head repostate.Head) {
+	if !entry.IsLoaded {
+		entry.Head, entry.IsLoaded = head, true
+		entry.IsMarked, entry.MarkedHost = entry.HasUnfinishedRepair(), head.Host
+	}
+}
+
+// RetainSpan takes over the token's reservation of its cursor. The oldest reservation of each cursor is enough.
+func (entry *Entry) RetainSpan(r *checkpoint.Token) {
+	for _, span := range entry.RetainedSpans {
+		if span.Window == r.Span.Window {
+			return
+		}
+	}
+	r.Span.InputBytes -= r.ByteCount
+	entry.RetainedSpans, r.Span = append(entry.RetainedSpans, r.Span), nil
+}
+
+// ChargeQuotas counts a commit or an export of the account against a view's quotas for h, which may be nil.
+func (entry *Entry) ChargeQuotas(h *peer.Host, byteCount int64, now time.Time) {
+	if h != nil && entry.StoresRecords() {
+		h.Policy.Charge(&h.Usage, &entry.Usage, byteCount, now)
+	}
+}
