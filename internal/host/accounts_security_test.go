@@ -45,7 +45,7 @@ func TestIrreversibleOperationsNeedThePasswordOrARotationKey(t *testing.T) {
 			return f.call(bob.Client, method, object{"did": bob.DID, "token": proof, "password": proof, "newPassword": "other"})
 		}
 		// A session cannot get such a token of the signing key, which must not pass either.
-		serviceToken := signToken(f.host.Service.GetBackend().Store.GetRepo(bob.DID).SigningKey, method)
+		serviceToken := signToken(f.host.Service.GetBackend().Store.GetRepo(bob.DID).SigningKey(), method)
 		for index, proof := range []string{
 			"", "wrong", bob.AccessToken, bob.RefreshToken, serviceToken, signToken(signing.GenerateK256(), method), signToken(rotationKey, createAccount),
 		} {

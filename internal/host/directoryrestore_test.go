@@ -92,7 +92,7 @@ func TestFenceOfALostOperationDependsOnNoLaterAuditLog(t *testing.T) {
 			f.check(err)
 			var store atomic.Pointer[state.Store] // While it is set, the reads that follow the fence fail, or have the operation.
 			gatewayURL := f.startDirectoryGateway(func(w http.ResponseWriter, r *http.Request) bool {
-				if current := store.Load(); current == nil || !strings.HasSuffix(r.URL.Path, "/log/audit") || !current.GetRepo(f.alice.DID).Fenced {
+				if current := store.Load(); current == nil || !strings.HasSuffix(r.URL.Path, "/log/audit") || !current.GetRepo(f.alice.DID).IsFenced() {
 					return false
 				}
 				if returnsEarly && f.directory.PLC.Submit(r.Context(), f.alice.DID, rotation) == nil {

@@ -53,7 +53,7 @@ func (f *fixture) waitUntilIdentityNames(host *hosttest.Host, account *hosttest.
 	f.Helper()
 	daemontest.WaitUntil(f.TB, "the identity names the host and its key", func() error {
 		head, err := f.directory.PLC.FetchHead(f.Context(), account.DID)
-		if stored := host.Service.GetBackend().Store.GetRepo(account.DID); err == nil && (head.Data.Host() != host.URL || head.Data.SigningKey() != stored.SigningKey.Public().DIDKey()) {
+		if stored := host.Service.GetBackend().Store.GetRepo(account.DID); err == nil && (head.Data.Host() != host.URL || head.Data.SigningKey() != stored.SigningKey().Public().DIDKey()) {
 			return errors.New("it names another")
 		}
 		return err

@@ -290,7 +290,7 @@ func TestRestoreIgnoresTheStatusOfAnAccountThatLeftMeanwhile(t *testing.T) {
 		return nil
 	})
 	f.startRestored()
-	if account := f.host.Service.GetBackend().Store.GetRepo(bob.DID); account.Deactivated || !account.HasDeparted() {
+	if account := f.host.Service.GetBackend().Store.GetRepo(bob.DID); account.IsDeactivated() || !account.HasDeparted() {
 		t.Errorf("the former copy is %+v, expected a departure without the other host's deactivation", account.Account)
 	}
 	f.post(f.alice)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -24,16 +25,15 @@ func TestDeletesThatWaitedForAKeyRotationShareCommits(t *testing.T) {
 		f.writeItem(f.alice, "createRecord", fmt.Sprint(index), "text")
 	}
 	b := f.host.Service.GetBackend()
-	setPendingKey := func(key signing.PrivateKey) {
+	applyEvent := func(event handover.Event) {
 		_, err := b.UpdateAccount(f.alice.DID, func(change *commit.Change) error {
-			change.Account.PendingSigningKey = key
-			return nil
+			return change.Account.Apply(event)
 		})
 		f.check(err)
 	}
 	release, err := b.Locks.Acquire(t.Context(), string(f.alice.DID))
 	f.check(err)
-	setPendingKey(signing.GenerateK256())
+	applyEvent(handover.NextKeyChosen{Key: signing.GenerateK256()})
 	var deletes sync.WaitGroup
 	for index := range deleteCount {
 		deletes.Go(func() {
@@ -51,7 +51,7 @@ func TestDeletesThatWaitedForAKeyRotationShareCommits(t *testing.T) {
 		}
 		return fmt.Errorf("host_deletes_per_commit_sum is below %d, error %v", deleteCount, err)
 	})
-	setPendingKey(signing.PrivateKey{})
+	applyEvent(handover.RotationSuspended{})
 	firstSeq := f.readLastSeq()
 	release()
 	deletes.Wait()
@@ -66,8 +66,7 @@ func TestWriteWaitsOnceForAFailedKeyRotation(t *testing.T) {
 	f.writeItem(f.alice, "createRecord", "key", "text")
 	f.directory.Stop()
 	_, err := f.host.Service.GetBackend().UpdateAccount(f.alice.DID, func(change *commit.Change) error {
-		change.Account.PendingSigningKey = signing.GenerateK256()
-		return nil
+		return change.Account.Apply(handover.NextKeyChosen{Key: signing.GenerateK256()})
 	})
 	f.check(err)
 	err = f.call(f.alice.Client, "com.atproto.repo.deleteRecord", newItemWrite(f.alice, "key", ""))
@@ -94,8 +93,7 @@ func TestWriteTimesOutBehindAStalledKeyRotation(t *testing.T) {
 	f.check(err)
 	defer release()
 	_, err = b.UpdateAccount(f.alice.DID, func(change *commit.Change) error {
-		change.Account.PendingSigningKey = signing.GenerateK256()
-		return nil
+		return change.Account.Apply(handover.NextKeyChosen{Key: signing.GenerateK256()})
 	})
 	f.check(err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

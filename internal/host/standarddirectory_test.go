@@ -56,7 +56,7 @@ func TestHostDoesNotAcknowledgeAMovedAccountBehindAStandardDirectorysBacklog(t *
 			f.post(lateMover)
 			f.publishUpdate(lateMover, lateKey, moveToOtherHost)
 			daemontest.WaitUntil(t, "both accounts are fenced", func() error {
-				if store := f.host.Service.GetBackend().Store; !store.GetRepo(earlyMover.DID).Fenced || !store.GetRepo(lateMover.DID).Fenced {
+				if store := f.host.Service.GetBackend().Store; !store.GetRepo(earlyMover.DID).IsFenced() || !store.GetRepo(lateMover.DID).IsFenced() {
 					return fmt.Errorf("the host has sent %d requests", requestCount.Load())
 				}
 				return nil

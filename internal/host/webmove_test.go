@@ -119,7 +119,7 @@ func TestAbandonedMoveOfAWebAccountIsErased(t *testing.T) {
 	m := startWebMove(t)
 	m.expectNotErased(m.newHost, m.source.DID, time.Now().Add(identities.AbandonedMoveRetention-time.Hour))
 	m.check(m.newHost.Service.EraseDepartedAccounts(t.Context(), getTimeAfterWebRetention()))
-	if !m.newHost.Service.GetBackend().Store.GetRepo(m.source.DID).Deleted {
+	if !m.newHost.Service.GetBackend().Store.GetRepo(m.source.DID).IsDeleted() {
 		t.Error("the account was not erased")
 	}
 }

@@ -6,39 +6,49 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-// Hosting is the state of an account on one host, which accepts writes unless it is fenced or deactivated.
+// Hosting is the State of an account on one host, with what its owner's requests are checked against.
 type Hosting struct {
-	Fenced, Deactivated bool
+	State
 	// IsStatusFrozen is set from when a client has taken the final status for a move until the next activation.
 	IsStatusFrozen bool
-	// Moves are those that would end this host's authority. Invariant: Fenced is set if there are any.
+	// Moves are those that would end this host's authority. Invariant: the State is fenced if there are any.
 	Moves []Move
 	Rev   ids.TID // The revision of the head, or zero for a placeholder. No transition changes it.
 }
 
+func (h Hosting) apply(event Event) (_ Hosting, err error) {
+	h.State, err = Transition(h.State, event)
+	return h, err
+}
+
 // Observe stops writes if the identity names another host or key.
-func (h Hosting) Observe(o Observation) Hosting {
-	h.Fenced = h.Fenced || !o.IsNamed
-	return h
+func (h Hosting) Observe(o Observation) (Hosting, error) {
+	if o.IsNamed {
+		return h, nil
+	}
+	return h.apply(Departed{Host: h.OtherHost(), HostKey: h.OtherKey()})
 }
 
 // Retire deactivates a copy that the identity does not name. A request that is delayed until it does has no effect.
-func (h Hosting) Retire(o Observation) Hosting {
-	h.Deactivated = h.Deactivated || !o.IsNamed
-	return h.Observe(o)
+func (h Hosting) Retire(o Observation) (Hosting, error) {
+	h, err := h.Observe(o)
+	if err != nil || o.IsNamed {
+		return h, err
+	}
+	return h.apply(Deactivated{})
 }
 
 // Deactivate hides the account at its owner's request.
 func (h Hosting) Deactivate() (Hosting, error) {
-	if h.IsStatusFrozen && !h.Deactivated {
+	if h.IsStatusFrozen && !h.IsDeactivated() {
 		return h, xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
 			"the account has moved or is moving, and would stay active at its new host; deactivate it there, or cancel the move first")
 	}
-	h.Deactivated = true
-	return h, nil
+	return h.apply(Deactivated{})
 }
 
 // maxPendingMoves bounds the row of an account's moves.
@@ -58,8 +68,8 @@ func (h Hosting) Fence(o Observation, move Move) (Hosting, error) {
 	if len(moves) >= maxPendingMoves {
 		return h, xrpc.NewError(http.StatusBadRequest, ErrorInvalidMove, "%d signed moves can still take effect, and the limit is %d; publish or cancel the last one", len(moves), maxPendingMoves)
 	}
-	h.Fenced, h.Moves = true, append(moves, move)
-	return h, nil
+	h.Moves = append(moves, move)
+	return h.apply(MoveSigned{})
 }
 
 // Precondition makes an activation safe against delayed requests. The zero value requires nothing.
@@ -72,8 +82,8 @@ type Precondition struct {
 	KeepDeactivated bool `json:"keepDeactivated,omitempty"`
 }
 
-// Activate lets the host accept writes.
-func (h Hosting) Activate(o Observation, precondition Precondition) (Hosting, error) {
+// Activate lets the host accept writes. namedKey is the account's key that the identity names.
+func (h Hosting) Activate(o Observation, namedKey signing.PrivateKey, precondition Precondition) (Hosting, error) {
 	if !o.IsNamed {
 		return h, xrpc.NewError(http.StatusBadRequest, "IncompatibleDidDoc",
 			"the DID document names another host or signing key; publish those of getRecommendedDidCredentials first")
@@ -81,14 +91,14 @@ func (h Hosting) Activate(o Observation, precondition Precondition) (Hosting, er
 	if expected := precondition.Operation; expected.Defined() && (len(o.History.Operations) == 0 || expected != o.History.Head().CID) {
 		return h, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "expectedOperation=%s is not the identity's latest operation", expected)
 	}
-	if h.Fenced && h.Rev < precondition.MinRev {
+	if h.IsFenced() && h.Rev < precondition.MinRev {
 		return h, xrpc.NewError(http.StatusBadRequest, ErrorRepoBehind,
 			"the repository has revision %s, which is below minRev=%s; import it again", h.Rev, precondition.MinRev)
 	}
 	if err := h.checkNoPendingMove(o); err != nil {
 		return h, err
 	}
-	return Hosting{Rev: h.Rev, Deactivated: h.Deactivated && precondition.KeepDeactivated}, nil
+	return Hosting{State: h.State, Rev: h.Rev}.apply(Activated{Key: namedKey, KeepsDeactivated: precondition.KeepDeactivated})
 }
 
 // ShouldRevoke reports whether a host that is asked to activate must first publish an operation that follows the

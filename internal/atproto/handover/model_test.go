@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
 )
 
 // The model has a directory, two hosts and a client. Their decisions come from packages plc and handover.
@@ -152,7 +153,7 @@ func (m *model) submitOperation(d *directoryState, r request) *directoryState {
 
 func (m *model) serveRequest(input hostInput) hostOutput {
 	h, r, o := input.state, input.request, input.directory.observe(input.request.host)
-	hosting := handover.Hosting{Fenced: h.fenced, Deactivated: h.deactivated, Moves: m.moves.listValues(h.moves), Rev: ids.TID(h.repository)}
+	hosting := handover.Hosting{State: handover.NewState(handover.Flags{Fenced: h.fenced, Deactivated: h.deactivated}), Moves: m.moves.listValues(h.moves), Rev: ids.TID(h.repository)}
 	var err error
 	revokes := false
 	switch r.kind {
@@ -165,16 +166,16 @@ func (m *model) serveRequest(input hostInput) hostOutput {
 		hosting, err = hosting.Fence(o, m.moves[r.move])
 	case requestRetire:
 		o.IsNamed = o.IsNamed && !m.retirementIsUnconditional
-		hosting = hosting.Retire(o)
+		hosting, err = hosting.Retire(o)
 	case requestActivate:
 		if revokes = hosting.ShouldRevoke(o); m.unfencesAfterOwnRevocation && !revokes {
 			hosting.Moves = nil
 		}
-		hosting, err = hosting.Activate(o, m.preconditions[r.precondition])
+		hosting, err = hosting.Activate(o, signing.PrivateKey{}, m.preconditions[r.precondition])
 	default:
-		hosting = hosting.Observe(o)
+		hosting, err = hosting.Observe(o)
 	}
-	h.fenced, h.deactivated, h.moves = hosting.Fenced, hosting.Deactivated, 0
+	h.fenced, h.deactivated, h.moves = hosting.IsFenced(), hosting.IsDeactivated(), 0
 	for _, move := range hosting.Moves {
 		h.moves |= 1 << m.moves.intern(move)
 	}

@@ -105,7 +105,7 @@ func (s *Service) getServiceAuth(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return xrpc.NewError(http.StatusBadRequest, "BadExpiration", "%s", xrpc.ToError(err).Message)
 	}
-	token, err := servicetoken.Sign(claims, account.SigningKey)
+	token, err := servicetoken.Sign(claims, account.SigningKey())
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (s *Service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 
 // checkDeletable lets a takedown preserve the account for the operator, until it has moved away.
 func checkDeletable(account *state.Repo) error {
-	if account.OtherHost != "" {
+	if account.OtherHost() != "" {
 		return nil
 	}
 	return account.CheckNotTakendown()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -32,15 +33,15 @@ func (s *Service) checkHostLacksAuthority(ctx context.Context, did ids.DID) erro
 // beginReturn replaces a departed account by incoming, which is a new account for the identity existing.
 func (s *Service) beginReturn(change *commit.Change, incoming *state.Account, existing identity.Identity) error {
 	current := change.Current
-	if existing.SigningKey == current.SigningKey.Public() || existing.SigningKey == current.PendingSigningKey.Public() {
+	if existing.SigningKey == current.SigningKey().Public() || existing.SigningKey == current.PendingSigningKey().Public() {
 		return newAccountExists(change.DID) // The account is back, and only lacks its activation.
 	}
-	incoming.SigningKey = current.PendingSigningKey // The host may have recommended it.
-	if existing.Host == s.PublicURL {               // The previous host may still have commits.
-		incoming.OtherHost, incoming.OtherKey = current.OtherHost, current.OtherKey
+	arrival := handover.ArrivalBegun{Host: incoming.OtherHost(), HostKey: incoming.OtherKey()}
+	if existing.Host == s.PublicURL { // The previous host may still have commits.
+		arrival.Host, arrival.HostKey = current.OtherHost(), current.OtherKey()
 	}
-	change.Account = incoming
+	change.Account, incoming.State = incoming, current.State
 	details, err := s.Store.ReadDetails(change.DID)
 	details.AppPasswords, details.EmailConfirmed, details.IsStatusFrozen = nil, false, false
-	return cmp.Or(err, change.SetDetails(details))
+	return cmp.Or(err, incoming.Apply(arrival), change.SetDetails(details))
 }

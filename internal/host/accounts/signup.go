@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/servicetoken"
@@ -87,7 +88,7 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		*session = s.Auth.AddSession(account)
 	}
 	return s.Committer.Update(account.DID, func(change *commit.Change) error {
-		switch exists := change.Current.Version != 0 && !change.Current.Deleted; {
+		switch exists := change.Current.Version != 0 && !change.Current.IsDeleted(); {
 		case isReturn && isReturnable(change.Current):
 			if err := s.beginReturn(change, account, existing); err != nil {
 				return err
@@ -137,7 +138,7 @@ func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, enc
 	if err := token.VerifySignature(existing.SigningKey); err != nil {
 		return none, err
 	}
-	if current := s.Store.GetRepo(existing.DID); current != nil && !current.Deleted && !isReturnable(current) {
+	if current := s.Store.GetRepo(existing.DID); current != nil && !current.IsDeleted() && !isReturnable(current) {
 		return none, newAccountExists(existing.DID)
 	}
 	return existing, nil
@@ -147,11 +148,12 @@ func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, enc
 // is stored, so that a consumer of its first event can resolve it.
 func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle string, existing identity.Identity) (_ *state.Account, genesis *plc.Operation, err error) {
 	account := &state.Account{DID: existing.DID, Handle: handle}
+	var key signing.PrivateKey
 	switch input.KeyType {
 	case "", signing.K256.String():
-		account.SigningKey = signing.GenerateK256()
+		key = signing.GenerateK256()
 	case signing.P256.String():
-		account.SigningKey = signing.GenerateP256()
+		key = signing.GenerateP256()
 	default:
 		return nil, nil, xrpc.InvalidRequest("keyType=%.40q is neither k256 nor p256", input.KeyType)
 	}
@@ -164,9 +166,10 @@ func (s *Service) prepareAccount(ctx context.Context, input SignupInput, handle 
 		}
 	}
 	if existing.DID != "" {
-		account.Deactivated, account.Fenced = true, true
-		account.OtherHost, account.OtherKey = existing.Host, existing.SigningKey.DIDKey()
-		return account, nil, nil
+		return account, nil, account.Apply(handover.ArrivalBegun{Key: key, Host: existing.Host, HostKey: existing.SigningKey.DIDKey()})
+	}
+	if err := account.Apply(handover.Created{Key: key}); err != nil {
+		return nil, nil, err
 	}
 	if genesis, err = s.publishIdentity(ctx, account, input.RecoveryKey); err != nil {
 		return nil, nil, err
@@ -181,7 +184,7 @@ func (s *Service) publishIdentity(ctx context.Context, account *state.Account, r
 	if recoveryKey.Defined() {
 		rotationKeys = []signing.PublicKey{recoveryKey, secrets.PublicRotationKey}
 	}
-	genesis, err := plc.NewGenesis(plc.NewData(account.SigningKey.Public(), account.Handle, s.PublicURL, rotationKeys...), secrets.RotationKey)
+	genesis, err := plc.NewGenesis(plc.NewData(account.SigningKey().Public(), account.Handle, s.PublicURL, rotationKeys...), secrets.RotationKey)
 	if err != nil {
 		return nil, xrpc.InvalidRequest("%v", err)
 	}

@@ -253,7 +253,7 @@ func (a *Authenticator) checkLocally(token string, scopes []Scope) (*state.Repo,
 	if account == nil {
 		return nil, nil, newTokenError("InvalidToken", "account %s is not on this host", claims.Subject)
 	}
-	if account.Deleted {
+	if account.IsDeleted() {
 		return nil, nil, account.CheckNotTakendown()
 	}
 	if _, err := a.findSession(account.Account, claims); err != nil {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -103,7 +104,7 @@ func (b *Backend) UpdateSessions(did ids.DID, modify func(*commit.Change) error)
 
 func requireAccount(modify func(*commit.Change) error) func(*commit.Change) error {
 	return func(change *commit.Change) error {
-		if change.Current.Version == 0 || change.Current.Deleted {
+		if change.Current.Version == 0 || change.Current.IsDeleted() {
 			return state.NewRepoNotFound(string(change.Current.DID))
 		}
 		return modify(change)
@@ -182,7 +183,7 @@ func (b *Backend) CheckReadable(r *http.Request, repo *state.Repo) error {
 		return nil
 	}
 	// A client recovers from these errors, by a refresh, a new DPoP nonce or a retry.
-	if failure := xrpc.ToError(authError); authError != nil && !repo.Deleted &&
+	if failure := xrpc.ToError(authError); authError != nil && !repo.IsDeleted() &&
 		(failure.Name == "ExpiredToken" || failure.Challenge != "" || failure.Status >= http.StatusInternalServerError) {
 		return authError
 	}
@@ -247,7 +248,8 @@ func (b *Backend) FetchLastOperation(ctx context.Context, did ids.DID) (*plc.Ope
 // EraseAccount makes change keep only the DID and a takedown. The next garbage collection deletes the blobs.
 func EraseAccount(change *commit.Change) {
 	current := change.Current
-	change.Account = &state.Account{DID: current.DID, Deleted: true, Takendown: current.Takendown, RevisionFloor: current.Rev}
+	change.Account = &state.Account{DID: current.DID, Takendown: current.Takendown, RevisionFloor: current.Rev}
+	_ = change.Account.Apply(handover.Erased{}) // It is valid in every phase.
 	change.Head = &state.Head{}
 	change.DeletePrefix(current.Storage.Prefix())
 	change.DeletePrefix(state.DetailsKey(current.DID))

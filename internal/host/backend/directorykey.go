@@ -72,7 +72,7 @@ func (b *Backend) lacksSampledIdentities(ctx context.Context) (bool, error) {
 	accounts, err := b.Store.ListRepos("", pageSize)
 	missingCount := 0
 	for _, account := range accounts {
-		if account.Deleted || !account.DID.IsPLC() || missingCount == maxSampledIdentities {
+		if account.IsDeleted() || !account.DID.IsPLC() || missingCount == maxSampledIdentities {
 			continue
 		}
 		if _, err := b.ResolveIdentity(ctx, account.DID); !xrpc.HasErrorName(err, "UnresolvableDid") {

@@ -49,11 +49,11 @@ func (id OperationID) MarkVerified(command *state.Command) { command.Delete(id.b
 func (b *Backend) RetainOperation(command *state.Command, account *state.Account, operation *plc.Operation) error {
 	id, retained := OperationID{account.DID, operation.CID.String()}, RetainedOperation{Operation: operation}
 	key := state.ExpiringKey(operationKind, id.String())
-	if row, err := b.Store.ReadRow(key); row != nil || err != nil || account.Deleted {
+	if row, err := b.Store.ReadRow(key); row != nil || err != nil || account.IsDeleted() {
 		return err
 	}
-	if operation.Data.SigningKey() != account.SigningKey.Public().DIDKey() {
-		retained.FormerKey = account.SigningKey.Bytes()
+	if operation.Data.SigningKey() != account.SigningKey().Public().DIDKey() {
+		retained.FormerKey = account.SigningKey().Bytes()
 	}
 	command.Set(id.buildMarkerKey(), []byte{1})
 	return command.SetExpiring(key, b.Committer.Clock.Now().Add(operationRetention), retained)

@@ -86,8 +86,8 @@ func (b *Backend) CheckOwner(r *http.Request, account *state.Repo, proof string)
 	token, parseError := servicetoken.Parse(proof)
 	isToken := parseError == nil && token.Method != ""
 	// Any session at the account's host can create it here with a password of its own, and this host's key may still be a rotation key.
-	if isIncoming := current.OtherHost != "" && current.OtherHost != b.PublicURL && !current.HasDeparted(); isIncoming && !isToken && auth.GetMethod(r) == signOperationMethod {
-		return Confirmation{}, xrpc.InvalidRequest("%s is hosted at %.200s; sign the operation there, or confirm it with a rotation key", current.DID, current.OtherHost)
+	if isIncoming := current.OtherHost() != "" && current.OtherHost() != b.PublicURL && !current.HasDeparted(); isIncoming && !isToken && auth.GetMethod(r) == signOperationMethod {
+		return Confirmation{}, xrpc.InvalidRequest("%s is hosted at %.200s; sign the operation there, or confirm it with a rotation key", current.DID, current.OtherHost())
 	}
 	if codePattern.MatchString(proof) { // A password can have the same form.
 		if confirmation, err := b.CheckCode(r, current, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {

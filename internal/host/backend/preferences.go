@@ -192,10 +192,10 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 			}
 		}
 		isArriving, err := b.isArriving(current)
-		if err != nil || isLeaving(current) && !isArriving {
+		if err != nil || current.IsLeaving() && !isArriving {
 			return cmp.Or(err, newMovingError(current))
 		}
-		stored, isImport := *preferences, isArriving || current.Deactivated && current.RevisionFloor != 0
+		stored, isImport := *preferences, isArriving || current.IsDeactivated() && current.RevisionFloor != 0
 		if isArriving {
 			if err := b.checkIsMover(r, account.DID); err != nil {
 				return err
@@ -210,7 +210,7 @@ func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, repla
 				return err
 			}
 		}
-		isFromOtherHost := isArriving && current.OtherHost != "" && current.OtherHost != b.PublicURL
+		isFromOtherHost := isArriving && current.OtherHost() != "" && current.OtherHost() != b.PublicURL
 		for _, itemType := range privateStateTypes {
 			isReplaced := preferences.findItem(itemType) >= 0
 			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) && (!isFromOtherHost || slices.Contains(forbiddenTypes, itemType)) {
@@ -227,28 +227,23 @@ func (b *Backend) requirePrivateState() error {
 	return b.RequireFormat(state.Format3, "the storage of mutes, bookmarks and drafts")
 }
 
-// isLeaving reports whether another host may already have taken its last copy of the account's preferences.
-func isLeaving(account *state.Repo) bool {
-	return account.Fenced && account.HasSignedMove || account.HasDeparted()
-}
-
 // isArriving reports whether this host is the destination of a move. A return to a former host begins with the import.
 func (b *Backend) isArriving(account *state.Repo) (bool, error) {
 	switch {
-	case !account.Fenced || !account.Deactivated:
+	case !account.IsFenced() || !account.IsDeactivated():
 		return false, nil
-	case isLeaving(account):
+	case account.IsLeaving():
 		return account.HasDeparted() && account.RevisionFloor != 0, nil
 	}
 	lacksCommits, err := b.Store.LacksCommits(account)
-	return !lacksCommits || account.OtherHost != "", err
+	return !lacksCommits || account.OtherHost() != "", err
 }
 
 // CheckNotMoving refuses a write at either end of a move. The source may have been copied already, and the
 // destination's copy may yet be replaced or abandoned.
 func (b *Backend) CheckNotMoving(account *state.Repo) error {
 	isArriving, err := b.isArriving(account)
-	if err == nil && (isLeaving(account) || isArriving) {
+	if err == nil && (account.IsLeaving() || isArriving) {
 		return newMovingError(account)
 	}
 	return err

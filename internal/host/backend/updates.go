@@ -88,7 +88,7 @@ func (b *Backend) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.Upda
 		l.updatedAt = make(map[ids.DID]time.Time)
 	}
 	for _, did := range page.DIDs {
-		if account := b.Store.GetRepo(did); account != nil && !account.Deleted {
+		if account := b.Store.GetRepo(did); account != nil && !account.IsDeleted() {
 			l.updatedAt[did] = time.Now()
 		}
 	}

@@ -21,7 +21,7 @@ func (b *Backend) CheckStillHosted(r *http.Request, did ids.DID) error {
 	if isUpdated, err := b.hasUncheckedUpdate(r.Context(), did); !isUpdated {
 		return err
 	}
-	if account := b.Store.GetRepo(did); account == nil || account.Deleted || account.Fenced {
+	if account := b.Store.GetRepo(did); account == nil || account.IsDeleted() || account.IsFenced() {
 		return nil
 	}
 	checkedAt := time.Now()
@@ -44,14 +44,14 @@ func (b *Backend) CheckWebIdentity(ctx context.Context, did ids.DID) error {
 		return nil
 	}
 	account := b.Store.GetRepo(did)
-	if account == nil || account.Deleted || account.Fenced {
+	if account == nil || account.IsDeleted() || account.IsFenced() {
 		return nil
 	}
 	resolved, err := b.resolveAfter(ctx, did, time.Now())
 	if err != nil {
 		return err
 	}
-	if resolved.Host != b.PublicURL || resolved.SigningKey != account.SigningKey.Public() {
+	if resolved.Host != b.PublicURL || resolved.SigningKey != account.SigningKey().Public() {
 		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
 			"the DID document of %s names the host %q, and must name %s with its signing key; write to the host in that document", did, resolved.Host, b.PublicURL)
 	}

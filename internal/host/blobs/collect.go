@@ -63,11 +63,11 @@ func (s service) visitBatches(ctx context.Context, isSelected func(ids.DID, cid.
 }
 
 func (s service) isGarbage(repo *state.Repo, blob cid.CID, stored metadata, now time.Time) (bool, error) {
-	if repo.Deleted {
+	if repo.IsDeleted() {
 		return true, nil
 	}
 	// The records of a deactivated account may be imported after its blobs.
-	if repo.Deactivated || now.Sub(stored.uploadedAt) < GracePeriod {
+	if repo.IsDeactivated() || now.Sub(stored.uploadedAt) < GracePeriod {
 		return false, nil
 	}
 	referenced, err := isReferenced(s.Store.Group.Reader(), repo.Storage, blob)

@@ -35,7 +35,7 @@ func NewMigrator(b *backend.Backend) func(context.Context) error {
 		}
 		blobCount := 0
 		isInDatabase := func(did ids.DID, _ cid.CID, stored metadata) (bool, error) {
-			return !stored.isObject() && !b.Store.GetRepo(did).Deleted, nil
+			return !stored.isObject() && !b.Store.GetRepo(did).IsDeleted(), nil
 		}
 		err := s.visitBatches(ctx, isInDatabase, func(did ids.DID, batch []cid.CID) error {
 			blobCount += len(batch)

@@ -47,7 +47,7 @@ func (s service) authenticateUpload(handler backend.AccountHandler) xrpc.Handler
 		if err := cmp.Or(account.CheckWritable(), token.Check(s.Committer.Clock.Now(), auth.GetMethod(r), s.DID, "#atproto_pds")); err != nil {
 			return err
 		}
-		if err := token.VerifySignature(account.SigningKey.Public()); err != nil {
+		if err := token.VerifySignature(account.SigningKey().Public()); err != nil {
 			return err
 		}
 		return handler(w, r, account)

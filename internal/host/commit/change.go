@@ -121,7 +121,7 @@ func (c *Committer) completeChange(change *Change) error {
 	before, after, now := change.Current.Account, change.Account, c.Clock.Now()
 	moveIndexRow(change.Command, state.HandleKey, before.Handle, after.Handle)
 	moveIndexRow(change.Command, state.EmailKey, before.Email, after.Email)
-	if change.AnnounceIdentity || before.Handle != after.Handle && !after.Deleted {
+	if change.AnnounceIdentity || before.Handle != after.Handle && !after.IsDeleted() {
 		change.emit(&firehose.Identity{DID: after.DID, Time: now, Handle: after.Handle})
 	}
 	if err := c.resumeDeferredSignature(change); err != nil {

@@ -306,7 +306,7 @@ func (c *Committer) sign(tree *contents.Tree, base *state.Repo, rev ids.TID, wri
 	defer reader.Close()
 	buffers.nodes.Reset(tree, reader)
 	return repo.BuildCommit(repo.CommitRequest{
-		DID: base.DID, Rev: rev, Key: base.SigningKey, Writes: writes,
+		DID: base.DID, Rev: rev, Key: base.SigningKey(), Writes: writes,
 		Prev: base.Commit, Since: base.Rev, PrevData: base.Data, Nodes: &buffers.nodes, Buffer: buffers.blocks,
 	})
 }

@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -33,7 +34,7 @@ func (c *Committer) resumeDeferredSignature(change *Change) error {
 	change.Delete(key)
 	isOutdated := string(rev) == change.Current.Rev.String() || details.OutdatedRev == change.Current.Rev
 	// The end of a fence, an import or a rotation signs the head too.
-	if isOutdated && !account.Fenced && account.RevisionFloor == 0 && !account.PendingSigningKey.Defined() {
+	if isOutdated && account.Phase() == handover.Active && account.RevisionFloor == 0 {
 		change.SignHead = true
 	}
 	return nil

@@ -117,7 +117,7 @@ var deactivationWrites = []repo.Write{{Path: "deactivation"}}
 
 // HasLaterDeactivation reports whether a later request may have deactivated current. confirmedSeq and ticket are as in Origin.
 func (c *Committer) HasLaterDeactivation(current *state.Repo, confirmedSeq int64, ticket Ticket) bool {
-	return current.Deactivated && current.ChangeSeq > confirmedSeq && c.isOvertaken(current.DID, deactivationWrites, confirmedSeq, ticket)
+	return current.IsDeactivated() && current.ChangeSeq > confirmedSeq && c.isOvertaken(current.DID, deactivationWrites, confirmedSeq, ticket)
 }
 
 // CheckAccountOvertaken returns ErrOvertaken if a later request's Update of current may have changed the account.

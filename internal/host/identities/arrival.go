@@ -25,10 +25,10 @@ import (
 
 // selectOfferedKey returns the signing key that the account's next operation should name.
 func selectOfferedKey(account *state.Repo) signing.PublicKey {
-	if account.PendingSigningKey.Defined() {
-		return account.PendingSigningKey.Public()
+	if account.PendingSigningKey().Defined() {
+		return account.PendingSigningKey().Public()
 	}
-	return account.SigningKey.Public()
+	return account.SigningKey().Public()
 }
 
 func (s *Service) getRecommendedDIDCredentials(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
@@ -77,11 +77,10 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 		return convertErrorAfterEffect(err)
 	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		if isFinal { // Otherwise the activation asks the previous host again.
-			change.Account.OtherHost, change.Account.OtherKey = "", ""
+		if change.AnnounceIdentity = true; !isFinal { // The activation then asks the previous host again.
+			return nil
 		}
-		change.AnnounceIdentity = true
-		return nil
+		return change.Account.Apply(handover.PreviousHostFinished{})
 	})
 	return convertErrorAfterEffect(err)
 }
@@ -89,10 +88,10 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 // catchUp fetches the previous host's last commits, or fails. operation is the move that is about to be published, or nil.
 // isFinal is false if that host may still accept writes.
 func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migrationOptions, operation *plc.Operation) (isFinal bool, err error) {
-	if options.SkipPreviousHost || account.OtherHost == "" || account.OtherHost == s.PublicURL {
+	if options.SkipPreviousHost || account.OtherHost() == "" || account.OtherHost() == s.PublicURL {
 		return true, nil
 	}
-	move := transfer.Move{Host: account.OtherHost, Key: account.OtherKey}
+	move := transfer.Move{Host: account.OtherHost(), Key: account.OtherKey()}
 	if account.DID.IsPLC() {
 		history, err := s.FetchHistory(ctx, account.DID)
 		if err != nil {
@@ -124,7 +123,7 @@ func (s *Service) findMove(account *state.Repo, history plc.History, operation *
 		case hostURL != s.PublicURL && err == nil && keyErr == nil:
 			move.Host, move.Key = hostURL, accepted.Data.SigningKey()
 			return move
-		case account.PendingSigningKey.Defined() && findKey(account.Account, accepted.Data.SigningKey()) == account.SigningKey:
+		case account.PendingSigningKey().Defined() && findKey(account.Account, accepted.Data.SigningKey()) == account.SigningKey():
 			return transfer.Move{} // A recovery has nullified the departure.
 		}
 		next, move.Operation, move.Time = accepted.Prev, nil, accepted.CreatedAt
@@ -157,7 +156,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 	}
-	if account.HasSignedMove {
+	if account.HasSignedMove() {
 		if err := s.revokeMoves(r.Context(), account); err != nil {
 			return err
 		}
@@ -176,7 +175,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		}
 	}
 	// A recovery operation that restores the old key also disowns what the other host has written.
-	if isRecovery := account.PendingSigningKey.Defined() && key != account.PendingSigningKey; o.IsNamed && !isRecovery {
+	if isRecovery := account.PendingSigningKey().Defined() && key != account.PendingSigningKey(); o.IsNamed && !isRecovery {
 		if _, err := s.catchUp(r.Context(), account, input.migrationOptions, nil); err != nil {
 			return err
 		}
@@ -201,7 +200,7 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		// The owner of an account that is only fenced has been told what an activation gives up.
 		if lacksCommits, err := s.Store.LacksCommits(change.Current); err != nil {
 			return err
-		} else if lacksCommits && change.Current.Deactivated && !input.SkipPreviousHost {
+		} else if lacksCommits && change.Current.IsDeactivated() && !input.SkipPreviousHost {
 			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 				"this host lost the last commits of %s in a restore; import a later export, or send skipPreviousHost=true to give them up", account.DID)
 		}
@@ -214,13 +213,10 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		change.ClearIncomplete()
 		backend.ClearMovers(change)
 		change.IsAssignment = true
-		updated := change.Account
-		change.AnnounceIdentity = updated.Fenced
+		change.AnnounceIdentity = change.Current.IsFenced()
 		change.SourceStart = s.findSourceStart(o.History)
-		change.SignHead = updated.Fenced || updated.RevisionFloor != 0
-		updated.SigningKey, updated.PendingSigningKey = key, signing.PrivateKey{}
-		updated.OtherHost, updated.OtherKey, updated.HasSignedMove = "", "", false
-		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, input.Precondition) })
+		change.SignHead = change.Current.IsFenced() || change.Current.RevisionFloor != 0
+		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, key, input.Precondition) })
 	})
 	return err
 }
@@ -237,7 +233,7 @@ func (s *Service) isAwaitingImport(account *state.Repo, history plc.History) boo
 }
 
 func (s *Service) hasPlaceholderHead(account *state.Repo) bool {
-	if !account.Deactivated || !hasNoCopy(account) || account.CommitSeq != 0 {
+	if !account.IsDeactivated() || !hasNoCopy(account) || account.CommitSeq != 0 {
 		return false
 	}
 	if row, err := s.Store.ReadRow(state.BuildFirstCommitKey(account.DID)); err == nil && row != nil && string(row) == account.Commit.String() {
@@ -300,10 +296,10 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 			return err
 		}
 		return xrpc.WriteJSON(w, map[string]any{
-			"activated": !repo.Deactivated, "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
+			"activated": !repo.IsDeactivated(), "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
 			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
-			"lacksCommits": lacksCommits, "migrationVersion": version.String(), "hasSignedMove": repo.HasSignedMove,
+			"lacksCommits": lacksCommits, "migrationVersion": version.String(), "hasSignedMove": repo.HasSignedMove(),
 			"preferencesTime": preferencesTime,
 		})
 	})

@@ -135,7 +135,7 @@ func (s *Service) retireAccount(_ http.ResponseWriter, r *http.Request, account 
 		}
 	}
 	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
-		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Retire(o), nil })
+		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Retire(o) })
 	})
 	return err
 }

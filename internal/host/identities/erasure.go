@@ -32,7 +32,7 @@ func (s *Service) EraseDepartedAccounts(ctx context.Context, now time.Time) (las
 			return cmp.Or(err, lastError)
 		}
 		for _, account := range page {
-			if after = string(account.DID); account.Fenced {
+			if after = string(account.DID); account.IsFenced() {
 				lastError = cmp.Or(s.eraseIfDeparted(ctx, account.DID, now), lastError)
 			}
 		}
@@ -87,14 +87,14 @@ func (s *Service) isPLCCopyErasable(ctx context.Context, account *state.Repo, no
 // so the copy is kept for AbandonedMoveRetention.
 func (s *Service) isWebCopyErasable(ctx context.Context, account *state.Repo, now time.Time) (bool, error) {
 	changedAt, err := s.Store.ReadChangeTime(account.DID)
-	if err != nil || changedAt == 0 || now.Sub(changedAt.Time()) <= AbandonedMoveRetention || account.OtherHost == "" || account.OtherHost == s.PublicURL {
+	if err != nil || changedAt == 0 || now.Sub(changedAt.Time()) <= AbandonedMoveRetention || account.OtherHost() == "" || account.OtherHost() == s.PublicURL {
 		return false, err
 	}
 	if isExpired, err := s.hasExpired(account, account.HasDeparted(), now); !isExpired {
 		return false, err
 	}
 	resolved, err := s.ResolveIdentity(ctx, account.DID)
-	if err != nil || resolved.Host != account.OtherHost || findKey(account.Account, resolved.SigningKey.DIDKey()).Defined() {
+	if err != nil || resolved.Host != account.OtherHost() || findKey(account.Account, resolved.SigningKey.DIDKey()).Defined() {
 		return false, err
 	}
 	if s.hasPlaceholderHead(account) {

@@ -201,7 +201,7 @@ func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) (isSett
 	}
 	defer releaseAccount()
 	account := s.Store.GetRepo(did)
-	if account.Deleted || account.OtherHost != "" {
+	if account.IsDeleted() || account.OtherHost() != "" {
 		return true, nil
 	}
 	resolved, err := s.ResolveIdentity(ctx, did)

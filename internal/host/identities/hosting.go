@@ -37,7 +37,7 @@ func hasNoCopy(account *state.Repo) bool {
 }
 
 func newHosting(account *state.Repo, details state.Details) handover.Hosting {
-	hosting := handover.Hosting{Fenced: account.Fenced, Deactivated: account.Deactivated, IsStatusFrozen: details.IsStatusFrozen, Moves: details.Moves, Rev: account.Rev}
+	hosting := handover.Hosting{State: account.State, IsStatusFrozen: details.IsStatusFrozen, Moves: details.Moves, Rev: account.Rev}
 	if hasNoCopy(account) {
 		hosting.Rev = 0 // This host signed the empty head itself, so its revision says nothing about a copy.
 	}
@@ -54,21 +54,21 @@ func (s *Service) applyTransition(change *commit.Change, transition func(handove
 	if err != nil {
 		return err
 	}
-	change.Account.Fenced, change.Account.Deactivated = next.Fenced, next.Deactivated
+	change.Account.State = next.State
 	if slices.Equal(details.Moves, next.Moves) && details.IsStatusFrozen == next.IsStatusFrozen {
 		return nil
 	}
-	details.Moves, details.IsStatusFrozen, change.Account.HasSignedMove = next.Moves, next.IsStatusFrozen, len(next.Moves) > 0
+	details.Moves, details.IsStatusFrozen = next.Moves, next.IsStatusFrozen
 	return change.SetDetails(details)
 }
 
 // lacksCommits is Store.LacksCommits, and also true if the directory has a move to this host and nothing has been imported
 // for it. A restore from before the move leaves that state unless it is from the archive.
 func (s *Service) lacksCommits(account *state.Repo, o handover.Observation) (bool, error) {
-	isWithoutImport := account.Fenced && account.RevisionFloor == 0 && account.OtherHost != "" && account.OtherHost != s.PublicURL
+	isWithoutImport := account.IsFenced() && account.RevisionFloor == 0 && account.OtherHost() != "" && account.OtherHost() != s.PublicURL
 	if isWithoutImport && o.IsNamed && account.DID.IsPLC() {
 		key := findKey(account.Account, o.History.Head().Data.SigningKey())
-		if isRecovery := account.PendingSigningKey.Defined() && key != account.PendingSigningKey; !isRecovery {
+		if isRecovery := account.PendingSigningKey().Defined() && key != account.PendingSigningKey(); !isRecovery {
 			return true, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha512"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -32,22 +33,22 @@ func (s *Service) findDerivedKey(key signing.PrivateKey, publicKey signing.Publi
 
 // findLostKey returns the identity's key if it results from rotations that a restore has lost, and otherwise the undefined key.
 func (s *Service) findLostKey(account *state.Repo, resolved identity.Identity) signing.PrivateKey {
-	if account.Deleted || resolved.Host != s.PublicURL || resolved.Tombstoned || s.findNamedKey(account.Account, resolved).Defined() {
+	if account.IsDeleted() || resolved.Host != s.PublicURL || resolved.Tombstoned || s.findNamedKey(account.Account, resolved).Defined() {
 		return signing.PrivateKey{}
 	}
-	return s.findDerivedKey(account.SigningKey, resolved.SigningKey)
+	return s.findDerivedKey(account.SigningKey(), resolved.SigningKey)
 }
 
 // resumeLostRotation makes the result of findLostKey the pending key, and lifts a fence that has no other reason.
 func (s *Service) resumeLostRotation(account *state.Repo, resolved identity.Identity) (*state.Repo, error) {
 	mustStayFenced := func(account *state.Repo) bool {
-		return account.Fenced && (account.OtherHost != s.PublicURL || needsActivation(account) || s.hasPlaceholderHead(account))
+		return account.IsFenced() && (account.OtherHost() != s.PublicURL || needsActivation(account) || s.hasPlaceholderHead(account))
 	}
 	key := s.findLostKey(account, resolved)
 	if !key.Defined() || mustStayFenced(account) {
 		return account, nil
 	}
-	if account.Fenced {
+	if account.IsFenced() {
 		if lacksCommits, err := s.Store.LacksCommits(account); lacksCommits || err != nil {
 			return account, err
 		}
@@ -57,13 +58,11 @@ func (s *Service) resumeLostRotation(account *state.Repo, resolved identity.Iden
 			return state.ErrConflict
 		}
 		// An activation may have submitted the fence's key.
-		if offered := account.PendingSigningKey; account.Fenced && offered.Defined() && !s.findDerivedKey(account.SigningKey, offered.Public()).Defined() {
+		if offered := account.PendingSigningKey(); account.IsFenced() && offered.Defined() && !s.findDerivedKey(account.SigningKey(), offered.Public()).Defined() {
 			change.Set(buildSuspendedKeyKey(change.DID), offered.Bytes())
 		} else {
 			change.Delete(buildSuspendedKeyKey(change.DID))
 		}
-		change.Account.PendingSigningKey = key
-		change.Account.Fenced, change.Account.OtherHost, change.Account.OtherKey = false, "", ""
-		return nil
+		return change.Account.Apply(handover.RotationFound{Key: key})
 	})
 }

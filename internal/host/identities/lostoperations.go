@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -131,16 +132,15 @@ func (s *Service) resubmitLostOperations(ctx context.Context, did ids.DID) (hasC
 // repeatLostRotation handles an identity that names formerKey, because another operation has taken the position of the lost
 // one. If the host can no longer change the identity, the account returns to that key.
 func (s *Service) repeatLostRotation(ctx context.Context, account *state.Repo, formerKey signing.PrivateKey) (hasChanged bool, _ error) {
-	if account.Fenced || findKey(account.Account, formerKey.Public().DIDKey()).Defined() {
+	if account.IsFenced() || findKey(account.Account, formerKey.Public().DIDKey()).Defined() {
 		return false, nil
 	}
 	err := s.updateDocument(ctx, account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
-		return data.WithSigningKey(account.SigningKey.Public()), checkKeysUnchanged(change, account)
+		return data.WithSigningKey(account.SigningKey().Public()), checkKeysUnchanged(change, account)
 	})
 	if xrpc.HasErrorName(err, errorNotRotationKey) {
 		_, err = s.updateUnchangedKeys(account, func(change *commit.Change) error {
-			change.Account.PendingSigningKey = formerKey
-			return nil
+			return change.Account.Apply(handover.RotationFound{Key: formerKey})
 		})
 	}
 	return true, err

@@ -1,6 +1,7 @@
 package identities
 
 import (
+	"cmp"
 	"context"
 
 	"mumble.social/mumble/internal/atproto/handover"
@@ -23,7 +24,7 @@ func (s *Service) findNamedKey(account *state.Account, resolved identity.Identit
 
 // findKey returns the account's current or pending key with a did:key, or the undefined key.
 func findKey(account *state.Account, didKey string) signing.PrivateKey {
-	for _, key := range []signing.PrivateKey{account.SigningKey, account.PendingSigningKey} {
+	for _, key := range []signing.PrivateKey{account.SigningKey(), account.PendingSigningKey()} {
 		if key.Defined() && key.Public().DIDKey() == didKey {
 			return key
 		}
@@ -54,7 +55,7 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 		if err != nil {
 			return nil, err
 		}
-		if !s.findNamedKey(&state.Account{SigningKey: suspendedKey}, resolved).Defined() {
+		if resolved.Host != s.PublicURL || !suspendedKey.Defined() || suspendedKey.Public() != resolved.SigningKey {
 			return s.recordDeparture(account, resolved, history)
 		}
 		if account, err = s.updateUnchangedKeys(account, s.preparePendingKey); err != nil {
@@ -65,7 +66,7 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 		return nil, err
 	}
 	if account.IsRotatingKey() {
-		if _, err := s.completeRotation(ctx, account, s.findNamedKey(account.Account, resolved) == account.PendingSigningKey); err != nil {
+		if _, err := s.completeRotation(ctx, account, s.findNamedKey(account.Account, resolved) == account.PendingSigningKey()); err != nil {
 			return nil, err
 		}
 	}
@@ -75,7 +76,7 @@ func (s *Service) reconcile(ctx context.Context, did ids.DID) (*state.Repo, erro
 // checkKeysUnchanged fails if another leader has changed the keys or the fence since observed was read.
 func checkKeysUnchanged(change *commit.Change, observed *state.Repo) error {
 	current := change.Current
-	if current.SigningKey != observed.SigningKey || current.PendingSigningKey != observed.PendingSigningKey || current.Fenced != observed.Fenced {
+	if current.SigningKey() != observed.SigningKey() || current.PendingSigningKey() != observed.PendingSigningKey() || current.IsFenced() != observed.IsFenced() {
 		return state.ErrConflict
 	}
 	return nil
@@ -95,27 +96,21 @@ func (s *Service) updateUnchangedKeys(observed *state.Repo, modify func(*commit.
 // records whether the fence can end without an activation.
 func (s *Service) recordDeparture(account *state.Repo, resolved identity.Identity, history keyHistory) (*state.Repo, error) {
 	otherHost, otherKey := resolved.Host, resolved.SigningKey.DIDKey()
-	if (otherHost == s.PublicURL || otherHost == "") && account.OtherHost != "" { // The previous host may still have commits.
-		otherHost, otherKey = account.OtherHost, account.OtherKey
+	if (otherHost == s.PublicURL || otherHost == "") && account.OtherHost() != "" { // The previous host may still have commits.
+		otherHost, otherKey = account.OtherHost(), account.OtherKey()
 	}
-	if account.Fenced && account.OtherHost == otherHost && account.OtherKey == otherKey {
+	if account.IsFenced() && account.OtherHost() == otherHost && account.OtherKey() == otherKey {
 		return account, nil
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
 		change.AnnounceIdentity, change.Durability = true, state.Recoverable // The fence must not wait for the archive.
-		change.Account.OtherHost, change.Account.OtherKey = otherHost, otherKey
 		// The old key stays, because a recovery operation may restore it. A return uses a new one.
-		if account.OtherKey == "" {
+		if account.OtherKey() == "" {
 			if err := s.preparePendingKey(change); err != nil {
 				return err
 			}
 		}
-		if err := s.markRollback(change, history); err != nil {
-			return err
-		}
-		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {
-			return h.Observe(handover.Observation{IsNamed: false}), nil
-		})
+		return cmp.Or(change.Account.Apply(handover.Departed{Host: otherHost, HostKey: otherKey}), s.markRollback(change, history))
 	})
 }
 

@@ -3,9 +3,9 @@ package identities
 import (
 	"context"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
@@ -27,8 +27,8 @@ type keyHistory struct {
 // resolveWithKeyHistory derives both results from one response, because the audit log can change between two.
 func (s *Service) resolveWithKeyHistory(ctx context.Context, account *state.Repo) (resolved identity.Identity, history keyHistory, err error) {
 	var didKey string
-	if !account.Deleted {
-		didKey = account.SigningKey.Public().DIDKey()
+	if !account.IsDeleted() {
+		didKey = account.SigningKey().Public().DIDKey()
 	}
 	resolved, err = s.ResolveIdentityWithVisitor(ctx, account.DID, func(data plc.Data) {
 		if s.namesThisHost(data) && data.SigningKey() == didKey {
@@ -45,7 +45,7 @@ func (s *Service) markRollback(change *commit.Change, history keyHistory) error 
 	if !change.DID.IsPLC() {
 		return s.deleteOutdatedWebOrigin(change)
 	}
-	if pendingKey := change.Account.PendingSigningKey; !change.Current.Fenced && !history.hasOperation && pendingKey.Defined() {
+	if pendingKey := change.Account.PendingSigningKey(); !change.Current.IsFenced() && !history.hasOperation && pendingKey.Defined() {
 		change.Set(buildRollbackKey(change.DID), []byte(pendingKey.Public().DIDKey()))
 	}
 	return nil
@@ -53,38 +53,36 @@ func (s *Service) markRollback(change *commit.Change, history keyHistory) error 
 
 // needsActivation reports whether the account's fence has a reason besides its identity.
 func needsActivation(account *state.Repo) bool {
-	return account.HasSignedMove || account.IsDesynchronized || account.RevisionFloor != 0
+	return account.HasSignedMove() || account.IsDesynchronized() || account.RevisionFloor != 0
 }
 
 // hasRollbackEnded requires that resolved names this host, and a key of the fenced account.
 func (s *Service) hasRollbackEnded(ctx context.Context, account *state.Repo, resolved identity.Identity, history keyHistory) (bool, error) {
-	if s.findNamedKey(account.Account, resolved) != account.SigningKey {
+	if s.findNamedKey(account.Account, resolved) != account.SigningKey() {
 		return false, nil
 	}
 	if !account.DID.IsPLC() {
 		return s.isWebOriginUnchanged(ctx, account)
 	}
 	mark, err := s.Store.ReadRow(buildRollbackKey(account.DID))
-	return string(mark) == account.PendingSigningKey.Public().DIDKey() && !history.isInterrupted, err
+	return string(mark) == account.PendingSigningKey().Public().DIDKey() && !history.isInterrupted, err
 }
 
 // liftRollbackFence undoes the fence of an outdated identity once the current one is back, unless the account has had another reason for one since.
 func (s *Service) liftRollbackFence(ctx context.Context, account *state.Repo, resolved identity.Identity, history keyHistory) (*state.Repo, error) {
-	if !account.Fenced || !account.PendingSigningKey.Defined() || needsActivation(account) {
+	if !account.HasDeparted() || needsActivation(account) {
 		return account, nil
 	}
 	if hasEnded, err := s.hasRollbackEnded(ctx, account, resolved, history); err != nil || !hasEnded {
 		return account, err
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
-		if needsActivation(change.Current) || change.Current.OtherHost != account.OtherHost {
+		if needsActivation(change.Current) || change.Current.OtherHost() != account.OtherHost() {
 			return state.ErrConflict
 		}
 		change.Delete(buildRollbackKey(change.DID))
-		change.Set(buildSuspendedKeyKey(change.DID), account.PendingSigningKey.Bytes()) // The host may have recommended it.
-		change.Account.Fenced, change.Account.PendingSigningKey = false, signing.PrivateKey{}
-		change.Account.OtherHost, change.Account.OtherKey = "", ""
+		change.Set(buildSuspendedKeyKey(change.DID), account.PendingSigningKey().Bytes()) // The host may have recommended it.
 		change.AnnounceIdentity = true
-		return nil
+		return change.Account.Apply(handover.DepartureUndone{})
 	})
 }

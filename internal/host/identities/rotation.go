@@ -1,9 +1,11 @@
 package identities
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -20,7 +22,7 @@ func (s *Service) rotateSigningKey(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return err
 	}
-	if !s.namesThisHost(last.Data) || account.Fenced {
+	if !s.namesThisHost(last.Data) || account.IsFenced() {
 		return xrpc.InvalidRequest("%s has moved or is moving; call activateAccount first", account.DID)
 	}
 	if _, err := s.signUpdate(account.DID, last, last.Data); err != nil {
@@ -33,11 +35,11 @@ func (s *Service) rotateSigningKey(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return convertErrorAfterEffect(err)
 	}
-	if rotated.Fenced {
+	if rotated.IsFenced() {
 		return rotated.CheckWritable()
 	}
 	return xrpc.WriteJSON(w, hostapi.RotatedKey{
-		SigningKey: rotated.SigningKey.Public().DIDKey(), Commit: hostapi.LatestCommit{CID: rotated.Commit, Rev: rotated.Rev},
+		SigningKey: rotated.SigningKey().Public().DIDKey(), Commit: hostapi.LatestCommit{CID: rotated.Commit, Rev: rotated.Rev},
 	})
 }
 
@@ -64,17 +66,17 @@ func (s *Service) preparePendingKey(change *commit.Change) error {
 
 // setPendingKey gives the account a PendingSigningKey if it has none. It prefers the suspended one, so that there
 // is never a second key that the directory may accept.
-func (s *Service) setPendingKey(change *commit.Change, createKey func(current signing.PrivateKey) signing.PrivateKey) (err error) {
-	account := change.Account
-	if account.PendingSigningKey.Defined() {
+func (s *Service) setPendingKey(change *commit.Change, createKey func(current signing.PrivateKey) signing.PrivateKey) error {
+	if change.Account.PendingSigningKey().Defined() {
 		return nil
 	}
-	if account.PendingSigningKey, err = s.readSuspendedKey(change.DID); account.PendingSigningKey.Defined() {
+	key, err := s.readSuspendedKey(change.DID)
+	if key.Defined() {
 		change.Delete(buildSuspendedKeyKey(change.DID))
 	} else {
-		account.PendingSigningKey = createKey(account.SigningKey)
+		key = createKey(change.Account.SigningKey())
 	}
-	return err
+	return cmp.Or(err, change.Account.Apply(handover.NextKeyChosen{Key: key}))
 }
 
 // completeRotation signs the head with the pending key, which it first publishes unless isPublished.
@@ -88,7 +90,7 @@ func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isP
 	}
 	if !isPublished {
 		err := s.updateDocument(ctx, account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
-			return data.WithSigningKey(account.PendingSigningKey.Public()), checkKeysUnchanged(change, account)
+			return data.WithSigningKey(account.PendingSigningKey().Public()), checkKeysUnchanged(change, account)
 		})
 		if err != nil {
 			s.suspendRotation(ctx, account)
@@ -96,22 +98,20 @@ func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isP
 		}
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
-		change.Account.SigningKey, change.Account.PendingSigningKey = account.PendingSigningKey, signing.PrivateKey{}
 		change.AnnounceIdentity, change.SignHead = true, true
-		return s.RetainRecentOperations(change.Command, account.Account, history)
+		return cmp.Or(change.Account.Apply(handover.RotationCompleted{}), s.RetainRecentOperations(change.Command, account.Account, history))
 	})
 }
 
 // suspendRotation lets the account write again if the directory responds, and still names its old key. Should the new
 // key appear after all, reconcile completes the rotation. After a failure here, CompleteRotations tries again.
 func (s *Service) suspendRotation(ctx context.Context, account *state.Repo) {
-	if resolved, err := s.ResolveIdentity(ctx, account.DID); err != nil || s.findNamedKey(account.Account, resolved) != account.SigningKey {
+	if resolved, err := s.ResolveIdentity(ctx, account.DID); err != nil || s.findNamedKey(account.Account, resolved) != account.SigningKey() {
 		return
 	}
 	_, _ = s.updateUnchangedKeys(account, func(change *commit.Change) error {
-		change.Set(buildSuspendedKeyKey(change.DID), account.PendingSigningKey.Bytes())
-		change.Account.PendingSigningKey = signing.PrivateKey{}
-		return nil
+		change.Set(buildSuspendedKeyKey(change.DID), account.PendingSigningKey().Bytes())
+		return change.Account.Apply(handover.RotationSuspended{})
 	})
 }
 
@@ -122,8 +122,8 @@ func (s *Service) replaceLostKey(ctx context.Context, did ids.DID) error {
 		if err := s.preparePendingKey(change); err != nil {
 			return data, err
 		}
-		change.Account.Fenced = true
-		return data.WithSigningKey(change.Account.PendingSigningKey.Public()), nil
+		account := change.Account
+		return data.WithSigningKey(account.PendingSigningKey().Public()), account.Apply(handover.Departed{Host: account.OtherHost(), HostKey: account.OtherKey()})
 	})
 	if xrpc.HasErrorName(err, errorNotRotationKey) {
 		return nil

@@ -222,7 +222,7 @@ func (s *Service) lockBriefly(ctx context.Context, did ids.DID) (release func(),
 
 // lockAndReconcile does nothing for a DID that the host does not have.
 func (s *Service) lockAndReconcile(ctx context.Context, did ids.DID) error {
-	if account := s.Store.GetRepo(did); account == nil || account.Deleted {
+	if account := s.Store.GetRepo(did); account == nil || account.IsDeleted() {
 		return nil
 	}
 	release, err := s.lockBriefly(ctx, did)
@@ -274,7 +274,7 @@ func (s *Service) refreshIdentity(w http.ResponseWriter, r *http.Request) error 
 	if err := s.limitCaller(r, account.DID); err != nil {
 		return err
 	}
-	if account.Deleted {
+	if account.IsDeleted() {
 		return account.CheckReadable()
 	}
 	if err := s.lockAndReconcile(r.Context(), account.DID); err != nil {

@@ -30,10 +30,10 @@ func buildWebOriginKey(did ids.DID) []byte { return append(state.DetailsKey(did)
 // recordWebOrigin completes an activation.
 func recordWebOrigin(change *commit.Change) error {
 	current := change.Current
-	if isResumption := current.PendingSigningKey.Defined() && current.RevisionFloor == 0; change.DID.IsPLC() || current.OtherHost == "" || isResumption {
+	if isResumption := current.PendingSigningKey().Defined() && current.RevisionFloor == 0; change.DID.IsPLC() || current.OtherHost() == "" || isResumption {
 		return nil
 	}
-	origin := webOrigin{Host: current.OtherHost, Key: current.OtherKey}
+	origin := webOrigin{Host: current.OtherHost(), Key: current.OtherKey()}
 	if current.RevisionFloor != 0 {
 		origin.ImportedRev = current.Rev
 	}
@@ -49,7 +49,7 @@ func (s *Service) findWebOrigin(account *state.Account) (*webOrigin, error) {
 		return nil, err
 	}
 	var origin webOrigin
-	if err := json.Unmarshal(row, &origin); err != nil || origin.Host != account.OtherHost || origin.Key != account.OtherKey {
+	if err := json.Unmarshal(row, &origin); err != nil || origin.Host != account.OtherHost() || origin.Key != account.OtherKey() {
 		return nil, err
 	}
 	return &origin, nil

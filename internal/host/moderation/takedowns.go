@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -74,7 +75,7 @@ func (s service) findTarget(subject hostapi.Subject) (t target, err error) {
 func (s service) writeStatus(w http.ResponseWriter, t target) error {
 	if t.item == "" {
 		return xrpc.WriteJSON(w, hostapi.SubjectStatus{
-			Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: t.account.Takendown}, Deactivated: &hostapi.StatusFlag{Applied: t.account.Deactivated},
+			Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: t.account.Takendown}, Deactivated: &hostapi.StatusFlag{Applied: t.account.IsDeactivated()},
 		})
 	}
 	details, err := s.Store.ReadDetails(t.account.DID)
@@ -139,11 +140,13 @@ func updateAccountStatus(account *state.Account, input hostapi.SubjectStatus) er
 	if input.Deactivated == nil {
 		return nil
 	}
-	if !input.Deactivated.Applied && (account.Fenced || account.RevisionFloor != 0) {
+	if input.Deactivated.Applied {
+		return account.Apply(handover.Deactivated{})
+	}
+	if account.IsFenced() || account.RevisionFloor != 0 {
 		return xrpc.InvalidRequest("%s is moving or has an import, so only its owner can activate it", account.DID)
 	}
-	account.Deactivated = input.Deactivated.Applied
-	return nil
+	return account.Apply(handover.Reactivated{})
 }
 
 func updateTakedowns(details *state.Details, t target, isApplied bool) error {

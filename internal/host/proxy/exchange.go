@@ -50,7 +50,7 @@ func (x exchange) sendAsAccount(ctx context.Context, request *http.Request, body
 			return response, err
 		}
 		current, err := x.waitForRotation(ctx)
-		if err == nil && (current.SigningKey == x.account.SigningKey || current.Deleted) {
+		if err == nil && (current.SigningKey() == x.account.SigningKey() || current.IsDeleted()) {
 			return response, nil
 		}
 		if _ = response.Body.Close(); err != nil {

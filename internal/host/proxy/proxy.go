@@ -192,7 +192,7 @@ func (p *proxy) proxyIfHostedElsewhere(serveLocally xrpc.HandlerFunc) xrpc.Handl
 		account, err := p.Store.FindRepo(r.URL.Query().Get("repo"))
 		isElsewhere := xrpc.HasErrorName(err, "RepoNotFound")
 		// A caller without a session asks about this host's copy, and its owner can still read that.
-		if account != nil && !account.Takendown && (account.Deleted || account.HasDeparted()) {
+		if account != nil && !account.Takendown && (account.IsDeleted() || account.HasDeparted()) {
 			claims := p.Auth.FindClaims(r)
 			isElsewhere = claims != nil && claims.Subject != account.DID
 		}
@@ -231,7 +231,7 @@ func (p *proxy) issueToken(account *state.Repo, audience, method string, reusabl
 	now := p.Committer.Clock.Now()
 	token, err := servicetoken.Sign(servicetoken.Claims{
 		Issuer: account.DID, Audience: audience, Method: method, IssuedAt: now.Unix(), ExpiresAt: now.Add(tokenLifetime).Unix(),
-	}, account.SigningKey)
+	}, account.SigningKey())
 	if err == nil && reusable {
 		p.tokens.Set(key, token)
 	}

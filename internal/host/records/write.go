@@ -142,7 +142,7 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 		}
 		current := b.Store.GetRepo(did)
 		release() // The writes that have waited must be able to share commits.
-		if current == nil || current.PendingSigningKey.Defined() {
+		if current == nil || current.PendingSigningKey().Defined() {
 			break // The rotation has failed, and each of its retries can hold the lock as long.
 		}
 	}

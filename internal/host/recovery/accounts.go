@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -153,10 +154,10 @@ func (c *comparison) recreateAccount(ctx context.Context, did ids.DID, relayHead
 	}
 	c.Logger.Error("the state lacks the account, so only its repository is recovered; it needs a new password and an activation", "did", did)
 	_, err = c.Committer.Update(did, func(change *commit.Change) error {
-		change.Account = &state.Account{DID: did, SigningKey: signing.GenerateK256(), PasswordHash: disabledPasswordHash}
+		change.Account = &state.Account{DID: did, PasswordHash: disabledPasswordHash}
 		change.Head, change.IsRecovery = new(state.Head), true
 		change.Set(buildRecreatedKey(did), []byte{1})
-		return nil
+		return change.Account.Apply(handover.Created{Key: signing.GenerateK256()})
 	})
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -61,7 +62,7 @@ func getStoredRev(account *state.Repo) ids.TID { return max(account.Rev, account
 
 // noteMissing ignores a nil account, and a rev that the account has reached.
 func (c *comparison) noteMissing(account *state.Repo, rev ids.TID, isProven bool) {
-	if account == nil || account.Deleted || rev <= getStoredRev(account) {
+	if account == nil || account.IsDeleted() || rev <= getStoredRev(account) {
 		return
 	}
 	revs := c.missing[account.DID]
@@ -157,7 +158,7 @@ func (c *comparison) compareHead(ctx context.Context, account *state.Repo, peerH
 		}
 	}
 	// The head is another host's, but commits of this one precede it unless the state has seen the account leave.
-	if account.OtherKey != "" && account.OtherHost != c.PublicURL {
+	if account.OtherKey() != "" && account.OtherHost() != c.PublicURL {
 		return nil
 	}
 	c.noteMissing(account, peerHead.Rev, false)
@@ -213,11 +214,10 @@ func (c *comparison) fenceIncompleteRepos(ctx context.Context) error {
 				"did", account.DID, "rev", account.Rev, "missingRev", incomplete[account.DID])
 			_, err = c.Committer.Update(account.DID, func(change *commit.Change) error {
 				change.IsRecovery = true
-				if !change.Current.Commit.Defined() { // Views must not take an empty repository for the lost one.
-					change.Account.Deactivated, change.SignHead = true, true
+				if change.SignHead = !change.Current.Commit.Defined(); change.SignHead { // Views must not take an empty repository for the lost one.
+					return cmp.Or(change.Account.Apply(handover.Deactivated{}), change.FenceIncomplete(change.Current.Commit))
 				}
-				c.Store.FenceIncomplete(change.Command, change.Current.Commit)
-				return nil
+				return change.FenceIncomplete(change.Current.Commit)
 			})
 		}
 	}

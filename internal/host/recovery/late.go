@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -151,7 +152,7 @@ func (c *comparison) noteSkipped(ctx context.Context, account *state.Repo, signe
 // supersedeLostCommits takes each account's highest revision that cannot be replayed.
 func (c *comparison) supersedeLostCommits(lostRevs map[ids.DID]ids.TID) error {
 	for did, rev := range lostRevs {
-		if c.Store.GetRepo(did).Fenced { // Its owner decides about those.
+		if c.Store.GetRepo(did).IsFenced() { // Its owner decides about those.
 			continue
 		}
 		if err := c.signAbove(did, rev); err != nil {
@@ -169,7 +170,7 @@ func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
 		current := change.Current
 		baseRev, findErr := s.Store.FindRevBefore(current.Head, lostRev+1)
 		ranges, err := s.Store.ReadLostRevs(did)
-		if err := cmp.Or(findErr, err); err != nil || current.Deleted {
+		if err := cmp.Or(findErr, err); err != nil || current.IsDeleted() {
 			return err
 		}
 		lost := hostapi.RevRange{First: baseRev + 1, Last: lostRev}
@@ -178,7 +179,7 @@ func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
 			change.SetLostRevs(append(ranges[max(0, len(ranges)+1-maxLostRanges):], lost))
 		}
 		// Views read the list after an empty commit. The end of a fence, an import or a rotation signs the head too.
-		if current.Rev > lostRev && !isNew || current.Fenced || current.RevisionFloor != 0 || current.PendingSigningKey.Defined() {
+		if current.Rev > lostRev && !isNew || current.Phase() != handover.Active || current.RevisionFloor != 0 {
 			return nil
 		}
 		if change.SignHead, change.MinRev = true, lostRev+1; current.Status() == "" {
@@ -199,7 +200,7 @@ func (s *Service) signAllHeads(ctx context.Context, stored record) error {
 	limiter, lostRev := rate.NewLimiter(commitsPerSecond, 1), ids.NewTID(stored.StartedAt, 0)-1
 	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
 		for index := 0; index < len(accounts) && err == nil; index++ {
-			if account := accounts[index]; !account.Fenced {
+			if account := accounts[index]; !account.IsFenced() {
 				err = cmp.Or(limiter.Wait(ctx), s.signAbove(account.DID, lostRev))
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
@@ -63,7 +64,7 @@ func (s *Service) revokeAccount(account *state.Repo, cause Cause) error {
 		return nil
 	}
 	_, err := s.Committer.Update(account.DID, func(change *commit.Change) error {
-		if change.IsRecovery, change.Account.Sessions = true, nil; !cause.lacksPrivateState() || change.Current.Deleted {
+		if change.IsRecovery, change.Account.Sessions = true, nil; !cause.lacksPrivateState() || change.Current.IsDeleted() {
 			return nil
 		}
 		change.Account.PasswordHash = disabledPasswordHash
@@ -107,11 +108,10 @@ func (c *comparison) keepInactive(ctx context.Context, reports []statusReport) e
 		if isHosted {
 			c.Logger.Warn("a relay reports a later status, so the account is inactive", "did", report.head.DID, "status", report.head.Status)
 			_, err = c.Committer.Update(report.head.DID, func(change *commit.Change) error {
-				if change.IsRecovery = true; report.head.Status == hostapi.StatusTakendown {
-					change.Account.Takendown = true
-				} else {
-					change.Account.Deactivated = true
+				if change.IsRecovery = true; report.head.Status != hostapi.StatusTakendown {
+					return change.Account.Apply(handover.Deactivated{})
 				}
+				change.Account.Takendown = true
 				return nil
 			})
 		}

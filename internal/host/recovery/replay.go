@@ -68,7 +68,7 @@ func (c *comparison) newReplayer() *commit.Replayer {
 
 func acceptOwnCommit(change *commit.Change, checked repo.Checked) error {
 	current := change.Current
-	if current.Deleted || checked.Commit.Rev <= getStoredRev(current) {
+	if current.IsDeleted() || checked.Commit.Rev <= getStoredRev(current) {
 		return fmt.Errorf("%w: revision %s is not above %s", commit.ErrNotReplayable, checked.Commit.Rev, getStoredRev(current))
 	}
 	if current.RevisionFloor != 0 { // This host has signed above the import.
@@ -84,7 +84,7 @@ func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer,
 		return nil
 	}
 	account := c.Store.GetRepo(summary.DID)
-	if account == nil || account.Deleted || summary.Rev <= getStoredRev(account) && !c.mayBeSkipped(account, summary.Rev) {
+	if account == nil || account.IsDeleted() || summary.Rev <= getStoredRev(account) && !c.mayBeSkipped(account, summary.Rev) {
 		return nil
 	}
 	checked, _, err := commit.CheckFrame(frame)

@@ -47,7 +47,7 @@ func (s *Service) getRecovery(w http.ResponseWriter, _ *http.Request) error {
 	recreated, err := s.Store.ListDIDs(buildRecreatedKey(""))
 	report.RecreatedAccounts, err = recreated, errors.Join(recordErr, incompleteErr, skippingErr, err)
 	for _, did := range incomplete {
-		if account := s.Store.GetRepo(did); account.IsDesynchronized {
+		if account := s.Store.GetRepo(did); account.IsDesynchronized() {
 			report.IncompleteAccounts = append(report.IncompleteAccounts, did)
 		}
 	}

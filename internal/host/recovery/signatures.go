@@ -23,7 +23,7 @@ func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signe
 		return false, nil
 	}
 	hasSigned := func(key signing.PublicKey) bool { return signed.Verify(key) == nil }
-	for _, key := range []signing.PrivateKey{account.SigningKey, account.PendingSigningKey} {
+	for _, key := range []signing.PrivateKey{account.SigningKey(), account.PendingSigningKey()} {
 		if !key.Defined() || !hasSigned(key.Public()) {
 			continue
 		}
@@ -32,7 +32,7 @@ func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signe
 		}
 		return true, err
 	}
-	if c.record.Cause == CauseReboot && account.OtherKey != "" { // A reboot needs no directory for the accounts that have left.
+	if c.record.Cause == CauseReboot && account.OtherKey() != "" { // A reboot needs no directory for the accounts that have left.
 		return false, nil
 	}
 	keys, isFetched := c.directoryKeys[account.DID]
@@ -49,7 +49,7 @@ func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signe
 // account for that commit, or given it up.
 func (c *comparison) provesOldDisk(account *state.Repo, rev ids.TID) bool {
 	isLacking := rev > getStoredRev(account) || c.mayBeSkipped(account, rev)
-	return isLacking && !account.Fenced && rev.Time().After(c.record.LostBefore) && !c.isCurrentHistory(rev)
+	return isLacking && !account.IsFenced() && rev.Time().After(c.record.LostBefore) && !c.isCurrentHistory(rev)
 }
 
 // isCurrentHistory reports whether the host may have signed rev since the recovery began.

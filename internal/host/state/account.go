@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -30,29 +31,13 @@ type Account struct {
 	PasswordHash []byte // Empty if the account has no password.
 	Sessions     []Session
 
-	SigningKey signing.PrivateKey
-	// PendingSigningKey is the next key: during a rotation, or for the return of an account that has
-	// left. It is durable before the directory learns of it, and no write is signed while it is defined.
-	PendingSigningKey signing.PrivateKey
-	// OtherHost and OtherKey (a did:key) are what the DID document names while that is not this
-	// host. An incoming account's remaining commits are fetched from there.
-	OtherHost, OtherKey string
+	// State is changed only by Apply.
+	handover.State
 	// RevisionFloor is not zero from an import until the head is signed again. It is the highest
 	// revision that this host had issued, which the imported head's may be below.
 	RevisionFloor ids.TID
 
-	Deactivated bool
-	Takendown   bool
-	// Deleted accounts keep only their DID, so that audits learn of the deletion.
-	Deleted bool
-	// Fenced refuses writes, because the identity names another host or key or may at any time, or because
-	// the head is known not to be the latest. It does not refuse reads.
-	Fenced bool
-	// IsDesynchronized hides a fenced repository whose head is known not to be the latest, until the next activation.
-	// It requires Format4.
-	IsDesynchronized bool
-	// HasSignedMove is set from when the host learns of a signed move until the next activation. Details.Moves lists them.
-	HasSignedMove bool
+	Takendown bool
 }
 
 // Session is one sign-in. Its tokens are valid only while it is in Account.Sessions.
@@ -95,6 +80,14 @@ func (a *Account) Clone() *Account {
 	return &clone
 }
 
+// Apply changes the hosting state of an account that is not shared.
+func (a *Account) Apply(events ...handover.Event) (err error) {
+	for index := 0; index < len(events) && err == nil; index++ {
+		a.State, err = handover.Transition(a.State, events[index])
+	}
+	return err
+}
+
 // FindSession returns the index of a session, or -1.
 func (a *Account) FindSession(id int64) int {
 	return slices.IndexFunc(a.Sessions, func(session Session) bool { return session.ID == id })
@@ -105,20 +98,16 @@ func (a *Account) EndSessions(matches func(id int64) bool) {
 	a.Sessions = slices.DeleteFunc(a.Sessions, func(session Session) bool { return matches(session.ID) })
 }
 
-// HasDeparted reports whether the account was hosted here, has left, and has not been activated again. Such a copy is
-// never public, because this host does not learn of the owner's later deletions.
-func (a *Account) HasDeparted() bool { return a.Fenced && a.PendingSigningKey.Defined() }
-
 // Status returns the hosting status, which is empty for an active account.
 func (a *Account) Status() string {
 	switch {
-	case a.Deleted:
+	case a.IsDeleted():
 		return hostapi.StatusDeleted
 	case a.Takendown:
 		return hostapi.StatusTakendown
-	case a.Deactivated:
+	case a.IsDeactivated():
 		return hostapi.StatusDeactivated
-	case a.IsDesynchronized:
+	case a.IsDesynchronized():
 		return hostapi.StatusDesynchronized
 	case a.HasDeparted():
 		return hostapi.StatusDeactivated
@@ -129,13 +118,13 @@ func (a *Account) Status() string {
 // CheckReadable returns the error for a public read of an inactive repository.
 func (a *Account) CheckReadable() error {
 	switch {
-	case a.Deleted:
+	case a.IsDeleted():
 		return NewRepoNotFound(string(a.DID))
 	case a.Takendown:
 		return xrpc.NewError(http.StatusBadRequest, "RepoTakendown", "repository %s has been taken down", a.DID)
-	case a.Deactivated:
+	case a.IsDeactivated():
 		return xrpc.NewError(http.StatusBadRequest, "RepoDeactivated", "repository %s is deactivated", a.DID)
-	case a.IsDesynchronized:
+	case a.IsDesynchronized():
 		return xrpc.NewError(http.StatusBadRequest, "RepoDesynchronized",
 			"repository %s lost its last commits in a restore, and is hidden until its owner imports an export or activates it", a.DID)
 	case a.HasDeparted():
@@ -146,7 +135,7 @@ func (a *Account) CheckReadable() error {
 
 // CheckNotTakendown returns the error for a request by an account that is taken down or deleted.
 func (a *Account) CheckNotTakendown() error {
-	if a.Takendown || a.Deleted {
+	if a.Takendown || a.IsDeleted() {
 		return xrpc.NewError(http.StatusUnauthorized, "AccountTakedown", "account %s has status %s", a.DID, a.Status())
 	}
 	return nil
@@ -155,24 +144,32 @@ func (a *Account) CheckNotTakendown() error {
 // CheckWritable returns the reason why the account cannot commit.
 func (a *Account) CheckWritable() error {
 	switch {
-	case a.Takendown || a.Deleted:
+	case a.Takendown || a.IsDeleted():
 		return a.CheckNotTakendown()
-	case a.Deactivated:
+	case a.IsDeactivated():
 		return xrpc.NewError(http.StatusUnauthorized, "AccountDeactivated", "account %s is deactivated; call activateAccount first", a.DID)
-	case a.Fenced:
-		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
-			"account %s has moved, is moving, or lost commits in a restore; write to the host in its DID document, or call activateAccount to resume here", a.DID)
-	case a.PendingSigningKey.Defined():
+	}
+	switch a.Phase() {
+	case handover.RotatingKey:
 		return ErrRotatingKey
+	case handover.MigratingIn:
+		return newMigratedError("the move of %s to this host is incomplete; call activateAccount once its DID document names this host", a.DID)
+	case handover.MigratingOut:
+		return newMigratedError("account %s is moving to another host; complete the move, or call activateAccount to resume here", a.DID)
+	case handover.Migrated:
+		return newMigratedError("account %s has moved; write to the host in its DID document, or call activateAccount if that is this one", a.DID)
+	case handover.Desynchronized:
+		return newMigratedError("account %s lost commits in a restore; import an export that has them, or call activateAccount to resume without them", a.DID)
 	}
 	return nil
 }
 
+func newMigratedError(format string, did ids.DID) error {
+	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated", format, did)
+}
+
 // ErrRotatingKey refuses a write between the start and the end of a key rotation.
 var ErrRotatingKey = xrpc.Unavailable("the account's signing key is being rotated")
-
-// IsRotatingKey reports whether the host has begun a key rotation that it must complete.
-func (a *Account) IsRotatingKey() bool { return a.PendingSigningKey.Defined() && !a.Fenced }
 
 // NewRepoNotFound returns the error for a DID or handle that the host does not have.
 func NewRepoNotFound(identifier string) error {
@@ -190,15 +187,15 @@ func (r *Repo) Summarize() hostapi.Head {
 func (a *Account) encode(dst []byte) []byte {
 	dst = dagcbor.AppendText(dst, a.DID)
 	dst = appendIntegers(dst, a.Version, int64(a.RevisionFloor))
-	for _, text := range []string{a.Handle, a.Email, a.OtherHost, a.OtherKey} {
+	for _, text := range []string{a.Handle, a.Email, a.OtherHost(), a.OtherKey()} {
 		dst = dagcbor.AppendText(dst, text)
 	}
 	dst = dagcbor.AppendBytes(dst, a.PasswordHash)
-	dst = appendPrivateKey(appendPrivateKey(dst, a.SigningKey), a.PendingSigningKey)
-	for _, flag := range []bool{a.Deactivated, a.Takendown, a.Deleted, a.Fenced, a.HasSignedMove} {
+	dst = appendPrivateKey(appendPrivateKey(dst, a.SigningKey()), a.PendingSigningKey())
+	for _, flag := range []bool{a.IsDeactivated(), a.Takendown, a.IsDeleted(), a.IsFenced(), a.HasSignedMove()} {
 		dst = dagcbor.AppendBool(dst, flag)
 	}
-	if a.IsDesynchronized { // Every other account is encoded as in format 3.
+	if a.IsDesynchronized() { // Every other account is encoded as in format 3.
 		dst = dagcbor.AppendNull(dst)
 	}
 	dst = dagcbor.AppendArrayHeader(dst, len(a.Sessions))
@@ -214,12 +211,13 @@ func DecodeAccount(reader *dagcbor.Reader) *Account {
 		DID:     ids.DID(reader.ReadText()),
 		Version: reader.ReadInt(), RevisionFloor: ids.TID(reader.ReadInt()),
 		Handle: string(reader.ReadText()), Email: string(reader.ReadText()),
-		OtherHost: string(reader.ReadText()), OtherKey: string(reader.ReadText()),
-		PasswordHash: reader.ReadBytes(),
-		SigningKey:   readPrivateKey(reader), PendingSigningKey: readPrivateKey(reader),
-		Deactivated: reader.ReadBool(), Takendown: reader.ReadBool(), Deleted: reader.ReadBool(),
-		Fenced: reader.ReadBool(), HasSignedMove: reader.ReadBool(), IsDesynchronized: reader.ReadNull(),
 	}
+	flags := handover.Flags{OtherHost: string(reader.ReadText()), OtherKey: string(reader.ReadText())}
+	account.PasswordHash = reader.ReadBytes()
+	flags.SigningKey, flags.PendingSigningKey = readPrivateKey(reader), readPrivateKey(reader)
+	flags.Deactivated, account.Takendown, flags.Deleted = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	flags.Fenced, flags.HasSignedMove, flags.IsDesynchronized = reader.ReadBool(), reader.ReadBool(), reader.ReadNull()
+	account.State = handover.NewState(flags)
 	for range reader.ReadArrayHeader() {
 		account.Sessions = append(account.Sessions, Session{ID: reader.ReadInt(), Generation: reader.ReadInt(), RefreshedAt: reader.ReadInt()})
 	}

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -22,8 +23,11 @@ func newTestCommand(t testing.TB) *Command {
 		DID: signed.Commit.DID, ExpectedVersion: 1, ExpectedCommit: signed.CID, TermID: 2, MinSeq: 3, expectedRev: 12,
 		Account: &Account{
 			DID: signed.Commit.DID, Version: 4, Handle: "handle", Email: "email", PasswordHash: []byte("hash"),
-			Sessions: []Session{{5, 6, 7}}, SigningKey: key, PendingSigningKey: signing.DerivePrivateKey(signing.P256, nil),
-			OtherHost: "host", OtherKey: "key", RevisionFloor: 8, Deactivated: true, Deleted: true, HasSignedMove: true,
+			Sessions: []Session{{5, 6, 7}}, RevisionFloor: 8,
+			State: handover.NewState(handover.Flags{
+				SigningKey: key, PendingSigningKey: signing.DerivePrivateKey(signing.P256, nil),
+				OtherHost: "host", OtherKey: "key", Deactivated: true, Deleted: true, HasSignedMove: true,
+			}),
 		},
 		Head:   &Head{Block: signed.Block, Storage: 9, RecordCount: 10, NodeCount: 11, DeferredPaths: []byte("a/b ")},
 		Events: []Event{{Frame: append([]byte("frame"), signed.Block...), IsCommit: true}},

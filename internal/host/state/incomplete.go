@@ -2,6 +2,7 @@ package state
 
 import (
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/storage/store"
@@ -19,7 +20,7 @@ const PlaceholderRev ids.TID = 1
 // IsAwaitingFirstImport reports whether the account is moving to this host, and has only an empty head that was never published.
 // Its previous host's commits can be below that head's revision.
 func (r *Repo) IsAwaitingFirstImport() bool {
-	isIncoming := r.Fenced && r.Deactivated && r.OtherHost != "" && !r.PendingSigningKey.Defined()
+	isIncoming := r.IsFenced() && r.IsDeactivated() && r.OtherHost() != "" && !r.PendingSigningKey().Defined()
 	if !isIncoming || r.RevisionFloor != 0 || r.RecordCount != 0 || r.CommitSeq != 0 {
 		return false
 	}
@@ -27,21 +28,18 @@ func (r *Repo) IsAwaitingFirstImport() bool {
 	return err == nil && !head.Commit.Prev.Defined()
 }
 
-// FenceIncomplete refuses the writes and public reads of the account of command, whose commits after head are lost.
-func (s *Store) FenceIncomplete(command *Command, head cid.CID) {
-	command.Account.Fenced, command.Account.IsDesynchronized = true, s.HasFormat(Format4)
+// FenceIncomplete refuses the writes and public reads of the account of c, whose commits after head are lost.
+func (c *Command) FenceIncomplete(head cid.CID) error {
 	if head.Defined() {
-		command.Set(buildIncompleteKey(command.DID), []byte(head.String()))
+		c.Set(buildIncompleteKey(c.DID), []byte(head.String()))
 	} else {
-		command.Set(buildIncompleteKey(command.DID), []byte(noHead))
+		c.Set(buildIncompleteKey(c.DID), []byte(noHead))
 	}
+	return c.Account.Apply(handover.CommitsLost{})
 }
 
-// ClearIncomplete undoes FenceIncomplete, except for Fenced.
-func (c *Command) ClearIncomplete() {
-	c.Account.IsDesynchronized = false
-	c.Delete(buildIncompleteKey(c.DID))
-}
+// ClearIncomplete completes an activation.
+func (c *Command) ClearIncomplete() { c.Delete(buildIncompleteKey(c.DID)) }
 
 // LacksCommits reports whether account is still at the head of FenceIncomplete. An import or an activation replaces it,
 // but an import below PendingImport.FetchedRev lacks commits too.
@@ -54,7 +52,7 @@ func (s *Store) LacksCommits(account *Repo) (bool, error) {
 		return err == nil, err
 	}
 	if string(row) == noHead {
-		return account.Fenced && account.RevisionFloor == 0 && account.RecordCount == 0, nil
+		return account.IsFenced() && account.RevisionFloor == 0 && account.RecordCount == 0, nil
 	}
 	return string(row) == account.Commit.String(), nil
 }

@@ -8,7 +8,7 @@ import (
 // reclaimDeletedData makes every member erase from its files the repositories and blobs that command deletes, and
 // every earlier version of a deleted account's rows.
 func reclaimDeletedData(tx *replication.Transaction, command *Command) {
-	deletesAccount := command.Account != nil && command.Account.Deleted
+	deletesAccount := command.Account != nil && command.Account.IsDeleted()
 	reclaimPrefix := func(prefix []byte) { tx.Reclaim(prefix, store.PrefixEnd(prefix)) }
 	for _, row := range command.Rows {
 		switch {

@@ -112,7 +112,7 @@ func (s *Store) ListRepos(after string, limit int) ([]*Repo, error) {
 	bounds.LowerBound = append(buildTextKey(tableAccount, after), 0)
 	var repos []*Repo
 	err := store.Scan(s.Group.Reader(), bounds, func(key, _ []byte) error {
-		if found := s.GetRepo(ids.DID(key[1:])); found != nil && !found.Deleted {
+		if found := s.GetRepo(ids.DID(key[1:])); found != nil && !found.IsDeleted() {
 			repos = append(repos, found)
 		}
 		if len(repos) == limit {

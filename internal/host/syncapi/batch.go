@@ -111,7 +111,7 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	for index, did := range input.DIDs {
 		head, repo := &output.Heads[index], s.Store.GetRepo(did)
 		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
-			head.HasArrived = !repo.Fenced
+			head.HasArrived = !repo.IsFenced()
 		} else if head.Active {
 			var err error
 			if head.LastImport, err = s.Store.ReadLastImport(did); err != nil {

@@ -84,8 +84,7 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	}
 	// An account that returns may never have been deactivated here.
 	account, err = b.UpdateAccount(account.DID, func(change *commit.Change) error {
-		change.Account.Deactivated = true
-		return nil
+		return change.Account.Apply(handover.Deactivated{})
 	})
 	if err != nil {
 		return false, err
@@ -130,7 +129,7 @@ func buildSuccessorHeader(b *backend.Backend, account *state.Repo, previousHost 
 	now := b.Committer.Clock.Now()
 	token, err := servicetoken.Sign(servicetoken.Claims{
 		Issuer: account.DID, Audience: netclient.WebDID(previousHost), Method: handover.SuccessorMethod, IssuedAt: now.Unix(), ExpiresAt: now.Add(fetchTimeout).Unix(),
-	}, cmp.Or(account.PendingSigningKey, account.SigningKey))
+	}, cmp.Or(account.PendingSigningKey(), account.SigningKey()))
 	return http.Header{handover.SuccessorHeader: {token}}, err
 }
 

@@ -51,10 +51,10 @@ func Register(b *backend.Backend) {
 }
 
 func checkImportable(account *state.Repo) error {
-	if account.Deleted {
+	if account.IsDeleted() {
 		return state.NewRepoNotFound(string(account.DID))
 	}
-	if !account.Deactivated && !account.HasDeparted() {
+	if !account.IsDeactivated() && !account.HasDeparted() {
 		return xrpc.InvalidRequest("an import replaces the whole repository of %s; call deactivateAccount first", account.DID)
 	}
 	return nil
@@ -63,7 +63,7 @@ func checkImportable(account *state.Repo) error {
 // checkNotDelayed keeps a delayed import from replacing a later one of the same move.
 func checkNotDelayed(b *backend.Backend, r *http.Request, change *commit.Change, head repo.Head) error {
 	current := change.Current
-	if r.Header.Get(handover.ExpectedVersionHeader) == "" && current.Fenced && current.RevisionFloor != 0 && head.Commit.Rev < current.Rev {
+	if r.Header.Get(handover.ExpectedVersionHeader) == "" && current.IsFenced() && current.RevisionFloor != 0 && head.Commit.Rev < current.Rev {
 		return xrpc.NewError(http.StatusBadRequest, "InvalidSwap",
 			"the archive has revision %s, and an earlier import has %s; to go back, send the migrationVersion of checkAccountStatus in the header %s",
 			head.Commit.Rev, current.Rev, handover.ExpectedVersionHeader)
@@ -76,8 +76,7 @@ func checkNotDelayed(b *backend.Backend, r *http.Request, change *commit.Change,
 func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error) error {
 	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
-		change.Account.Deactivated = true
-		if err := cmp.Or(checkImportable(change.Current), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
+		if err := cmp.Or(checkImportable(change.Current), change.Account.Apply(handover.Deactivated{}), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
 			return err
 		}
 		return confirm(change, head)

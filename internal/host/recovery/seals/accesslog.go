@@ -27,7 +27,7 @@ type accessState struct {
 }
 
 func newAccessState(account *state.Account, details sealDetails) accessState {
-	return accessState{computeShortDigest(account.PasswordHash), account.Email, details.EmailConfirmed, account.Deactivated}
+	return accessState{computeShortDigest(account.PasswordHash), account.Email, details.EmailConfirmed, account.IsDeactivated()}
 }
 
 // getCredential returns the digest of the credential that authority needs, which is empty for an administrator.

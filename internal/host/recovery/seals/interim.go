@@ -113,10 +113,10 @@ func (s *Seal) Reflects(other *Seal) bool {
 func (s *Seal) WasCreatedAfter(other *Seal) bool {
 	details, _ := s.decodeDetails() // The host has encoded them.
 	otherTime := other.GetTime()
-	if other.Account.Deleted {
+	if other.Account.IsDeleted() {
 		otherTime = other.GetDeletionTime()
 	}
-	return !s.Account.Deleted && details.Interim.ChangeTimes[fieldCreated] > otherTime
+	return !s.Account.IsDeleted() && details.Interim.ChangeTimes[fieldCreated] > otherTime
 }
 
 // GetDeletionTime requires that the account of s is deleted.
@@ -161,13 +161,6 @@ func formatItemField(list Field, key string) Field {
 func computeShortDigest(data []byte) string {
 	digest := sha256.Sum256(data)
 	return hex.EncodeToString(digest[:8])
-}
-
-// copyHosting copies the fields that a move or a key rotation changes together.
-func copyHosting(destination, source *state.Account) {
-	destination.SigningKey, destination.PendingSigningKey = source.SigningKey, source.PendingSigningKey
-	destination.OtherHost, destination.OtherKey, destination.RevisionFloor = source.OtherHost, source.OtherKey, source.RevisionFloor
-	destination.Fenced, destination.IsDesynchronized, destination.HasSignedMove = source.Fenced, source.IsDesynchronized, source.HasSignedMove
 }
 
 func getAppPasswordKey(password appPassword) string { return string(password.Hash) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -94,13 +95,13 @@ func (m sealMerge) mergeAccounts(hasReturned returnCheck) (merged history, err e
 	if m.secondary.WasCreatedAfter(m.primary.Seal) {
 		return m.secondary.clone(), nil
 	}
-	if m.primary.Account.Deleted || m.secondary.Account.Deleted {
+	if m.primary.Account.IsDeleted() || m.secondary.Account.IsDeleted() {
 		deletion, other := m.primary, m.secondary
-		if !deletion.Account.Deleted || other.Account.Deleted && other.GetDeletionTime() > deletion.GetDeletionTime() {
+		if !deletion.Account.IsDeleted() || other.Account.IsDeleted() && other.GetDeletionTime() > deletion.GetDeletionTime() {
 			deletion, other = other, deletion
 		}
-		exists := !other.Account.Deleted && other.details.Interim.Base == m.joined.Base && m.getChangeTime(deletion, fieldDeleted) == 0
-		if !exists && !other.Account.Deleted && m.getChangeTime(other, FieldArrival) > m.getChangeTime(deletion, fieldDeleted) {
+		exists := !other.Account.IsDeleted() && other.details.Interim.Base == m.joined.Base && m.getChangeTime(deletion, fieldDeleted) == 0
+		if !exists && !other.Account.IsDeleted() && m.getChangeTime(other, FieldArrival) > m.getChangeTime(deletion, fieldDeleted) {
 			exists, err = hasReturned(deletion.Seal, other.Seal)
 		}
 		if !exists {
@@ -115,11 +116,13 @@ func (m sealMerge) mergeAccounts(hasReturned returnCheck) (merged history, err e
 	merged = m.primary.clone()
 	account, details, access, hosting := merged.Account, &merged.details, m.joined.replayAccess(), m.selectHistory(fieldHosting)
 	account.Handle = m.selectHistory(fieldHandle).Account.Handle
-	copyHosting(account, hosting.Account)
+	flags := hosting.Account.Flags()
+	account.RevisionFloor = hosting.Account.RevisionFloor
 	details.Moves, details.PendingImport = hosting.details.Moves, hosting.details.PendingImport
 	account.Email, details.EmailConfirmed = access.Email, access.EmailConfirmed
 	// Only an activation signs an import.
-	account.Deactivated = access.Deactivated || account.RevisionFloor != 0 && m.joined.ChangeTimes[fieldHosting] != 0
+	flags.Deactivated = access.Deactivated || account.RevisionFloor != 0 && m.joined.ChangeTimes[fieldHosting] != 0
+	account.State = handover.NewState(flags)
 	account.PasswordHash = revokedPasswordHash
 	for _, h := range []history{m.primary, m.secondary} {
 		if computeShortDigest(h.Account.PasswordHash) == access.PasswordDigest {

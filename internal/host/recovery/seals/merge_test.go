@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -111,7 +112,7 @@ func (m *modelRun) decodeAccount(seal *Seal) modelAccount {
 	details, err := parseDetails(seal.Details)
 	m.check(err)
 	a := modelAccount{
-		string(seal.Account.PasswordHash), seal.Account.Email, seal.Account.Handle, details.EmailConfirmed, seal.Account.Deactivated, seal.Account.Takendown, seal.Account.Deleted,
+		string(seal.Account.PasswordHash), seal.Account.Email, seal.Account.Handle, details.EmailConfirmed, seal.Account.IsDeactivated(), seal.Account.Takendown, seal.Account.IsDeleted(),
 		map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]bool{},
 	}
 	for _, password := range details.AppPasswords {
@@ -135,7 +136,8 @@ func (m *modelRun) decodeAccount(seal *Seal) modelAccount {
 
 // encodeAccount returns the seal that follows previous after r, whose result is a.
 func (m *modelRun) encodeAccount(a modelAccount, previous *Seal, r modelRequest) *Seal {
-	account := &state.Account{PasswordHash: []byte(a.Password), Email: a.Email, Handle: a.Handle, Deactivated: a.Deactivated, Takendown: a.Takendown, Deleted: a.Deleted}
+	account := &state.Account{PasswordHash: []byte(a.Password), Email: a.Email, Handle: a.Handle, Takendown: a.Takendown}
+	account.State = handover.NewState(handover.Flags{Deactivated: a.Deactivated, Deleted: a.Deleted})
 	details, err := parseDetails(previous.Details)
 	m.check(err)
 	details.EmailConfirmed, details.Takedowns = a.EmailConfirmed, slices.Sorted(maps.Keys(a.Takedowns))

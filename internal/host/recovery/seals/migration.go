@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -133,7 +134,7 @@ func (m *Merge) Apply(ctx context.Context) (map[ids.DID]ids.TID, error) {
 		if err != nil {
 			return nil, fmt.Errorf("merging the seals of %s: %w", did, err)
 		}
-		if !seal.Account.Deleted || !m.isWrittenAfter(seal) {
+		if !seal.Account.IsDeleted() || !m.isWrittenAfter(seal) {
 			merged[did], revs[did] = seal, seal.Rev
 		}
 	}
@@ -163,7 +164,7 @@ func (m *Merge) applySeal(did ids.DID, seal *Seal, merged map[ids.DID]*Seal) err
 	}
 	_, err = m.Committer.Update(did, func(change *commit.Change) error {
 		current := change.Current
-		if change.IsRecovery = true; account.Deleted {
+		if change.IsRecovery = true; account.IsDeleted() {
 			backend.EraseAccount(change)
 		} else if current.Version == 0 {
 			change.Head = new(state.Head)
@@ -171,13 +172,17 @@ func (m *Merge) applySeal(did ids.DID, seal *Seal, merged map[ids.DID]*Seal) err
 		change.Account = account
 		change.SetChangeTime(seal.IssuedAt)
 		change.Rows = append(change.Rows, state.Row{Key: state.DetailsKey(did), Value: seal.Details})
-		if account.Deleted {
+		if account.IsDeleted() {
 			return nil
 		}
 		floor := account.RevisionFloor
-		account.RevisionFloor, account.IsDesynchronized = current.RevisionFloor, current.IsDesynchronized
-		if floor > current.RevisionFloor && floor >= current.Rev || current.IsDesynchronized { // An import is in no event.
-			m.Store.FenceIncomplete(change.Command, current.Commit)
+		flags := account.Flags()
+		account.RevisionFloor, flags.IsDesynchronized = current.RevisionFloor, false
+		account.State = handover.NewState(flags)
+		if floor > current.RevisionFloor && floor >= current.Rev || current.IsDesynchronized() { // An import is in no event.
+			if err := change.FenceIncomplete(current.Commit); err != nil {
+				return err
+			}
 		}
 		if extension := seal.Extension; extension == nil {
 			return nil
@@ -216,7 +221,7 @@ func (m *Merge) fetchReturn(ctx context.Context, deletion, arrival *Seal) (hasRe
 	did := deletion.Account.DID
 	if !did.IsPLC() { // Its document has no history.
 		details, err := parseDetails(deletion.Details)
-		if err != nil || details.WasHosted || !arrival.Account.Fenced {
+		if err != nil || details.WasHosted || !arrival.Account.IsFenced() {
 			return !details.WasHosted, err
 		}
 		resolved, err := m.ResolveIdentity(ctx, did)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -48,9 +49,12 @@ func (s *Seal) RecordChange(previous *Seal, startTime ids.TID, intent Intent) er
 
 // listChangedFields omits the fields of accessState.
 func listChangedFields(previous, next *Seal, before, after sealDetails, startTime ids.TID) (fields []Field) {
-	var beforeHosting, afterHosting state.Account
-	copyHosting(&beforeHosting, previous.Account)
-	copyHosting(&afterHosting, next.Account)
+	selectHosting := func(account *state.Account) state.Account {
+		flags := account.Flags()
+		flags.Deactivated, flags.Deleted = false, false
+		return state.Account{State: handover.NewState(flags), RevisionFloor: account.RevisionFloor}
+	}
+	beforeHosting, afterHosting := selectHosting(previous.Account), selectHosting(next.Account)
 	for field, isChanged := range map[Field]bool{
 		FieldTakendown: previous.Account.Takendown != next.Account.Takendown,
 		fieldHandle:    previous.Account.Handle != next.Account.Handle,
