@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/host/email"
 	"mumble.social/mumble/internal/host/moderation"
 	"mumble.social/mumble/internal/host/oauth"
+	"mumble.social/mumble/internal/host/preferences"
 )
 
 // registerAccountServices adds the routes by which people sign up, sign in and manage their accounts.
@@ -19,6 +20,7 @@ func registerAccountServices(b *backend.Backend, config Config) (err error) {
 		b.Mailer = email.NewLocalMailbox(b.Router, b.Store)
 	}
 	oauth.Register(accounts.Register(b, config.OpenSignup))
+	preferences.Register(b)
 	moderation.Register(b)
 	return err
 }

@@ -17,8 +17,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
@@ -135,7 +135,7 @@ func TestPasswordResetOverSMTP(t *testing.T) {
 	anonymous := f.host.API.XRPC
 	f.check(f.call(anonymous, requestPasswordReset, object{"email": "nobody@example.test"}))
 	expired := f.requestCode(anonymous, requestPasswordReset, "bob@example.test")
-	f.check(f.host.Service.DeleteExpiredRows(t.Context(), time.Now().Add(backend.CodeLifetime+time.Second)))
+	f.check(f.host.Service.DeleteExpiredRows(t.Context(), time.Now().Add(ownership.CodeLifetime+time.Second)))
 	f.expectError(f.call(anonymous, resetPassword, object{"token": expired, "password": "other"}), "InvalidToken")
 
 	code := f.requestCode(anonymous, requestPasswordReset, "bob@example.test")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 )
@@ -23,7 +24,7 @@ func checkDiskSpace(b *backend.Backend, r *http.Request) error {
 	case growthMethods[method]:
 		err := cmp.Or(b.Disk.CheckWrite(), b.Store.Group.CheckGrowth())
 		if err != nil {
-			backend.DiscardUpload(r)
+			admission.DiscardUpload(r)
 		}
 		return err
 	}

@@ -16,18 +16,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/identities"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/password"
 	"mumble.social/mumble/internal/host/proxy"
 	"mumble.social/mumble/internal/host/records"
@@ -39,7 +40,6 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/hostmembers"
-	"mumble.social/mumble/internal/sync/identity"
 )
 
 // Host is one member of a host. It implements daemon.Service, daemon.Replicated and daemon.Drainer.
@@ -87,16 +87,15 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	committer.WaitsForArchive = config.WaitsForArchivedCommits
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
-		Auth:        auth.New(store, committer.Clock.Now),
-		Submissions: semaphore.NewWeighted(backend.MaxConcurrentSubmissions),
-		Passwords:   password.NewHasher(config.UsesWeakPasswordHash),
-		Resolver:    identity.NewResolver(node.Network, config.DirectoryURL),
-		Directory:   plc.Client{HTTP: node.Network.HTTP(), BaseURL: config.DirectoryURL},
+		Auth:      auth.New(store, committer.Clock.Now),
+		Passwords: password.NewHasher(config.UsesWeakPasswordHash),
+		Client:    directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL),
 	}
+	b.Mutator = mutation.New(node.PublicURL, store, committer, b.Auth, b.Client)
 	b.MaxBlobBytes = cmp.Or(config.MaxBlobBytes, blobs.DefaultMaxBlobBytes)
 	b.AccountStorageBytes = cmp.Or(config.AccountStorageBytes, blobs.DefaultAccountStorageBytes)
 	if !config.DisableRateLimits {
-		b.Limits = backend.NewLimits()
+		b.Limits = admission.NewLimits()
 	}
 	if err := registerAccountServices(b, config); err != nil {
 		return nil, errors.Join(err, store.Group.Close())

@@ -14,7 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
@@ -41,7 +41,7 @@ func (f *fixture) copyDirectoryDisk() (restore func()) {
 func (f *fixture) waitUntilOperationsAreVerified(host *hosttest.Host) {
 	f.Helper()
 	daemontest.WaitUntil(f.TB, "the host has verified its operations", func() error {
-		unverified, err := host.Service.GetBackend().ListUnverifiedOperations(backend.OperationID{}, 1)
+		unverified, err := host.Service.GetBackend().ListUnverifiedOperations(directoryclient.OperationID{}, 1)
 		if len(unverified) > 0 {
 			return fmt.Errorf("%v is unverified", unverified)
 		}

@@ -21,7 +21,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -238,13 +238,13 @@ func TestContinuousChangesDoNotStarveARequest(t *testing.T) {
 		case <-done:
 		case <-time.After(100 * time.Millisecond):
 		}
-		_, err := b.UpdateDetailsAsAdministrator(r, f.alice.DID, func(change *commit.Change, _ *state.Details) error {
+		_, err := b.Mutate(mutation.ByCaller(r, f.alice.DID), func(change *commit.Change) error {
 			change.Account.Takendown = true
 			return nil
 		})
 		return err
 	})
-	f.check(takeDown(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil)))
+	f.check(takeDown(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/xrpc/com.atproto.admin.updateSubjectStatus", nil)))
 }
 
 func TestConflictingRequestsAtEveryMemberAllSucceed(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 )
 
 func TestPutPreferencesReplacesDraftsOnlyInAnImport(t *testing.T) {
@@ -46,7 +46,7 @@ func TestPutPreferencesWithAnOutdatedSwapVersionHasNoEffect(t *testing.T) {
 func TestLargestPreferencesCanBeWrittenBackWithTheirVersion(t *testing.T) {
 	f := newFixture(t)
 	const overheadBytes = len(`{"preferences":[{"$type":"a","text":""}]}`)
-	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "a", "text": strings.Repeat("x", backend.MaxPreferencesBytes-overheadBytes)}}}))
+	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": []object{{"$type": "a", "text": strings.Repeat("x", preferences.MaxBytes-overheadBytes)}}}))
 	stored := f.query(f.alice.Client, "app.bsky.actor.getPreferences", nil)
 	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", stored))
 	f.check(f.call(f.alice.Client, "app.bsky.actor.putPreferences", object{"preferences": stored["preferences"], "swapVersion": stored["version"]}))

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -121,7 +122,7 @@ func TestReturnRevokesTheCredentialsOfTheEarlierStay(t *testing.T) {
 func (f *fixture) issueCode(account *hosttest.Account, method string) string {
 	f.Helper()
 	b := f.host.Service.GetBackend()
-	code, err := b.IssueCode(f.Context(), b.Store.GetRepo(account.DID), method)
+	code, err := ownership.Verifier{Backend: b}.IssueCode(f.Context(), b.Store.GetRepo(account.DID), method)
 	f.check(err)
 	return code
 }

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
@@ -26,7 +27,7 @@ func TestDeletesThatWaitedForAKeyRotationShareCommits(t *testing.T) {
 	}
 	b := f.host.Service.GetBackend()
 	applyEvent := func(event handover.Event) {
-		_, err := b.UpdateAccount(f.alice.DID, func(change *commit.Change) error {
+		_, err := b.Mutate(mutation.ByHost(f.alice.DID), func(change *commit.Change) error {
 			return change.Account.Apply(event)
 		})
 		f.check(err)
@@ -65,7 +66,7 @@ func TestWriteWaitsOnceForAFailedKeyRotation(t *testing.T) {
 	f := newFixture(t)
 	f.writeItem(f.alice, "createRecord", "key", "text")
 	f.directory.Stop()
-	_, err := f.host.Service.GetBackend().UpdateAccount(f.alice.DID, func(change *commit.Change) error {
+	_, err := f.host.Service.GetBackend().Mutate(mutation.ByHost(f.alice.DID), func(change *commit.Change) error {
 		return change.Account.Apply(handover.NextKeyChosen{Key: signing.GenerateK256()})
 	})
 	f.check(err)
@@ -92,7 +93,7 @@ func TestWriteTimesOutBehindAStalledKeyRotation(t *testing.T) {
 	release, err := b.Locks.Acquire(t.Context(), string(f.alice.DID))
 	f.check(err)
 	defer release()
-	_, err = b.UpdateAccount(f.alice.DID, func(change *commit.Change) error {
+	_, err = b.Mutate(mutation.ByHost(f.alice.DID), func(change *commit.Change) error {
 		return change.Account.Apply(handover.NextKeyChosen{Key: signing.GenerateK256()})
 	})
 	f.check(err)

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/admission"
 )
 
 // checkRate expects the first refusal after count attempts, plus those that the bucket has regained
@@ -89,7 +89,7 @@ func TestPasswordRateLimitOfAnAccount(t *testing.T) {
 
 func TestBlobLimiterCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := backend.NewLimits().BlobKiB
+		limiter := admission.NewLimits().BlobKiB
 		checkBoundaries(t, []boundary{{"KiB of blobs", 2 << 20, rateLimited, func(count int) error { return limiter.Take("account", count) }}})
 	})
 }

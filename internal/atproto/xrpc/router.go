@@ -3,6 +3,7 @@ package xrpc
 import (
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +38,7 @@ type Router struct {
 	beginBody  func(abort func()) BodyTransfer
 
 	frequentPaths []string
+	postPaths     []string // Outside /xrpc/.
 }
 
 // NewRouter returns an empty router that logs internal errors to logger.
@@ -70,6 +72,17 @@ func (router *Router) FrequentQuery(nsid string, handler HandlerFunc) {
 // ListFrequentPaths returns the paths that FrequentProcedure and FrequentQuery have registered.
 func (router *Router) ListFrequentPaths() []string { return router.frequentPaths }
 
+// ListPostRoutes returns the NSID of each procedure, and the path of each pattern for POST, in no particular order.
+func (router *Router) ListPostRoutes() []string {
+	routes := slices.Clone(router.postPaths)
+	for nsid, route := range router.routes {
+		if route.httpMethod == http.MethodPost {
+			routes = append(routes, nsid)
+		}
+	}
+	return routes
+}
+
 // Fallback sets the handler of NSIDs that are not registered.
 func (router *Router) Fallback(handler HandlerFunc) {
 	router.fallback = handler
@@ -77,12 +90,15 @@ func (router *Router) Fallback(handler HandlerFunc) {
 
 // Handle registers a handler for an http.ServeMux pattern outside /xrpc/.
 func (router *Router) Handle(pattern string, handler http.Handler) {
+	if path, isPost := strings.CutPrefix(pattern, "POST "); isPost {
+		router.postPaths = append(router.postPaths, path)
+	}
 	router.mux.Handle(pattern, handler)
 }
 
 // HandleFunc is Handle for a handler that returns XRPC errors.
 func (router *Router) HandleFunc(pattern string, handler HandlerFunc) {
-	router.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { router.call(handler, w, r) })
+	router.Handle(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { router.call(handler, w, r) }))
 }
 
 // AddResponseHeaders registers a function that sets headers on every response.

@@ -3,9 +3,7 @@
 package accounts
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"net/http"
 	"strings"
 	"time"
@@ -18,6 +16,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/pages"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -32,14 +32,14 @@ const (
 
 // Service serves the methods of accounts.
 type Service struct {
-	*backend.Backend
+	ownership.Verifier
 	// OpenSignup allows signup without an invite code.
 	OpenSignup bool
 }
 
 // Register adds the package's routes.
 func Register(b *backend.Backend, openSignup bool) *Service {
-	s, read, update := &Service{b, openSignup}, b.Store.ServeRead, b.Store.ServeUpdate
+	s, read, update := &Service{ownership.Verifier{Backend: b}, openSignup}, b.Store.ServeRead, b.Store.ServeUpdate
 	b.Router.Query("com.atproto.server.describeServer", s.describeServer)
 	b.Router.Procedure("com.atproto.server.createAccount", update(s.createAccount))
 	b.Router.Procedure("com.atproto.server.createSession", update(s.createSession))
@@ -49,20 +49,18 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 	b.Router.Query("com.atproto.server.getServiceAuth", read(s.getServiceAuth))
 	b.Router.Procedure("social.mumble.server.changePassword", update(s.changePassword))
 	b.Router.Procedure("com.atproto.server.deleteAccount", update(s.deleteAccount))
-	b.Router.Query("app.bsky.actor.getPreferences", update(b.Authenticate(b.ServePreferences)))
 	b.Router.Procedure("com.atproto.server.requestPasswordReset", update(s.requestPasswordReset))
 	b.Router.Procedure(resetPasswordMethod, update(s.resetPassword))
 	b.Router.Query("com.atproto.server.listAppPasswords", read(b.Authenticate(s.listAppPasswords)))
 	b.Router.Query("social.mumble.server.listAuthorizations", read(b.Authenticate(s.listAuthorizations)))
 	for nsid, handler := range map[string]backend.AccountHandler{
-		"app.bsky.actor.putPreferences":               s.putPreferences,
 		"com.atproto.server.createAppPassword":        s.createAppPassword,
 		"com.atproto.server.revokeAppPassword":        s.revokeAppPassword,
 		"com.atproto.server.requestEmailConfirmation": s.requestEmailConfirmation,
 		confirmEmailMethod:                            s.confirmEmail,
 		"com.atproto.server.requestEmailUpdate":       s.requestEmailUpdate,
 		"com.atproto.server.updateEmail":              s.updateEmail,
-		"com.atproto.server.requestAccountDelete":     b.OfferCode("com.atproto.server.deleteAccount"),
+		"com.atproto.server.requestAccountDelete":     s.OfferCode("com.atproto.server.deleteAccount"),
 		"social.mumble.server.revokeAuthorization":    s.revokeAuthorization,
 	} {
 		b.Router.Procedure(nsid, update(b.Authenticate(handler)))
@@ -124,7 +122,7 @@ func (s *Service) deleteAccount(_ http.ResponseWriter, r *http.Request) error {
 	if err := checkDeletable(account); err != nil {
 		return err
 	}
-	confirmation, err := s.CheckOwner(r, account, cmp.Or(input.Password, input.Token))
+	confirmation, err := s.CheckOwner(r, mutation.ByOwner(r, account), cmp.Or(input.Password, input.Token))
 	if err != nil {
 		return err
 	}
@@ -139,39 +137,9 @@ func checkDeletable(account *state.Repo) error {
 	return account.CheckNotTakendown()
 }
 
-func (s *Service) eraseAccount(r *http.Request, confirmation backend.Confirmation) error {
-	_, err := s.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
-		if err := s.CheckNotOvertaken(r, change.Current); err != nil {
-			return err
-		}
+func (s *Service) eraseAccount(r *http.Request, confirmation ownership.Confirmation) error {
+	_, err := s.Mutate(mutation.ByOwner(r, confirmation.Account), func(change *commit.Change) error {
 		return cmp.Or(checkDeletable(change.Current), s.Redeem(change, confirmation), s.DeleteAccount(change))
 	})
 	return err
-}
-
-func (s *Service) putPreferences(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	var input struct {
-		backend.Preferences
-		SwapVersion, Version string
-	}
-	const derivedFieldBytes = 256 // The version and the declared age, which getPreferences adds, come on top of the limit.
-	body, err := xrpc.ReadBody(r, backend.MaxPreferencesBytes+derivedFieldBytes)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(body, &input); err != nil {
-		return xrpc.InvalidRequest("request body is not the expected JSON: %v", err)
-	}
-	if len(body) > backend.MaxPreferencesBytes && input.SwapVersion+input.Version == "" && !bytes.Contains(body, []byte("#declaredAgePref")) {
-		return xrpc.ToError(&http.MaxBytesError{Limit: backend.MaxPreferencesBytes})
-	}
-	if input.Items == nil {
-		return xrpc.InvalidRequest("preferences is required")
-	}
-	for index, preference := range input.Items {
-		if !bytes.HasPrefix(preference["$type"], []byte(`"`)) {
-			return xrpc.InvalidRequest("preferences[%d] has no $type", index)
-		}
-	}
-	return s.ReplacePreferences(r, account, input.Preferences, input.SwapVersion)
 }

@@ -8,6 +8,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -64,10 +66,10 @@ func (s *Service) updateAccountPassword(_ http.ResponseWriter, r *http.Request) 
 	if err != nil {
 		return err
 	}
-	if err := s.CheckNotOvertaken(r, account); err != nil {
+	if _, err := s.Admit(mutation.ByCaller(r, account.DID)); err != nil {
 		return err
 	}
-	return s.replacePassword(r, backend.Confirmation{Account: account}, input.Password, noSessionID)
+	return s.replacePassword(r, ownership.Confirmation{Account: account}, input.Password, noSessionID)
 }
 
 func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Request) error {
@@ -79,6 +81,6 @@ func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Re
 	if err != nil {
 		return err
 	}
-	_, err = s.UpdateAccount(account.DID, s.DeleteAccount)
+	_, err = s.Mutate(mutation.ByHost(account.DID), s.DeleteAccount)
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -71,7 +72,11 @@ func (s *Service) addAppPassword(r *http.Request, account *state.Repo, view *app
 	text := strings.ToLower(rand.Text())
 	view.Password = strings.Join([]string{text[:4], text[4:8], text[8:12], text[12:16]}, "-")
 	view.CreatedAt = s.Committer.Clock.Now().UTC().Truncate(time.Millisecond)
-	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, details *state.Details) error {
+	_, err := s.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
 		created := state.AppPassword{ID: 1, Name: view.Name, Hash: hashAppPassword(account.DID, view.Password), CreatedAt: view.CreatedAt, Privileged: view.Privileged}
 		for _, existing := range details.AppPasswords {
 			if existing.Name == view.Name {
@@ -112,7 +117,11 @@ func (s *Service) revokeAppPassword(_ http.ResponseWriter, r *http.Request, acco
 }
 
 func (s *Service) removeAppPassword(r *http.Request, account *state.Repo, name string) error {
-	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, details *state.Details) error {
+	_, err := s.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
 		if index := slices.IndexFunc(details.AppPasswords, func(stored state.AppPassword) bool { return stored.Name == name }); index >= 0 {
 			change.Account.EndSessions(func(id int64) bool { return auth.GetAppPasswordID(id) == details.AppPasswords[index].ID })
 			details.AppPasswords = slices.Delete(details.AppPasswords, index, index+1)

@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -52,8 +53,8 @@ func (s *Service) revokeAuthorization(_ http.ResponseWriter, r *http.Request, ac
 // endAuthorizations ends the OAuth sessions that match, and the sessions of the same client whose authorization code has not
 // been redeemed.
 func (s *Service) endAuthorizations(r *http.Request, account *state.Repo, matches func(sessionID int64, clientID string) bool) error {
-	_, err := s.UpdateDetailsUnlessOvertaken(r, account, func(change *commit.Change, _ *state.Details) error {
-		change.Durability = state.AppliedFirst
+	_, err := s.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
+		change.IsAssignment, change.Durability = true, state.AppliedFirst
 		pendingClientIDs, endedClientID := make(map[int64]string), ""
 		for _, session := range change.Current.Sessions {
 			clientID, isPending, err := s.Auth.ReadClientID(account.DID, session.ID)

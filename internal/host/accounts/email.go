@@ -6,6 +6,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -31,7 +33,11 @@ func (s *Service) redeemConfirmation(r *http.Request, account *state.Repo, code 
 	if err != nil {
 		return err
 	}
-	_, err = s.UpdateDetailsAsOwner(r, account, func(change *commit.Change, details *state.Details) error {
+	_, err = s.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
 		details.EmailConfirmed = true
 		return s.Redeem(change, confirmation)
 	})
@@ -54,28 +60,22 @@ func (s *Service) updateEmail(_ http.ResponseWriter, r *http.Request, account *s
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if err := s.CheckNotFormerCopy(account); err != nil {
-		return err
-	}
 	if input.EmailAuthFactor {
 		return xrpc.InvalidRequest("this host does not offer emailAuthFactor")
 	}
 	if input.Token == "" {
 		return xrpc.NewError(http.StatusBadRequest, "TokenRequired", "token must be the account's password, or the code that requestEmailUpdate sends")
 	}
-	if err := s.CheckNotOvertaken(r, s.Store.GetRepo(account.DID)); err != nil {
-		return err
-	}
-	confirmation, err := s.CheckOwner(r, account, input.Token)
+	confirmation, err := s.CheckOwner(r, mutation.ByOwner(r, account), input.Token)
 	if err != nil {
 		return err
 	}
 	return s.replaceEmail(r, confirmation, input.Email)
 }
 
-func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmation, text string) error {
+func (s *Service) replaceEmail(r *http.Request, confirmation ownership.Confirmation, text string) error {
 	if normalizeEmail(text) == confirmation.Account.Email {
-		_, err := s.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
+		_, err := s.Mutate(mutation.ByOwner(r, confirmation.Account), func(change *commit.Change) error {
 			change.IsAssignment = true
 			return s.Redeem(change, confirmation)
 		})
@@ -88,7 +88,11 @@ func (s *Service) replaceEmail(r *http.Request, confirmation backend.Confirmatio
 	if email == "" {
 		return xrpc.InvalidRequest("email is required")
 	}
-	_, err = s.UpdateDetailsUnlessOvertaken(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
+	_, err = s.Mutate(mutation.ByOwner(r, confirmation.Account), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
 		change.Account.Email, details.EmailConfirmed = email, false
 		return s.Redeem(change, confirmation)
 	})

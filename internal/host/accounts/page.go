@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/pages"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
@@ -111,7 +112,7 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 	if err := account.CheckNotTakendown(); err != nil && action != "issue-code" {
 		return err
 	}
-	confirmation := backend.Confirmation{Account: account} // The page is shown only after the password.
+	confirmation := ownership.Confirmation{Account: account} // The page is shown only after the password.
 	switch action {
 	case "change-password":
 		if err := pages.CheckNewPassword(value); err != nil {

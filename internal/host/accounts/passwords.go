@@ -1,12 +1,13 @@
 package accounts
 
 import (
-	"cmp"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -17,14 +18,18 @@ const (
 
 // replacePassword ends all access that the old password may have given someone: app passwords, and every
 // session other than keptSessionID.
-func (s *Service) replacePassword(r *http.Request, confirmation backend.Confirmation, newPassword string, keptSessionID int64) error {
+func (s *Service) replacePassword(r *http.Request, confirmation ownership.Confirmation, newPassword string, keptSessionID int64) error {
 	resumeExpiry := s.ExtendReservation(r, confirmation.Account.DID)
 	hash, err := s.Passwords.Hash(r.Context(), newPassword)
 	resumeExpiry()
 	if err != nil {
 		return err
 	}
-	_, err = s.UpdateDetailsUnlessOvertaken(r, confirmation.Account, func(change *commit.Change, details *state.Details) error {
+	_, err = s.Mutate(mutation.ByOwner(r, confirmation.Account), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
 		change.Account.PasswordHash, details.AppPasswords = hash, nil
 		change.Account.EndSessions(func(id int64) bool { return id != keptSessionID })
 		return s.Redeem(change, confirmation)
@@ -38,10 +43,10 @@ func (s *Service) changePassword(_ http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var input struct{ Password, NewPassword string }
-	if err := cmp.Or(xrpc.ReadJSON(r, backend.MaxInputBytes, &input), s.CheckNotFormerCopy(account)); err != nil {
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	confirmation, err := s.CheckOwner(r, account, input.Password)
+	confirmation, err := s.CheckOwner(r, mutation.ByOwner(r, account), input.Password)
 	if err != nil {
 		return err
 	}
@@ -59,7 +64,7 @@ func (s *Service) requestPasswordReset(_ http.ResponseWriter, r *http.Request) e
 // SendResetCode emails the code of ResetPassword. It also succeeds if no account has the address.
 func (s *Service) SendResetCode(r *http.Request, email string) error {
 	if s.Mailer == nil {
-		return backend.ErrNoMailer
+		return ownership.ErrNoMailer
 	}
 	if err := s.CountAttempt(r, nil); err != nil {
 		return err

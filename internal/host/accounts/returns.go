@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -41,7 +40,10 @@ func (s *Service) beginReturn(change *commit.Change, incoming *state.Account, ex
 		arrival.Host, arrival.HostKey = current.OtherHost(), current.OtherKey()
 	}
 	change.Account, incoming.State = incoming, current.State
-	details, err := s.Store.ReadDetails(change.DID)
+	details, err := change.EditDetails()
+	if err != nil {
+		return err
+	}
 	details.AppPasswords, details.EmailConfirmed, details.IsStatusFrozen = nil, false, false
-	return cmp.Or(err, incoming.Apply(arrival), change.SetDetails(details))
+	return incoming.Apply(arrival)
 }

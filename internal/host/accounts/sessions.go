@@ -12,6 +12,8 @@ import (
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/permission"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -81,14 +83,14 @@ func (s *Service) checkCredentials(r *http.Request, identifier, password string)
 		err = s.CountAttempt(r, account)
 	}
 	if err != nil || account == nil {
-		return nil, nil, cmp.Or(err, backend.ErrWrongPassword)
+		return nil, nil, cmp.Or(err, auth.ErrWrongPassword)
 	}
 	if appPassword, err := s.findAppPassword(account.DID, password); err != nil || appPassword != nil {
 		return account, appPassword, err
 	}
 	defer s.ExtendReservation(r, account.DID)()
 	if matches, err := s.Passwords.Verify(r.Context(), account.PasswordHash, password); err != nil || !matches {
-		return nil, nil, cmp.Or(err, backend.ErrWrongPassword)
+		return nil, nil, cmp.Or(err, auth.ErrWrongPassword)
 	}
 	return account, nil, nil
 }
@@ -109,13 +111,13 @@ func (s *Service) createSession(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	session, scope := state.Session{}, auth.ScopeAccess
-	updated, err := s.UpdateSessions(account.DID, func(change *commit.Change) error {
+	updated, err := s.Mutate(mutation.ForSessions(account.DID), func(change *commit.Change) error {
 		if appPassword == nil {
 			session = s.Auth.AddSession(change.Account)
-			return backend.CheckCredentialsUnchanged(change, account)
+			return ownership.CheckCredentialsUnchanged(change, account)
 		}
 		if current, err := s.findAppPassword(account.DID, input.Password); current == nil { // It has just been revoked.
-			return cmp.Or(err, backend.ErrWrongPassword)
+			return cmp.Or(err, auth.ErrWrongPassword)
 		}
 		if session, scope = s.Auth.AddAppSession(change.Account, appPassword.ID), auth.ScopeAppPassword; appPassword.Privileged {
 			scope = auth.ScopePrivilegedAppPassword
@@ -141,7 +143,7 @@ func (s *Service) refreshSession(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var session state.Session
-	updated, err := s.UpdateSessions(account.DID, func(change *commit.Change) (err error) {
+	updated, err := s.Mutate(mutation.ForSessions(account.DID), func(change *commit.Change) (err error) {
 		session, err = s.Auth.RefreshSession(change.Account, claims)
 		return err
 	})
@@ -170,7 +172,7 @@ func (s *Service) EndSession(did ids.DID, sessionID int64) error {
 		return nil
 	}
 	return s.Committer.RunWithTicket(did, commit.Ticket{}, func() error {
-		_, err := s.UpdateSessions(did, func(change *commit.Change) error {
+		_, err := s.Mutate(mutation.ForSessions(did), func(change *commit.Change) error {
 			change.Account.EndSessions(func(id int64) bool { return id == sessionID })
 			return nil
 		})

@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/sync/identity"
@@ -104,9 +105,9 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 			return s.RetainOperation(change.Command, account, genesis)
 		}
 		if session == nil {
-			return s.AddMovers(change)
+			return preferences.AddMovers(s.Store, change)
 		}
-		return s.AddMovers(change, session.ID)
+		return preferences.AddMovers(s.Store, change, session.ID)
 	})
 }
 

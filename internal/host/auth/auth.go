@@ -287,3 +287,6 @@ func (a *Authenticator) findSession(account *state.Account, claims *Claims) (int
 func newTokenError(name, format string, args ...any) error {
 	return xrpc.NewError(http.StatusBadRequest, name, format, args...)
 }
+
+// ErrWrongPassword refuses a sign-in, or a request whose password has been replaced while it was in progress.
+var ErrWrongPassword error = xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "Invalid identifier or password")

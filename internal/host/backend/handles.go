@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -60,7 +61,7 @@ func (b *Backend) releaseReassignedHandle(ctx context.Context, handle string, ho
 	if claim.Handle = handle; !b.Resolver.VerifyHandle(ctx, claim).IsReassigned {
 		return refusal
 	}
-	_, err = b.UpdateAccount(holder, func(change *commit.Change) error {
+	_, err = b.Mutate(mutation.ByHost(holder), func(change *commit.Change) error {
 		if change.Account.Handle == handle {
 			change.Account.Handle = ""
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -41,8 +42,8 @@ func newService(b *backend.Backend) service {
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
 	s, transfers := newService(b), scheduler.NewStallPool(maxTransferMemoryBytes)
-	limitUploads := b.LimitConcurrencyPerAccount("blob uploads", MaxConcurrentUploads)
-	limitDownloads := backend.LimitConcurrency("blob downloads", MaxConcurrentDownloads)
+	limitUploads := admission.LimitConcurrencyPerAccount(b.Auth, "blob uploads", MaxConcurrentUploads)
+	limitDownloads := admission.LimitConcurrency("blob downloads", MaxConcurrentDownloads)
 	b.Router.Procedure("com.atproto.repo.uploadBlob", b.Store.ServeUpdate(limitUploads(s.authenticateUpload(uploader{s, transfers}.uploadBlob))))
 	b.Router.Query("com.atproto.repo.listMissingBlobs", b.ScheduleRead(b.Authenticate(s.listMissingBlobs)))
 	b.Router.Query("com.atproto.sync.getBlob", b.Store.ServeRead(limitDownloads(newDownloader(s, transfers).getBlob)))

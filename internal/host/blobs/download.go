@@ -18,6 +18,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
@@ -115,7 +116,7 @@ func (d downloader) sendContent(w http.ResponseWriter, r *http.Request, header h
 	if ranges := r.Header.Get("Range"); strings.Contains(ranges, ",") || !strings.HasPrefix(ranges, "bytes=") {
 		r.Header.Del("Range") // Each of several ranges would cost a request to the archive.
 	}
-	_ = d.StreamResponse(w, header.Get("Content-Type"), func(output io.Writer) error { // It aborts the response after an error.
+	_ = admission.StreamResponse(w, d.Logger, header.Get("Content-Type"), func(output io.Writer) error { // It aborts the response after an error.
 		response := &deferredResponse{target: w, output: output, header: header}
 		if http.ServeContent(response, r, "", time.Time{}, io.NewSectionReader(content, 0, size)); response.err == nil {
 			response.start()

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -74,8 +75,9 @@ func (s service) fetchBlob(ctx context.Context, did ids.DID, storage state.Stora
 		return &http.MaxBytesError{Limit: s.MaxBlobBytes}
 	}
 	_, _, err = s.storeBlob(ctx, upload{
-		did: did, body: http.MaxBytesReader(nil, response.Body, s.MaxBlobBytes), declaredType: reference.MimeType, declaredBytes: response.ContentLength,
-		accept: func(_ *state.Repo, received cid.CID, _ string) error {
+		did: did, principal: mutation.ByHost(did),
+		body: http.MaxBytesReader(nil, response.Body, s.MaxBlobBytes), declaredType: reference.MimeType, declaredBytes: response.ContentLength,
+		accept: func(received cid.CID, _ string) error {
 			if received != blob {
 				return errDamaged
 			}

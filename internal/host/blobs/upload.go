@@ -17,9 +17,11 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -60,7 +62,7 @@ type uploader struct {
 }
 
 func (u uploader) uploadBlob(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	body, err := backend.OpenUpload(w, r, u.MaxBlobBytes)
+	body, err := admission.OpenUpload(w, r, u.MaxBlobBytes)
 	if err != nil {
 		return err
 	}
@@ -70,15 +72,13 @@ func (u uploader) uploadBlob(w http.ResponseWriter, r *http.Request, account *st
 	ctx, transfer := beginTransfer(u.transfers, w, r)
 	defer transfer.End()
 	blob, uploaded, err := u.storeBlob(ctx, upload{
-		did: account.DID, body: body, declaredType: r.Header.Get("Content-Type"), declaredBytes: r.ContentLength,
+		did: account.DID, principal: mutation.ByOwner(r, account), body: body, declaredType: r.Header.Get("Content-Type"), declaredBytes: r.ContentLength,
 		reportProgress: func(byteCount int64) { transfer.Update(min(byteCount, maxUploadBufferBytes), byteCount) },
-		accept: func(current *state.Repo, _ cid.CID, mimeType string) error {
-			return cmp.Or(u.CheckStillAuthorized(r, account, current), u.Auth.AuthorizeBlob(r, mimeType))
-		},
+		accept:         func(_ cid.CID, mimeType string) error { return u.Auth.AuthorizeBlob(r, mimeType) },
 	})
 	if err != nil {
 		if status := xrpc.ToError(err).Status; status == http.StatusForbidden || status >= http.StatusServiceUnavailable {
-			backend.DiscardUpload(r)
+			admission.DiscardUpload(r)
 		}
 		return err
 	}
@@ -100,12 +100,13 @@ func beginTransfer(pool *scheduler.StallPool, w http.ResponseWriter, r *http.Req
 // upload is a blob that a client or another host sends.
 type upload struct {
 	did            ids.DID
+	principal      mutation.Principal
 	body           io.Reader
 	declaredType   string
 	declaredBytes  int64                 // Negative if unknown.
 	reportProgress func(byteCount int64) // May be nil.
-	// accept decides, with the account's current state, whether the blob is kept.
-	accept func(current *state.Repo, blob cid.CID, mimeType string) error
+	// accept decides whether the blob is kept.
+	accept func(blob cid.CID, mimeType string) error
 }
 
 // storeBlob writes the content first, and then the metadata that refers to it.
@@ -128,7 +129,7 @@ func (s service) storeBlob(ctx context.Context, request upload) (blob cid.CID, u
 	defer content.discard(ctx)
 	// Collection uses the earlier of the wall clock and the directory's, so the later one keeps the grace period whole.
 	blob, uploaded.size, uploaded.uploadedAt = cid.FromRawDigest([sha256.Size]byte(meter.hash.Sum(nil))), meter.byteCount, s.Now()
-	_, err = s.UpdateAccount(request.did, func(change *commit.Change) error {
+	_, err = s.Mutate(request.principal, func(change *commit.Change) error {
 		change.Account = nil
 		return s.publishBlob(change, request, blob, &uploaded, content)
 	})
@@ -143,7 +144,7 @@ func (s service) publishBlob(change *commit.Change, request upload, blob cid.CID
 	if isReferencedType {
 		uploaded.mimeType = request.declaredType
 	}
-	if err := cmp.Or(err, request.accept(change.Current, blob, uploaded.mimeType), s.CheckItemNotTakendown(request.did, blob.String(), errorBlobTakendown)); err != nil {
+	if err := cmp.Or(err, request.accept(blob, uploaded.mimeType), s.CheckItemNotTakendown(request.did, blob.String(), errorBlobTakendown)); err != nil {
 		return err
 	}
 	switch previous, _, err := readMetadata(reader, request.did, blob); {

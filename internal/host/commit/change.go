@@ -41,7 +41,25 @@ type Change struct {
 	IsDeactivation bool
 	// IsRecovery marks a change that repeats what a restored state has lost. It signs no head that SignHead does not ask for.
 	IsRecovery bool
+
+	store   *state.Store
+	details *state.Details // Nil unless EditDetails was called.
 }
+
+// EditDetails returns the account's Details, which the change stores with whatever the caller makes of them.
+func (c *Change) EditDetails() (*state.Details, error) {
+	if c.details == nil {
+		details, err := c.store.ReadDetails(c.DID)
+		if err != nil {
+			return nil, err
+		}
+		c.details = &details
+	}
+	return c.details, nil
+}
+
+// HasEditedDetails reports whether EditDetails has succeeded.
+func (c *Change) HasEditedDetails() bool { return c.details != nil }
 
 // Update applies the change that modify makes, unless modify fails, and returns the new state.
 // The account's later commits wait until it is applied, which by default follows its upload to the archive.
@@ -90,7 +108,7 @@ func (c *Committer) buildChange(p *pipeline, ticket Ticket, modify func(*Change)
 	defer p.mutex.Unlock()
 	p.drain()
 	current := p.loadRepo(c.store)
-	change := &Change{Command: state.NewCommand(current), Current: current}
+	change := &Change{Command: state.NewCommand(current), Current: current, store: c.store}
 	change.Account = current.Clone()
 	if err := modify(change); err != nil {
 		return nil, err
@@ -112,6 +130,11 @@ func (c *Committer) buildChange(p *pipeline, ticket Ticket, modify func(*Change)
 
 // completeChange adds the index rows and the events that follow from the new account.
 func (c *Committer) completeChange(change *Change) error {
+	if change.details != nil {
+		if err := change.SetDetails(*change.details); err != nil {
+			return err
+		}
+	}
 	if _, hasNewDetails := change.FindRow(state.DetailsKey(change.DID)); hasNewDetails && change.Account == nil {
 		change.Account = change.Current.Clone()
 	}

@@ -106,7 +106,7 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	if checked.PrevData != cmp.Or(base.Data, mst.EmptyRoot) || isEarlier && !startsHistory || skipsCommit {
 		return state.Proposal{}, fmt.Errorf("%w: commit %s of %s does not extend the head %s", ErrNotReplayable, checked.CID, base.DID, base.Commit)
 	}
-	change := &Change{Command: state.NewCommand(base), Current: base, IsRecovery: true}
+	change := &Change{Command: state.NewCommand(base), Current: base, IsRecovery: true, store: c.store}
 	if err := r.Accept(change, checked); err != nil {
 		return state.Proposal{}, err
 	}

@@ -17,6 +17,8 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/host/transfer"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -73,10 +75,10 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 	if err := s.publishOperation(r.Context(), account.DID, input.Operation); err != nil {
 		return err
 	}
-	if err := s.RevokeFormerAccess(r, account); err != nil {
+	if err := s.revokeFormerAccess(r, account); err != nil {
 		return convertErrorAfterEffect(err)
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 		if change.AnnounceIdentity = true; !isFinal { // The activation then asks the previous host again.
 			return nil
 		}
@@ -181,16 +183,16 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		}
 	}
 	if o.IsNamed {
-		if err := s.RevokeFormerAccess(r, account); err != nil {
+		if err := s.revokeFormerAccess(r, account); err != nil {
 			return err
 		}
 	}
-	_, err = s.UpdateAsOwner(r, account, func(change *commit.Change) error {
+	_, err = s.Mutate(mutation.ByOwner(r, account).AfterAdmission(), func(change *commit.Change) error {
 		if err := checkKeysUnchanged(change, account); err != nil {
 			return err
 		}
 		// A deactivation does not wait for the account's lock. The preceding steps are safe to repeat.
-		if s.Committer.HasLaterDeactivation(change.Current, replication.GetConfirmedSeq(r), backend.ReadTicket(r)) {
+		if s.Committer.HasLaterDeactivation(change.Current, replication.GetConfirmedSeq(r), mutation.ReadTicket(r)) {
 			return s.RefuseOvertaken(r)
 		}
 		if s.isAwaitingImport(change.Current, o.History) && !input.SkipPreviousHost {
@@ -211,12 +213,31 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 		change.ClearIncomplete()
-		backend.ClearMovers(change)
+		preferences.ClearMovers(change)
 		change.IsAssignment = true
 		change.AnnounceIdentity = change.Current.IsFenced()
 		change.SourceStart = s.findSourceStart(o.History)
 		change.SignHead = change.Current.IsFenced() || change.Current.RevisionFloor != 0
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, key, input.Precondition) })
+	})
+	return err
+}
+
+// revokeFormerAccess ends the app passwords of an account that returns, and every session but that of r. Its owner may
+// have revoked them on the other host, by changing the password there. It does nothing for any other account.
+func (s *Service) revokeFormerAccess(r *http.Request, account *state.Repo) error {
+	if !account.HasDeparted() {
+		return nil
+	}
+	claims := s.Auth.FindClaims(r)
+	_, err := s.Mutate(mutation.ByOwner(r, account).AfterAdmission(), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
+		details.AppPasswords = nil
+		change.Account.EndSessions(func(id int64) bool { return claims == nil || id != claims.SessionID })
+		return nil
 	})
 	return err
 }
@@ -257,7 +278,7 @@ func (s *Service) revokeMoves(ctx context.Context, account *state.Repo) error {
 	if isUnlisted := len(details.Moves) == 0 && o.IsNamed; !isUnlisted && !newHosting(account, details).ShouldRevoke(o) {
 		return nil
 	}
-	err = s.updateDocument(ctx, account.DID, func(_ *commit.Change, data plc.Data) (plc.Data, error) { return data, nil })
+	err = s.updateDocument(ctx, account.DID, mutation.ByHost(account.DID), func(_ *commit.Change, data plc.Data) (plc.Data, error) { return data, nil })
 	if xrpc.HasErrorName(err, errorNotRotationKey) {
 		return nil // The activation reports the move that only the owner can cancel.
 	}
@@ -291,7 +312,7 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
-		preferencesTime, err := s.ReadPreferencesTime(repo.DID)
+		preferencesTime, err := preferences.ReadTime(s.Store, repo.DID)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/directoryclient"
 )
 
 // A standard directory lists every operation of the network, and allows few requests. So a Watcher sends it one for each
@@ -37,7 +37,7 @@ func (w *Watcher) trackBacklog(ctx context.Context, page plc.UpdatePage) error {
 	if w.backlog.isPresent = true; w.backlog.isMeasured {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*backend.DirectoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*directoryclient.Timeout)
 	defer cancel()
 	recentSeq, err := s.Directory.FindRecentSeq(ctx, w.cursor)
 	if err != nil {

@@ -1,7 +1,6 @@
 package identities
 
 import (
-	"cmp"
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/handover"
@@ -10,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/ratelimit"
 )
@@ -24,7 +24,8 @@ func (s *Service) signPLCOperation(w http.ResponseWriter, r *http.Request, accou
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	confirmation, err := s.CheckOwner(r, account, input.Token)
+	owner := mutation.ByOwner(r, account).AfterAdmission()
+	confirmation, err := s.CheckOwner(r, owner, input.Token)
 	if err != nil {
 		return err
 	}
@@ -36,11 +37,21 @@ func (s *Service) signPLCOperation(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return err
 	}
-	if err := s.fenceForOperation(r, account, operation, false); err != nil {
-		return err
+	var o handover.Observation
+	isMove := s.endsAuthority(account, operation)
+	if isMove {
+		if o, _, err = s.observeIdentity(r.Context(), account); err != nil {
+			return err
+		}
 	}
-	if err := s.RedeemAlone(r, confirmation); err != nil {
-		return convertErrorAfterEffect(err)
+	_, err = s.Mutate(owner, func(change *commit.Change) error {
+		if err := s.Redeem(change, confirmation); err != nil || !isMove {
+			return err
+		}
+		return s.recordMove(change, o, operation, false)
+	})
+	if err != nil {
+		return err
 	}
 	return xrpc.WriteJSON(w, map[string]any{"operation": operation})
 }
@@ -82,7 +93,21 @@ func (s *Service) fenceAccount(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.fenceForOperation(r, account, input.Operation, input.FreezeStatus)
+	if !s.endsAuthority(account, input.Operation) {
+		return nil
+	}
+	o, _, err := s.observeIdentity(r.Context(), account)
+	if err != nil {
+		return err
+	}
+	if input.Operation.CID == o.History.Head().CID {
+		_, err = s.reconcile(r.Context(), account.DID)
+		return err
+	}
+	_, err = s.Mutate(mutation.ByCaller(r, account.DID), func(change *commit.Change) error {
+		return s.recordMove(change, o, input.Operation, input.FreezeStatus)
+	})
+	return err
 }
 
 // limitCaller limits an unauthenticated caller per account, because one new host calls for all the accounts that move to it.
@@ -92,21 +117,9 @@ func (s *Service) limitCaller(r *http.Request, did ids.DID) error {
 
 var errOperationRequired = xrpc.InvalidRequest("operation is required, and the account must have a did:plc")
 
-// fenceForOperation does nothing for an operation that keeps this host and its key.
-func (s *Service) fenceForOperation(r *http.Request, account *state.Repo, operation *plc.Operation, freezesStatus bool) error {
-	ctx := r.Context()
-	if s.namesThisHost(operation.Data) && findKey(account.Account, operation.Data.SigningKey()).Defined() {
-		return nil
-	}
-	o, _, err := s.observeIdentity(ctx, account)
-	if err != nil {
-		return err
-	}
-	if operation.CID == o.History.Head().CID {
-		_, err := s.reconcile(ctx, account.DID)
-		return err
-	}
-	return s.recordMove(r, o, handover.Move{Prev: operation.Prev, Signer: o.History.FindSigner(operation)}, freezesStatus)
+// endsAuthority is false for an operation that keeps this host and a key of account.
+func (s *Service) endsAuthority(account *state.Repo, operation *plc.Operation) bool {
+	return !s.namesThisHost(operation.Data) || !findKey(account.Account, operation.Data.SigningKey()).Defined()
 }
 
 func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
@@ -117,9 +130,9 @@ func (s *Service) deactivateAccount(w http.ResponseWriter, r *http.Request, acco
 	if input.OnlyIfMoved {
 		return s.withTicket(s.withAccountLock(s.retireAccount))(w, r, account)
 	}
-	_, err := s.UpdateAsOwner(r, account, func(change *commit.Change) error {
+	_, err := s.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
 		change.IsDeactivation = true
-		return cmp.Or(s.CheckNotOvertaken(r, change.Current), s.applyTransition(change, handover.Hosting.Deactivate))
+		return s.applyTransition(change, handover.Hosting.Deactivate)
 	})
 	return err
 }
@@ -134,7 +147,7 @@ func (s *Service) retireAccount(_ http.ResponseWriter, r *http.Request, account 
 			return err
 		}
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Retire(o) })
 	})
 	return err

@@ -12,8 +12,9 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/directoryclient"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -54,7 +55,7 @@ func (s *Service) eraseIfDeparted(ctx context.Context, did ids.DID, now time.Tim
 	if mayErase, err := isErasable(ctx, account, now); err != nil || !mayErase {
 		return err
 	}
-	_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 		if change.Current.Version != account.Version || change.Current.Commit != account.Commit {
 			return state.ErrConflict
 		}
@@ -135,7 +136,7 @@ func (s *Service) confirmNewerCopy(ctx context.Context, account *state.Repo, hos
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	client := hostapi.NewClient(s.Network.HTTP(), hostURL)
 	status, err := client.GetRepoStatus(ctx, account.DID)

@@ -15,6 +15,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/directoryclient"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -90,7 +92,7 @@ func (s *Service) resolveHandle(w http.ResponseWriter, r *http.Request) error {
 
 // resolveOtherHandle asks the view, which has verified the handles of the whole network, or else DNS and HTTPS.
 func (s *Service) resolveOtherHandle(ctx context.Context, handle string) (ids.DID, error) {
-	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	var resolved resolvedHandle
 	var err error
@@ -122,6 +124,7 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 		return err
 	}
 	defer release()
+	owner := mutation.ByOwner(r, account).AfterAdmission()
 	unconfirmed, err := s.readRequestedHandles(account.DID)
 	if err != nil {
 		return err
@@ -129,10 +132,7 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 	// Only an operation cancels one that is delayed. The document of an account that is moving here gets its handle from
 	// the operation that moves it.
 	if (resolved.Handle != handle || len(unconfirmed) > 0) && resolved.Host == s.PublicURL {
-		err := s.updateDocument(r.Context(), account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
-			if err := s.CheckStillAuthorized(r, account, change.Current); err != nil {
-				return data, err
-			}
+		err := s.updateDocument(r.Context(), account.DID, owner, func(change *commit.Change, data plc.Data) (plc.Data, error) {
 			requested, err := s.readRequestedHandles(change.DID)
 			requested = append(requested[max(0, len(requested)-maxRequestedHandles+1):], handle)
 			change.Set(buildRequestedHandlesKey(change.DID), []byte(strings.Join(requested, " ")))
@@ -141,13 +141,13 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 		if err != nil {
 			return err
 		}
-		_, err = s.UpdateAccount(account.DID, func(change *commit.Change) error {
+		_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 			change.Delete(buildRequestedHandlesKey(change.DID)) // No earlier operation can follow this one.
 			return setHandle(change, handle)
 		})
 		return convertErrorAfterEffect(err)
 	}
-	_, err = s.UpdateAsOwner(r, account, func(change *commit.Change) error { return setHandle(change, handle) })
+	_, err = s.Mutate(owner, func(change *commit.Change) error { return setHandle(change, handle) })
 	return err
 }
 
@@ -180,14 +180,14 @@ func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, publish
 		return nil, err
 	}
 	if holder == nil {
-		return s.UpdateAccount(did, func(change *commit.Change) error {
+		return s.Mutate(mutation.ByHost(did), func(change *commit.Change) error {
 			if change.Current.Handle != account.Handle {
 				return state.ErrConflict
 			}
 			return setHandle(change, published)
 		})
 	}
-	return account, s.updateDocument(ctx, did, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+	return account, s.updateDocument(ctx, did, mutation.ByHost(did), func(change *commit.Change, data plc.Data) (plc.Data, error) {
 		return data.WithHandle(change.Current.Handle), nil
 	})
 }
@@ -214,7 +214,7 @@ func (s *Service) adoptPublishedHandle(ctx context.Context, did ids.DID) (isSett
 		return !xrpc.HasErrorName(err, "HandleNotAvailable"), nil
 	}
 	defer release()
-	_, err = s.UpdateAccount(did, func(change *commit.Change) error {
+	_, err = s.Mutate(mutation.ByHost(did), func(change *commit.Change) error {
 		change.IsRecovery = true
 		return setHandle(change, handle)
 	})
@@ -241,7 +241,7 @@ func (s *Service) releaseHandleInCycle(ctx context.Context, dids map[ids.DID]str
 			did = holders[did]
 		}
 		if did != "" && holders[did] != "" && holders[did] != did {
-			_, err := s.UpdateAccount(did, func(change *commit.Change) error {
+			_, err := s.Mutate(mutation.ByHost(did), func(change *commit.Change) error {
 				change.Account.Handle, change.IsRecovery = "", true
 				return nil
 			})

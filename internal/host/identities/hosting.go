@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
@@ -75,23 +76,17 @@ func (s *Service) lacksCommits(account *state.Repo, o handover.Observation) (boo
 	return s.Store.LacksCommits(account)
 }
 
-// recordMove durably refuses writes for as long as move can take effect.
-func (s *Service) recordMove(r *http.Request, o handover.Observation, move handover.Move, freezesStatus bool) error {
-	_, err := s.UpdateAccount(o.History.DID, func(change *commit.Change) error {
-		// The new host would take this head for the last one. An account that is taken down can do nothing about that.
-		if lacksCommits, err := s.lacksCommits(change.Current, o); err != nil {
-			return err
-		} else if lacksCommits && !change.Current.Takendown {
-			return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
-				"this host lost the last commits of %s in a restore; import a later export, or give them up with activateAccount, before the move", change.DID)
-		}
-		if err := s.CheckMigrationVersion(r, change); err != nil {
-			return err
-		}
-		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {
-			h.IsStatusFrozen = h.IsStatusFrozen || freezesStatus
-			return h.Fence(o, move)
-		})
+// recordMove makes change refuse writes for as long as operation can take effect.
+func (s *Service) recordMove(change *commit.Change, o handover.Observation, operation *plc.Operation, freezesStatus bool) error {
+	// The new host would take this head for the last one. An account that is taken down can do nothing about that.
+	if lacksCommits, err := s.lacksCommits(change.Current, o); err != nil {
+		return err
+	} else if lacksCommits && !change.Current.Takendown {
+		return xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+			"this host lost the last commits of %s in a restore; import a later export, or give them up with activateAccount, before the move", change.DID)
+	}
+	return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) {
+		h.IsStatusFrozen = h.IsStatusFrozen || freezesStatus
+		return h.Fence(o, handover.Move{Prev: operation.Prev, Signer: o.History.FindSigner(operation)})
 	})
-	return err
 }

@@ -12,6 +12,8 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -20,7 +22,7 @@ const signOperationMethod = "com.atproto.identity.signPlcOperation"
 
 // Service serves the identity methods and follows the directory.
 type Service struct {
-	*backend.Backend
+	ownership.Verifier
 	viewURL string
 	// operations has one unit acquired by each request that holds or waits for an account's lock.
 	operations *semaphore.Weighted
@@ -28,7 +30,7 @@ type Service struct {
 
 // Register adds the package's routes. viewURL, if not empty, resolves the handles of other hosts.
 func Register(b *backend.Backend, viewURL string) *Service {
-	s, read := &Service{b, viewURL, semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
+	s, read := &Service{ownership.Verifier{Backend: b}, viewURL, semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
 	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
 	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))
@@ -37,7 +39,7 @@ func Register(b *backend.Backend, viewURL string) *Service {
 	b.Router.Procedure("com.atproto.identity.refreshIdentity", b.Store.ServeUpdate(s.refreshIdentity))
 
 	b.Router.Query("com.atproto.identity.getRecommendedDidCredentials", s.serveLocked(s.getRecommendedDIDCredentials))
-	b.Router.Procedure("com.atproto.identity.requestPlcOperationSignature", b.Store.ServeUpdate(b.Authenticate(b.OfferCode(signOperationMethod))))
+	b.Router.Procedure("com.atproto.identity.requestPlcOperationSignature", b.Store.ServeUpdate(b.Authenticate(s.OfferCode(signOperationMethod))))
 	b.Router.Procedure(signOperationMethod, s.serveLocked(s.signPLCOperation))
 	b.Router.Procedure("com.atproto.identity.submitPlcOperation", s.serveLocked(s.submitPLCOperation))
 	b.Router.Procedure("com.atproto.server.activateAccount", s.serveLocked(s.activateAccount))
@@ -55,13 +57,13 @@ func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
 // withTicket waits for a reservation of the account without its lock, which the reserving request may need.
 func (s *Service) withTicket(handler backend.AccountHandler) backend.AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		return s.Committer.RunWithTicket(account.DID, backend.ReadTicket(r), func() error { return handler(w, r, account) })
+		return s.Committer.RunWithTicket(account.DID, mutation.ReadTicket(r), func() error { return handler(w, r, account) })
 	}
 }
 
 func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		if err := backend.CountRequest(r, s.Limits.IdentityChanges, account.DID, 1); err != nil {
+		if err := mutation.CountRequest(r, s.Limits.IdentityChanges, account.DID, 1); err != nil {
 			return err
 		}
 		// No holder of the lock waits for this reservation: r made it with the lock held, and later holders check IsReserved.
@@ -72,14 +74,11 @@ func (s *Service) withAccountLock(handler backend.AccountHandler) backend.Accoun
 			return err
 		}
 		defer release()
-		current := s.Store.GetRepo(account.DID)
-		if err := s.CheckStillAuthorized(r, account, current); err != nil {
+		current, err := s.Admit(mutation.ByOwner(r, account))
+		if err != nil {
 			return err
 		}
-		if err := s.CheckNotOvertaken(r, current); err != nil {
-			return err
-		}
-		if r.Method != http.MethodGet && s.Committer.IsReserved(account.DID, backend.ReadTicket(r)) {
+		if r.Method != http.MethodGet && s.Committer.IsReserved(account.DID, mutation.ReadTicket(r)) {
 			return s.RefuseOvertaken(r)
 		}
 		return handler(w, r, current)

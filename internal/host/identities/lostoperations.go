@@ -14,8 +14,9 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/directoryclient"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -31,20 +32,20 @@ const (
 )
 
 // listUnverified returns the next operations to look up. It starts over after the last, so that none can block the others.
-func (w *Watcher) listUnverified() ([]backend.OperationID, error) {
+func (w *Watcher) listUnverified() ([]directoryclient.OperationID, error) {
 	limit := verificationPageSize
 	if w.service.HasStandardDirectory() {
 		limit = 1
 	}
 	page, err := w.service.ListUnverifiedOperations(w.lastUnverified, limit)
-	if w.lastUnverified = (backend.OperationID{}); len(page) == limit {
+	if w.lastUnverified = (directoryclient.OperationID{}); len(page) == limit {
 		w.lastUnverified = page[limit-1]
 	}
 	return page, err
 }
 
 // verifyOperations returns those of unverified that the directory had. It submits the lost ones again.
-func (s *Service) verifyOperations(ctx context.Context, unverified []backend.OperationID) (verified []backend.OperationID, _ error) {
+func (s *Service) verifyOperations(ctx context.Context, unverified []directoryclient.OperationID) (verified []directoryclient.OperationID, _ error) {
 	var lookups errgroup.Group
 	lookups.SetLimit(maxConcurrentVerifications)
 	var mutex sync.Mutex
@@ -64,8 +65,8 @@ func (s *Service) verifyOperations(ctx context.Context, unverified []backend.Ope
 }
 
 // verifyOperation is false after a submission, which a read of the log has yet to follow.
-func (s *Service) verifyOperation(ctx context.Context, id backend.OperationID) (isVerified bool, _ error) {
-	lookupContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+func (s *Service) verifyOperation(ctx context.Context, id directoryclient.OperationID) (isVerified bool, _ error) {
+	lookupContext, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	last, err := s.Directory.FetchLastOperation(lookupContext, id.DID)
 	if err == nil && last.CID.String() == id.CID {
@@ -102,11 +103,11 @@ func (s *Service) resubmitLostOperations(ctx context.Context, did ids.DID) (hasC
 	} else if err := s.CheckDirectoryKey(ctx); err != nil { // A second log must not get the identities of the first.
 		return false, err
 	}
-	lost = slices.DeleteFunc(lost, func(retained backend.RetainedOperation) bool {
+	lost = slices.DeleteFunc(lost, func(retained directoryclient.RetainedOperation) bool {
 		return history.FindOperation(retained.Operation.CID) != nil
 	})
 	for {
-		index := slices.IndexFunc(lost, func(retained backend.RetainedOperation) bool {
+		index := slices.IndexFunc(lost, func(retained directoryclient.RetainedOperation) bool {
 			return head == nil && !retained.Operation.Prev.Defined() || head != nil && retained.Operation.Prev == head.CID
 		})
 		if index < 0 {
@@ -135,7 +136,7 @@ func (s *Service) repeatLostRotation(ctx context.Context, account *state.Repo, f
 	if account.IsFenced() || findKey(account.Account, formerKey.Public().DIDKey()).Defined() {
 		return false, nil
 	}
-	err := s.updateDocument(ctx, account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+	err := s.updateDocument(ctx, account.DID, mutation.ByHost(account.DID), func(change *commit.Change, data plc.Data) (plc.Data, error) {
 		return data.WithSigningKey(account.SigningKey().Public()), checkKeysUnchanged(change, account)
 	})
 	if xrpc.HasErrorName(err, errorNotRotationKey) {

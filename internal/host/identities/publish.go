@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/storage/replication"
 )
@@ -37,7 +38,7 @@ func (s *Service) signUpdate(did ids.DID, last *plc.Operation, data plc.Data) (*
 //
 // The command of modify follows the read of the last operation, and proves that this member still led then. If it is
 // deposed later, any operation of its successor makes this one invalid.
-func (s *Service) updateDocument(ctx context.Context, did ids.DID, modify func(*commit.Change, plc.Data) (plc.Data, error)) error {
+func (s *Service) updateDocument(ctx context.Context, did ids.DID, principal mutation.Principal, modify func(*commit.Change, plc.Data) (plc.Data, error)) error {
 	last, err := s.FetchLastOperation(ctx, did)
 	if err != nil {
 		return err
@@ -46,7 +47,7 @@ func (s *Service) updateDocument(ctx context.Context, did ids.DID, modify func(*
 		return xrpc.InvalidRequest("the DID document of %s names the host %.200q", did, last.Data.Host())
 	}
 	var operation *plc.Operation
-	_, err = s.UpdateAccount(did, func(change *commit.Change) error {
+	_, err = s.Mutate(principal, func(change *commit.Change) error {
 		data, err := modify(change, last.Data)
 		if err == nil {
 			operation, err = s.signUpdate(did, last, data)

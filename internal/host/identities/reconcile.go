@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
@@ -82,9 +83,9 @@ func checkKeysUnchanged(change *commit.Change, observed *state.Repo) error {
 	return nil
 }
 
-// updateUnchangedKeys is UpdateAccount for a change that was decided from observed and its identity.
+// updateUnchangedKeys is Mutate for a change that was decided from observed and its identity.
 func (s *Service) updateUnchangedKeys(observed *state.Repo, modify func(*commit.Change) error) (*state.Repo, error) {
-	return s.UpdateAccount(observed.DID, func(change *commit.Change) error {
+	return s.Mutate(mutation.ByHost(observed.DID), func(change *commit.Change) error {
 		if err := checkKeysUnchanged(change, observed); err != nil {
 			return err
 		}

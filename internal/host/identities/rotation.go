@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -28,7 +29,7 @@ func (s *Service) rotateSigningKey(w http.ResponseWriter, r *http.Request, accou
 	if _, err := s.signUpdate(account.DID, last, last.Data); err != nil {
 		return err
 	}
-	if _, err = s.UpdateAccount(account.DID, func(change *commit.Change) error { return s.setPendingKey(change, s.deriveNextKey) }); err != nil {
+	if _, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error { return s.setPendingKey(change, s.deriveNextKey) }); err != nil {
 		return err
 	}
 	rotated, err := s.reconcile(context.WithoutCancel(r.Context()), account.DID)
@@ -89,7 +90,7 @@ func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isP
 		}
 	}
 	if !isPublished {
-		err := s.updateDocument(ctx, account.DID, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+		err := s.updateDocument(ctx, account.DID, mutation.ByHost(account.DID), func(change *commit.Change, data plc.Data) (plc.Data, error) {
 			return data.WithSigningKey(account.PendingSigningKey().Public()), checkKeysUnchanged(change, account)
 		})
 		if err != nil {
@@ -118,7 +119,7 @@ func (s *Service) suspendRotation(ctx context.Context, account *state.Repo) {
 // replaceLostKey publishes a key of the account if its identity names this host with one that the host lacks, as after a
 // restore that has lost a rotation. It does nothing if the host cannot change the identity.
 func (s *Service) replaceLostKey(ctx context.Context, did ids.DID) error {
-	err := s.updateDocument(ctx, did, func(change *commit.Change, data plc.Data) (plc.Data, error) {
+	err := s.updateDocument(ctx, did, mutation.ByHost(did), func(change *commit.Change, data plc.Data) (plc.Data, error) {
 		if err := s.preparePendingKey(change); err != nil {
 			return data, err
 		}

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -34,7 +35,7 @@ type Watcher struct {
 	pending map[ids.DID]struct{}
 	backlog backlog
 	// lastUnverified is where listUnverified continues.
-	lastUnverified backend.OperationID
+	lastUnverified directoryclient.OperationID
 }
 
 // NewWatcher returns a Watcher that resumes from the stored cursor.
@@ -81,7 +82,7 @@ func (w *Watcher) readUpdates(ctx context.Context, isPaced bool) (reconcileErr, 
 }
 
 // saveCursor requires that every update up to the cursor has been reconciled.
-func (w *Watcher) saveCursor(ctx context.Context, verified []backend.OperationID) error {
+func (w *Watcher) saveCursor(ctx context.Context, verified []directoryclient.OperationID) error {
 	if hasChanged := w.cursor != w.savedSeq || w.digest != w.savedDigest; len(verified) == 0 && !(hasChanged && time.Since(w.savedAt) > cursorSaveInterval) {
 		return nil
 	}
@@ -156,7 +157,7 @@ func (w *Watcher) loadCursor(ctx context.Context) error {
 		w.savedSeq, w.isLoaded = w.cursor, err == nil
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	headSeq, err := w.service.Directory.FetchHeadSeq(ctx)
 	if w.isLoaded = err == nil; store.CountRepos() == 0 {
@@ -170,7 +171,7 @@ func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 		w.pending[unchecked[0]], w.backlog.uncheckedDIDs = struct{}{}, unchecked[1:]
 		return true, nil
 	}
-	pageContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	pageContext, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	page, err := w.service.ListUpdatedDIDs(pageContext, w.cursor)
 	if err != nil {

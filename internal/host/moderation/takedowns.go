@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -109,7 +110,11 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 	if err != nil {
 		return err
 	}
-	t.account, err = s.UpdateDetailsAsAdministrator(r, t.account.DID, func(change *commit.Change, details *state.Details) error {
+	t.account, err = s.Mutate(mutation.ByCaller(r, t.account.DID), func(change *commit.Change) error {
+		details, err := change.EditDetails()
+		if err != nil {
+			return err
+		}
 		if isRestriction(input) {
 			change.Durability = state.AppliedFirst
 		}

@@ -13,9 +13,10 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/auth"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/dpop"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -55,9 +56,6 @@ func (s *server) requireUnusedChallenge(request pushedRequest, formID string) (e
 // issueCode starts the session at once, so that a change of the password also invalidates the code. A form that is
 // submitted twice gets the same code, in whichever order its requests run.
 func (s *server) issueCode(account *state.Repo, request pushedRequest, formID string) (string, error) {
-	if err := s.RequireFormat(state.Format3, "OAuth"); err != nil {
-		return "", err
-	}
 	approved := approval{Grant: request.Grant, DID: account.DID, RedirectURI: request.RedirectURI}
 	if formID == "" {
 		formID = rand.Text()
@@ -67,7 +65,7 @@ func (s *server) issueCode(account *state.Repo, request pushedRequest, formID st
 	secret := base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 	approved.SecretHash, approved.FormIDHash = dpop.ComputeHash(secret), dpop.ComputeHash(formID)
 	approved.CreatedAt = s.Committer.Clock.Now().UTC()
-	_, err := s.UpdateSessions(account.DID, func(change *commit.Change) error {
+	_, err := s.Mutate(mutation.ForSessions(account.DID), func(change *commit.Change) error {
 		earlier, condition, err := s.requireUnusedChallenge(request, formID)
 		switch {
 		case err != nil:
@@ -86,7 +84,7 @@ func (s *server) issueCode(account *state.Repo, request pushedRequest, formID st
 		if err := change.SetExpiring(pendingKey, approved.CreatedAt.Add(challengeRetention), approved.ClientID); err != nil {
 			return err
 		}
-		return backend.CheckCredentialsUnchanged(change, account)
+		return ownership.CheckCredentialsUnchanged(change, account)
 	})
 	return request.CodeChallenge + "." + secret, err
 }

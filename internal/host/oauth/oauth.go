@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/dpop"
 	"mumble.social/mumble/internal/host/pages"
@@ -42,7 +43,7 @@ func Register(service *accounts.Service) {
 	s := &server{service, newDocumentCache[*client](), newDocumentCache[[]publishedPermission]()}
 	s.Auth.Proofs = dpop.NewVerifier(s.Router, s.PublicURL, s.Store, s.Committer.Clock.Now)
 	router, read, update := s.Router, s.Store.ServeRead, s.Store.ServeUpdate
-	limit := backend.LimitConcurrency("OAuth requests", maxConcurrentRequests)
+	limit := admission.LimitConcurrency("OAuth requests", maxConcurrentRequests)
 	router.HandleFunc("GET /.well-known/oauth-protected-resource", s.describeResource)
 	router.HandleFunc("GET /.well-known/oauth-authorization-server", s.describeServer)
 	router.HandleFunc("POST "+pushPath, update(limit(s.serveForm(http.StatusCreated, s.pushRequest))))

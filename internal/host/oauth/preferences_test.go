@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 )
 
 func TestPreferenceScopesExcludePrivateState(t *testing.T) {
@@ -17,16 +17,16 @@ func TestPreferenceScopesExcludePrivateState(t *testing.T) {
 		readsDrafts, writesMutes bool
 	}{{"", false, false}, {" rpc:app.bsky.draft.getDrafts?aud=*", true, false}, {" transition:generic", true, true}} {
 		c := newTestClient(t, "atproto rpc:"+getMethod+"?aud=* rpc:"+putMethod+"?aud=*"+test.extraScope)
-		c.check(c.owner.Client.Procedure(t.Context(), putMethod, object{"preferences": []object{{"$type": backend.DraftsType}, {"$type": "app.bsky.first"}}}, nil))
+		c.check(c.owner.Client.Procedure(t.Context(), putMethod, object{"preferences": []object{{"$type": preferences.DraftsType}, {"$type": "app.bsky.first"}}}, nil))
 		token := c.obtainTokens().AccessToken
 		body := c.expectError(c.sendWithProof(http.MethodGet, "/xrpc/"+getMethod, token, ""), "").body
-		if strings.Contains(body, backend.DraftsType) != test.readsDrafts || !strings.Contains(body, "app.bsky.first") || !json.Valid([]byte(body)) {
+		if strings.Contains(body, preferences.DraftsType) != test.readsDrafts || !strings.Contains(body, "app.bsky.first") || !json.Valid([]byte(body)) {
 			t.Errorf("%+v: the app reads %s", test, body)
 		}
-		c.expectError(c.sendWithProof(http.MethodPost, "/xrpc/"+putMethod, token, `{"preferences": [{"$type": "`+backend.MutesType+`"}, {"$type": "app.bsky.second"}]}`), "")
+		c.expectError(c.sendWithProof(http.MethodPost, "/xrpc/"+putMethod, token, `{"preferences": [{"$type": "`+preferences.MutesType+`"}, {"$type": "app.bsky.second"}]}`), "")
 		var stored json.RawMessage
 		c.check(c.owner.Client.Query(t.Context(), getMethod, nil, &stored))
-		if body = string(stored); strings.Contains(body, backend.MutesType) != test.writesMutes || !strings.Contains(body, backend.DraftsType) || !strings.Contains(body, "app.bsky.second") {
+		if body = string(stored); strings.Contains(body, preferences.MutesType) != test.writesMutes || !strings.Contains(body, preferences.DraftsType) || !strings.Contains(body, "app.bsky.second") {
 			t.Errorf("%+v: the host stores %s", test, body)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -82,7 +83,7 @@ func (s *server) refreshTokens(r *http.Request, form url.Values) (_ any, err err
 // updateSession applies modify, and returns the tokens of the session that it returns.
 func (s *server) updateSession(did ids.DID, caller authenticatedClient, grant auth.Grant, modify func(*commit.Change) (state.Session, error)) (any, error) {
 	var session state.Session
-	_, err := s.UpdateSessions(did, func(change *commit.Change) (err error) {
+	_, err := s.Mutate(mutation.ForSessions(did), func(change *commit.Change) (err error) {
 		if session, err = modify(change); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 )
 
 func (x exchange) createBookmark(ctx context.Context) error { return x.setBookmarked(ctx, true) }
@@ -29,10 +30,10 @@ func (x exchange) setBookmarked(ctx context.Context, isBookmarked bool) error {
 	if err != nil {
 		return err
 	}
-	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.BookmarksType, func(stored *backend.Bookmarks) error {
-		switch index := slices.IndexFunc(stored.Items, func(other backend.Bookmark) bool { return other.URI == uri }); {
+	return preferences.UpdateItem(x.Backend, x.r, x.account, preferences.BookmarksType, func(stored *preferences.Bookmarks) error {
+		switch index := slices.IndexFunc(stored.Items, func(other preferences.Bookmark) bool { return other.URI == uri }); {
 		case index < 0 && isBookmarked:
-			stored.Items = append(stored.Items, backend.Bookmark{ID: issueItemID(x, stored.Items, getBookmarkID), URI: uri, CID: input.CID})
+			stored.Items = append(stored.Items, preferences.Bookmark{ID: issueItemID(x, stored.Items, getBookmarkID), URI: uri, CID: input.CID})
 		case index >= 0 && !isBookmarked:
 			stored.Items = slices.Delete(stored.Items, index, index+1)
 		}
@@ -40,11 +41,11 @@ func (x exchange) setBookmarked(ctx context.Context, isBookmarked bool) error {
 	})
 }
 
-func getBookmarkID(bookmark backend.Bookmark) syntax.TID { return bookmark.ID }
+func getBookmarkID(bookmark preferences.Bookmark) syntax.TID { return bookmark.ID }
 
 func (x exchange) getBookmarks(ctx context.Context) error {
-	var stored backend.Bookmarks
-	if err := x.ReadPreference(x.account.DID, backend.BookmarksType, &stored); err != nil {
+	var stored preferences.Bookmarks
+	if err := preferences.ReadItem(x.Store, x.account.DID, preferences.BookmarksType, &stored); err != nil {
 		return err
 	}
 	page, output, err := selectItemPage(x, stored.Items, getBookmarkID)
@@ -62,7 +63,7 @@ func (x exchange) getBookmarks(ctx context.Context) error {
 	if batch.keyCount < len(page) {
 		page, output["cursor"] = page[:batch.keyCount], page[batch.keyCount-1].ID
 	}
-	page = slices.DeleteFunc(page, func(bookmark backend.Bookmark) bool { return slices.Contains(batch.unknownKeys, any(bookmark.URI)) })
+	page = slices.DeleteFunc(page, func(bookmark preferences.Bookmark) bool { return slices.Contains(batch.unknownKeys, any(bookmark.URI)) })
 	views := make([]any, len(page))
 	for index, bookmark := range page {
 		item := object{"$type": "app.bsky.feed.defs#notFoundPost", "uri": bookmark.URI, "notFound": true}

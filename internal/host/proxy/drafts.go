@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 )
 
 // MaxDrafts is the number of drafts of one account.
@@ -41,10 +42,10 @@ func (d *draft) checkContent() error {
 
 func (x exchange) createDraft(context.Context) error {
 	var created draft
-	if err := xrpc.ReadJSON(x.r, backend.MaxPreferencesBytes, &created); err != nil {
+	if err := xrpc.ReadJSON(x.r, preferences.MaxBytes, &created); err != nil {
 		return err
 	}
-	err := backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
+	err := preferences.UpdateItem(x.Backend, x.r, x.account, preferences.DraftsType, func(stored *draftsPreference) error {
 		if len(stored.Items) >= MaxDrafts {
 			return xrpc.NewError(http.StatusBadRequest, "DraftLimitReached", "the account has %d drafts, which is the limit", MaxDrafts)
 		}
@@ -62,10 +63,10 @@ func (x exchange) createDraft(context.Context) error {
 // updateDraft ignores an unknown ID, as its lexicon requires.
 func (x exchange) updateDraft(context.Context) error {
 	var input struct{ Draft draft }
-	if err := xrpc.ReadJSON(x.r, backend.MaxPreferencesBytes, &input); err != nil {
+	if err := xrpc.ReadJSON(x.r, preferences.MaxBytes, &input); err != nil {
 		return err
 	}
-	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
+	return preferences.UpdateItem(x.Backend, x.r, x.account, preferences.DraftsType, func(stored *draftsPreference) error {
 		if index := slices.IndexFunc(stored.Items, func(other draft) bool { return other.ID == input.Draft.ID }); index >= 0 {
 			stored.Items[index].Content, stored.Items[index].UpdatedAt = input.Draft.Content, x.Committer.Clock.Now().UTC()
 		}
@@ -78,7 +79,7 @@ func (x exchange) deleteDraft(context.Context) error {
 	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &deleted); err != nil {
 		return err
 	}
-	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.DraftsType, func(stored *draftsPreference) error {
+	return preferences.UpdateItem(x.Backend, x.r, x.account, preferences.DraftsType, func(stored *draftsPreference) error {
 		stored.Items = slices.DeleteFunc(stored.Items, func(other draft) bool { return other.ID == deleted.ID })
 		return nil
 	})
@@ -86,7 +87,7 @@ func (x exchange) deleteDraft(context.Context) error {
 
 func (x exchange) getDrafts(context.Context) error {
 	var stored draftsPreference
-	if err := x.ReadPreference(x.account.DID, backend.DraftsType, &stored); err != nil {
+	if err := preferences.ReadItem(x.Store, x.account.DID, preferences.DraftsType, &stored); err != nil {
 		return err
 	}
 	page, output, err := selectItemPage(x, stored.Items, getDraftID)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -31,7 +31,7 @@ type exchange struct {
 	r         *http.Request
 	account   *state.Repo
 	service   target
-	mutes     *backend.Mutes
+	mutes     *preferences.Mutes
 	bookmarks []string // Sorted URIs.
 }
 

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 )
 
 // Mutes are private, so the host keeps them and applies them to the responses of views.
@@ -22,8 +23,8 @@ func setMembership(set []string, member string, isMember bool) []string {
 	return set
 }
 
-func (x exchange) updateMutes(modify func(*backend.Mutes)) error {
-	return backend.UpdatePreference(x.Backend, x.r, x.account, backend.MutesType, func(mutes *backend.Mutes) error {
+func (x exchange) updateMutes(modify func(*preferences.Mutes)) error {
+	return preferences.UpdateItem(x.Backend, x.r, x.account, preferences.MutesType, func(mutes *preferences.Mutes) error {
 		modify(mutes)
 		return nil
 	})
@@ -64,7 +65,7 @@ func (x exchange) setActorMuted(ctx context.Context, isMuted bool) error {
 	if err != nil {
 		return err
 	}
-	return x.updateMutes(func(mutes *backend.Mutes) {
+	return x.updateMutes(func(mutes *preferences.Mutes) {
 		mutes.DIDs = setMembership(mutes.DIDs, did, isMuted && !input.OnlyReposts && !input.OnlyQuoteposts)
 		mutes.RepostDIDs = setMembership(mutes.RepostDIDs, did, isMuted && input.OnlyReposts)
 		mutes.QuoteDIDs = setMembership(mutes.QuoteDIDs, did, isMuted && input.OnlyQuoteposts)
@@ -75,7 +76,7 @@ func (x exchange) muteList(ctx context.Context) error   { return x.setListMuted(
 func (x exchange) unmuteList(ctx context.Context) error { return x.setListMuted(ctx, false) }
 
 func (x exchange) setListMuted(ctx context.Context, isMuted bool) error {
-	return x.setRecordMuted(ctx, "list", "app.bsky.graph.list", "lists", func(mutes *backend.Mutes, uri string) {
+	return x.setRecordMuted(ctx, "list", "app.bsky.graph.list", "lists", func(mutes *preferences.Mutes, uri string) {
 		mutes.Lists = setMembership(mutes.Lists, uri, isMuted)
 	})
 }
@@ -84,13 +85,13 @@ func (x exchange) muteThread(ctx context.Context) error   { return x.setThreadMu
 func (x exchange) unmuteThread(ctx context.Context) error { return x.setThreadMuted(ctx, false) }
 
 func (x exchange) setThreadMuted(ctx context.Context, isMuted bool) error {
-	return x.setRecordMuted(ctx, "root", postCollection, "threads", func(mutes *backend.Mutes, uri string) {
+	return x.setRecordMuted(ctx, "root", postCollection, "threads", func(mutes *preferences.Mutes, uri string) {
 		mutes.Threads = setMembership(mutes.Threads, uri, isMuted)
 	})
 }
 
 // setRecordMuted passes the URI in a field of the request to modify.
-func (x exchange) setRecordMuted(ctx context.Context, field, collection, arrayName string, modify func(mutes *backend.Mutes, uri string)) error {
+func (x exchange) setRecordMuted(ctx context.Context, field, collection, arrayName string, modify func(mutes *preferences.Mutes, uri string)) error {
 	var input object
 	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &input); err != nil {
 		return err
@@ -99,7 +100,7 @@ func (x exchange) setRecordMuted(ctx context.Context, field, collection, arrayNa
 	if err != nil {
 		return err
 	}
-	return x.updateMutes(func(mutes *backend.Mutes) { modify(mutes, uri) })
+	return x.updateMutes(func(mutes *preferences.Mutes) { modify(mutes, uri) })
 }
 
 func (x exchange) getMutes(ctx context.Context) error {

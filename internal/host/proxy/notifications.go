@@ -14,6 +14,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -31,7 +33,7 @@ var (
 	preferenceNames = []string{
 		"chat", "follow", "like", "likeViaRepost", "mention", "quote", "reply", "repost", "repostViaRepost", "starterpackJoined", "subscribedPost", "unverified", "verified",
 	}
-	defaultPreference = backend.NotificationPreference{Include: "all", List: true, Push: true}
+	defaultPreference = preferences.NotificationPreference{Include: "all", List: true, Push: true}
 )
 
 const (
@@ -72,18 +74,13 @@ func (p *proxy) updateSeen(w http.ResponseWriter, r *http.Request, account *stat
 	if err := p.Limits.RecordWrites.Take(string(account.DID), 1); err != nil {
 		return err
 	}
-	if !p.Store.HasFormat(state.Format4) {
-		input.SeenSet = ""
-	} else if input.SeenSet == "" {
+	if input.SeenSet == "" {
 		input.SeenSet = x.fetchSeenSet(ctx)
 	}
 	// A time in the future would hide notifications that have not arrived yet.
 	seenAt := time.UnixMicro(min(input.SeenAt.UnixMicro(), p.Committer.Clock.Now().UnixMicro()))
 	key := state.SeenAtKey(account.DID)
-	_, err = p.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		if err := p.CheckNotMoving(change.Current); err != nil {
-			return err
-		}
+	_, err = p.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
 		stored, err := p.Store.ReadRow(key)
 		change.Account = nil
 		change.Set(key, []byte(mergeReadState(string(stored), seenAt, input.SeenSet)))
@@ -202,12 +199,12 @@ func (x exchange) getNotificationPreferences(context.Context) error {
 }
 
 func (x exchange) putNotificationPreferences(ctx context.Context) error {
-	var input map[string]backend.NotificationPreference
+	var input map[string]preferences.NotificationPreference
 	if err := xrpc.ReadJSON(x.r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	err := x.updateMutes(func(mutes *backend.Mutes) {
-		changed := make(map[string]backend.NotificationPreference)
+	err := x.updateMutes(func(mutes *preferences.Mutes) {
+		changed := make(map[string]preferences.NotificationPreference)
 		for _, name := range preferenceNames {
 			preference, isGiven := input[name]
 			if preference.Include = cmp.Or(preference.Include, defaultPreference.Include); !isGiven {

@@ -21,7 +21,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -83,7 +85,7 @@ var (
 )
 
 // emptyViewerState is never modified.
-var emptyViewerState backend.ViewerState
+var emptyViewerState preferences.ViewerState
 
 // tokenKey includes the account's version, so that no token outlives a change of its key.
 type tokenKey struct {
@@ -123,7 +125,7 @@ func Register(b *backend.Backend, viewURL string) {
 		b.Auth.DefaultAudience = p.view.did + "#bsky_appview"
 	}
 	b.Router.Procedure(updateSeenMethod, b.Store.ServeUpdate(b.Authenticate(p.updateSeen)))
-	b.Proxy = backend.LimitConcurrency("proxied requests", MaxConcurrentRequests)(func(w http.ResponseWriter, r *http.Request) error {
+	b.Proxy = admission.LimitConcurrency("proxied requests", MaxConcurrentRequests)(func(w http.ResponseWriter, r *http.Request) error {
 		return b.ReleaseProofForRetry(r, p.serve(w, r))
 	})
 	for method := range localProcedures {
@@ -149,7 +151,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 		return exchange{proxy: p, w: w, r: r, service: p.view}.forward(ctx, method)
 	}
 	// The session is checked after the body, which can take as long as the client likes.
-	if err := backend.BufferBody(r, MaxRequestBytes); err != nil {
+	if err := admission.BufferBody(r, MaxRequestBytes); err != nil {
 		return err
 	}
 	if err := p.Store.WaitUntilCurrent(ctx); err != nil {
@@ -175,7 +177,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := p.addSeenAt(r, account.DID, method); err != nil {
 		return err
 	}
-	stored, err := p.ReadViewerState(account.DID)
+	stored, err := preferences.ReadViewerState(p.Store, account.DID)
 	if err != nil {
 		return err
 	}
@@ -287,7 +289,7 @@ func (x exchange) forward(ctx context.Context, method string) error {
 	defer response.Body.Close()
 	copyHeaders(x.w.Header(), response.Header, responseHeaders)
 	x.w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	return x.StreamResponse(x.w, response.Header.Get("Content-Type"), func(output io.Writer) error {
+	return admission.StreamResponse(x.w, x.Logger, response.Header.Get("Content-Type"), func(output io.Writer) error {
 		x.w.WriteHeader(response.StatusCode)
 		_, err := io.Copy(output, http.MaxBytesReader(nil, response.Body, MaxResponseBytes))
 		return err

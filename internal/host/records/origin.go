@@ -6,8 +6,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -16,7 +16,7 @@ func (s service) readOrigin(r *http.Request) (commit.Origin, error) {
 	if len(id) > hostapi.MaxRequestIDBytes {
 		return commit.Origin{}, xrpc.InvalidRequest("%s has %d bytes; the limit is %d", hostapi.RequestIDHeader, len(id), hostapi.MaxRequestIDBytes)
 	}
-	return commit.Origin{ID: id, ArrivalSeq: s.Store.Group.Events().LastSeq(), ConfirmedSeq: new(replication.GetConfirmedSeq(r)), Ticket: backend.ReadTicket(r)}, nil
+	return commit.Origin{ID: id, ArrivalSeq: s.Store.Group.Events().LastSeq(), ConfirmedSeq: new(replication.GetConfirmedSeq(r)), Ticket: mutation.ReadTicket(r)}, nil
 }
 
 // confirmRejection has the member that received a request send it again if it was overtaken, or if a leader that had

@@ -2,7 +2,6 @@ package records
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -16,9 +15,9 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -36,9 +35,6 @@ func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error)
 	origin, err := s.readOrigin(r)
 	if err != nil {
 		return nil, err
-	}
-	origin.Authorize = func(base *state.Repo) error {
-		return cmp.Or(s.CheckStillAuthorized(r, account, base), s.CheckExpectedVersion(r, account.DID))
 	}
 	input, err := s.readWriteInput(r, account)
 	if err != nil {
@@ -120,10 +116,11 @@ func (b *batch) commit(r *http.Request) (commit.Result, error) {
 	if err := b.Auth.AuthorizeWrites(r, b.request.Writes); err != nil {
 		return commit.Result{}, err
 	}
-	if err := backend.CountRequest(r, b.Limits.RecordWrites, did, max(len(b.request.Writes), 1)); err != nil {
+	if err := mutation.CountRequest(r, b.Limits.RecordWrites, did, max(len(b.request.Writes), 1)); err != nil {
 		return commit.Result{}, err
 	}
-	if err := b.CheckStillHosted(r, did); err != nil {
+	var err error
+	if b.request.Origin.Authorize, err = b.GuardCommit(r, b.account); err != nil {
 		return commit.Result{}, err
 	}
 	const maxRotationWaits, rotationTimeout = 8, 20 * time.Second

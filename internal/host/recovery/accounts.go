@@ -18,8 +18,8 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -94,7 +94,7 @@ func (s *Service) checkIsNew(ctx context.Context, cursor *int64) error {
 			return refuse("relay %s has %d accounts of %s", status.URL, status.AccountCount, s.PublicURL)
 		}
 	}
-	headContext, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	headContext, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	if headSeq, err := s.Directory.FetchHeadSeq(headContext); headSeq == 0 { // The log of a standard directory is too long to read.
 		return err

@@ -10,8 +10,8 @@ import (
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host/auth"
-	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -43,7 +43,7 @@ func (s *Service) revokeAccess(ctx context.Context) error {
 	var command state.Command
 	command.DeletePrefix(state.ExpiringKey(auth.ApprovalKind, ""))
 	if stored.Cause != CauseArchive {
-		backend.RevokeCodes(&command)
+		ownership.RevokeCodes(&command)
 	}
 	if stored.Cause.lacksPrivateState() {
 		s.Logger.Error("the state may lack changes of credentials, so every password, app password, session and invite code is disabled; " +

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -70,7 +70,7 @@ func (c *comparison) fetchDirectoryKeys(ctx context.Context, did ids.DID) (keys 
 	if !did.IsPLC() {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, backend.DirectoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, directoryclient.Timeout)
 	defer cancel()
 	_, err = c.Directory.VisitOperations(ctx, did, func(operation plc.AcceptedOperation) {
 		if key, err := signing.ParseDIDKey(operation.Data.SigningKey()); err == nil && c.isNamedBy(operation.Data) {

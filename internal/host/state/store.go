@@ -6,6 +6,7 @@
 package state
 
 import (
+	"encoding/json"
 	"errors"
 	"iter"
 	"strings"
@@ -182,4 +183,13 @@ func (s *Store) NewStorageID() StorageID {
 			return StorageID(next)
 		}
 	}
+}
+
+// ReadJSONRow decodes a row into value, unless it is absent.
+func (s *Store) ReadJSONRow(key []byte, value any) error {
+	row, err := s.ReadRow(key)
+	if row == nil {
+		return err
+	}
+	return json.Unmarshal(row, value)
 }

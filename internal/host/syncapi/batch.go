@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -156,7 +157,7 @@ func (s service) getCommits(w http.ResponseWriter, r *http.Request) error {
 	if input.MaxCommits < 0 || input.MaxCommits > hostapi.MaxCommitsPerRepo {
 		return xrpc.InvalidRequest("maxCommits=%d is not from 1 to %d", input.MaxCommits, hostapi.MaxCommitsPerRepo)
 	}
-	return s.StreamResponse(w, hostapi.SectionsContentType, writeSections(len(dids), func(output *hostapi.SectionWriter, index int) error {
+	return admission.StreamResponse(w, s.Logger, hostapi.SectionsContentType, writeSections(len(dids), func(output *hostapi.SectionWriter, index int) error {
 		return s.writeCommits(r, output, input.Repos[index], cmp.Or(input.MaxCommits, hostapi.MaxCommitsPerRepo))
 	}))
 }
@@ -219,6 +220,6 @@ func (s service) getRepos(w http.ResponseWriter, r *http.Request) error {
 			}
 			return reader.WriteExport(output, repo.Head)
 		})
-		return s.StreamResponse(w, hostapi.SectionsContentType, s.scheduleExport(r, write))
+		return admission.StreamResponse(w, s.Logger, hostapi.SectionsContentType, s.scheduleExport(r, write))
 	})
 }

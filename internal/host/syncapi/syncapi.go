@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/records"
@@ -50,13 +51,13 @@ func Register(b *backend.Backend, disableRateLimits bool, checkCursor func(ctx c
 	if !disableRateLimits {
 		s.searchedRecords = ratelimit.New(ratelimit.Policy{Name: "records searched by getBlocks for one address", Count: MaxSearchedRecordsPerHour, Interval: time.Hour})
 	}
-	limit := backend.LimitConcurrency("exports", MaxConcurrentExports)
+	limit := admission.LimitConcurrency("exports", MaxConcurrentExports)
 	b.Router.Query("com.atproto.sync.getLatestCommit", read(s.getLatestCommit))
 	b.Router.Query("com.atproto.sync.getRepoStatus", read(s.getRepoStatus))
 	b.Router.Query("com.atproto.sync.listRepos", b.ScheduleRead(s.listRepos))
 	b.Router.Query("com.atproto.sync.getRecord", b.ScheduleRead(s.getRecord))
 	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
-	b.Router.Query("com.atproto.sync.getBlocks", read(backend.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(backend.BufferResponse(s.getBlocks))))
+	b.Router.Query("com.atproto.sync.getBlocks", read(admission.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(backend.BufferResponse(s.getBlocks))))
 	b.Router.Query(hostapi.MethodListChangedRepos, read(s.listChangedRepos))
 	b.Router.Procedure(hostapi.MethodGetHeads, b.Store.ServeRepair(s.getHeads))
 	b.Router.Procedure(hostapi.MethodGetCommits, b.Store.ServeRepair(limit(s.getCommits)))
@@ -121,7 +122,7 @@ func (s service) viewContents(r *http.Request, view func(pebble.Reader, *content
 }
 
 func (s service) writeArchive(w http.ResponseWriter, archive []byte) error {
-	return s.StreamResponse(w, carContentType, func(output io.Writer) error {
+	return admission.StreamResponse(w, s.Logger, carContentType, func(output io.Writer) error {
 		_, err := output.Write(archive)
 		return err
 	})
@@ -152,11 +153,11 @@ func (s service) getRepo(w http.ResponseWriter, r *http.Request) error {
 	}
 	return s.viewContents(r, func(_ pebble.Reader, reader *contents.Reader, head state.Head) error {
 		if text != "" && since == head.Rev {
-			return s.StreamResponse(w, carContentType, func(output io.Writer) error {
+			return admission.StreamResponse(w, s.Logger, carContentType, func(output io.Writer) error {
 				_, err := output.Write(car.Encode(head.Commit, car.Block{CID: head.Commit, Data: head.Block}))
 				return err
 			})
 		}
-		return s.StreamResponse(w, carContentType, s.scheduleExport(r, func(output io.Writer) error { return reader.WriteExport(output, head) }))
+		return admission.StreamResponse(w, s.Logger, carContentType, s.scheduleExport(r, func(output io.Writer) error { return reader.WriteExport(output, head) }))
 	})
 }

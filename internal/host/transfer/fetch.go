@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -83,7 +84,7 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 		return true, nil // There is no previous host whose commits could be verified.
 	}
 	// An account that returns may never have been deactivated here.
-	account, err = b.UpdateAccount(account.DID, func(change *commit.Change) error {
+	account, err = b.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 		return change.Account.Apply(handover.Deactivated{})
 	})
 	if err != nil {
@@ -111,7 +112,7 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 			"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
 			move.Host, latest, err)
 	}
-	_, err = b.UpdateAccount(account.DID, func(change *commit.Change) error {
+	_, err = b.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 		return recordPendingImport(b, change, change.Current.Commit, min(latest, change.Current.Rev))
 	})
 	if err != nil {
@@ -259,5 +260,5 @@ func (f fetcher) importExport(ctx context.Context) error {
 		return err
 	}
 	defer archive.Close()
-	return importArchive(ctx, f.Backend, f.did, http.MaxBytesReader(nil, archive, MaxImportBytes), f.acceptHead, nil)
+	return importArchive(ctx, f.Backend, f.did, mutation.ByHost(f.did), http.MaxBytesReader(nil, archive, MaxImportBytes), f.acceptHead, nil)
 }

@@ -16,9 +16,12 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/mutation"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 )
 
@@ -37,23 +40,20 @@ func Register(b *backend.Backend) {
 		if err := b.Limits.Imports.Take(string(account.DID), 1); err != nil {
 			return err
 		}
-		body, err := backend.OpenUpload(w, r, MaxImportBytes)
+		body, err := admission.OpenUpload(w, r, MaxImportBytes)
 		if err != nil {
 			return err
 		}
 		// The owner vouches for the contents, which may be from a backup under a former key. Activation signs them again.
-		return importArchive(r.Context(), b, account.DID, body, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
-			return cmp.Or(b.CheckStillAuthorized(r, account, change.Current), checkNotDelayed(b, r, change, head), b.AddMovers(change, b.Auth.FindClaims(r).SessionID))
+		return importArchive(r.Context(), b, account.DID, mutation.ByOwner(r, account), body, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
+			return cmp.Or(checkNotDelayed(r, change.Current, head), preferences.AddMovers(b.Store, change, b.Auth.FindClaims(r).SessionID))
 		})
 	}
-	limit := b.LimitConcurrencyPerAccount("imports", MaxConcurrentImports)
+	limit := admission.LimitConcurrencyPerAccount(b.Auth, "imports", MaxConcurrentImports)
 	b.Router.Procedure("com.atproto.repo.importRepo", b.Store.ServeUpdate(limit(b.Authenticate(importRepo))))
 }
 
 func checkImportable(account *state.Repo) error {
-	if account.IsDeleted() {
-		return state.NewRepoNotFound(string(account.DID))
-	}
 	if !account.IsDeactivated() && !account.HasDeparted() {
 		return xrpc.InvalidRequest("an import replaces the whole repository of %s; call deactivateAccount first", account.DID)
 	}
@@ -61,20 +61,22 @@ func checkImportable(account *state.Repo) error {
 }
 
 // checkNotDelayed keeps a delayed import from replacing a later one of the same move.
-func checkNotDelayed(b *backend.Backend, r *http.Request, change *commit.Change, head repo.Head) error {
-	current := change.Current
+func checkNotDelayed(r *http.Request, current *state.Repo, head repo.Head) error {
 	if r.Header.Get(handover.ExpectedVersionHeader) == "" && current.IsFenced() && current.RevisionFloor != 0 && head.Commit.Rev < current.Rev {
 		return xrpc.NewError(http.StatusBadRequest, "InvalidSwap",
 			"the archive has revision %s, and an earlier import has %s; to go back, send the migrationVersion of checkAccountStatus in the header %s",
 			head.Commit.Rev, current.Rev, handover.ExpectedVersionHeader)
 	}
-	return b.CheckMigrationVersion(r, change)
+	return nil
 }
 
 // importArchive replaces the repository of a deactivated account, atomically, if accept allows its head before the
 // transfer, and confirm, unless it is nil, after it.
-func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error) error {
-	return replaceRepo(ctx, b, did, archive, accept, func(change *commit.Change, head repo.Head) error {
+func importArchive(
+	ctx context.Context, b *backend.Backend, did ids.DID, principal mutation.Principal, archive io.Reader,
+	accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error,
+) error {
+	return replaceRepo(ctx, b, did, principal, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
 		if err := cmp.Or(checkImportable(change.Current), change.Account.Apply(handover.Deactivated{}), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
 			return err
@@ -87,7 +89,7 @@ func importArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive
 func recordPendingImport(b *backend.Backend, change *commit.Change, head cid.CID, fetchedRev ids.TID) error {
 	details, err := b.Store.ReadDetails(change.DID)
 	pending := state.PendingImport{Commit: head.String(), FetchedRev: cmp.Or(fetchedRev, details.PendingImport.FetchedRev)}
-	if err != nil || pending == details.PendingImport || change.Account.RevisionFloor == 0 || !b.Store.HasFormat(state.Format4) {
+	if err != nil || pending == details.PendingImport || change.Account.RevisionFloor == 0 {
 		return err
 	}
 	details.PendingImport = pending
@@ -97,7 +99,7 @@ func recordPendingImport(b *backend.Backend, change *commit.Change, head cid.CID
 // RestoreArchive replaces a repository with a later export of this host, atomically.
 // accept is that of a commit.Replayer. The error for an invalid archive is InvalidRequest.
 func RestoreArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(*commit.Change, repo.Checked) error) error {
-	return replaceRepo(ctx, b, did, archive, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
+	return replaceRepo(ctx, b, did, mutation.ByHost(did), archive, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
 		if head.Commit.Rev <= change.Current.Rev {
 			return fmt.Errorf("%w: the export has rev=%s, expected above %s", commit.ErrNotReplayable, head.Commit.Rev, change.Current.Rev)
 		}
@@ -109,7 +111,10 @@ func RestoreArchive(ctx context.Context, b *backend.Backend, did ids.DID, archiv
 func acceptAnyHead(repo.Head) error { return nil }
 
 // replaceRepo stages an archive whose head accept allows, and then switches to it with the change that modify completes.
-func replaceRepo(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(repo.Head) error, modify func(*commit.Change, repo.Head) error) error {
+func replaceRepo(
+	ctx context.Context, b *backend.Backend, did ids.DID, principal mutation.Principal, archive io.Reader,
+	accept func(repo.Head) error, modify func(*commit.Change, repo.Head) error,
+) error {
 	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{SpoolDirectory: b.DataDir})
 	if err != nil {
 		return convertArchiveError(err)
@@ -126,7 +131,7 @@ func replaceRepo(ctx context.Context, b *backend.Backend, did ids.DID, archive i
 	if err != nil {
 		return convertArchiveError(err)
 	}
-	_, err = b.Committer.Update(did, func(change *commit.Change) error {
+	_, err = b.Mutate(principal, func(change *commit.Change) error {
 		staging.Publish(change.Command)
 		if change.Current.Commit.Defined() {
 			change.DeletePrefix(change.Current.Storage.Prefix())

@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -188,7 +189,7 @@ func (m *Merge) applySeal(did ids.DID, seal *Seal, merged map[ids.DID]*Seal) err
 			return nil
 		} else if len(extension.PreferencesDigest) > 0 {
 			m.Logger.Error("the account's preferences exceeded a seal, and may have lost their last changes", "did", did)
-		} else if err := backend.RestorePreferences(change.Command, extension.Preferences); err != nil {
+		} else if err := preferences.Restore(change.Command, extension.Preferences); err != nil {
 			m.Logger.Error("the account's recovered mutes and bookmarks are invalid, and do not apply", "did", did, "error", err)
 		}
 		return nil

@@ -72,7 +72,7 @@ func joinPreferences(parts []preferencePart) ([]byte, error) {
 	return xrpc.MarshalUnescaped(map[string]any{"preferences": items})
 }
 
-// mergeExtensions returns that of the other seal if one has only a digest of its preferences. The result can exceed backend.MaxPreferencesBytes.
+// mergeExtensions returns that of the other seal if one has only a digest of its preferences. The result can exceed preferences.MaxBytes.
 func (m sealMerge) mergeExtensions() *sealExtension {
 	primary, secondary := m.primary.Extension, m.secondary.Extension
 	if primary == nil || secondary == nil || len(primary.PreferencesDigest) > 0 {

@@ -1,15 +1,15 @@
-package backend
+package admission
 
 import (
 	"bytes"
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/host/state"
 )
 
 // StallTimeout ends a transfer whose peer makes no progress, because it holds a snapshot or staged rows.
@@ -17,12 +17,12 @@ const StallTimeout = time.Minute
 
 // StreamResponse sends what write produces. If write fails, the connection is closed, so that the
 // client cannot take a partial body for a whole one.
-func (b *Backend) StreamResponse(w http.ResponseWriter, contentType string, write func(io.Writer) error) error {
+func StreamResponse(w http.ResponseWriter, logger *slog.Logger, contentType string, write func(io.Writer) error) error {
 	w.Header().Set("Content-Type", contentType)
 	output := &stallWriter{output: w, controller: http.NewResponseController(w)}
 	if err := write(output); err != nil {
 		if !output.failed && !errors.Is(err, context.Canceled) {
-			b.Logger.Warn("a response ended early", "error", err)
+			logger.Warn("a response ended early", "error", err)
 		}
 		xrpc.AbortResponse()
 	}
@@ -83,14 +83,4 @@ func BufferBody(r *http.Request, maxBytes int64) error {
 	body, err := xrpc.ReadBody(r, maxBytes)
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return err
-}
-
-// ReadBodyFirst reads a body of up to MaxInputBytes before it calls handler, which may then take a lock.
-func ReadBodyFirst(handler AccountHandler) AccountHandler {
-	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		if err := BufferBody(r, MaxInputBytes); err != nil {
-			return err
-		}
-		return handler(w, r, account)
-	}
 }

@@ -1,4 +1,4 @@
-package backend
+package preferences
 
 import (
 	"encoding/json"
@@ -33,14 +33,14 @@ var (
 
 // listForbiddenTypes returns the keys of methodsByType with a method that r may not call, and personalDetailsType
 // unless r may move the account.
-func (b *Backend) listForbiddenTypes(r *http.Request, methodsByType map[string][]string) (itemTypes []string, _ error) {
-	if err := b.Auth.Authorize(b.Auth.FindClaims(r), permission.ManageRepo); xrpc.HasErrorName(err, "ScopeMissingError") {
+func (s *service) listForbiddenTypes(r *http.Request, methodsByType map[string][]string) (itemTypes []string, _ error) {
+	if err := s.Auth.Authorize(s.Auth.FindClaims(r), permission.ManageRepo); xrpc.HasErrorName(err, "ScopeMissingError") {
 		itemTypes = append(itemTypes, personalDetailsType)
 	} else if err != nil {
 		return nil, err
 	}
 	for itemType, methods := range methodsByType {
-		if err := b.Auth.AuthorizeLocalMethods(r, methods); xrpc.HasErrorName(err, "ScopeMissingError") {
+		if err := s.Auth.AuthorizeLocalMethods(r, methods); xrpc.HasErrorName(err, "ScopeMissingError") {
 			itemTypes = append(itemTypes, itemType)
 		} else if err != nil {
 			return nil, err
@@ -57,15 +57,15 @@ func (p *Preferences) removeItems(itemTypes []string) {
 }
 
 // filterPreferences adds the declared age, and removes the items that r may not read.
-func (b *Backend) filterPreferences(r *http.Request, preferences *Preferences) error {
-	forbiddenTypes, err := b.listForbiddenTypes(r, readMethodsByType)
+func (s *service) filterPreferences(r *http.Request, preferences *Preferences) error {
+	forbiddenTypes, err := s.listForbiddenTypes(r, readMethodsByType)
 	if err != nil {
 		return err
 	}
 	var details struct{ BirthDate string }
 	_ = preferences.readItem(personalDetailsType, &details) // A malformed date declares no age.
 	preferences.removeItems(append(forbiddenTypes, declaredAgeType))
-	if age, isKnown := deriveDeclaredAge(details.BirthDate, b.Committer.Clock.Now()); isKnown {
+	if age, isKnown := deriveDeclaredAge(details.BirthDate, s.Committer.Clock.Now()); isKnown {
 		return preferences.writeItem(declaredAgeType, age)
 	}
 	return nil

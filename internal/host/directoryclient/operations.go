@@ -1,4 +1,4 @@
-package backend
+package directoryclient
 
 import (
 	"context"
@@ -46,56 +46,57 @@ func (id OperationID) buildMarkerKey() []byte {
 func (id OperationID) MarkVerified(command *state.Command) { command.Delete(id.buildMarkerKey()) }
 
 // RetainOperation makes command keep an operation of account, unless that is kept already.
-func (b *Backend) RetainOperation(command *state.Command, account *state.Account, operation *plc.Operation) error {
+func (c *Client) RetainOperation(command *state.Command, account *state.Account, operation *plc.Operation) error {
 	id, retained := OperationID{account.DID, operation.CID.String()}, RetainedOperation{Operation: operation}
 	key := state.ExpiringKey(operationKind, id.String())
-	if row, err := b.Store.ReadRow(key); row != nil || err != nil || account.IsDeleted() {
+	if row, err := c.store.ReadRow(key); row != nil || err != nil || account.IsDeleted() {
 		return err
 	}
 	if operation.Data.SigningKey() != account.SigningKey().Public().DIDKey() {
 		retained.FormerKey = account.SigningKey().Bytes()
 	}
 	command.Set(id.buildMarkerKey(), []byte{1})
-	return command.SetExpiring(key, b.Committer.Clock.Now().Add(operationRetention), retained)
+	return command.SetExpiring(key, c.now().Add(operationRetention), retained)
 }
 
 // RetainRecentOperations is RetainOperation for the last operations of history, which others may have submitted.
-func (b *Backend) RetainRecentOperations(command *state.Command, account *state.Account, history plc.History) error {
+func (c *Client) RetainRecentOperations(command *state.Command, account *state.Account, history plc.History) error {
 	const maxCount = 4 // A move takes one operation, and a recovery two.
 	if len(history.Operations) == 0 {
 		return nil
 	}
 	ancestors := history.ListAncestors()
 	for _, accepted := range ancestors[:min(len(ancestors), maxCount)] {
-		if b.Committer.Clock.Now().Sub(accepted.CreatedAt) > operationRetention {
+		if c.now().Sub(accepted.CreatedAt) > operationRetention {
 			break
 		}
-		if err := b.RetainOperation(command, account, accepted.Operation); err != nil {
+		if err := c.RetainOperation(command, account, accepted.Operation); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func forgetOperations(command *state.Command) {
+// ForgetOperations makes command delete the retained operations of its account.
+func ForgetOperations(command *state.Command) {
 	command.DeletePrefix(state.ExpiringKey(operationKind, OperationID{DID: command.DID}.String()))
 }
 
 // ListRetainedOperations returns the operations of did in no particular order.
-func (b *Backend) ListRetainedOperations(did ids.DID) ([]RetainedOperation, error) {
-	return state.ListExpiringWithPrefix[RetainedOperation](b.Store, operationKind, OperationID{DID: did}.String(), b.Committer.Clock.Now())
+func (c *Client) ListRetainedOperations(did ids.DID) ([]RetainedOperation, error) {
+	return state.ListExpiringWithPrefix[RetainedOperation](c.store, operationKind, OperationID{DID: did}.String(), c.now())
 }
 
 // ListUnverifiedOperations returns up to limit operations that sort above after, and that MarkVerified has not been applied to.
-func (b *Backend) ListUnverifiedOperations(after OperationID, limit int) ([]OperationID, error) {
-	return b.listOperationIDs(unverifiedPrefix, after, limit)
+func (c *Client) ListUnverifiedOperations(after OperationID, limit int) ([]OperationID, error) {
+	return c.listOperationIDs(unverifiedPrefix, after, limit)
 }
 
 // MarkOperationsUnverified undoes every MarkVerified.
-func (b *Backend) MarkOperationsUnverified(ctx context.Context) error {
+func (c *Client) MarkOperationsUnverified(ctx context.Context) error {
 	const pageSize = 1000
 	for after := (OperationID{}); ; {
-		page, err := b.listOperationIDs(state.ExpiringKey(operationKind, ""), after, pageSize)
+		page, err := c.listOperationIDs(state.ExpiringKey(operationKind, ""), after, pageSize)
 		if err != nil || len(page) == 0 {
 			return err
 		}
@@ -103,16 +104,16 @@ func (b *Backend) MarkOperationsUnverified(ctx context.Context) error {
 		for _, after = range page {
 			command.Set(after.buildMarkerKey(), []byte{1})
 		}
-		if err := b.Store.Execute(ctx, &command); err != nil {
+		if err := c.store.Execute(ctx, &command); err != nil {
 			return err
 		}
 	}
 }
 
-func (b *Backend) listOperationIDs(prefix []byte, after OperationID, limit int) (page []OperationID, err error) {
+func (c *Client) listOperationIDs(prefix []byte, after OperationID, limit int) (page []OperationID, err error) {
 	bounds := store.PrefixBounds(prefix)
 	bounds.LowerBound = slices.Concat(prefix, []byte(after.String()), []byte{0})
-	err = store.Scan(b.Store.Group.Reader(), bounds, func(key, _ []byte) error {
+	err = store.Scan(c.store.Group.Reader(), bounds, func(key, _ []byte) error {
 		did, operationCID, _ := strings.Cut(string(key[len(prefix):]), " ")
 		if page = append(page, OperationID{ids.DID(did), operationCID}); len(page) == limit {
 			return store.ErrStopScan

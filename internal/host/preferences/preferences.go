@@ -1,4 +1,6 @@
-package backend
+// Package preferences stores an account's preferences, and the mutes, bookmarks and drafts among them. Its handlers run
+// concurrently, on the leader.
+package preferences
 
 import (
 	"cmp"
@@ -15,13 +17,15 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 )
 
 // Limits of preferences.
 const (
-	MaxPreferencesBytes = 256 << 10
+	MaxBytes = 256 << 10
 	// MaxMutes covers accounts and threads.
 	MaxMutes = 2000
 	// MaxMutedLists is low, because each proxied request names them.
@@ -124,148 +128,49 @@ func (p *Preferences) deriveViewerState() (derived ViewerState, err error) {
 	return derived, nil
 }
 
-func (b *Backend) readJSONRow(key []byte, value any) error {
-	row, err := b.Store.ReadRow(key)
-	if row == nil {
-		return err
-	}
-	return json.Unmarshal(row, value)
-}
-
 // ReadViewerState returns nil if the state of did is empty.
-func (b *Backend) ReadViewerState(did ids.DID) (stored *ViewerState, err error) {
-	err = b.readJSONRow(state.ViewerStateKey(did), &stored)
+func ReadViewerState(store *state.Store, did ids.DID) (stored *ViewerState, err error) {
+	err = store.ReadJSONRow(state.ViewerStateKey(did), &stored)
 	return stored, err
 }
 
 // readPreferences also returns a digest of the preferences. It is keyed if it covers a birth date, which a reader could otherwise guess.
-func (b *Backend) readPreferences(did ids.DID) (preferences Preferences, version string, _ error) {
-	row, err := b.Store.ReadRow(state.PreferencesKey(did))
+func (s *service) readPreferences(did ids.DID) (preferences Preferences, version string, _ error) {
+	row, err := s.Store.ReadRow(state.PreferencesKey(did))
 	if row == nil {
 		row = []byte(`{"preferences":[]}`)
 	}
 	err, digest := cmp.Or(err, json.Unmarshal(row, &preferences)), sha256.New()
 	if preferences.findItem(personalDetailsType) >= 0 {
-		digest = hmac.New(sha256.New, fmt.Appendf(nil, "preferences of %s %s", did, b.Store.GetSecrets().TokenKey))
+		digest = hmac.New(sha256.New, fmt.Appendf(nil, "preferences of %s %s", did, s.Store.GetSecrets().TokenKey))
 	}
 	digest.Write(row)
 	const versionBytes = 16
 	return preferences, hex.EncodeToString(digest.Sum(nil)[:versionBytes]), err
 }
 
-// ReadPreference decodes an account's preference of itemType, if it has one, into value.
-func (b *Backend) ReadPreference(did ids.DID, itemType string, value any) error {
+// ReadItem decodes an account's preference of itemType, if it has one, into value.
+func ReadItem(store *state.Store, did ids.DID, itemType string, value any) error {
 	var preferences Preferences
-	return cmp.Or(b.readJSONRow(state.PreferencesKey(did), &preferences), preferences.readItem(itemType, value))
+	return cmp.Or(store.ReadJSONRow(state.PreferencesKey(did), &preferences), preferences.readItem(itemType, value))
 }
 
 var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
 
-// UpdatePreference stores what modify makes of the preference of itemType, for a request that was authenticated as account.
-func UpdatePreference[Value any](b *Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error) error {
-	return b.storePreferences(r, account, func(preferences *Preferences, change *commit.Change) error {
-		if err := b.CheckNotMoving(change.Current); err != nil {
-			return err
-		}
+// UpdateItem stores what modify makes of the preference of itemType, for a request that was authenticated as account.
+func UpdateItem[Value any](b *backend.Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error) error {
+	return storePreferences(b, r, account, func(preferences *Preferences, _ *commit.Change) error {
 		var value Value
-		return cmp.Or(b.requirePrivateState(), preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
+		return cmp.Or(preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
 	})
 }
 
-// ReplacePreferences stores an account's preferences. Clients write back stale or partial copies, so stored
-// private state is removed only in a move to this host, and replaced only then or after an import. swapVersion, if set,
-// must be the version that getPreferences returns.
-func (b *Backend) ReplacePreferences(r *http.Request, account *state.Repo, replacement Preferences, swapVersion string) error {
-	forbiddenTypes, err := b.listForbiddenTypes(r, writeMethodsByType)
-	if err != nil {
-		return err
-	}
-	if slices.Contains(forbiddenTypes, personalDetailsType) && replacement.findItem(personalDetailsType) >= 0 {
-		return xrpc.InvalidRequest("%s needs a session that was opened with the account's own password", personalDetailsType)
-	}
-	replacement.removeItems(append(forbiddenTypes, declaredAgeType))
-	return b.storePreferences(r, account, func(preferences *Preferences, change *commit.Change) error {
-		current := change.Current
-		if swapVersion != "" {
-			if _, version, err := b.readPreferences(account.DID); err != nil || version != swapVersion {
-				return cmp.Or[error](err, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "swapVersion is %.40q, but the preferences now have version %s", swapVersion, version))
-			}
-		}
-		isArriving, err := b.isArriving(current)
-		if err != nil || current.IsLeaving() && !isArriving {
-			return cmp.Or(err, newMovingError(current))
-		}
-		stored, isImport := *preferences, isArriving || current.IsDeactivated() && current.RevisionFloor != 0
-		if isArriving {
-			if err := b.checkIsMover(r, account.DID); err != nil {
-				return err
-			}
-		}
-		preferences.Items = slices.Clone(replacement.Items)
-		if index := stored.findItem(personalDetailsType); index >= 0 && slices.Contains(forbiddenTypes, personalDetailsType) {
-			preferences.Items = slices.Insert(preferences.Items, min(index, len(preferences.Items)), stored.Items[index])
-		}
-		if stored.encodeSettings() != preferences.encodeSettings() {
-			if err := b.recordSettingsChange(r, change, !isImport && swapVersion == ""); err != nil {
-				return err
-			}
-		}
-		isFromOtherHost := isArriving && current.OtherHost() != "" && current.OtherHost() != b.PublicURL
-		for _, itemType := range privateStateTypes {
-			isReplaced := preferences.findItem(itemType) >= 0
-			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) && (!isFromOtherHost || slices.Contains(forbiddenTypes, itemType)) {
-				err = cmp.Or(err, preferences.writeItem(itemType, stored.Items[index]))
-			} else if isReplaced {
-				err = cmp.Or(err, b.requirePrivateState())
-			}
-		}
-		return err
-	})
-}
-
-func (b *Backend) requirePrivateState() error {
-	return b.RequireFormat(state.Format3, "the storage of mutes, bookmarks and drafts")
-}
-
-// isArriving reports whether this host is the destination of a move. A return to a former host begins with the import.
-func (b *Backend) isArriving(account *state.Repo) (bool, error) {
-	switch {
-	case !account.IsFenced() || !account.IsDeactivated():
-		return false, nil
-	case account.IsLeaving():
-		return account.HasDeparted() && account.RevisionFloor != 0, nil
-	}
-	lacksCommits, err := b.Store.LacksCommits(account)
-	return !lacksCommits || account.OtherHost() != "", err
-}
-
-// CheckNotMoving refuses a write at either end of a move. The source may have been copied already, and the
-// destination's copy may yet be replaced or abandoned.
-func (b *Backend) CheckNotMoving(account *state.Repo) error {
-	isArriving, err := b.isArriving(account)
-	if err == nil && (account.IsLeaving() || isArriving) {
-		return newMovingError(account)
-	}
-	return err
-}
-
-func newMovingError(account *state.Repo) error {
-	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
-		"account %s has moved or is moving; write to the host in its DID document, call activateAccount to resume here, or call importRepo first to return", account.DID)
-}
-
-func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify func(*Preferences, *commit.Change) error) error {
+func storePreferences(b *backend.Backend, r *http.Request, account *state.Repo, modify func(*Preferences, *commit.Change) error) error {
 	did := account.DID
-	if err := CountRequest(r, b.Limits.RecordWrites, did, 1); err != nil {
+	if err := mutation.CountRequest(r, b.Limits.RecordWrites, did, 1); err != nil {
 		return err
 	}
-	if err := b.CheckStillHosted(r, did); err != nil {
-		return err
-	}
-	_, err := b.UpdateAsOwner(r, account, func(change *commit.Change) error {
-		if err := cmp.Or(b.CheckNotOvertaken(r, change.Current), b.CheckMigrationVersion(r, change)); err != nil {
-			return err
-		}
+	_, err := b.Mutate(mutation.ByOwner(r, account), func(change *commit.Change) error {
 		preferences := Preferences{Items: []map[string]json.RawMessage{}}
 		row, err := b.Store.ReadRow(state.PreferencesKey(did))
 		if row != nil {
@@ -278,7 +183,7 @@ func (b *Backend) storePreferences(r *http.Request, account *state.Repo, modify 
 		if err := modify(&preferences, change); err != nil {
 			return err
 		}
-		b.setPreferencesTime(r, change)
+		setPreferencesTime(b, r, change)
 		return setPreferences(change.Command, preferences, previousUsage)
 	})
 	return err
@@ -298,8 +203,8 @@ func (p *Preferences) measureUsage(byteCount int) (preferenceUsage, error) {
 func setPreferences(command *state.Command, preferences Preferences, previous preferenceUsage) error {
 	row, encodingErr := xrpc.MarshalUnescaped(preferences)
 	usage, err := preferences.measureUsage(len(row))
-	if len(row) > max(MaxPreferencesBytes, previous.byteCount) { // Clients must be able to write back what they read.
-		return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(row), MaxPreferencesBytes)
+	if len(row) > max(MaxBytes, previous.byteCount) { // Clients must be able to write back what they read.
+		return xrpc.InvalidRequest("preferences, mutes, bookmarks and drafts would take %d bytes, and the limit is %d", len(row), MaxBytes)
 	}
 	if usage.muteCount > max(MaxMutes, previous.muteCount) || usage.mutedListCount > max(MaxMutedLists, previous.mutedListCount) {
 		return xrpc.InvalidRequest("an account can mute at most %d accounts and threads, and %d lists", MaxMutes, MaxMutedLists)
@@ -308,8 +213,8 @@ func setPreferences(command *state.Command, preferences Preferences, previous pr
 	return cmp.Or(encodingErr, err, setViewerState(command, preferences))
 }
 
-// RestorePreferences stores a row of preferences, which may be empty, and what is derived from it.
-func RestorePreferences(command *state.Command, row []byte) error {
+// Restore stores a row of preferences, which may be empty, and what is derived from it.
+func Restore(command *state.Command, row []byte) error {
 	var preferences Preferences
 	if command.Rows = append(command.Rows, state.Row{Key: state.PreferencesKey(command.DID), Value: row}); len(row) > 0 {
 		if err := json.Unmarshal(row, &preferences); err != nil {

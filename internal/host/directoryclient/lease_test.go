@@ -1,4 +1,4 @@
-package backend
+package directoryclient
 
 import (
 	"io"
@@ -28,13 +28,13 @@ func TestUpdateRightAfterAPartitionFromTheDirectoryIsChecked(t *testing.T) {
 	const did ids.DID = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"
 	for _, writeCount := range []int{1, 15, 25, 150} {
 		synctest.Test(t, func(t *testing.T) {
-			directory, b := new(partitionedDirectory), new(Backend)
-			b.Directory = plc.Client{HTTP: &http.Client{Transport: directory}, BaseURL: "http://directory.test"}
-			b.lease.hasCursor, b.lease.updatedAt = true, map[ids.DID]time.Time{did: time.Now()}
+			directory, c := new(partitionedDirectory), new(Client)
+			c.Directory = plc.Client{HTTP: &http.Client{Transport: directory}, BaseURL: "http://directory.test"}
+			c.lease.hasCursor, c.lease.updatedAt = true, map[ids.DID]time.Time{did: time.Now()}
 			expectCheck := func(expected bool, maxWait time.Duration) {
 				t.Helper()
 				start := time.Now()
-				if actual, err := b.hasUncheckedUpdate(t.Context(), did); actual != expected || err != nil || time.Since(start) > maxWait {
+				if actual, err := c.hasUncheckedUpdate(t.Context(), did); actual != expected || err != nil || time.Since(start) > maxWait {
 					t.Errorf("writeCount=%d: hasUncheckedUpdate = %t, %v after %v, expected %t within %v", writeCount, actual, err, time.Since(start), expected, maxWait)
 				}
 			}

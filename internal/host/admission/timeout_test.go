@@ -1,4 +1,4 @@
-package backend
+package admission
 
 import (
 	"bufio"
@@ -74,10 +74,9 @@ func TestDownloadStallTimeout(t *testing.T) {
 	const chunkBytes = 64 << 10 // Larger than the server's buffers, so that each write blocks.
 	for _, pause := range transferPauses {
 		synctest.Test(t, func(t *testing.T) {
-			backend := new(Backend) // A failed write is not logged.
 			conn := connectToHandler(t, func(w http.ResponseWriter, _ *http.Request) error {
 				w.Header().Set("Content-Length", fmt.Sprint(chunkCount*chunkBytes))
-				return backend.StreamResponse(w, "application/octet-stream", func(output io.Writer) (err error) {
+				return StreamResponse(w, slog.New(slog.DiscardHandler), "application/octet-stream", func(output io.Writer) (err error) {
 					for index := 0; index < chunkCount && err == nil; index++ {
 						_, err = output.Write(make([]byte, chunkBytes))
 					}

@@ -1,4 +1,6 @@
-package backend
+// Package admission bounds what one client can take of a host: its rate of requests, its concurrent requests, and the
+// time for which a stalled transfer holds resources. Everything in it is safe for concurrent use.
+package admission
 
 import (
 	"context"
@@ -7,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
@@ -18,9 +21,9 @@ func LimitConcurrency(name string, limit int) func(xrpc.HandlerFunc) xrpc.Handle
 }
 
 // LimitConcurrencyPerAccount is LimitConcurrency that also counts the requests of one account, from any address, together.
-func (b *Backend) LimitConcurrencyPerAccount(name string, limit int) func(xrpc.HandlerFunc) xrpc.HandlerFunc {
+func LimitConcurrencyPerAccount(authenticator *auth.Authenticator, name string, limit int) func(xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return limitConcurrency(name, limit, func(r *http.Request) []string {
-		if claims := b.Auth.FindClaims(r); claims != nil {
+		if claims := authenticator.FindClaims(r); claims != nil {
 			return []string{ratelimit.GetClientKey(r), string(claims.Subject)}
 		}
 		return []string{ratelimit.GetClientKey(r)}

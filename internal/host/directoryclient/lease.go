@@ -1,4 +1,4 @@
-package backend
+package directoryclient
 
 import (
 	"context"
@@ -68,12 +68,12 @@ func (l *updateLease) notifyWaiters() {
 
 // ListUpdatedDIDs is that of plc.Client, and renews the lease. Every update up to afterSeq must have been reconciled, or
 // returned by an earlier call.
-func (b *Backend) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.UpdatePage, error) {
-	l, startedAt := &b.lease, time.Now()
-	list := b.Directory.ListUpdatedDIDs
+func (c *Client) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.UpdatePage, error) {
+	l, startedAt := &c.lease, time.Now()
+	list := c.Directory.ListUpdatedDIDs
 	l.mutex.Lock()
 	if l.isStandardDirectory && startedAt.Sub(l.probedAt) < extensionProbeInterval {
-		list = b.Directory.ExportUpdatedDIDs
+		list = c.Directory.ExportUpdatedDIDs
 	} else {
 		l.probedAt = startedAt
 	}
@@ -88,7 +88,7 @@ func (b *Backend) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.Upda
 		l.updatedAt = make(map[ids.DID]time.Time)
 	}
 	for _, did := range page.DIDs {
-		if account := b.Store.GetRepo(did); account != nil && !account.IsDeleted() {
+		if account := c.store.GetRepo(did); account != nil && !account.IsDeleted() {
 			l.updatedAt[did] = time.Now()
 		}
 	}
@@ -108,43 +108,43 @@ func (b *Backend) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.Upda
 }
 
 // SkipBacklog makes the lease continue from recentSeq. Until EndBacklog, the first write of each account checks its identity.
-func (b *Backend) SkipBacklog(recentSeq int64) {
-	l := &b.lease
+func (c *Client) SkipBacklog(recentSeq int64) {
+	l := &c.lease
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.cursor, l.checkedInBacklog, l.skippedAt = max(l.cursor, recentSeq), make(map[ids.DID]struct{}), time.Now()
 }
 
 // EndBacklog is called once every update up to the end of the log has been read, or its account has been checked.
-func (b *Backend) EndBacklog() {
-	b.lease.mutex.Lock()
-	defer b.lease.mutex.Unlock()
-	b.lease.checkedInBacklog = nil
+func (c *Client) EndBacklog() {
+	c.lease.mutex.Lock()
+	defer c.lease.mutex.Unlock()
+	c.lease.checkedInBacklog = nil
 }
 
 // HasStandardDirectory reports whether the last read of the updates found no extension.
-func (b *Backend) HasStandardDirectory() bool {
-	b.lease.mutex.Lock()
-	defer b.lease.mutex.Unlock()
-	return b.lease.isStandardDirectory
+func (c *Client) HasStandardDirectory() bool {
+	c.lease.mutex.Lock()
+	defer c.lease.mutex.Unlock()
+	return c.lease.isStandardDirectory
 }
 
 // ForgetUpdates is called once the account agrees with an identity that was requested at checkedAt.
-func (b *Backend) ForgetUpdates(did ids.DID, checkedAt time.Time) {
-	b.lease.mutex.Lock()
-	defer b.lease.mutex.Unlock()
-	if b.lease.updatedAt[did].Before(checkedAt) {
-		delete(b.lease.updatedAt, did)
+func (c *Client) ForgetUpdates(did ids.DID, checkedAt time.Time) {
+	c.lease.mutex.Lock()
+	defer c.lease.mutex.Unlock()
+	if c.lease.updatedAt[did].Before(checkedAt) {
+		delete(c.lease.updatedAt, did)
 	}
-	if b.lease.checkedInBacklog != nil && !checkedAt.Before(b.lease.skippedAt) {
-		b.lease.checkedInBacklog[did] = struct{}{}
+	if c.lease.checkedInBacklog != nil && !checkedAt.Before(c.lease.skippedAt) {
+		c.lease.checkedInBacklog[did] = struct{}{}
 	}
 }
 
 // hasUncheckedUpdate reports whether did may have a move that the directory acknowledged before the call, and that has not
 // fenced the account. It is false while the directory is unreachable.
-func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, error) {
-	l, arrival := &b.lease, time.Now()
+func (c *Client) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, error) {
+	l, arrival := &c.lease, time.Now()
 	for {
 		l.mutex.Lock()
 		duration, renewalInterval := leaseDuration, leaseRenewalInterval
@@ -158,7 +158,7 @@ func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, er
 			if l.isUnreachable {
 				timeout = unreachableTimeout
 			}
-			go b.renewLease(l.cursor, l.hasCursor, timeout, l.getChangedChannel())
+			go c.renewLease(l.cursor, l.hasCursor, timeout, l.getChangedChannel())
 		}
 		if !mustWait {
 			defer l.mutex.Unlock()
@@ -180,12 +180,12 @@ func (b *Backend) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, er
 }
 
 // renewLease ends within timeout. Without a cursor, it waits for the leader's first poll.
-func (b *Backend) renewLease(cursor int64, hasCursor bool, timeout time.Duration, changed <-chan struct{}) {
+func (c *Client) renewLease(cursor int64, hasCursor bool, timeout time.Duration, changed <-chan struct{}) {
 	ctx, cancel := activetime.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var err error
 	if hasCursor {
-		_, err = b.ListUpdatedDIDs(ctx, cursor)
+		_, err = c.ListUpdatedDIDs(ctx, cursor)
 	} else {
 		select {
 		case <-changed:
@@ -193,12 +193,12 @@ func (b *Backend) renewLease(cursor int64, hasCursor bool, timeout time.Duration
 			err = ctx.Err()
 		}
 	}
-	b.lease.mutex.Lock()
-	defer b.lease.mutex.Unlock()
-	b.lease.isRenewing, b.lease.isUnreachable = false, err != nil && ctx.Err() != nil
+	c.lease.mutex.Lock()
+	defer c.lease.mutex.Unlock()
+	c.lease.isRenewing, c.lease.isUnreachable = false, err != nil && ctx.Err() != nil
 	// A directory that is down acknowledges no move within plc.MoveDelay either.
-	if err != nil && b.lease.renewedAt.After(b.lease.startedAt) {
-		b.lease.startedAt = b.lease.renewedAt
+	if err != nil && c.lease.renewedAt.After(c.lease.startedAt) {
+		c.lease.startedAt = c.lease.renewedAt
 	}
-	b.lease.notifyWaiters()
+	c.lease.notifyWaiters()
 }

@@ -1,4 +1,6 @@
-package backend
+// Package ownership confirms that a request is from an account's owner, and not only from one of its sessions: by the
+// password, an emailed code or a rotation key. A Verifier is safe for concurrent use.
+package ownership
 
 import (
 	"bytes"
@@ -12,7 +14,9 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/ratelimit"
 )
@@ -22,21 +26,24 @@ const MaxOwnerTokenLifetime = 10 * time.Minute
 
 const signOperationMethod = "com.atproto.identity.signPlcOperation"
 
+// Verifier confirms the owners of one host's accounts.
+type Verifier struct{ *backend.Backend }
+
 // CheckPassword reports whether text is the password of account, within the limits on attempts.
-func (b *Backend) CheckPassword(r *http.Request, account *state.Repo, text string) (bool, error) {
-	if err := b.CountAttempt(r, account); err != nil || account == nil {
+func (v Verifier) CheckPassword(r *http.Request, account *state.Repo, text string) (bool, error) {
+	if err := v.CountAttempt(r, account); err != nil || account == nil {
 		return false, err
 	}
-	defer b.ExtendReservation(r, account.DID)()
-	return b.Passwords.Verify(r.Context(), account.PasswordHash, text)
+	defer v.ExtendReservation(r, account.DID)()
+	return v.Passwords.Verify(r.Context(), account.PasswordHash, text)
 }
 
 // CountAttempt applies the limits on guessing a secret of account, which is nil if the request names none that exists.
-func (b *Backend) CountAttempt(r *http.Request, account *state.Repo) error {
-	if err := b.Limits.SignInPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil || account == nil {
+func (v Verifier) CountAttempt(r *http.Request, account *state.Repo) error {
+	if err := v.Limits.SignInPerAddress.Take(ratelimit.GetClientKey(r), 1); err != nil || account == nil {
 		return err
 	}
-	return b.Limits.SignInPerAccount.Take(string(account.DID), 1)
+	return v.Limits.SignInPerAccount.Take(string(account.DID), 1)
 }
 
 // Confirmation shows that a request is from the owner of Account. It holds while the password and the email address
@@ -49,15 +56,15 @@ type Confirmation struct {
 // CheckCredentialsUnchanged fails if the password or the email address has changed since the owner was confirmed.
 func CheckCredentialsUnchanged(change *commit.Change, confirmed *state.Repo) error {
 	if !bytes.Equal(change.Current.PasswordHash, confirmed.PasswordHash) || change.Current.Email != confirmed.Email {
-		return ErrWrongPassword
+		return auth.ErrWrongPassword
 	}
 	return nil
 }
 
 // Redeem makes change depend on a confirmation, and consume its code. So the code of a request that fails stays valid.
-func (b *Backend) Redeem(change *commit.Change, confirmation Confirmation) error {
+func (v Verifier) Redeem(change *commit.Change, confirmation Confirmation) error {
 	if code := confirmation.code; code.Key != nil {
-		if row, err := b.Store.ReadRow(code.Key); row == nil {
+		if row, err := v.Store.ReadRow(code.Key); row == nil {
 			return cmp.Or[error](err, errInvalidCode)
 		}
 		change.Require(code.Key, code.Value)
@@ -66,60 +73,51 @@ func (b *Backend) Redeem(change *commit.Change, confirmation Confirmation) error
 	return CheckCredentialsUnchanged(change, confirmation.Account)
 }
 
-// RedeemAlone is Redeem for an operation that changes no state. It must be the last step before the response.
-func (b *Backend) RedeemAlone(r *http.Request, confirmation Confirmation) error {
-	_, err := b.UpdateAsOwner(r, confirmation.Account, func(change *commit.Change) error {
-		change.Account = nil
-		return b.Redeem(change, confirmation)
-	})
-	return err
-}
-
 // CheckOwner guards an irreversible operation against a leaked session. proof is the account's password, a code
 // of IssueCode, or a service token for this host and the request's method that one of the identity's rotation keys has signed.
-// The operation must redeem the result.
-func (b *Backend) CheckOwner(r *http.Request, account *state.Repo, proof string) (_ Confirmation, err error) {
-	current := b.Store.GetRepo(account.DID)
-	if err := b.CheckStillAuthorized(r, account, current); err != nil {
+// The guards of principal precede the slow check. The operation must redeem the result.
+func (v Verifier) CheckOwner(r *http.Request, principal mutation.Principal, proof string) (Confirmation, error) {
+	current, err := v.Admit(principal)
+	if err != nil {
 		return Confirmation{}, err
 	}
 	token, parseError := servicetoken.Parse(proof)
 	isToken := parseError == nil && token.Method != ""
 	// Any session at the account's host can create it here with a password of its own, and this host's key may still be a rotation key.
-	if isIncoming := current.OtherHost() != "" && current.OtherHost() != b.PublicURL && !current.HasDeparted(); isIncoming && !isToken && auth.GetMethod(r) == signOperationMethod {
+	if isIncoming := current.OtherHost() != "" && current.OtherHost() != v.PublicURL && !current.HasDeparted(); isIncoming && !isToken && auth.GetMethod(r) == signOperationMethod {
 		return Confirmation{}, xrpc.InvalidRequest("%s is hosted at %.200s; sign the operation there, or confirm it with a rotation key", current.DID, current.OtherHost())
 	}
 	if codePattern.MatchString(proof) { // A password can have the same form.
-		if confirmation, err := b.CheckCode(r, current, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
+		if confirmation, err := v.CheckCode(r, current, proof, auth.GetMethod(r)); !errors.Is(err, errInvalidCode) {
 			return confirmation, err
 		}
 	}
 	var isOwner bool
 	if isToken {
-		isOwner, err = b.checkOwnerToken(r, current, token)
+		isOwner, err = v.checkOwnerToken(r, current, token)
 	} else {
-		isOwner, err = b.CheckPassword(r, current, proof)
+		isOwner, err = v.CheckPassword(r, current, proof)
 	}
 	if isOwner || err != nil {
 		return Confirmation{Account: current}, err
 	}
 	return Confirmation{}, xrpc.NewError(http.StatusBadRequest, "InvalidToken",
-		"confirm the operation with the password of %s, with a code from its email or %s/account, or with a token that one of its rotation keys has signed", account.DID, b.PublicURL)
+		"confirm the operation with the password of %s, with a code from its email or %s/account, or with a token that one of its rotation keys has signed", current.DID, v.PublicURL)
 }
 
-func (b *Backend) checkOwnerToken(r *http.Request, account *state.Repo, token *servicetoken.Token) (bool, error) {
-	now := b.Committer.Clock.Now()
-	if err := token.Check(now, auth.GetMethod(r), b.DID); err != nil {
+func (v Verifier) checkOwnerToken(r *http.Request, account *state.Repo, token *servicetoken.Token) (bool, error) {
+	now := v.Committer.Clock.Now()
+	if err := token.Check(now, auth.GetMethod(r), v.DID); err != nil {
 		return false, err
 	}
 	if token.Issuer != account.DID || token.ExpiresAt > now.Add(MaxOwnerTokenLifetime).Unix() {
 		return false, xrpc.InvalidRequest("the token must have iss=%s and expire within %v", account.DID, MaxOwnerTokenLifetime)
 	}
-	if err := b.CountAttempt(r, account); err != nil {
+	if err := v.CountAttempt(r, account); err != nil {
 		return false, err
 	}
-	defer b.ExtendReservation(r, account.DID)()
-	last, err := b.FetchLastOperation(r.Context(), account.DID)
+	defer v.ExtendReservation(r, account.DID)()
+	last, err := v.FetchLastOperation(r.Context(), account.DID)
 	if err != nil {
 		return false, err
 	}

@@ -1,4 +1,4 @@
-package backend
+package directoryclient
 
 import (
 	"context"
@@ -12,48 +12,47 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 )
 
-// CheckStillHosted refuses r, a write of did, if the account has moved and is not fenced yet.
-func (b *Backend) CheckStillHosted(r *http.Request, did ids.DID) error {
-	defer b.ExtendReservation(r, did)()
+// CheckStillHosted refuses a write of did if the account has moved and is not fenced yet.
+func (c *Client) CheckStillHosted(ctx context.Context, did ids.DID) error {
 	if !did.IsPLC() {
-		return b.CheckWebIdentity(r.Context(), did)
+		return c.checkWebIdentity(ctx, did)
 	}
-	if isUpdated, err := b.hasUncheckedUpdate(r.Context(), did); !isUpdated {
+	if isUpdated, err := c.hasUncheckedUpdate(ctx, did); !isUpdated {
 		return err
 	}
-	if account := b.Store.GetRepo(did); account == nil || account.IsDeleted() || account.IsFenced() {
+	if account := c.store.GetRepo(did); account == nil || account.IsDeleted() || account.IsFenced() {
 		return nil
 	}
 	checkedAt := time.Now()
-	resolved, err := b.resolveAfter(r.Context(), did, checkedAt)
+	resolved, err := c.resolveAfter(ctx, did, checkedAt)
 	if err != nil { // Writes continue without the directory.
-		return r.Context().Err()
+		return ctx.Err()
 	}
-	if resolved.Host != b.PublicURL {
+	if resolved.Host != c.node.PublicURL {
 		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated", "the DID document of %s names the host %q; write to that host", did, resolved.Host)
 	}
-	b.ForgetUpdates(did, checkedAt)
+	c.ForgetUpdates(did, checkedAt)
 	return nil
 }
 
-// CheckWebIdentity refuses a write of a did:web account unless a document that was requested after the call names this
+// checkWebIdentity refuses a write of a did:web account unless a document that was requested after the call names this
 // host and its key. No log announces a change of that document, and a write after a move would be lost. It does not fence
 // the account, since a web cache can return an earlier document. A fenced account is left to the write's own checks.
-func (b *Backend) CheckWebIdentity(ctx context.Context, did ids.DID) error {
+func (c *Client) checkWebIdentity(ctx context.Context, did ids.DID) error {
 	if did.IsPLC() {
 		return nil
 	}
-	account := b.Store.GetRepo(did)
+	account := c.store.GetRepo(did)
 	if account == nil || account.IsDeleted() || account.IsFenced() {
 		return nil
 	}
-	resolved, err := b.resolveAfter(ctx, did, time.Now())
+	resolved, err := c.resolveAfter(ctx, did, time.Now())
 	if err != nil {
 		return err
 	}
-	if resolved.Host != b.PublicURL || resolved.SigningKey != account.SigningKey().Public() {
+	if resolved.Host != c.node.PublicURL || resolved.SigningKey != account.SigningKey().Public() {
 		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",
-			"the DID document of %s names the host %q, and must name %s with its signing key; write to the host in that document", did, resolved.Host, b.PublicURL)
+			"the DID document of %s names the host %q, and must name %s with its signing key; write to the host in that document", did, resolved.Host, c.node.PublicURL)
 	}
 	return nil
 }
@@ -65,21 +64,21 @@ type webResolution struct {
 }
 
 // resolveAfter returns the result of a request that began at or after minTime. Concurrent calls for one DID share a request.
-func (b *Backend) resolveAfter(ctx context.Context, did ids.DID, minTime time.Time) (identity.Identity, error) {
+func (c *Client) resolveAfter(ctx context.Context, did ids.DID, minTime time.Time) (identity.Identity, error) {
 	resolve := func() (any, error) {
 		resolution := webResolution{requestedAt: time.Now()}
-		release, err := b.ReserveConnection()
+		release, err := c.node.ReserveConnection()
 		if err != nil {
 			return resolution, err
 		}
 		defer release()
 		ctx, cancel := activetime.WithTimeout(context.WithoutCancel(ctx), commit.AdmissionTimeout)
 		defer cancel()
-		resolution.identity, err = b.ResolveIdentity(ctx, did)
+		resolution.identity, err = c.ResolveIdentity(ctx, did)
 		return resolution, err
 	}
 	for ctx.Err() == nil {
-		result, err, _ := b.webResolutions.Do(string(did), resolve)
+		result, err, _ := c.webResolutions.Do(string(did), resolve)
 		if resolution := result.(webResolution); err != nil || !resolution.requestedAt.Before(minTime) {
 			return resolution.identity, err
 		}

@@ -1,4 +1,4 @@
-package backend
+package ownership
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/email"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -52,40 +53,40 @@ func buildCodeKey(method, code string) []byte {
 }
 
 // IssueCode returns a code that authorizes one call of method for account.
-func (b *Backend) IssueCode(ctx context.Context, account *state.Repo, method string) (string, error) {
-	if err := b.Limits.Codes.Take(string(account.DID)+method, 1); err != nil {
+func (v Verifier) IssueCode(ctx context.Context, account *state.Repo, method string) (string, error) {
+	if err := v.Limits.Codes.Take(string(account.DID)+method, 1); err != nil {
 		return "", err
 	}
 	text := rand.Text()
 	code := text[:5] + "-" + text[5:10] // Standard clients accept only this form.
 	var command state.Command
-	err := command.SetExpiring(buildCodeKey(method, code), b.Committer.Clock.Now().Add(CodeLifetime), storedCode{account.DID, digestCredentials(account)})
+	err := command.SetExpiring(buildCodeKey(method, code), v.Committer.Clock.Now().Add(CodeLifetime), storedCode{account.DID, digestCredentials(account)})
 	if err == nil {
-		err = b.Store.Execute(ctx, &command)
+		err = v.Store.Execute(ctx, &command)
 	}
 	return code, err
 }
 
 // SendCode emails the result of IssueCode to the owner of account.
-func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method string) error {
-	if b.Mailer == nil {
+func (v Verifier) SendCode(ctx context.Context, account *state.Repo, method string) error {
+	if v.Mailer == nil {
 		return ErrNoMailer
 	}
 	if account.Email == "" {
 		return xrpc.InvalidRequest("%s has no email address; set one with updateEmail", account.DID)
 	}
-	code, err := b.IssueCode(ctx, account, method)
+	code, err := v.IssueCode(ctx, account, method)
 	if err != nil {
 		return err
 	}
 	purpose := codePurposes[method]
 	body := fmt.Sprintf("%s\n\nThis code %s @%s on %s.\nIt is valid for %.0f minutes. If you did not ask for it, give it to no one.\n",
-		code, purpose.effect, account.Handle, b.PublicURL, CodeLifetime.Minutes())
-	if warning := b.DescribeFormerCopy(account); warning != "" {
+		code, purpose.effect, account.Handle, v.PublicURL, CodeLifetime.Minutes())
+	if warning := v.DescribeFormerCopy(account); warning != "" {
 		body += "\n" + warning + "\n"
 	}
-	if err := b.Mailer.Send(ctx, email.Message{To: account.Email, Subject: purpose.subject, Body: body}); err != nil {
-		b.Logger.Warn("sending an email failed", "did", account.DID, "error", err)
+	if err := v.Mailer.Send(ctx, email.Message{To: account.Email, Subject: purpose.subject, Body: body}); err != nil {
+		v.Logger.Warn("sending an email failed", "did", account.DID, "error", err)
 		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the mail server did not accept the email; try again, or tell the host's operator")
 	}
 	return nil
@@ -93,12 +94,12 @@ func (b *Backend) SendCode(ctx context.Context, account *state.Repo, method stri
 
 // OfferCode returns the handler of a request for a code that CheckOwner accepts in a call of method.
 // It succeeds without an email if none can be sent, because the password then serves as the code.
-func (b *Backend) OfferCode(method string) AccountHandler {
+func (v Verifier) OfferCode(method string) backend.AccountHandler {
 	return func(_ http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		if b.Mailer == nil || account.Email == "" {
+		if v.Mailer == nil || account.Email == "" {
 			return nil
 		}
-		return b.SendCode(r.Context(), account, method)
+		return v.SendCode(r.Context(), account, method)
 	}
 }
 
@@ -106,18 +107,24 @@ var errInvalidCode = xrpc.NewError(http.StatusBadRequest, "InvalidToken", "the c
 
 // CheckCode returns the Confirmation of the account that a code for method was sent to. The account must be expected,
 // unless that is nil.
-func (b *Backend) CheckCode(r *http.Request, expected *state.Repo, code, method string) (Confirmation, error) {
-	if err := b.CountAttempt(r, expected); err != nil {
+func (v Verifier) CheckCode(r *http.Request, expected *state.Repo, code, method string) (Confirmation, error) {
+	if err := v.CountAttempt(r, expected); err != nil {
 		return Confirmation{}, err
 	}
 	var stored storedCode
-	row, found, err := b.Store.ReadExpiring(buildCodeKey(method, code), b.Committer.Clock.Now(), &stored)
+	row, found, err := v.Store.ReadExpiring(buildCodeKey(method, code), v.Committer.Clock.Now(), &stored)
 	if err != nil {
 		return Confirmation{}, err
 	}
-	account := b.Store.GetRepo(stored.DID)
+	account := v.Store.GetRepo(stored.DID)
 	if !found || expected != nil && expected.DID != stored.DID || digestCredentials(account) != stored.Credentials {
 		return Confirmation{}, errInvalidCode
 	}
 	return Confirmation{Account: account, code: row}, nil
+}
+
+// RevokeCodes makes command delete every invite code and confirmation code, because an old state cannot tell which are used.
+func RevokeCodes(command *state.Command) {
+	command.DeletePrefix(state.InviteKey(""))
+	command.DeletePrefix(state.ExpiringKey(codeKind, ""))
 }

@@ -1,13 +1,10 @@
-package backend
+package preferences
 
 import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"sync"
-
-	"github.com/maypok86/otter/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -38,19 +35,6 @@ type preferenceReader struct {
 	sessionID int64
 }
 
-// preferenceReads has the settingsChange.ID at each session's last read. The zero value is ready for concurrent use.
-type preferenceReads struct {
-	once  sync.Once
-	cache *otter.Cache[preferenceReader, int64]
-}
-
-func (p *preferenceReads) getCache() *otter.Cache[preferenceReader, int64] {
-	p.once.Do(func() {
-		p.cache = otter.Must(&otter.Options[preferenceReader, int64]{MaximumSize: maxPreferenceReaders})
-	})
-	return p.cache
-}
-
 // encodeSettings omits the private state, which putPreferences does not replace.
 func (p Preferences) encodeSettings() string {
 	p.removeItems(privateStateTypes[:])
@@ -58,40 +42,15 @@ func (p Preferences) encodeSettings() string {
 	return string(encoded)
 }
 
-// ServePreferences returns the output of getPreferences. It must run on the leader.
-func (b *Backend) ServePreferences(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-	var last settingsChange // It is read first, so that the list is at least as new.
-	if err := b.readJSONRow(buildSettingsChangeKey(account.DID), &last); err != nil {
-		return err
-	}
-	preferences, version, err := b.readPreferences(account.DID)
-	if err != nil {
-		return err
-	}
-	if err := b.filterPreferences(r, &preferences); err != nil {
-		return err
-	}
-	encoded, err := xrpc.MarshalUnescaped(struct {
-		Preferences
-		Version string `json:"version"`
-	}{preferences, version})
-	if err != nil {
-		return err
-	}
-	b.preferenceReads.getCache().Set(preferenceReader{account.DID, b.Auth.FindClaims(r).SessionID}, last.ID)
-	xrpc.WriteEncodedJSON(w, encoded)
-	return nil
-}
-
 // recordSettingsChange completes a change of the settings by the session of r. If requiresRead is set, it refuses one
 // that can undo a change which that session has not read.
-func (b *Backend) recordSettingsChange(r *http.Request, change *commit.Change, requiresRead bool) error {
-	key, sessionID := buildSettingsChangeKey(change.DID), b.Auth.FindClaims(r).SessionID
+func (s *service) recordSettingsChange(r *http.Request, change *commit.Change, requiresRead bool) error {
+	key, sessionID := buildSettingsChangeKey(change.DID), s.Auth.FindClaims(r).SessionID
 	var last settingsChange
-	if err := b.readJSONRow(key, &last); err != nil {
+	if err := s.Store.ReadJSONRow(key, &last); err != nil {
 		return err
 	}
-	readID, _ := b.preferenceReads.getCache().GetIfPresent(preferenceReader{change.DID, sessionID})
+	readID, _ := s.reads.GetIfPresent(preferenceReader{change.DID, sessionID})
 	if requiresRead && readID != last.ID && slices.Contains(last.OtherSessionIDs, sessionID) {
 		return errUnreadPreferences
 	}

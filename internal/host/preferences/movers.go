@@ -1,4 +1,4 @@
-package backend
+package preferences
 
 import (
 	"encoding/json"
@@ -20,9 +20,9 @@ import (
 func buildMoversKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'S') }
 
 // AddMovers makes change record sessions as movers.
-func (b *Backend) AddMovers(change *commit.Change, sessionIDs ...int64) error {
+func AddMovers(store *state.Store, change *commit.Change, sessionIDs ...int64) error {
 	var movers []int64
-	if err := b.readJSONRow(buildMoversKey(change.DID), &movers); err != nil {
+	if err := store.ReadJSONRow(buildMoversKey(change.DID), &movers); err != nil {
 		return err
 	}
 	movers = slices.DeleteFunc(movers, func(id int64) bool { return change.Account.FindSession(id) < 0 || slices.Contains(sessionIDs, id) })
@@ -35,13 +35,13 @@ func (b *Backend) AddMovers(change *commit.Change, sessionIDs ...int64) error {
 func ClearMovers(change *commit.Change) { change.Delete(buildMoversKey(change.DID)) }
 
 // checkIsMover refuses an app's write to an incoming copy, which the move may yet replace or abandon.
-func (b *Backend) checkIsMover(r *http.Request, did ids.DID) error {
-	row, err := b.Store.ReadRow(buildMoversKey(did))
+func (s *service) checkIsMover(r *http.Request, did ids.DID) error {
+	row, err := s.Store.ReadRow(buildMoversKey(did))
 	if row == nil || r.Header.Get(handover.PreferencesTimeHeader) != "" {
 		return err
 	}
 	var movers []int64
-	if err := json.Unmarshal(row, &movers); err != nil || slices.Contains(movers, b.Auth.FindClaims(r).SessionID) {
+	if err := json.Unmarshal(row, &movers); err != nil || slices.Contains(movers, s.Auth.FindClaims(r).SessionID) {
 		return err
 	}
 	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated",

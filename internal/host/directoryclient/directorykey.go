@@ -1,4 +1,4 @@
-package backend
+package directoryclient
 
 import (
 	"context"
@@ -22,31 +22,31 @@ const (
 
 // CheckDirectoryKey must follow the submission of a genesis operation. It fails if the directory has started a second log,
 // which its restore would discard. See journal/directory-without-key-starts-second-log.md.
-func (b *Backend) CheckDirectoryKey(ctx context.Context) error {
+func (c *Client) CheckDirectoryKey(ctx context.Context) error {
 	startedAt := time.Now()
-	if checkedAt := b.directoryKeyCheckedAt.Load(); checkedAt != nil && startedAt.Sub(*checkedAt) < directoryKeyLifetime {
+	if checkedAt := c.directoryKeyCheckedAt.Load(); checkedAt != nil && startedAt.Sub(*checkedAt) < directoryKeyLifetime {
 		return nil
 	}
-	err := b.compareDirectoryKey(ctx)
+	err := c.compareDirectoryKey(ctx)
 	if err == nil {
-		b.directoryKeyCheckedAt.Store(&startedAt)
+		c.directoryKeyCheckedAt.Store(&startedAt)
 	}
 	return err
 }
 
-func (b *Backend) compareDirectoryKey(ctx context.Context) error {
-	rowKey := state.MetadataKey("directory key " + b.Directory.BaseURL)
-	knownKey, err := b.Store.ReadRow(rowKey)
-	if err != nil || knownKey == nil && b.HasStandardDirectory() {
+func (c *Client) compareDirectoryKey(ctx context.Context) error {
+	rowKey := state.MetadataKey("directory key " + c.Directory.BaseURL)
+	knownKey, err := c.store.ReadRow(rowKey)
+	if err != nil || knownKey == nil && c.HasStandardDirectory() {
 		return err
 	}
 	requestContext, cancel := activetime.WithTimeout(ctx, directoryKeyTimeout)
 	defer cancel()
-	checkpoint, fetchErr := b.Directory.FetchCheckpoint(requestContext, tlog.Hash{})
+	checkpoint, fetchErr := c.Directory.FetchCheckpoint(requestContext, tlog.Hash{})
 	if knownKey == nil && lacksCheckpoints(fetchErr) || fetchErr == nil && string(knownKey) == checkpoint.Key {
 		return nil
 	}
-	if lacksIdentities, err := b.lacksSampledIdentities(ctx); err != nil {
+	if lacksIdentities, err := c.lacksSampledIdentities(ctx); err != nil {
 		return err
 	} else if lacksIdentities {
 		return xrpc.Unavailable("the directory has started a new log, which lacks this host's identities; its operator must restore it, " +
@@ -57,7 +57,7 @@ func (b *Backend) compareDirectoryKey(ctx context.Context) error {
 	}
 	var command state.Command
 	command.Set(rowKey, []byte(checkpoint.Key))
-	return b.Store.Execute(ctx, &command)
+	return c.store.Execute(ctx, &command)
 }
 
 // lacksCheckpoints reports whether err is how a standard directory answers FetchCheckpoint.
@@ -67,15 +67,15 @@ func lacksCheckpoints(err error) bool {
 }
 
 // lacksSampledIdentities reports whether the host has did:plc accounts, and the directory knows none of the first ones.
-func (b *Backend) lacksSampledIdentities(ctx context.Context) (bool, error) {
+func (c *Client) lacksSampledIdentities(ctx context.Context) (bool, error) {
 	const pageSize = 1000
-	accounts, err := b.Store.ListRepos("", pageSize)
+	accounts, err := c.store.ListRepos("", pageSize)
 	missingCount := 0
 	for _, account := range accounts {
 		if account.IsDeleted() || !account.DID.IsPLC() || missingCount == maxSampledIdentities {
 			continue
 		}
-		if _, err := b.ResolveIdentity(ctx, account.DID); !xrpc.HasErrorName(err, "UnresolvableDid") {
+		if _, err := c.ResolveIdentity(ctx, account.DID); !xrpc.HasErrorName(err, "UnresolvableDid") {
 			return false, err
 		}
 		missingCount++
