@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
@@ -142,6 +143,9 @@ func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) e
 	if input.AccountLimit != nil && *input.AccountLimit < 0 {
 		return xrpc.InvalidRequest("accountLimit=%d is negative", *input.AccountLimit)
 	}
+	if err := r.checkHostUpdate(&input, hostURL); err != nil {
+		return err
+	}
 	err = r.hosts.updateHost(hostURL, func(policy *reposync.HostPolicy) {
 		if input.Banned != nil {
 			policy.Banned = *input.Banned
@@ -154,6 +158,24 @@ func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	return xrpc.WriteJSON(w, struct{}{})
+}
+
+// checkHostUpdate refuses an update that would have no effect on the hosts that the operator means. An unban must not add a host to the crawl.
+func (r *Relay) checkHostUpdate(input *HostUpdate, hostURL string) error {
+	if _, isKnown := r.engine.GetSource(hostURL); isKnown {
+		return nil
+	}
+	var knownURLs []string
+	for _, source := range r.engine.ListSources() {
+		knownURLs = append(knownURLs, source.URL)
+	}
+	if err := hostpolicy.CheckTarget(input.Hostname, hostURL, slices.Values(knownURLs)); err != nil {
+		return err
+	}
+	if input.AccountLimit == nil && input.Banned != nil && !*input.Banned {
+		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay neither crawls nor bans %s, so nothing has changed", hostURL)
+	}
+	return nil
 }
 
 func (r *Relay) handleListHosts(w http.ResponseWriter, request *http.Request) error {

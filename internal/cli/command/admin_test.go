@@ -69,6 +69,11 @@ func TestTraceReportsRelayBanAndQuota(t *testing.T) {
 	shell.expect(0, "Created", "account", "create", "bob")
 	shell.waitForOutput("exceeds its quota", "trace", "bob")
 
+	shell.expect(exitFailure, "is a pattern", "admin", "ban-host", "*.club.test")
+	shell.expect(exitFailure, "nothing has changed", "admin", "unban-host", "big.club.test")
+	shell.expect(0, "did not know this host", "admin", "ban-host", "big.club.test")
+	shell.expect(exitFailure, "https://big.club.test", "admin", "ban-host", "club.test")
+	shell.expect(0, "nothing has changed", "admin", "unban-host", host.URL)
 	shell.expect(0, "banned", "admin", "ban-host", host.URL)
 	shell.expect(0, "at://", "post", "--account", "alice", "during the ban")
 	shell.expect(exitFailure, "it has banned the host", "trace", "alice")

@@ -12,7 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/relay"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view"
 )
 
@@ -22,9 +22,16 @@ func setHostBan(isBanned bool) adminAction {
 		if err := updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: hostname, Banned: &isBanned}); !xrpc.HasErrorName(err, "MethodNotImplemented") {
 			return err
 		}
-		var policy reposync.HostPolicy
-		if err := client.Procedure(ctx, view.MethodUpdateHost, reposync.HostUpdate{Hostname: hostname, Banned: &isBanned}, &policy); err != nil {
+		var previous, policy hostpolicy.Policy
+		if err := client.Procedure(ctx, view.MethodUpdateHost, hostpolicy.Update{Hostname: hostname}, &previous); err != nil {
 			return err
+		}
+		// The update is sent in any case, because previous is that of only one partition.
+		if err := client.Procedure(ctx, view.MethodUpdateHost, hostpolicy.Update{Hostname: hostname, Banned: &isBanned}, &policy); err != nil {
+			return err
+		}
+		if policy == previous {
+			return printResult(command, policy, "%s: banned = %t, as before; nothing has changed", hostname, policy.Banned)
 		}
 		return printResult(command, policy, "%s: banned = %t", hostname, policy.Banned)
 	}
@@ -52,16 +59,25 @@ func listRelayHosts(ctx context.Context, command *cli.Command, client xrpc.Clien
 	return printResult(command, all, "%s", formatRelayHosts(all.Hosts...))
 }
 
-// updateRelayHost prints the resulting status, in which a mistyped hostname has no accounts.
+// updateRelayHost prints the resulting status, and says so if the update has no effect now.
 func updateRelayHost(ctx context.Context, command *cli.Command, client xrpc.Client, update relay.HostUpdate) error {
+	var previous, status relay.HostStatus
+	query := url.Values{"hostname": {update.Hostname}}
+	previousError := client.Query(ctx, "com.atproto.sync.getHostStatus", query, &previous) // Any other error than HostNotFound recurs below.
 	if err := client.Procedure(ctx, relay.MethodUpdateHost, update, nil); err != nil {
 		return err
 	}
-	var status relay.HostStatus
-	if err := client.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {update.Hostname}}, &status); err != nil {
+	if err := client.Query(ctx, "com.atproto.sync.getHostStatus", query, &status); err != nil {
 		return fmt.Errorf("the update is applied, but reading the host's status failed: %w", err)
 	}
-	return printResult(command, status, "%s", formatRelayHosts(status))
+	remark := ""
+	switch {
+	case xrpc.HasErrorName(previousError, "HostNotFound"):
+		remark = "\nThe relay did not know this host, so the update affects no current account."
+	case previousError == nil && (previous.Status == "banned") == (status.Status == "banned") && previous.AccountLimit == status.AccountLimit:
+		remark = "\nThe host already had this policy; nothing has changed."
+	}
+	return printResult(command, status, "%s%s", formatRelayHosts(status), remark)
 }
 
 func formatRelayHosts(hosts ...relay.HostStatus) string {

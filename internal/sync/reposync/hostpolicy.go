@@ -19,6 +19,9 @@ const HostPolicyPrefix = checkpoint.PolicyPrefix
 // SetHost makes a relay's engine follow a host, or changes its policy. It also ends any delay before
 // the next connection attempt. It may be called before Run. The caller stores hosts and policies.
 func (e *Engine) SetHost(hostURL string, policy hostpolicy.Policy) {
+	if hostpolicy.IsPattern(hostURL) { // An earlier release has stored such names.
+		return
+	}
 	// Hosts compare their state with this cursor, even while Run waits for the directory.
 	storedSeq, _ := e.env.LoadSeq(checkpoint.SourcePrefix + hostURL) // runSource repeats the read, and returns its error.
 	e.env.Lock()

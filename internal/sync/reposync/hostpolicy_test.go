@@ -111,3 +111,11 @@ func TestAccountsOfAHostThatIsDeclaredGoneAreNotUnconfirmed(t *testing.T) {
 	n.updateHost(hostpolicy.Update{Gone: new(true)})
 	n.waitUntilConfirmed(account)
 }
+
+func TestRelayDoesNotCrawlAStoredPattern(t *testing.T) {
+	n, _ := startWithAccount(t, asRelay)
+	n.engine().SetHost("https://*.club.test", hostpolicy.Policy{})
+	if sources := n.engine().ListSources(); len(sources) != len(n.hosts) {
+		t.Errorf("sources = %+v, expected only the %d hosts", sources, len(n.hosts))
+	}
+}
