@@ -86,7 +86,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	committer := commit.New(node, store, config.CacheBytes/2)
 	committer.WaitsForArchive = config.WaitsForArchivedCommits
 	b := &backend.Backend{
-		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain,
+		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain, RelayURLs: config.RelayURLs,
 		Auth:      auth.New(store, committer.Clock.Now),
 		Passwords: password.NewHasher(config.UsesWeakPasswordHash),
 		Client:    directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL),

@@ -65,10 +65,11 @@ func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 	if !head.Exists() {
 		run.header.Active, run.header.Status = false, hostapi.StatusNotFound
 	}
-	if !run.header.Active {
+	// The new host of an account that awaits it takes from here what the previous host signed before the move.
+	if isAwaitingHost := head.Exists() && head.Active() && !requested.HeadOnly; !run.header.Active && !isAwaitingHost {
 		run.header.Error = hostapi.ErrorInactive
 	}
-	if !run.header.Active || requested.HeadOnly {
+	if run.header.Error != "" || requested.HeadOnly {
 		run.lastRev = head.Rev
 	}
 	return run, err

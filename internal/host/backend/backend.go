@@ -37,6 +37,8 @@ type Backend struct {
 	ProxyIfHostedElsewhere func(xrpc.HandlerFunc) xrpc.HandlerFunc
 	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account.
 	MaxBlobBytes, AccountStorageBytes int64
+	// RelayURLs are the relays that the operator has chosen.
+	RelayURLs []string
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.
 	HandleDomain string
 	// Locks serializes operations that involve the directory, by DID, handle or invite code.

@@ -34,6 +34,9 @@ type PendingImport struct {
 	Commit string `json:"commit"`
 	// FetchedRev is the revision that the head had once the previous host's last commits were fetched.
 	FetchedRev ids.TID `json:"fetchedRev,omitzero"`
+	// ReportedRev is what the host with ReportedKey first reported after the move, so no commit from before the move is above it.
+	ReportedRev ids.TID `json:"reportedRev,omitzero"`
+	ReportedKey string  `json:"reportedKey,omitempty"`
 }
 
 // AppPassword opens sessions that cannot manage the account.

@@ -33,8 +33,10 @@ const (
 )
 
 var (
-	errAfterMove    = errors.New("a commit is dated after the move; trustPreviousHost=true gives up such commits, and fetches the earlier ones")
-	errUnprovenTime = errors.New("the identity has already moved, and only that host's word dates the commit before the move; " +
+	errAfterMove = errors.New("a commit is dated after the move; trustPreviousHost=true gives up such commits, and fetches the earlier ones")
+	// errNextAfterMove means that the commit which directly follows the stored head is the one.
+	errNextAfterMove = fmt.Errorf("%w", errAfterMove)
+	errUnprovenTime  = errors.New("the identity has already moved, and only that host's word dates the commit before the move; " +
 		"trustPreviousHost=true accepts it")
 )
 
@@ -107,7 +109,10 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 		return false, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
 			"%s did not report its last revision (%v); try again, or import an export and send skipPreviousHost=true", move.Host, err)
 	}
-	if err := f.fetchCommits(ctx, account, latest); err != nil {
+	if err := f.fetchCommits(ctx, account, latest); err != nil && !f.lacksOnlyLaterCommits(ctx, err) {
+		if err := f.recordReportedRev(latest); err != nil {
+			return false, err
+		}
 		return false, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 			"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
 			move.Host, latest, err)
@@ -141,6 +146,12 @@ func (f fetcher) fetchCommits(ctx context.Context, account *state.Repo, latest i
 	if latest <= account.Rev {
 		return nil
 	}
+	if f.isDated() && !f.move.TrustRevisions {
+		f.replayRelayedCommits(ctx)
+		if account = f.Store.GetRepo(f.did); latest <= account.Rev {
+			return nil
+		}
+	}
 	err := f.replayCommits(ctx, account.Rev)
 	if errors.Is(err, errAfterMove) && f.move.TrustRevisions {
 		return nil
@@ -148,6 +159,9 @@ func (f fetcher) fetchCommits(ctx context.Context, account *state.Repo, latest i
 	// An export whose head is dated after the move cannot show which of its records precede it.
 	if err != nil && !errors.Is(err, errAfterMove) && !errors.Is(err, errUnprovenTime) || err == nil && f.Store.GetRepo(f.did).Rev < latest {
 		return f.importExport(ctx)
+	}
+	if errors.Is(err, errAfterMove) {
+		return errNextAfterMove
 	}
 	return err
 }
@@ -235,6 +249,10 @@ func (f fetcher) acceptHead(head repo.Head) error {
 	case !f.move.TrustRevisions:
 		return errUnprovenTime
 	}
+	return f.verifyHead(head)
+}
+
+func (f fetcher) verifyHead(head repo.Head) error {
 	if head.Commit.DID != f.did {
 		return fmt.Errorf("the commit belongs to %s", head.Commit.DID)
 	}

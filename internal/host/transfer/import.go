@@ -88,7 +88,8 @@ func importArchive(
 // recordPendingImport keeps the stored FetchedRev if fetchedRev is 0.
 func recordPendingImport(b *backend.Backend, change *commit.Change, head cid.CID, fetchedRev ids.TID) error {
 	details, err := b.Store.ReadDetails(change.DID)
-	pending := state.PendingImport{Commit: head.String(), FetchedRev: cmp.Or(fetchedRev, details.PendingImport.FetchedRev)}
+	pending := details.PendingImport
+	pending.Commit, pending.FetchedRev = head.String(), cmp.Or(fetchedRev, pending.FetchedRev)
 	if err != nil || pending == details.PendingImport || change.Account.RevisionFloor == 0 {
 		return err
 	}
