@@ -13,13 +13,13 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	s := openTestStorage(t, filesystem, time.Now())
-	if _, err := s.Submit(t.Context(), &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "marker", Value: []byte{1}}}}); err != nil {
+	if _, err := s.Submit(t.Context(), &repostate.Batch{Checkpoint: repostate.Checkpoint{{Key: "marker", Value: []byte{1}}}}); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -36,16 +36,16 @@ func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 	}
 }
 
-func buildSyncBatch(revs ...ids.TID) *reposync.Batch {
-	batch := &reposync.Batch{}
+func buildSyncBatch(revs ...ids.TID) *repostate.Batch {
+	batch := &repostate.Batch{}
 	for _, rev := range revs {
 		frame := (&firehose.Sync{Seq: 1, DID: testDID, Rev: rev, Time: time.Unix(0, 0)}).Append(nil)
-		batch.Changes = append(batch.Changes, reposync.Change{DID: testDID, Head: reposync.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}, Frames: [][]byte{frame}})
+		batch.Changes = append(batch.Changes, repostate.Change{DID: testDID, Head: repostate.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}, Frames: [][]byte{frame}})
 	}
 	return batch
 }
 
-func submitBatch(t *testing.T, s *storage, batch *reposync.Batch) {
+func submitBatch(t *testing.T, s *storage, batch *repostate.Batch) {
 	t.Helper()
 	wait, err := s.Submit(t.Context(), batch)
 	if err == nil {
@@ -64,7 +64,7 @@ func TestFramesOfATornBatchAreNotPublishedTwice(t *testing.T) {
 	}
 	otherAccount := buildSyncBatch(9)
 	otherAccount.Changes[0].DID = "did:web:other.test"
-	for _, batch := range []*reposync.Batch{otherAccount, buildSyncBatch(1, 2, 3)} {
+	for _, batch := range []*repostate.Batch{otherAccount, buildSyncBatch(1, 2, 3)} {
 		filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{})
 		s = openTestStorage(t, filesystem, time.Now())
 		submitBatch(t, s, batch)

@@ -108,7 +108,7 @@ func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request)
 			return err
 		}
 	}
-	if err := r.hosts.updateHost(hostURL, func(*reposync.HostPolicy) {}); err != nil {
+	if err := r.hosts.updateHost(hostURL, func(*hostpolicy.Policy) {}); err != nil {
 		return err
 	}
 	if err := r.updateIncarnation(request.Context(), hostURL, input.Incarnation); err != nil {
@@ -146,7 +146,7 @@ func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) e
 	if err := r.checkHostUpdate(&input, hostURL); err != nil {
 		return err
 	}
-	err = r.hosts.updateHost(hostURL, func(policy *reposync.HostPolicy) {
+	err = r.hosts.updateHost(hostURL, func(policy *hostpolicy.Policy) {
 		if input.Banned != nil {
 			policy.Banned = *input.Banned
 		}

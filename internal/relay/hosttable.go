@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
@@ -25,24 +26,24 @@ const (
 type hostTable struct {
 	db            *pebble.DB
 	engine        *reposync.Engine
-	defaultPolicy reposync.HostPolicy
+	defaultPolicy hostpolicy.Policy
 	crawlLimiter  *rate.Limiter
 
 	mutex    sync.Mutex
-	policies map[string]reposync.HostPolicy // By normalized URL.
+	policies map[string]hostpolicy.Policy // By normalized URL.
 }
 
 func loadHostTable(db *pebble.DB, engine *reposync.Engine, config Config) (*hostTable, error) {
 	table := &hostTable{
-		db: db, engine: engine, defaultPolicy: reposync.HostPolicy{AccountLimit: config.DefaultAccountLimit},
+		db: db, engine: engine, defaultPolicy: hostpolicy.Policy{AccountLimit: config.DefaultAccountLimit},
 		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst),
-		policies:     make(map[string]reposync.HostPolicy),
+		policies:     make(map[string]hostpolicy.Policy),
 	}
 	for _, hostURL := range config.HostURLs {
-		table.policies[hostURL] = reposync.HostPolicy{}
+		table.policies[hostURL] = hostpolicy.Policy{}
 	}
 	err := store.Scan(db, store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
-		var policy reposync.HostPolicy
+		var policy hostpolicy.Policy
 		if err := json.Unmarshal(value, &policy); err != nil {
 			return fmt.Errorf("the stored policy of host %s: %w", key[len(hostPrefix):], err)
 		}
@@ -55,7 +56,7 @@ func loadHostTable(db *pebble.DB, engine *reposync.Engine, config Config) (*host
 	return table, err
 }
 
-func (t *hostTable) getPolicy(hostURL string) (policy reposync.HostPolicy, isKnown bool) {
+func (t *hostTable) getPolicy(hostURL string) (policy hostpolicy.Policy, isKnown bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	policy, isKnown = t.policies[hostURL]
@@ -64,7 +65,7 @@ func (t *hostTable) getPolicy(hostURL string) (policy reposync.HostPolicy, isKno
 
 // updateHost adds the host if it is new, applies edit to its policy durably,
 // and makes the engine connect to it now.
-func (t *hostTable) updateHost(hostURL string, edit func(*reposync.HostPolicy)) error {
+func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous, isKnown := t.policies[hostURL]

@@ -12,7 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // orphansKey holds the orphans that are above their stored heads, as JSON.
@@ -53,11 +53,11 @@ func (s *storage) loadOrphans(frames []firehose.Summary) error {
 }
 
 // removePublished returns batch without the frames that are in the set, and removes those from the set.
-func (o orphanSet) removePublished(batch *reposync.Batch) *reposync.Batch {
+func (o orphanSet) removePublished(batch *repostate.Batch) *repostate.Batch {
 	if len(o) == 0 {
 		return batch
 	}
-	filtered := &reposync.Batch{Changes: slices.Clone(batch.Changes), Checkpoint: batch.Checkpoint}
+	filtered := &repostate.Batch{Changes: slices.Clone(batch.Changes), Checkpoint: batch.Checkpoint}
 	for index := range filtered.Changes {
 		change := &filtered.Changes[index]
 		change.Frames = slices.DeleteFunc(slices.Clone(change.Frames), func(frame []byte) bool {

@@ -12,7 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/inspection"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // crawlWaitTime is how long a relay that has started empty expects the hosts that it had to request a crawl again.
@@ -32,10 +32,10 @@ func newRepoNotFoundError(did ids.DID) error {
 	return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this relay has no repository for %s", did)
 }
 
-func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, reposync.Head, error) {
+func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, repostate.Head, error) {
 	did, err := ids.ParseDID(request.URL.Query().Get("did"))
 	if err != nil {
-		return "", reposync.Head{}, xrpc.InvalidRequest("did: %v", err)
+		return "", repostate.Head{}, xrpc.InvalidRequest("did: %v", err)
 	}
 	unconfirmed := r.engine.GetUnconfirmed()
 	head, err := r.storage.LoadHead(did)
@@ -50,7 +50,7 @@ func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, reposync.Head
 }
 
 // isUnconfirmed takes a set that was obtained before head was read.
-func (r *Relay) isUnconfirmed(unconfirmed reposync.Unconfirmed, did ids.DID, head reposync.Head) bool {
+func (r *Relay) isUnconfirmed(unconfirmed repostate.Unconfirmed, did ids.DID, head repostate.Head) bool {
 	if head.Exists() {
 		return unconfirmed.Contains(did, head.Host, true)
 	}
@@ -61,12 +61,12 @@ func (r *Relay) isUnconfirmed(unconfirmed reposync.Unconfirmed, did ids.DID, hea
 	}
 	source, isCrawled := r.engine.GetSource(account.Host)
 	isAwaited := isCrawled && !source.IsListed && !source.Banned && !source.Throttled || !isCrawled && isNew && account.Host != "" && !account.Tombstoned
-	return isAwaited || unconfirmed.Contains(did, reposync.NewHostID(account.Host), false)
+	return isAwaited || unconfirmed.Contains(did, repostate.NewHostID(account.Host), false)
 }
 
 // describeStatus reports a head from a former host as desynchronized.
-func describeStatus(head reposync.Head) (isActive bool, status string) {
-	if head.State == reposync.AwaitingHost {
+func describeStatus(head repostate.Head) (isActive bool, status string) {
+	if head.State == repostate.AwaitingHost {
 		return false, hostapi.StatusDesynchronized
 	}
 	return head.Active(), head.Status.String()
@@ -74,7 +74,7 @@ func describeStatus(head reposync.Head) (isActive bool, status string) {
 
 // describePublicStatus keeps the status that the stream has announced for an inactive account, which awaits its host until
 // a reactivation. A recovering host gets describeStatus, because that status may not be its own.
-func describePublicStatus(head reposync.Head) (isActive bool, status string) {
+func describePublicStatus(head repostate.Head) (isActive bool, status string) {
 	if !head.Active() {
 		return false, head.Status.String()
 	}
@@ -127,7 +127,7 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 	}
 	page, unconfirmed := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}, r.engine.GetUnconfirmed()
 	err = store.Scan(r.storage.db, bounds, func(key, value []byte) error {
-		head, _, err := reposync.DecodeHead(value)
+		head, _, err := repostate.DecodeHead(value)
 		if err != nil || !head.Commit.Defined() {
 			return err
 		}

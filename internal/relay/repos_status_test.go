@@ -11,7 +11,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestStatusOfAnAccountInANewEpoch(t *testing.T) {
@@ -21,16 +21,16 @@ func TestStatusOfAnAccountInANewEpoch(t *testing.T) {
 	})
 	client := hostapi.Client{XRPC: instance.Client()}
 	for _, test := range []struct {
-		stored                        reposync.AccountStatus
+		stored                        repostate.AccountStatus
 		expectedStatus, expectedError string
 	}{
-		{reposync.StatusActive, hostapi.StatusDesynchronized, "ServiceUnavailable"},
-		{reposync.StatusDeactivated, hostapi.StatusDeactivated, "RepoDeactivated"},
-		{reposync.StatusTakendown, hostapi.StatusTakendown, "RepoTakendown"},
-		{reposync.StatusDeleted, hostapi.StatusDeleted, "RepoNotFound"},
+		{repostate.StatusActive, hostapi.StatusDesynchronized, "ServiceUnavailable"},
+		{repostate.StatusDeactivated, hostapi.StatusDeactivated, "RepoDeactivated"},
+		{repostate.StatusTakendown, hostapi.StatusTakendown, "RepoTakendown"},
+		{repostate.StatusDeleted, hostapi.StatusDeleted, "RepoNotFound"},
 	} {
 		link := cid.SumCBOR(nil)
-		head := reposync.Head{Rev: 1, Commit: link, Data: link, Epoch: link, Status: test.stored, State: reposync.AwaitingHost}
+		head := repostate.Head{Rev: 1, Commit: link, Data: link, Epoch: link, Status: test.stored, State: repostate.AwaitingHost}
 		if err := instance.Service.storage.db.Set([]byte(headPrefix+testDID), head.Append(nil), pebble.NoSync); err != nil {
 			t.Fatal(err)
 		}

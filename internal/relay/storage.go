@@ -18,7 +18,7 @@ import (
 	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // Keys of the relay's store.
@@ -37,7 +37,7 @@ const (
 
 const scanBatchBytes = 1 << 20
 
-// storage is the relay's reposync.Sink: an event log of frames, and a store of
+// storage is the relay's repostate.Sink: an event log of frames, and a store of
 // heads and cursors that never gets ahead of the log.
 type storage struct {
 	log       *eventlog.Log
@@ -181,19 +181,19 @@ func (s *storage) close() error {
 	return errors.Join(s.log.Close(), s.db.Close(), s.witness.Close())
 }
 
-// LoadHead implements reposync.Sink.
-func (s *storage) LoadHead(did ids.DID) (reposync.Head, error) { return readHead(s.db, did) }
+// LoadHead implements repostate.Sink.
+func (s *storage) LoadHead(did ids.DID) (repostate.Head, error) { return readHead(s.db, did) }
 
-func readHead(reader pebble.Reader, did ids.DID) (head reposync.Head, err error) {
+func readHead(reader pebble.Reader, did ids.DID) (head repostate.Head, err error) {
 	_, err = store.View(reader, []byte(headPrefix+did), func(value []byte) (err error) {
-		head, _, err = reposync.DecodeHead(value)
+		head, _, err = repostate.DecodeHead(value)
 		return err
 	})
 	return head, err
 }
 
 // loadSignedHead returns the head together with its signed commit, which is nil if that is not stored.
-func (s *storage) loadSignedHead(did ids.DID) (head reposync.Head, block []byte, err error) {
+func (s *storage) loadSignedHead(did ids.DID) (head repostate.Head, block []byte, err error) {
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
 	if head, err = readHead(snapshot, did); err != nil {
@@ -207,13 +207,13 @@ func (s *storage) loadSignedHead(did ids.DID) (head reposync.Head, block []byte,
 	return head, nil, nil
 }
 
-// ScanCheckpoint implements reposync.Sink.
-func (s *storage) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {
-	return reposync.ReadCheckpoint(s.db, []byte(checkpointPrefix), start, end, limit)
+// ScanCheckpoint implements repostate.Sink.
+func (s *storage) ScanCheckpoint(start, end string, limit int) (repostate.Checkpoint, error) {
+	return repostate.ReadCheckpoint(s.db, []byte(checkpointPrefix), start, end, limit)
 }
 
 // storeCheckpoint makes entries durable outside a batch of the engine.
-func (s *storage) storeCheckpoint(entries reposync.Checkpoint) error {
+func (s *storage) storeCheckpoint(entries repostate.Checkpoint) error {
 	update := s.db.NewBatch()
 	defer update.Close()
 	if err := addCheckpoint(update, entries); err != nil || update.Empty() {
@@ -222,15 +222,15 @@ func (s *storage) storeCheckpoint(entries reposync.Checkpoint) error {
 	return update.Commit(pebble.Sync)
 }
 
-func addCheckpoint(update *pebble.Batch, entries reposync.Checkpoint) error {
+func addCheckpoint(update *pebble.Batch, entries repostate.Checkpoint) error {
 	return entries.Store([]byte(checkpointPrefix),
 		func(key, value []byte) error { return update.Set(key, value, nil) },
 		func(key []byte) error { return update.Delete(key, nil) })
 }
 
-// Submit implements reposync.Sink. It does not compare Change.Previous,
+// Submit implements repostate.Sink. It does not compare Change.Previous,
 // because the lock on the data directory rules out a second writer.
-func (s *storage) Submit(ctx context.Context, batch *reposync.Batch) (wait func(context.Context) error, err error) {
+func (s *storage) Submit(ctx context.Context, batch *repostate.Batch) (wait func(context.Context) error, err error) {
 	batch = s.orphans.removePublished(batch)
 	update, frameCount, err := s.buildUpdate(batch)
 	if err != nil {
@@ -277,18 +277,18 @@ func (s *storage) Submit(ctx context.Context, batch *reposync.Batch) (wait func(
 }
 
 // commitUpdate stores the update of a batch whose frames are durable.
-func (s *storage) commitUpdate(batch *reposync.Batch, update *pebble.Batch, options *pebble.WriteOptions) error {
+func (s *storage) commitUpdate(batch *repostate.Batch, update *pebble.Batch, options *pebble.WriteOptions) error {
 	if err := update.Commit(options); err != nil {
 		return err
 	}
-	s.isCurrent = s.isCurrent || slices.ContainsFunc(batch.Checkpoint, func(entry reposync.CheckpointEntry) bool { return entry.Key == reposync.ReadyKey })
+	s.isCurrent = s.isCurrent || slices.ContainsFunc(batch.Checkpoint, func(entry repostate.CheckpointEntry) bool { return entry.Key == repostate.ReadyKey })
 	if s.isCurrent {
 		s.witness.Record(uint64(s.log.LastSeq()))
 	}
 	return nil
 }
 
-func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, frameCount int, err error) {
+func (s *storage) buildUpdate(batch *repostate.Batch) (update *pebble.Batch, frameCount int, err error) {
 	update = s.db.NewBatch()
 	var key, value []byte
 	for index := range batch.Changes {
@@ -308,7 +308,7 @@ func (s *storage) buildUpdate(batch *reposync.Batch) (update *pebble.Batch, fram
 	return update, frameCount, addCheckpoint(update, batch.Checkpoint)
 }
 
-func (s *storage) appendFrames(batch *reposync.Batch, lastSeq int64, update []byte) (err error) {
+func (s *storage) appendFrames(batch *repostate.Batch, lastSeq int64, update []byte) (err error) {
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
 		for _, frame := range change.Frames {

@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
@@ -35,12 +35,12 @@ func openTestStorage(t *testing.T, filesystem vfs.FS, now time.Time) *storage {
 // storeRevision stores a batch whose head, checkpoint and frames all name rev.
 func storeRevision(t *testing.T, s *storage, rev ids.TID, frameCount int) {
 	t.Helper()
-	change := reposync.Change{DID: testDID, Head: reposync.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}}
+	change := repostate.Change{DID: testDID, Head: repostate.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}}
 	for range frameCount {
 		change.Frames = append(change.Frames, (&firehose.Sync{Seq: 1, DID: testDID, Rev: rev, Time: time.Unix(0, 0)}).Append(nil))
 	}
-	wait, err := s.Submit(t.Context(), &reposync.Batch{
-		Changes: []reposync.Change{change}, Checkpoint: reposync.Checkpoint{{Key: "cursor", Value: fmt.Append(nil, uint64(rev))}},
+	wait, err := s.Submit(t.Context(), &repostate.Batch{
+		Changes: []repostate.Change{change}, Checkpoint: repostate.Checkpoint{{Key: "cursor", Value: fmt.Append(nil, uint64(rev))}},
 	})
 	if err == nil {
 		err = wait(t.Context())

@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -128,12 +128,12 @@ func (v *View) listTakedowns(ctx context.Context, r *http.Request) (any, error) 
 
 // updateHost changes every partition that answers, and fails unless all do.
 func (v *View) updateHost(ctx context.Context, r *http.Request) (any, error) {
-	var update reposync.HostUpdate
+	var update hostpolicy.Update
 	if err := xrpc.ReadJSON(r, maxAdminInputBytes, &update); err != nil {
 		return nil, err
 	}
 	table := v.routing.Table()
-	policies := make([]reposync.HostPolicy, len(table.Partitions()))
+	policies := make([]hostpolicy.Policy, len(table.Partitions()))
 	var calls errgroup.Group
 	for index, partition := range table.Partitions() {
 		calls.Go(func() (err error) {

@@ -14,8 +14,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/inspection"
-	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 )
@@ -103,7 +103,7 @@ func TestBanOfAHostReachesEveryPartitionAndLosesNothing(t *testing.T) {
 	v := startPartitionedView(t, indexertest.StartNetwork(t), 1, nil)
 	accounts := createAccountInEachPartition(v.Host, v.Host)
 	updateHost := func(hostname string, isBanned bool) error {
-		return v.newAdminClient().Procedure(t.Context(), MethodUpdateHost, reposync.HostUpdate{Hostname: hostname, Banned: &isBanned}, nil)
+		return v.newAdminClient().Procedure(t.Context(), MethodUpdateHost, hostpolicy.Update{Hostname: hostname, Banned: &isBanned}, nil)
 	}
 	if err := updateHost("", true); !xrpc.HasErrorName(err, "InvalidRequest") {
 		t.Errorf("error = %v for an empty hostname, expected InvalidRequest", err)

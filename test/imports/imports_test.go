@@ -109,3 +109,11 @@ func TestPartsOfRepositorySyncImportDownward(t *testing.T) {
 		}
 	}
 }
+
+func TestRepostoreDoesNotImportTheSyncEngine(t *testing.T) {
+	for _, name := range listImports(t, "Deps", "internal/view/indexer/repostore") {
+		if isWithin(name, []string{"internal/sync/reposync"}) {
+			t.Errorf("repostore imports %s, expected only internal/sync/repostate", name)
+		}
+	}
+}

@@ -18,8 +18,10 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 )
 
@@ -204,7 +206,7 @@ func describeSymptom(state inspection.RepoState, host hostapi.RepoStatus) string
 	switch {
 	case !state.Found:
 		return "it does not have the repository"
-	case state.SyncState == reposync.AwaitingHost.String():
+	case state.SyncState == repostate.AwaitingHost.String():
 		return "it withholds the account until the new host's head is verified"
 	case host.Active && !state.Active:
 		return fmt.Sprintf("it has the account as inactive (status %q)", state.Status)
@@ -221,11 +223,11 @@ func describeCause(state inspection.RepoState, ingestion reposync.RepoStatus) st
 	switch {
 	case identityAge > staleIdentityAge:
 		return fmt.Sprintf("it has not reached the directory for %v, and applies nothing until it does", identityAge.Round(time.Second))
-	case ingestion.Restriction == reposync.RestrictionBanned:
+	case ingestion.Restriction == hostpolicy.RestrictionBanned:
 		return "its operator has banned the host"
-	case ingestion.Restriction == reposync.RestrictionHostQuota:
+	case ingestion.Restriction == hostpolicy.RestrictionHostQuota:
 		return "the host is over its quota of bytes; the rest is fetched as the quota refills"
-	case ingestion.Restriction == reposync.RestrictionAccountQuota:
+	case ingestion.Restriction == hostpolicy.RestrictionAccountQuota:
 		return "the account is over its quota of bytes; the rest is fetched as the quota refills"
 	case ingestion.DeferredCommits > 0:
 		return fmt.Sprintf("%d of its commits are deferred as bulk or old work, and are applied as capacity allows", ingestion.DeferredCommits)

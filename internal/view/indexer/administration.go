@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -82,15 +83,15 @@ func (x *Indexer) FindTakedowns(ctx context.Context, subjects []repostore.Takedo
 }
 
 // UpdateHost implements remote.Administration on the leader.
-func (x *Indexer) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
+func (x *Indexer) UpdateHost(ctx context.Context, update hostpolicy.Update) (hostpolicy.Policy, error) {
 	session, err := x.requireActiveSession()
 	if err != nil {
-		return reposync.HostPolicy{}, err
+		return hostpolicy.Policy{}, err
 	}
 	return session.updateHost(ctx, update)
 }
 
-func (s *session) updateHost(ctx context.Context, update reposync.HostUpdate) (result reposync.HostPolicy, err error) {
+func (s *session) updateHost(ctx context.Context, update hostpolicy.Update) (result hostpolicy.Policy, err error) {
 	err = s.policies.updatePolicies(ctx, func(ctx context.Context) (keys []string, err error) {
 		if result, err = s.engine.Load().UpdateHost(ctx, update); err != nil {
 			return nil, err
@@ -150,7 +151,7 @@ func (s *server) newTakedownHandler() xrpc.HandlerFunc {
 
 // newHostUpdateHandler treats all hosts as one subject, because a hostname has several spellings.
 func (s *server) newHostUpdateHandler() xrpc.HandlerFunc {
-	return serveConditionally(s, func(reposync.HostUpdate) string { return "" }, func(ctx context.Context, session *session, update reposync.HostUpdate) (any, error) {
+	return serveConditionally(s, func(hostpolicy.Update) string { return "" }, func(ctx context.Context, session *session, update hostpolicy.Update) (any, error) {
 		return session.updateHost(ctx, update)
 	})
 }

@@ -9,18 +9,18 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 func TestIdentityEventOfANewEpochStoresItsKey(t *testing.T) {
 	view := newTestView(t)
 	member := view.startGroup(ids.AllSlots, 1, true).Members[0]
-	sink, previous := newSink(waitForSession(t, member)), reposync.Head{}
+	sink, previous := newSink(waitForSession(t, member)), repostate.Head{}
 	for epoch := range 2 {
 		current := identity.Identity{DID: "did:web:alice.test", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
-		head := reposync.Head{Rev: 1, Epoch: cid.SumCBOR([]byte{byte(epoch)}), IdentityVersion: 1}
-		wait, _ := sink.Submit(t.Context(), &reposync.Batch{Changes: []reposync.Change{{DID: current.DID, Previous: previous, Head: head, Identity: &current, NeedsHandleCheck: true}}})
+		head := repostate.Head{Rev: 1, Epoch: cid.SumCBOR([]byte{byte(epoch)}), IdentityVersion: 1}
+		wait, _ := sink.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{{DID: current.DID, Previous: previous, Head: head, Identity: &current, NeedsHandleCheck: true}}})
 		if err := wait(t.Context()); err != nil {
 			t.Fatal(err)
 		}

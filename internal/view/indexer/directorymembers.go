@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -35,7 +35,7 @@ func (s *session) storeDirectoryMembers(ctx context.Context) error {
 	for x := s.indexer; ; {
 		stored, err := x.loadDirectoryMembers()
 		if known := x.node.Network.GetMembersHeader(x.config.DirectoryURL); err == nil && known != "" && known != stored {
-			err = s.storeCheckpointEntries(ctx, reposync.CheckpointEntry{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)})
+			err = s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)})
 		}
 		if err := cmp.Or(err, sleep(ctx, directoryMembersInterval)); err != nil {
 			return err

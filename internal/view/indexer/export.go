@@ -17,7 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -39,7 +39,7 @@ func (x *Indexer) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.Signe
 }
 
 // loadExportedHead returns a head that is Active only if the account is confirmed and visible, and has a Block only then.
-func (x *Indexer) loadExportedHead(reader pebble.Reader, unconfirmed reposync.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
+func (x *Indexer) loadExportedHead(reader pebble.Reader, unconfirmed repostate.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
 	head := hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}
 	account, err := repostore.LoadSignedAccount(reader, did)
 	if account == nil {
@@ -54,7 +54,7 @@ func (x *Indexer) loadExportedHead(reader pebble.Reader, unconfirmed reposync.Un
 	switch {
 	case account.Status == hostapi.StatusTakendown:
 		head.Status = account.Status
-	case unconfirmed.Contains(did, reposync.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
+	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
 		head.Status = hostapi.StatusDesynchronized
 	case !account.Active:
 		head.Status = account.Status
@@ -74,7 +74,7 @@ func checkExportable(head hostapi.SignedHead) error {
 		name = "RepoDeactivated"
 	case hostapi.StatusTakendown:
 		name = "RepoTakendown"
-	case reposync.StatusSuspended.String():
+	case repostate.StatusSuspended.String():
 		name = "RepoSuspended"
 	}
 	if !head.Active {

@@ -8,7 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -79,7 +79,7 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 }
 
 // loadUnconfirmed returns the empty set if no query returns an account.
-func loadUnconfirmed(snapshot fillSnapshot, queries []viewstate.Query) (reposync.Unconfirmed, error) {
+func loadUnconfirmed(snapshot fillSnapshot, queries []viewstate.Query) (repostate.Unconfirmed, error) {
 	for index := range queries {
 		if wire.HasAccountResult(&queries[index]) {
 			return repostore.LoadUnconfirmed(snapshot)

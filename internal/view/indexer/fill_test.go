@@ -11,7 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -33,21 +33,21 @@ func TestListFilterHasEveryListOfTheServedState(t *testing.T) {
 	x := member.Service
 	daemontest.WaitUntil(t, "the partition is served", func() error { _, err := x.loadServedPosition(); return err })
 	sink, did := newSink(waitForSession(t, member)), formatDID(0)
-	applyChange := func(change reposync.Change) {
-		wait, err := sink.Submit(t.Context(), &reposync.Batch{Changes: []reposync.Change{change}})
+	applyChange := func(change repostate.Change) {
+		wait, err := sink.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{change}})
 		if err != nil || wait(t.Context()) != nil {
 			t.Fatalf("applying the change failed; Submit error = %v", err)
 		}
 	}
 	value, _ := dagcbor.Marshal(map[string]any{"$type": bsky.PostCollection, "text": "post", "createdAt": "2026-01-01T00:00:00Z"})
 	path := bsky.PostCollection + "/" + newRecordTime(0, 0).String()
-	applyChange(reposync.Change{DID: did, Head: newHead(0, 1), Ops: []repo.Op{{Action: repo.ActionCreate, Path: path, CID: cid.SumCBOR(value), Record: value}}})
+	applyChange(repostate.Change{DID: did, Head: newHead(0, 1), Ops: []repo.Op{{Action: repo.ActionCreate, Path: path, CID: cid.SumCBOR(value), Record: value}}})
 	served, position, layout, err := x.openServedState()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer served.Close()
-	applyChange(reposync.Change{DID: did, Previous: newHead(0, 1), Head: newHead(0, 2), Ops: []repo.Op{{Action: repo.ActionDelete, Path: path}}})
+	applyChange(repostate.Change{DID: did, Previous: newHead(0, 1), Head: newHead(0, 2), Ops: []repo.Op{{Action: repo.ActionDelete, Path: path}}})
 
 	cache := fillcache.New(x.group.Events(), 1<<20)
 	t.Cleanup(cache.Close)

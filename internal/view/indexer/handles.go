@@ -11,7 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -173,7 +173,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 func (v *handleVerifier) isMoving(did ids.DID) bool {
 	x := v.session.indexer
 	head, _ := x.machine.LoadHead(x.group.Reader(), did) // A failure of the store stops the member.
-	return head.State == reposync.AwaitingHost
+	return head.State == repostate.AwaitingHost
 }
 
 // proposeResults repeats, after results, the requests that arrived during lookup. It holds the mutex so that any

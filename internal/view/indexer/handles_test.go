@@ -16,7 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
@@ -86,7 +86,7 @@ func TestIdentityEventDuringALookupCausesAnotherLookup(t *testing.T) {
 	defer verifier.Wait()
 	defer cancel()
 	account := identity.Identity{DID: "did:web:alice.test", Handle: "alice.example.com", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
-	wait, _ := newSink(session).Submit(ctx, &reposync.Batch{Changes: []reposync.Change{{DID: account.DID, Head: reposync.Head{Rev: 1, Epoch: cid.SumCBOR(nil)}, Identity: &account}}})
+	wait, _ := newSink(session).Submit(ctx, &repostate.Batch{Changes: []repostate.Change{{DID: account.DID, Head: repostate.Head{Rev: 1, Epoch: cid.SumCBOR(nil)}, Identity: &account}}})
 	requireNoError(t, wait(ctx))
 	waitForQuery := func(description string) {
 		select {
@@ -123,10 +123,10 @@ func TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving(t *testi
 	member.Config.Resolver = resolver
 	member.Start()
 	session := waitForSession(t, member)
-	lookUpHandle := func(isPresent bool, state reposync.SyncState) (verifiedHandle string) {
+	lookUpHandle := func(isPresent bool, state repostate.SyncState) (verifiedHandle string) {
 		resolver.isPresent.Store(isPresent)
 		stored := &repostore.Identity{Host: account.Host, SigningKey: account.SigningKey, ClaimedHandle: account.Handle}
-		applyUpdates(t, session, repostore.Update{DID: account.DID, Head: reposync.Head{Rev: 1, Epoch: cid.SumCBOR(nil), State: state}, Identity: stored})
+		applyUpdates(t, session, repostore.Update{DID: account.DID, Head: repostate.Head{Rev: 1, Epoch: cid.SumCBOR(nil), State: state}, Identity: stored})
 		tasks, err := repostore.ListHandleTasks(member.Service.group.Reader(), 0, "", time.Now().Add(48*time.Hour).UnixMicro(), 1)
 		requireNoError(t, err, session.handles.verifyHandles(t.Context(), tasks))
 		result, err := repostore.LoadSignedAccount(member.Service.group.Reader(), account.DID)
@@ -134,7 +134,7 @@ func TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving(t *testi
 		return result.Handle
 	}
 	handles := []string{
-		lookUpHandle(true, reposync.Synchronized), lookUpHandle(false, reposync.AwaitingHost), lookUpHandle(false, reposync.Synchronized), lookUpHandle(true, reposync.Synchronized),
+		lookUpHandle(true, repostate.Synchronized), lookUpHandle(false, repostate.AwaitingHost), lookUpHandle(false, repostate.Synchronized), lookUpHandle(true, repostate.Synchronized),
 	}
 	if expected := []string{account.Handle, account.Handle, "", account.Handle}; !slices.Equal(handles, expected) {
 		t.Errorf("handles = %q, expected %q", handles, expected)

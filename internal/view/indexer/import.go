@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/scan"
@@ -239,12 +239,12 @@ func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Writ
 		current, _ := i.indexer.mirror.Lookup(account.DID)
 		identity.ClaimedHandle = current.Handle
 	}
-	head := reposync.Head{
-		Rev: account.Rev, Commit: account.Commit, Data: account.Data, Epoch: account.Epoch, Host: reposync.NewHostID(account.Host),
-		Status: reposync.ParseAccountStatus(account.Active, account.Status), State: reposync.SyncState(account.SyncState),
+	head := repostate.Head{
+		Rev: account.Rev, Commit: account.Commit, Data: account.Data, Epoch: account.Epoch, Host: repostate.NewHostID(account.Host),
+		Status: repostate.ParseAccountStatus(account.Active, account.Status), State: repostate.SyncState(account.SyncState),
 	}
 	if account.IsActiveOnHost { // activate copies the takedown.
-		head.Status = reposync.ParseAccountStatus(true, "")
+		head.Status = repostate.ParseAccountStatus(true, "")
 	}
 	return repostore.Update{DID: account.DID, Head: head, Identity: identity, Writes: writes, LostRevs: account.LostRevs}
 }
@@ -278,8 +278,8 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 	return localError{errPhaseChanged}
 }
 
-func (i *importer) storeCheckpoint(ctx context.Context, checkpoint reposync.Checkpoint) error {
-	var copied reposync.Checkpoint
+func (i *importer) storeCheckpoint(ctx context.Context, checkpoint repostate.Checkpoint) error {
+	var copied repostate.Checkpoint
 	var unannounced []ids.DID
 	var labelTakedowns []viewstate.LabelTakedown
 	for _, entry := range checkpoint {

@@ -5,7 +5,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -13,17 +13,17 @@ import (
 // from before a move counts as lost unless something shows that the move kept it. See journal/a-move-names-its-revision.md.
 
 // findLostRevs returns the revisions that change shows to be lost, or whose writes its head may lack.
-func (s *sink) findLostRevs(change *reposync.Change) viewstate.RevSet {
+func (s *sink) findLostRevs(change *repostate.Change) viewstate.RevSet {
 	previous, head := &change.Previous, &change.Head
 	var lost []viewstate.RevRange
 	for _, reported := range change.LostRevs {
 		lost = append(lost, viewstate.RevRange(reported))
 	}
-	if change.ChildRev != 0 && (previous.State == reposync.AwaitingHost || head.Data == previous.Data) {
+	if change.ChildRev != 0 && (previous.State == repostate.AwaitingHost || head.Data == previous.Data) {
 		// The signed link skips these. A host signs an unchanged tree after a move, a rotation or a restore.
 		lost = append(lost, viewstate.RevRange{First: previous.Rev + 1, Last: change.ChildRev - 1})
 	}
-	if head.Rev != 0 && head.State != reposync.AwaitingHost && (previous.State == reposync.AwaitingHost || previous.Rev == 0) {
+	if head.Rev != 0 && head.State != repostate.AwaitingHost && (previous.State == repostate.AwaitingHost || previous.Rev == 0) {
 		var moves []identity.Move
 		if change.Identity == nil || change.Identity.Rotated {
 			moves = s.indexer.mirror.ListMoves(change.DID)
@@ -38,7 +38,7 @@ func (s *sink) findLostRevs(change *reposync.Change) viewstate.RevSet {
 
 // findLossesOfMoves takes the first head of an epoch, or of an account. Its evidence, best first, is the report of the host,
 // the revision in a move's operation, signed links, and the records that the view had.
-func findLossesOfMoves(change *reposync.Change, moves []identity.Move) (lost []viewstate.RevRange) {
+func findLossesOfMoves(change *repostate.Change, moves []identity.Move) (lost []viewstate.RevRange) {
 	previous, head, report := &change.Previous, &change.Head, change.LastImport
 	isExplained := false
 	if report != nil {

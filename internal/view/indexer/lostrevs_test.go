@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -56,33 +56,33 @@ func TestRevisionThatTheFirstCommitOfAnEpochSkipsIsLost(t *testing.T) {
 
 func TestRevisionBeforeAMoveIsLostWithoutEvidence(t *testing.T) {
 	const plcDID, previousRev, headRev = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa", 20, 90
-	stored := reposync.Head{Rev: previousRev, Data: cid.SumCBOR(nil), State: reposync.AwaitingHost}
-	purged := reposync.Head{Rev: previousRev, State: reposync.AwaitingHost}
+	stored := repostate.Head{Rev: previousRev, Data: cid.SumCBOR(nil), State: repostate.AwaitingHost}
+	purged := repostate.Head{Rev: previousRev, State: repostate.AwaitingHost}
 	// The snapshot lacks a record that the view has, as it does after a deletion and after a loss.
 	reversion := repostore.NewReversion(stored)
 	reversion.AddWrite(new(repostore.NewDelete("test.mumble.note/" + ids.TID(10).String())))
 	type ranges = []viewstate.RevRange
 	for _, test := range []struct {
 		name     string
-		change   reposync.Change
+		change   repostate.Change
 		moves    []identity.Move
 		expected ranges
 	}{
-		{"complete move to a standard host", reposync.Change{Previous: stored, Snapshot: &preparedSnapshot{reversion: reversion}}, []identity.Move{{Time: 50, KeptRev: 40}}, ranges{{First: 41, Last: 50}}},
-		{"older backup", reposync.Change{Previous: stored}, []identity.Move{{Time: 50, KeptRev: 5}}, ranges{{First: 6, Last: 50}}},
-		{"another tool", reposync.Change{Previous: stored}, []identity.Move{{Time: 50}}, ranges{{First: 21, Last: 50}}},
-		{"another tool, and a record is gone", reposync.Change{Previous: stored, Snapshot: &preparedSnapshot{reversion: reversion}}, []identity.Move{{Time: 50}}, ranges{{First: 10, Last: 20}, {First: 21, Last: 50}}},
-		{"another tool, and a purged account", reposync.Change{Previous: purged}, []identity.Move{{Time: 50}}, ranges{{First: 1, Last: 50}}},
-		{"another tool, and a new view", reposync.Change{}, []identity.Move{{Time: 50}}, ranges{{First: 1, Last: 50}}},
-		{"head signed before the move", reposync.Change{Previous: stored}, []identity.Move{{Time: 95, KeptRev: 40}}, ranges{{First: 41, Last: 89}, {First: 91, Last: 95}}},
-		{"move that the view has seen", reposync.Change{Previous: stored}, []identity.Move{{Time: 15}}, nil},
-		{"signed links", reposync.Change{Previous: stored, IsDescendant: true}, []identity.Move{{Time: 50}}, nil},
-		{"report", reposync.Change{LastImport: &hostapi.Import{Rev: 45, NextRev: 55, SourceStart: 1}}, []identity.Move{{Time: 50}}, ranges{{First: 46, Last: 54}}},
+		{"complete move to a standard host", repostate.Change{Previous: stored, Snapshot: &preparedSnapshot{reversion: reversion}}, []identity.Move{{Time: 50, KeptRev: 40}}, ranges{{First: 41, Last: 50}}},
+		{"older backup", repostate.Change{Previous: stored}, []identity.Move{{Time: 50, KeptRev: 5}}, ranges{{First: 6, Last: 50}}},
+		{"another tool", repostate.Change{Previous: stored}, []identity.Move{{Time: 50}}, ranges{{First: 21, Last: 50}}},
+		{"another tool, and a record is gone", repostate.Change{Previous: stored, Snapshot: &preparedSnapshot{reversion: reversion}}, []identity.Move{{Time: 50}}, ranges{{First: 10, Last: 20}, {First: 21, Last: 50}}},
+		{"another tool, and a purged account", repostate.Change{Previous: purged}, []identity.Move{{Time: 50}}, ranges{{First: 1, Last: 50}}},
+		{"another tool, and a new view", repostate.Change{}, []identity.Move{{Time: 50}}, ranges{{First: 1, Last: 50}}},
+		{"head signed before the move", repostate.Change{Previous: stored}, []identity.Move{{Time: 95, KeptRev: 40}}, ranges{{First: 41, Last: 89}, {First: 91, Last: 95}}},
+		{"move that the view has seen", repostate.Change{Previous: stored}, []identity.Move{{Time: 15}}, nil},
+		{"signed links", repostate.Change{Previous: stored, IsDescendant: true}, []identity.Move{{Time: 50}}, nil},
+		{"report", repostate.Change{LastImport: &hostapi.Import{Rev: 45, NextRev: 55, SourceStart: 1}}, []identity.Move{{Time: 50}}, ranges{{First: 46, Last: 54}}},
 		{
-			"report of the second move", reposync.Change{Previous: stored, LastImport: &hostapi.Import{Rev: 65, NextRev: 75, SourceStart: 50}},
+			"report of the second move", repostate.Change{Previous: stored, LastImport: &hostapi.Import{Rev: 65, NextRev: 75, SourceStart: 50}},
 			[]identity.Move{{Time: 50}, {Time: 70}}, ranges{{First: 21, Last: 50}, {First: 66, Last: 74}},
 		},
-		{"did:web", reposync.Change{DID: "did:web:alice.test", Previous: stored}, nil, ranges{{First: 21, Last: 89}}},
+		{"did:web", repostate.Change{DID: "did:web:alice.test", Previous: stored}, nil, ranges{{First: 21, Last: 89}}},
 	} {
 		test.change.DID, test.change.Head.Rev = cmp.Or(test.change.DID, plcDID), headRev
 		if lost := viewstate.NewRevSet(findLossesOfMoves(&test.change, test.moves)...); lost != viewstate.NewRevSet(test.expected...) {

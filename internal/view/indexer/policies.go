@@ -17,6 +17,8 @@ import (
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
@@ -216,7 +218,7 @@ func (k *policyKeeper) loadPolicies() (policySet, error) {
 	return policies, nil
 }
 
-func (k *policyKeeper) scanCheckpoint(prefix string) (reposync.Checkpoint, error) {
+func (k *policyKeeper) scanCheckpoint(prefix string) (repostate.Checkpoint, error) {
 	return repostore.ScanCheckpoint(k.indexer.group.Reader(), prefix, string(store.PrefixEnd([]byte(prefix))), math.MaxInt)
 }
 
@@ -227,12 +229,12 @@ func (k *policyKeeper) storePolicies(ctx context.Context, policies policySet) er
 		for index, key := range keys {
 			waits[index] = k.proposeValue(ctx, key, policies[key].value)
 		}
-		var versions reposync.Checkpoint
+		var versions repostate.Checkpoint
 		var firstErr error
 		for index, key := range keys {
 			// Before format 7 the takedown of an absent account is rejected. Without its version, a later session repeats it.
 			if _, err := waits[index](context.WithoutCancel(ctx)); err == nil {
-				versions = append(versions, reposync.CheckpointEntry{Key: policyVersionPrefix + key, Value: strconv.AppendInt(nil, policies[key].version, 10)})
+				versions = append(versions, repostate.CheckpointEntry{Key: policyVersionPrefix + key, Value: strconv.AppendInt(nil, policies[key].version, 10)})
 			} else if !errors.Is(err, repostore.ErrUnknownAccount) {
 				firstErr = cmp.Or(firstErr, err)
 			}
@@ -259,9 +261,9 @@ func (k *policyKeeper) proposeValue(ctx context.Context, key, value string) wait
 func (k *policyKeeper) applyHostPolicy(ctx context.Context, key, value string) error {
 	engine := k.engine.Load()
 	if engine == nil {
-		return k.storeCheckpointEntries(ctx, reposync.CheckpointEntry{Key: key, Value: []byte(value)})
+		return k.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: key, Value: []byte(value)})
 	}
-	var policy reposync.HostPolicy
+	var policy hostpolicy.Policy
 	if err := json.Unmarshal([]byte(cmp.Or(value, "{}")), &policy); err != nil {
 		return fmt.Errorf("%w: the policy %q: %w", archive.ErrDamaged, key, err)
 	}

@@ -13,7 +13,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -55,7 +55,7 @@ func (v *testView) createSubjects() []repostore.Takedown {
 }
 
 func (v *testView) updatePolicies(x *Indexer, subjects []repostore.Takedown, isApplied bool) error {
-	_, err := x.UpdateHost(v.t.Context(), reposync.HostUpdate{Hostname: bannedHostURL, Banned: &isApplied})
+	_, err := x.UpdateHost(v.t.Context(), hostpolicy.Update{Hostname: bannedHostURL, Banned: &isApplied})
 	for _, subject := range subjects {
 		subject.IsApplied = isApplied
 		err = errors.Join(err, x.UpdateTakedown(v.t.Context(), subject))
@@ -156,7 +156,7 @@ func TestExistingPoliciesRegisterThemselves(t *testing.T) {
 	member.Start()
 	view.checkPolicies(member.Service, subjects, false)
 	// An earlier release stores no versions.
-	_, err := member.Service.getEngine().UpdateHost(t.Context(), reposync.HostUpdate{Hostname: bannedHostURL, Banned: new(true)})
+	_, err := member.Service.getEngine().UpdateHost(t.Context(), hostpolicy.Update{Hostname: bannedHostURL, Banned: new(true)})
 	for _, subject := range subjects {
 		subject.IsApplied = true
 		requireNoError(t, waitForSession(t, member).executeControl(t.Context(), repostore.Control{Takedown: &subject}))

@@ -18,7 +18,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -105,11 +105,11 @@ func TestSnapshotOfABundledAccountIsDiffed(t *testing.T) {
 	view := newTestView(t)
 	sink := newSink(view.startGroup(ids.AllSlots, 1, true).Members[0].Service.session.Load())
 	did, op := formatDID(0), newFollowOperation(formatDID(1))
-	wait, err := sink.Submit(t.Context(), &reposync.Batch{Changes: []reposync.Change{{DID: did, Head: newHead(0, 1), Ops: []repo.Op{op}}}})
+	wait, err := sink.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{{DID: did, Head: newHead(0, 1), Ops: []repo.Op{op}}}})
 	if err != nil || wait(t.Context()) != nil {
 		t.Fatalf("storing the account failed; Submit error = %v", err)
 	}
-	snapshot, err := sink.PrepareSnapshot(t.Context(), did, func(func(reposync.Record, error) bool) {})
+	snapshot, err := sink.PrepareSnapshot(t.Context(), did, func(func(repostate.Record, error) bool) {})
 	if err != nil || len(snapshot.(*preparedSnapshot).writes) != 1 {
 		t.Errorf("snapshot = %+v, error = %v; expected the deletion of the one record", snapshot, err)
 	}
@@ -121,9 +121,9 @@ func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
 	sink := newSink(member.session.Load())
 	value, _ := dagcbor.Marshal(map[string]any{"text": strings.Repeat("x", 990_000)})
 	op := repo.Op{Action: repo.ActionCreate, Path: "test.mumble.other/large", CID: cid.SumCBOR(value), Record: value}
-	batch := &reposync.Batch{Checkpoint: reposync.Checkpoint{{Key: "cursor", Value: []byte("1")}}}
+	batch := &repostate.Batch{Checkpoint: repostate.Checkpoint{{Key: "cursor", Value: []byte("1")}}}
 	for account := range replication.MaxCommandBytes/len(value) + 1 {
-		batch.Changes = append(batch.Changes, reposync.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{op}})
+		batch.Changes = append(batch.Changes, repostate.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{op}})
 	}
 	wait, err := sink.Submit(t.Context(), batch)
 	if err != nil || wait(t.Context()) != nil {
@@ -147,9 +147,9 @@ func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
 		return Open(node, Config{DirectoryURL: view.Directory.URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true})
 	})
 	startOnDisk(t, member, disk)
-	sink, batch, subject := newSink(waitForSession(t, member)), new(reposync.Batch), formatDID(-1)
+	sink, batch, subject := newSink(waitForSession(t, member)), new(repostate.Batch), formatDID(-1)
 	for account := range followerCount {
-		batch.Changes = append(batch.Changes, reposync.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{newFollowOperation(subject)}})
+		batch.Changes = append(batch.Changes, repostate.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{newFollowOperation(subject)}})
 	}
 	wait, err := sink.Submit(t.Context(), batch)
 	if err != nil || wait(t.Context()) != nil || sink.buildLists(t.Context()) != nil {

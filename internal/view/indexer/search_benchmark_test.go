@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	corpora "mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -22,7 +22,7 @@ func BenchmarkPostSearch(b *testing.B) {
 	p, random, corpus := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2)), corpora.GenerateCorpus(1)
 	p.backfill()
 	service, postCount := p.member.Service, 50*b.N/spammerCount*spammerCount
-	var creations, deletions []reposync.Change
+	var creations, deletions []repostate.Change
 	for account := range spammerCount {
 		var puts, deletes []repo.Op
 		for number := range postCount / spammerCount {
@@ -45,7 +45,7 @@ func BenchmarkPostSearch(b *testing.B) {
 		p.check(service.getStore().Compact(b.Context(), []byte{0}, []byte{0xff}, true))
 		return service.getStore().Metrics().Total().TablesSize
 	}
-	measureCommits := func(unit string, commits []reposync.Change) {
+	measureCommits := func(unit string, commits []repostate.Change) {
 		p.measure(unit, postCount, func() {
 			p.submitChanges(4, commits)
 			p.waitForCompactions()

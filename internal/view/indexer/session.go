@@ -135,7 +135,7 @@ func (s *session) beginTerm(ctx context.Context) error {
 	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil || term.Rollback == nil || recorded.Time <= term.Rollback.End {
 		return err
 	}
-	return s.storeCheckpointEntries(ctx, reposync.CheckpointEntry{Key: lostTimeKey, Value: strconv.AppendInt(nil, recorded.Time, 10)})
+	return s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: lostTimeKey, Value: strconv.AppendInt(nil, recorded.Time, 10)})
 }
 
 func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) error {
@@ -210,7 +210,7 @@ type pausableSink struct {
 	mutex *sync.Mutex
 }
 
-func (p pausableSink) Submit(ctx context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
+func (p pausableSink) Submit(ctx context.Context, batch *repostate.Batch) (func(context.Context) error, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sink.Submit(ctx, batch)
@@ -310,7 +310,7 @@ func (s *session) proposeBatch(batch *repostore.Batch) waitFunc {
 }
 
 // storeCheckpointEntries sets keys of the checkpoint that no running engine uses.
-func (s *session) storeCheckpointEntries(ctx context.Context, entries ...reposync.CheckpointEntry) error {
+func (s *session) storeCheckpointEntries(ctx context.Context, entries ...repostate.CheckpointEntry) error {
 	s.submitMutex.Lock()
 	wait := s.proposeBatch(&repostore.Batch{Checkpoint: entries})
 	s.submitMutex.Unlock()

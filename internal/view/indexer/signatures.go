@@ -8,7 +8,8 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -40,7 +41,7 @@ func (s *session) completeSignatures(ctx context.Context) error {
 			return err
 		}
 		if isComplete {
-			return s.storeCheckpointEntries(ctx, reposync.CheckpointEntry{Key: signaturesCompleteKey, Value: []byte{1}})
+			return s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: signaturesCompleteKey, Value: []byte{1}})
 		}
 		if err := sleep(ctx, delay); err != nil {
 			return err
@@ -88,7 +89,7 @@ func groupByHost(accounts []viewstate.Account) map[string][]ids.DID {
 // fetchCommitBlocks returns the signed commits of a host that are the stored heads of dids.
 func (s *session) fetchCommitBlocks(ctx context.Context, hostURL string, dids []ids.DID) (blocks [][]byte, err error) {
 	if s.engine.Load().GetHostPolicy(hostURL).Banned {
-		return nil, errors.New(reposync.RestrictionBanned)
+		return nil, errors.New(hostpolicy.RestrictionBanned)
 	}
 	ctx, cancel := context.WithTimeout(ctx, signatureFetchTimeout)
 	defer cancel()

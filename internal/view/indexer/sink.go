@@ -13,7 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -38,7 +38,7 @@ const (
 	maxQueuedPrefetchTasks = 256
 )
 
-// sink implements reposync.RecordSink for one session.
+// sink implements repostate.RecordSink for one session.
 type sink struct {
 	*session
 	stagingChunks *semaphore.Weighted
@@ -89,15 +89,15 @@ type preparedSnapshot struct {
 	reversion *repostore.Reversion
 }
 
-func (s *sink) LoadHead(did ids.DID) (reposync.Head, error) {
+func (s *sink) LoadHead(did ids.DID) (repostate.Head, error) {
 	return s.indexer.machine.LoadHead(s.indexer.group.Reader(), did)
 }
 
-func (s *sink) ScanCheckpoint(start, end string, limit int) (reposync.Checkpoint, error) {
+func (s *sink) ScanCheckpoint(start, end string, limit int) (repostate.Checkpoint, error) {
 	return repostore.ScanCheckpoint(s.indexer.group.Reader(), start, end, limit)
 }
 
-func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Context) error, error) {
+func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.Context) error, error) {
 	updates := s.convertChanges(batch.Changes)
 	var writeCount int
 	var handleCheckDIDs []ids.DID
@@ -128,7 +128,7 @@ func (s *sink) Submit(_ context.Context, batch *reposync.Batch) (func(context.Co
 
 // proposeUpdates uses one command, unless the updates have so many large records that it would be
 // refused. The checkpoint is then in the last, so a crash between them only repeats inputs.
-func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint reposync.Checkpoint) (waits []waitFunc) {
+func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint repostate.Checkpoint) (waits []waitFunc) {
 	start, cost := 0, 0
 	for index := range updates {
 		if cost >= maxCommandCost {
@@ -153,7 +153,7 @@ func (s *sink) prefetchAndPropose(batch *repostore.Batch) waitFunc {
 }
 
 // convertChanges is concurrent, because the engine submits all batches on one goroutine.
-func (s *sink) convertChanges(changes []reposync.Change) []repostore.Update {
+func (s *sink) convertChanges(changes []repostate.Change) []repostore.Update {
 	updates := make([]repostore.Update, len(changes))
 	workerCount := max(1, min(len(changes)/changesPerWorker, runtime.GOMAXPROCS(0)))
 	_ = s.indexer.workers.Run(workerCount, func(worker int) error { // The work returns no error.
@@ -165,7 +165,7 @@ func (s *sink) convertChanges(changes []reposync.Change) []repostore.Update {
 	return updates
 }
 
-func (s *sink) convertChange(change *reposync.Change) repostore.Update {
+func (s *sink) convertChange(change *repostate.Change) repostore.Update {
 	update := repostore.Update{DID: change.DID, PreviousHash: repostore.HashHead(change.Previous), Head: change.Head}
 	if identity := change.Identity; identity != nil {
 		update.Identity = &repostore.Identity{Host: identity.Host, SigningKey: identity.SigningKey, ClaimedHandle: identity.Handle}
@@ -190,7 +190,7 @@ func (s *sink) convertChange(change *reposync.Change) repostore.Update {
 	return update
 }
 
-func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[reposync.Record, error]) (any, error) {
+func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[repostate.Record, error]) (any, error) {
 	previous, err := s.LoadHead(did)
 	if err != nil {
 		return nil, err
@@ -229,7 +229,7 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 }
 
 // diffRecords reads stored records from a snapshot, because a job may be finishing their last writes.
-func (s *sink) diffRecords(did ids.DID, records iter.Seq2[reposync.Record, error], visit func(*repostore.Write, int) error) error {
+func (s *sink) diffRecords(did ids.DID, records iter.Seq2[repostate.Record, error], visit func(*repostore.Write, int) error) error {
 	if !s.indexer.machine.MayHaveAccount(did) {
 		return repostore.DiffNewRecords(did, records, visit)
 	}

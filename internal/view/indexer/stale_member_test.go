@@ -17,7 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -50,7 +50,7 @@ func TestDelayedCopyOfAnUpdateDoesNotUndoALaterOne(t *testing.T) {
 	})
 	update := func(memberURL string, isApplied bool) {
 		partition := member.Service.newConnector().NewPartition(ids.AllSlots, []string{memberURL})
-		_, err := partition.UpdateHost(t.Context(), reposync.HostUpdate{Hostname: "spam.test", Banned: &isApplied})
+		_, err := partition.UpdateHost(t.Context(), hostpolicy.Update{Hostname: "spam.test", Banned: &isApplied})
 		if err := errors.Join(err, partition.UpdateTakedown(t.Context(), repostore.Takedown{DID: view.Accounts[0].DID, IsApplied: isApplied})); err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +65,7 @@ func TestDelayedCopyOfAnUpdateDoesNotUndoALaterOne(t *testing.T) {
 		response.Body.Close()
 	}
 	takedowns, listErr := member.Service.ListTakedowns(t.Context(), remote.TakedownPage{Limit: 10})
-	policy, err := member.Service.UpdateHost(t.Context(), reposync.HostUpdate{Hostname: "spam.test"})
+	policy, err := member.Service.UpdateHost(t.Context(), hostpolicy.Update{Hostname: "spam.test"})
 	if err := errors.Join(listErr, err); err != nil || len(takedowns) != 1 || !policy.Banned {
 		t.Errorf("takedowns = %v, policy = %+v, error = %v; expected the takedown and the ban", takedowns, policy, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -22,12 +23,12 @@ const (
 )
 
 // isUnconfirmed returns the value of result.IsUnconfirmed, in the state that has the given set.
-func (x *Indexer) isUnconfirmed(unconfirmed reposync.Unconfirmed, query *viewstate.Query, result *viewstate.Result) bool {
+func (x *Indexer) isUnconfirmed(unconfirmed repostate.Unconfirmed, query *viewstate.Query, result *viewstate.Result) bool {
 	switch {
 	case unconfirmed.IsEmpty():
 		return false
 	case result.Account != nil:
-		return unconfirmed.Contains(result.Account.DID, reposync.NewHostID(result.Account.Host), true)
+		return unconfirmed.Contains(result.Account.DID, repostate.NewHostID(result.Account.Host), true)
 	case query.Kind == viewstate.QueryAccount:
 		return x.isUnfetched(unconfirmed, query.DID)
 	case query.Kind == viewstate.QueryHandle && unconfirmed.HasUnfetched():
@@ -38,9 +39,9 @@ func (x *Indexer) isUnconfirmed(unconfirmed reposync.Unconfirmed, query *viewsta
 }
 
 // isUnfetched reports whether an account that is not stored may exist.
-func (x *Indexer) isUnfetched(unconfirmed reposync.Unconfirmed, did ids.DID) bool {
+func (x *Indexer) isUnfetched(unconfirmed repostate.Unconfirmed, did ids.DID) bool {
 	if identity, found := x.mirror.Lookup(did); found {
-		return unconfirmed.Contains(did, reposync.NewHostID(identity.Host), false)
+		return unconfirmed.Contains(did, repostate.NewHostID(identity.Host), false)
 	}
 	return x.unfetchedClaims.unknownAccounts.IsUnconfirmed(unconfirmed, x.mirror.Resolver(), did) || unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
 }
@@ -56,7 +57,7 @@ func (s *session) withholdUnconfirmed(ctx context.Context) error {
 
 // revealConfirmed reverses withholdUnconfirmed for each account that the engine confirms.
 func (s *session) revealConfirmed(ctx context.Context) error {
-	for previous := reposync.Unconfirmed(nil); ; {
+	for previous := repostate.Unconfirmed(nil); ; {
 		unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
 		if err == nil && !bytes.Equal(unconfirmed, previous) {
 			previous, err = unconfirmed, s.updateWithholding(ctx, unconfirmed, false)
@@ -67,7 +68,7 @@ func (s *session) revealConfirmed(ctx context.Context) error {
 	}
 }
 
-func (s *session) updateWithholding(ctx context.Context, unconfirmed reposync.Unconfirmed, isWithheld bool) error {
+func (s *session) updateWithholding(ctx context.Context, unconfirmed repostate.Unconfirmed, isWithheld bool) error {
 	for after := ids.DID(""); ; {
 		withholding, err := repostore.FindWithholding(s.indexer.group.Reader(), unconfirmed, isWithheld, after)
 		if err != nil || len(withholding.DIDs) == 0 {

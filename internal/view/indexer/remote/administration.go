@@ -7,7 +7,7 @@ import (
 	"errors"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -19,7 +19,7 @@ type Administration interface {
 	// ListTakedowns returns the takedowns that are in force.
 	ListTakedowns(ctx context.Context, page TakedownPage) ([]repostore.Takedown, error)
 	// UpdateHost returns the resulting policy once it is durable. It is idempotent.
-	UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error)
+	UpdateHost(ctx context.Context, update hostpolicy.Update) (hostpolicy.Policy, error)
 }
 
 // TakedownPage selects the first Limit takedowns whose cursor is at least Start.
@@ -40,8 +40,8 @@ func (p *Partition) ListTakedowns(ctx context.Context, page TakedownPage) ([]rep
 }
 
 // UpdateHost implements Administration.
-func (p *Partition) UpdateHost(ctx context.Context, update reposync.HostUpdate) (reposync.HostPolicy, error) {
-	return callConditionally[reposync.HostPolicy](ctx, p, UpdateHostNSID, update)
+func (p *Partition) UpdateHost(ctx context.Context, update hostpolicy.Update) (hostpolicy.Policy, error) {
+	return callConditionally[hostpolicy.Policy](ctx, p, UpdateHostNSID, update)
 }
 
 // UpdateLabelTakedowns implements viewstate.LabelTakedownStore.

@@ -17,7 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -103,12 +103,12 @@ func (m Member) Retire(ctx context.Context, successors []repostore.Successor) er
 
 // GetCheckpoint returns one page of a retired partition's checkpoint, from the key start on. The
 // page after the last is empty.
-func (m Member) GetCheckpoint(ctx context.Context, start string) (reposync.Checkpoint, error) {
+func (m Member) GetCheckpoint(ctx context.Context, start string) (repostate.Checkpoint, error) {
 	body, err := m.fetchBinary(ctx, xrpc.Request{NSID: GetCheckpointNSID, Params: url.Values{"start": {start}}})
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, _, err := reposync.DecodeCheckpoint(body)
+	checkpoint, _, err := repostate.DecodeCheckpoint(body)
 	return checkpoint, err
 }
 

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -25,7 +25,7 @@ var (
 // account is a row of tableAccount.
 type account struct {
 	did        ids.DID
-	head       reposync.Head
+	head       repostate.Head
 	host       string
 	signingKey signing.PublicKey
 	signature  Signature // Of head.Commit, or empty.
@@ -59,8 +59,8 @@ type account struct {
 func (a *account) isActive() bool { return a.head.Active() && !a.isTakenDown }
 
 // isHeadSuperseded reports whether only a former key or host has vouched for the stored records.
-func isHeadSuperseded(head reposync.Head) bool {
-	return head.State == reposync.AwaitingHost && head.Rev != 0
+func isHeadSuperseded(head repostate.Head) bool {
+	return head.State == repostate.AwaitingHost && head.Rev != 0
 }
 
 // isListed reports whether the account's entries belong in lists and counts.
@@ -113,8 +113,8 @@ func (a *account) getVerifiedHandle() string {
 
 func (a *account) toPublic() viewstate.Account {
 	head, status := &a.head, a.head.Status
-	if a.isTakenDown && status != reposync.StatusDeleted {
-		status = reposync.StatusTakendown
+	if a.isTakenDown && status != repostate.StatusDeleted {
+		status = repostate.StatusTakendown
 	}
 	return viewstate.Account{
 		DID: a.did, Handle: a.getVerifiedHandle(), Host: a.host, SigningKey: a.signingKey,
@@ -126,7 +126,7 @@ func (a *account) toPublic() viewstate.Account {
 }
 
 func (a *account) isWithheld() bool {
-	return a.head.State == reposync.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping()
+	return a.head.State == repostate.AwaitingHost || a.isUnconfirmed || a.isDraining || a.isActive() && a.isSweeping()
 }
 
 func (a *account) isUnknown() bool { return a.isWithheld() && new(a.toPublic()).IsUnknown() }
@@ -159,7 +159,7 @@ func (a *account) encode(dst []byte) []byte {
 
 func (a *account) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
-	a.head = wire.ReadWith(decoder, reposync.DecodeHead)
+	a.head = wire.ReadWith(decoder, repostate.DecodeHead)
 	a.host, a.signingKey, a.alias = decoder.ReadString(), decoder.ReadKey(), aliasKind(decoder.ReadUint8())
 	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns, &a.isUnconfirmed, &a.isSuperseded, &a.hasUnannounced)
 	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
@@ -191,24 +191,24 @@ func loadAccount(reader store.Getter, did ids.DID) (result *account, found bool,
 // LoadHead returns the head of did in db, which is the machine's store, or the zero Head. It is safe
 // for concurrent use, and may show a command that is being applied. A commit of did usually
 // follows, and then finds the row in the cache.
-func (m *Machine) LoadHead(db store.Getter, did ids.DID) (reposync.Head, error) {
+func (m *Machine) LoadHead(db store.Getter, did ids.DID) (repostate.Head, error) {
 	key := newDIDKey(tableAccount, did)
 	if !m.filter.mayContain(key) {
-		return reposync.Head{}, nil
+		return repostate.Head{}, nil
 	}
 	value, err := m.accounts.Load().readThrough(db, key)
 	if value == nil || err != nil {
-		return reposync.Head{}, err
+		return repostate.Head{}, err
 	}
-	head, _, err := reposync.DecodeHead(value)
+	head, _, err := repostate.DecodeHead(value)
 	return head, err
 }
 
 // scanHeads visits rows of tableAccount or tableWithheld, both of which start with a head.
-func scanHeads(reader store.Iterable, bounds *pebble.IterOptions, visit func(ids.DID, reposync.Head) error) error {
+func scanHeads(reader store.Iterable, bounds *pebble.IterOptions, visit func(ids.DID, repostate.Head) error) error {
 	return store.Scan(reader, bounds, func(key, value []byte) error {
 		did, _, didErr := compact.DecodeDID(key[1:])
-		head, _, headErr := reposync.DecodeHead(value)
+		head, _, headErr := repostate.DecodeHead(value)
 		if err := cmp.Or(didErr, headErr); err != nil {
 			return err
 		}

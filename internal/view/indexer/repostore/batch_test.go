@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -29,7 +29,7 @@ func runMixedBatches(t *testing.T, workerCount int) (feed []viewstate.Change, ro
 			repository := run.model.Repositories[modelDIDs[run.random.IntN(len(modelDIDs))]]
 			update := run.newUpdate(repository.DID, run.mutate(repository, 8)...)
 			repository.IsActive = run.random.IntN(8) > 0
-			update.PreviousHash, update.Head.Status = 0, reposync.ParseAccountStatus(repository.IsActive, "takendown")
+			update.PreviousHash, update.Head.Status = 0, repostate.ParseAccountStatus(repository.IsActive, "takendown")
 			updates = append(updates, update)
 		}
 		run.submit(updates...)

@@ -9,7 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -34,7 +34,7 @@ type Batch struct {
 	// Number counts the session's batches from 1. After a gap, all later ones are rejected.
 	Number         int64
 	Updates        []Update
-	Checkpoint     reposync.Checkpoint
+	Checkpoint     repostate.Checkpoint
 	ImportProgress []byte // Stored unless it is empty.
 
 	prefetch *Prefetch // Optional, and not encoded.
@@ -45,7 +45,7 @@ type Update struct {
 	DID ids.DID
 	// PreviousHash is the HashHead of the head that must be stored, or zero for no condition.
 	PreviousHash uint64
-	Head         reposync.Head
+	Head         repostate.Head
 	Identity     *Identity // Nil if unchanged.
 	Writes       []Write
 	// UsesStaged makes the staged writes of DID part of this update. The account is withheld until
@@ -137,8 +137,8 @@ type BeginTerm struct {
 }
 
 // HashHead returns the value of Update.PreviousHash for head.
-func HashHead(head reposync.Head) uint64 {
-	var buffer [reposync.MaxHeadBytes]byte
+func HashHead(head repostate.Head) uint64 {
+	var buffer [repostate.MaxHeadBytes]byte
 	return xxhash.Sum64(head.Append(buffer[:0])) | 1
 }
 
@@ -153,7 +153,7 @@ const (
 
 // estimateBytes is usually a little above the size of the encoding.
 func (b *Batch) estimateBytes() (sizeBytes int) {
-	const updateBytes, identityBytes, writeBytes = 32 + reposync.MaxHeadBytes, 128, 16
+	const updateBytes, identityBytes, writeBytes = 32 + repostate.MaxHeadBytes, 128, 16
 	for index := range b.Updates {
 		update := &b.Updates[index]
 		if sizeBytes += updateBytes + len(update.Signature); update.Identity != nil {
@@ -213,7 +213,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 		command.Batch = &Batch{
 			Number:         d.ReadInt(),
 			Updates:        wire.ReadList(d, readUpdate),
-			Checkpoint:     wire.ReadWith(d, reposync.DecodeCheckpoint),
+			Checkpoint:     wire.ReadWith(d, repostate.DecodeCheckpoint),
 			ImportProgress: d.ViewBytes(),
 		}
 	case kindStage:
@@ -255,7 +255,7 @@ func putUpdate(e *wire.Encoder, update *Update) {
 }
 
 func readUpdate(d *wire.Decoder, update *Update) {
-	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, reposync.DecodeHead)
+	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, repostate.DecodeHead)
 	var hasIdentity, hasLostRevs, hasSignature bool
 	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs, &hasSignature); hasSignature {
 		update.Signature = d.ViewBytes()

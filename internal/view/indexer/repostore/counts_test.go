@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -29,7 +29,7 @@ func TestCountsAreMarkedWhileAHiddenAccountLeavesThemInParts(t *testing.T) {
 	h.submit(h.newUpdate(alice, writes...))
 	expectState(1, false)
 	deactivation := h.newUpdate(alice)
-	deactivation.Head.Status = reposync.StatusDeactivated
+	deactivation.Head.Status = repostate.StatusDeactivated
 	h.submit(deactivation)
 	expectState(1, true)
 	h.restart(indexertest.Indexes())

@@ -9,7 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -22,7 +22,7 @@ var ErrDraining = errors.New("an earlier snapshot is still being applied")
 // are in path order, and with the cost of applying it, in units of one small record. visit may
 // copy the write. It returns the first error of records or of visit, so nothing is inferred from a truncated snapshot.
 // It returns ErrDraining or ErrBundled before it reads any record.
-func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) (err error) {
+func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[repostate.Record, error], visit func(write *Write, cost int) error) (err error) {
 	account, _, err := loadAccount(reader, did)
 	if err != nil {
 		return err
@@ -49,12 +49,12 @@ func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[reposync.R
 }
 
 // DiffNewRecords is DiffRecords for an account that is not stored.
-func DiffNewRecords(did ids.DID, records iter.Seq2[reposync.Record, error], visit func(write *Write, cost int) error) error {
+func DiffNewRecords(did ids.DID, records iter.Seq2[repostate.Record, error], visit func(write *Write, cost int) error) error {
 	differ := recordDiffer{visit: visit}
 	return differ.mergeRecords(did, records)
 }
 
-func (d *recordDiffer) mergeRecords(did ids.DID, records iter.Seq2[reposync.Record, error]) error {
+func (d *recordDiffer) mergeRecords(did ids.DID, records iter.Seq2[repostate.Record, error]) error {
 	for record, err := range records {
 		if err != nil {
 			return err

@@ -6,7 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // The rows of a deleted account stay in the store's files until their range is compacted. Most are
@@ -66,8 +66,8 @@ func reclaimAccount(tx Transaction, did ids.DID) {
 // ReclaimFormat2Deletions marks the rows of all deleted accounts, which format 2 left in the files.
 func ReclaimFormat2Deletions(tx Transaction) error {
 	var deletedDIDs []ids.DID
-	err := scanHeads(tx, store.PrefixBounds([]byte{tableAccount}), func(did ids.DID, head reposync.Head) error {
-		if head.Status == reposync.StatusDeleted {
+	err := scanHeads(tx, store.PrefixBounds([]byte{tableAccount}), func(did ids.DID, head repostate.Head) error {
+		if head.Status == repostate.StatusDeleted {
 			deletedDIDs = append(deletedDIDs, did)
 		}
 		return nil

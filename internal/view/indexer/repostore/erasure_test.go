@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 )
 
@@ -22,7 +22,7 @@ func TestPurgeOfAnEmptiedAccountReclaimsItsRecordsAndEntries(t *testing.T) {
 	// The engine reports the status first, and then a head without a commit.
 	for _, commit := range []cid.CID{creation.Head.Commit, {}} {
 		deletion := h.newUpdate(alice)
-		deletion.Head.Status, deletion.Head.Commit = reposync.StatusDeleted, commit
+		deletion.Head.Status, deletion.Head.Commit = repostate.StatusDeleted, commit
 		h.submit(deletion)
 	}
 	if !slices.Contains(h.reclaimedPrefixes, string(newDIDKey(tableRecord, alice))) {
@@ -48,7 +48,7 @@ func TestMigrationToFormat4ReclaimsDeletedAccounts(t *testing.T) {
 		t.Errorf("reclaimed prefixes = %q without a deleted account, expected none", h.reclaimedPrefixes)
 	}
 	deletion := h.newUpdate(alice)
-	deletion.Head.Status = reposync.StatusDeleted
+	deletion.Head.Status = repostate.StatusDeleted
 	h.submit(deletion)
 	h.reclaimedPrefixes = nil
 	h.runTransaction(runMigration)

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// Signature holds the fields of a signed commit that reposync.Head lacks: prev and sig. Accounts have one from format 7 on.
+// Signature holds the fields of a signed commit that repostate.Head lacks: prev and sig. Accounts have one from format 7 on.
 type Signature []byte
 
 // NewSignature returns the Signature of a commit block, or nil if block is not one.

@@ -5,7 +5,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // migratedAccountsPerStep take about 20 ms.
@@ -22,11 +22,11 @@ func (m *Machine) MigrateToFormat4(tx Transaction) (isDone bool, err error) {
 	var superseded, deletedDIDs []ids.DID
 	accountCount, bounds := 0, store.PrefixBounds([]byte{tableAccount})
 	bounds.LowerBound = newSuccessorKey(newDIDKey(tableAccount, ids.DID(cursor)))
-	err = scanHeads(tx, bounds, func(did ids.DID, head reposync.Head) error {
+	err = scanHeads(tx, bounds, func(did ids.DID, head repostate.Head) error {
 		if isHeadSuperseded(head) {
 			superseded = append(superseded, did)
 		}
-		if head.Status == reposync.StatusDeleted {
+		if head.Status == repostate.StatusDeleted {
 			deletedDIDs = append(deletedDIDs, did)
 		}
 		if accountCount++; accountCount < migratedAccountsPerStep {

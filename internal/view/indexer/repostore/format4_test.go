@@ -8,13 +8,13 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-func (h *harness) submitHead(did ids.DID, modify func(*reposync.Head), writes ...Write) {
+func (h *harness) submitHead(did ids.DID, modify func(*repostate.Head), writes ...Write) {
 	update := h.newUpdate(did, writes...)
 	modify(&update.Head)
 	h.submit(update)
@@ -29,7 +29,7 @@ func TestWritesOfAnInactiveAccountAreRepeatedAtItsReactivation(t *testing.T) {
 			return h.newPut(alice, "test.mumble.other/"+key, map[string]any{"rev": h.batchNumber})
 		}
 		h.submit(h.newUpdate(alice, newPut("updated"), newPut("unchanged")))
-		h.submitHead(alice, func(head *reposync.Head) { head.Status = reposync.StatusDeactivated }, newPut("updated"), newPut("created"), newPut("deleted"))
+		h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusDeactivated }, newPut("updated"), newPut("created"), newPut("deleted"))
 		h.submit(h.newUpdate(alice, newPut("created"), NewDelete("test.mumble.other/deleted")))
 		var repeated []string
 		h.onChange = func(change viewstate.Change) {
@@ -37,7 +37,7 @@ func TestWritesOfAnInactiveAccountAreRepeatedAtItsReactivation(t *testing.T) {
 				repeated = append(repeated, fmt.Sprint(record.Path, " ", record.IsUpdate))
 			}
 		}
-		h.submitHead(alice, func(head *reposync.Head) { head.Status = reposync.StatusActive })
+		h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusActive })
 		if rowCount := h.countRows(tableCheckpoint); !slices.Equal(repeated, expected) || rowCount != 0 {
 			t.Errorf("format %d: repeated = %q and rowCount=%d, expected %q and 0", formatVersion, repeated, rowCount, expected)
 		}
@@ -54,7 +54,7 @@ func TestSupersededAccountLeavesCounts(t *testing.T) {
 			t.Errorf("counts = %v, expected %v", actual, expected)
 		}
 	}
-	supersede := func(head *reposync.Head) { head.State = reposync.AwaitingHost }
+	supersede := func(head *repostate.Head) { head.State = repostate.AwaitingHost }
 	h.formatVersion = 3
 	for _, did := range []ids.DID{alice, bob} {
 		h.submit(h.newUpdate(did, h.newPut(did, "test.mumble.vote/1", map[string]any{"tags": []any{"a"}})))
@@ -71,7 +71,7 @@ func TestSupersededAccountLeavesCounts(t *testing.T) {
 	h.submitHead(bob, supersede)
 	expectCounts(0, 2)
 	h.submit(h.newUpdate(bob, NewDelete("test.mumble.vote/1")))
-	h.submitHead(alice, func(head *reposync.Head) { head.State = reposync.Synchronized })
+	h.submitHead(alice, func(head *repostate.Head) { head.State = repostate.Synchronized })
 	expectCounts(1, 1)
 }
 

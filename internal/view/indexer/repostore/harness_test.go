@@ -19,7 +19,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -264,10 +264,10 @@ func (h *harness) countRows(table byte) (rowCount int) {
 	return rowCount
 }
 
-func yieldRecords(records []viewstate.Record) iter.Seq2[reposync.Record, error] {
-	return func(yield func(reposync.Record, error) bool) {
+func yieldRecords(records []viewstate.Record) iter.Seq2[repostate.Record, error] {
+	return func(yield func(repostate.Record, error) bool) {
 		for _, record := range records {
-			if !yield(reposync.Record{Path: record.Path, CID: record.CID, Value: record.Value}, nil) {
+			if !yield(repostate.Record{Path: record.Path, CID: record.CID, Value: record.Value}, nil) {
 				return
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -73,7 +73,7 @@ func TestTruncatedSnapshotInfersNoDeletion(t *testing.T) {
 	h := newHarness(t, indexertest.Indexes())
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{})))
 	errTruncated := errors.New("truncated")
-	records := func(yield func(reposync.Record, error) bool) { yield(reposync.Record{}, errTruncated) }
+	records := func(yield func(repostate.Record, error) bool) { yield(repostate.Record{}, errTruncated) }
 	err := DiffRecords(h.db, alice, records, func(write *Write, _ int) error { return fmt.Errorf("unexpected write %+v", write) })
 	if !errors.Is(err, errTruncated) {
 		t.Errorf("DiffRecords error = %v, expected %v", err, errTruncated)
@@ -87,7 +87,7 @@ func TestStaleCommandsChangeNothing(t *testing.T) {
 	newCommand := func(session uint64, number int64, previousHash uint64) *Command {
 		update := h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{}))
 		update.PreviousHash ^= previousHash
-		return &Command{Session: session, Batch: &Batch{Number: number, Updates: []Update{update}, Checkpoint: reposync.Checkpoint{{Key: "k", Value: []byte("v")}}}}
+		return &Command{Session: session, Batch: &Batch{Number: number, Updates: []Update{update}, Checkpoint: repostate.Checkpoint{{Key: "k", Value: []byte("v")}}}}
 	}
 	for name, command := range map[string]*Command{
 		"former session": newCommand(h.session-1, 1, 0),
@@ -216,7 +216,7 @@ func FuzzDecodeCommand(f *testing.F) {
 func TestUpgradeReclaimsOnlyTheDeletedAccounts(t *testing.T) {
 	h := newHarness(t, indexertest.Indexes())
 	deletion := h.newUpdate(alice)
-	deletion.Head.Status = reposync.StatusDeleted
+	deletion.Head.Status = repostate.StatusDeleted
 	h.submit(deletion, h.newUpdate(bob))
 	h.runTransaction(ReclaimFormat2Deletions)
 	for did, expected := range map[ids.DID]bool{alice: true, bob: false} {

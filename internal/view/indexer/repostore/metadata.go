@@ -9,7 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -96,9 +96,9 @@ func decodeMetadata(value []byte) (*Metadata, error) {
 	return metadata, nil
 }
 
-// ScanCheckpoint implements reposync.Sink.ScanCheckpoint.
-func ScanCheckpoint(reader pebble.Reader, start, end string, limit int) (reposync.Checkpoint, error) {
-	return reposync.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
+// ScanCheckpoint implements repostate.Sink.ScanCheckpoint.
+func ScanCheckpoint(reader pebble.Reader, start, end string, limit int) (repostate.Checkpoint, error) {
+	return repostate.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
 }
 
 // LoadCheckpointValue returns the value of one key of the checkpoint, or nil.
@@ -107,10 +107,10 @@ func LoadCheckpointValue(reader store.Getter, key string) ([]byte, error) {
 	return value, err
 }
 
-var unconfirmedKey = slices.Concat(checkpointPrefix, []byte(reposync.UnconfirmedKey))
+var unconfirmedKey = slices.Concat(checkpointPrefix, []byte(repostate.UnconfirmedKey))
 
 // LoadUnconfirmed returns the accounts that the state must not answer for.
-func LoadUnconfirmed(reader store.Getter) (reposync.Unconfirmed, error) {
+func LoadUnconfirmed(reader store.Getter) (repostate.Unconfirmed, error) {
 	value, _, err := store.Get(reader, unconfirmedKey)
 	return value, err
 }

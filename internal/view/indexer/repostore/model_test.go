@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -95,7 +95,7 @@ func (r *modelRun) applyRandomCommand() {
 	case choice < 13:
 		update := r.newUpdate(did)
 		repository.IsActive = r.random.IntN(3) > 0
-		update.Head.Status = reposync.ParseAccountStatus(repository.IsActive, "takendown")
+		update.Head.Status = repostate.ParseAccountStatus(repository.IsActive, "takendown")
 		r.submit(update)
 	case choice < 14:
 		r.check(r.machine.Reload(r.db))

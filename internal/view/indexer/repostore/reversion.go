@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -30,7 +30,7 @@ type Reversion struct {
 const maxDeletedKeys = 1 << 16
 
 // NewReversion returns nil, which loses no revision, unless previous has records of a former epoch.
-func NewReversion(previous reposync.Head) *Reversion {
+func NewReversion(previous repostate.Head) *Reversion {
 	if !isHeadSuperseded(previous) || !previous.Data.Defined() {
 		return nil
 	}
@@ -47,12 +47,12 @@ func (r *Reversion) parseEarlierKey(path string) ids.TID {
 }
 
 // ObserveRecords returns records, the snapshot, and notes each that is read.
-func (r *Reversion) ObserveRecords(records iter.Seq2[reposync.Record, error]) iter.Seq2[reposync.Record, error] {
+func (r *Reversion) ObserveRecords(records iter.Seq2[repostate.Record, error]) iter.Seq2[repostate.Record, error] {
 	if r == nil {
 		return records
 	}
-	return func(yield func(reposync.Record, error) bool) {
-		records(func(record reposync.Record, err error) bool {
+	return func(yield func(repostate.Record, error) bool) {
+		records(func(record repostate.Record, err error) bool {
 			r.lastKeptKey = max(r.lastKeptKey, r.parseEarlierKey(record.Path))
 			return yield(record, err)
 		})

@@ -6,7 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -14,7 +14,7 @@ import (
 func TestSnapshotThatUndoesWritesOfAFormerEpochLosesTheirRevisions(t *testing.T) {
 	newTID := func(seconds int64) ids.TID { return ids.NewTID(time.Unix(seconds, 0), 0) }
 	newPath := func(seconds int64) string { return "test.mumble.note/" + newTID(seconds).String() }
-	previous := reposync.Head{Rev: newTID(200), Data: cid.SumCBOR(nil), State: reposync.AwaitingHost}
+	previous := repostate.Head{Rev: newTID(200), Data: cid.SumCBOR(nil), State: repostate.AwaitingHost}
 	lastRev := viewstate.RevRange{First: previous.Rev, Last: previous.Rev}
 	for _, test := range []struct {
 		write    Write

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -122,7 +122,7 @@ func (w *repoWriter) removePostings(index *indexSchema, position viewstate.Posit
 	}
 	w.buffer = staleTerms
 	w.setPostings(index, position, account.alias, staleTerms, false)
-	if account.head.Status == reposync.StatusDeleted {
+	if account.head.Status == repostate.StatusDeleted {
 		w.erasedEntryCount += int64(len(staleTerms) / termHashBytes)
 	}
 	return nil

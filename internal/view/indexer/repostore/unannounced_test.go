@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/cid"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -29,8 +29,8 @@ func TestRecordsOfAnAccountThatCountedAsDeletedAreRepeated(t *testing.T) {
 				}
 			}
 		}
-		for _, status := range []reposync.AccountStatus{reposync.StatusDeleted, reposync.StatusDeactivated, reposync.StatusActive} {
-			h.submitHead(alice, func(head *reposync.Head) { head.Status, head.Commit = status, cid.SumCBOR(nil) })
+		for _, status := range []repostate.AccountStatus{repostate.StatusDeleted, repostate.StatusDeactivated, repostate.StatusActive} {
+			h.submitHead(alice, func(head *repostate.Head) { head.Status, head.Commit = status, cid.SumCBOR(nil) })
 		}
 		h.finishJobs()
 		for path, count := range createdCounts {

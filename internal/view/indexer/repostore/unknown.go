@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // unreadOffset stands for the offset of a reloaded state, because Reload precedes the opening of the feed.
@@ -89,10 +89,10 @@ func (u *unknownAccounts) reload(reader pebble.Reader) error {
 	return nil
 }
 
-func (u *unknownAccounts) applyCheckpoint(checkpoint reposync.Checkpoint) {
+func (u *unknownAccounts) applyCheckpoint(checkpoint repostate.Checkpoint) {
 	for _, entry := range checkpoint {
-		if entry.Key == reposync.UnconfirmedKey {
-			u.hasUnconfirmed = !reposync.Unconfirmed(entry.Value).IsEmpty()
+		if entry.Key == repostate.UnconfirmedKey {
+			u.hasUnconfirmed = !repostate.Unconfirmed(entry.Value).IsEmpty()
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -15,7 +15,7 @@ func TestPartitionHasUnknownAccountsUntilTheLastWithheldOneReturns(t *testing.T)
 	h.isFollower = true
 	var offset int64
 	h.onChange = func(change viewstate.Change) { offset = change.Offset }
-	setState := func(did ids.DID, state reposync.SyncState, expected bool) {
+	setState := func(did ids.DID, state repostate.SyncState, expected bool) {
 		t.Helper()
 		update := h.newUpdate(did)
 		update.Head.State = state
@@ -23,12 +23,12 @@ func TestPartitionHasUnknownAccountsUntilTheLastWithheldOneReturns(t *testing.T)
 			t.Errorf("HasUnknownAccounts(%d) = %t, expected %t", offset, !expected, expected)
 		}
 	}
-	setState(alice, reposync.Synchronized, false)
-	setState(alice, reposync.AwaitingHost, true)
-	setState(bob, reposync.AwaitingHost, true)
+	setState(alice, repostate.Synchronized, false)
+	setState(alice, repostate.AwaitingHost, true)
+	setState(bob, repostate.AwaitingHost, true)
 	h.restart(indexertest.Indexes())
-	setState(alice, reposync.Synchronized, true)
-	setState(bob, reposync.Synchronized, false)
+	setState(alice, repostate.Synchronized, true)
+	setState(bob, repostate.Synchronized, false)
 	if !h.machine.HasUnknownAccounts(offset - 1) {
 		t.Errorf("HasUnknownAccounts(%d) = false, although an account was withheld at that offset", offset-1)
 	}

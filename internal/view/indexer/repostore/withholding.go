@@ -3,7 +3,7 @@ package repostore
 import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 // Withholding hides stored accounts that are unconfirmed, or reveals them again. The engine's set of
@@ -15,14 +15,14 @@ type Withholding struct {
 
 // FindWithholding returns the command for the next accounts above a DID that must be withheld, or
 // revealed if isWithheld is false. It has no DIDs if there are none.
-func FindWithholding(reader store.Iterable, unconfirmed reposync.Unconfirmed, isWithheld bool, after ids.DID) (*Withholding, error) {
+func FindWithholding(reader store.Iterable, unconfirmed repostate.Unconfirmed, isWithheld bool, after ids.DID) (*Withholding, error) {
 	table, withholding := byte(tableWithheld), &Withholding{IsWithheld: isWithheld}
 	if isWithheld {
 		table = tableAccount
 	}
 	bounds := store.PrefixBounds([]byte{table})
 	bounds.LowerBound = newSuccessorKey(newDIDKey(table, after))
-	return withholding, scanHeads(reader, bounds, func(did ids.DID, head reposync.Head) error {
+	return withholding, scanHeads(reader, bounds, func(did ids.DID, head repostate.Head) error {
 		if unconfirmed.Contains(did, head.Host, true) != isWithheld {
 			return nil
 		}

@@ -8,7 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -74,7 +74,7 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 	}
 	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
 	w.wasLeaving = found && account.isLeavingCounts()
-	w.hasErasedRecords = w.hadJob && account.head.Status == reposync.StatusDeleted
+	w.hasErasedRecords = w.hadJob && account.head.Status == repostate.StatusDeleted
 	w.holders.open(w.tx, account)
 	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
 	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
@@ -125,10 +125,10 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 		return fmt.Errorf("%w: %s is at rev=%s, which is not the previous head of rev=%s", ErrRejected, update.DID, account.head.Rev, update.Head.Rev)
 	}
 	wasActive := account.head.Active()
-	if account.head.Status == reposync.StatusDeleted && update.Head.Status != reposync.StatusDeleted && account.head.Commit.Defined() {
+	if account.head.Status == repostate.StatusDeleted && update.Head.Status != repostate.StatusDeleted && account.head.Commit.Defined() {
 		w.markAllUnannounced()
 	}
-	if update.Head.Status == reposync.StatusDeleted && account.head.Commit.Defined() && !update.Head.Commit.Defined() {
+	if update.Head.Status == repostate.StatusDeleted && account.head.Commit.Defined() && !update.Head.Commit.Defined() {
 		// Even if the purge finds no record, the files can have the records and entries that the owner deleted earlier.
 		w.hasErasedRecords = true
 		w.erasedEntryCount++
@@ -228,7 +228,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 		return nil
 	case write.isDeleted:
 		w.tx.Delete(key)
-		w.hasErasedRecords = w.account.head.Status == reposync.StatusDeleted
+		w.hasErasedRecords = w.account.head.Status == repostate.StatusDeleted
 	default:
 		record, record.SortTime = write.record, write.assignSortTime(w.time)
 		if replaced.exists && !write.hasFinalTime {
@@ -296,7 +296,7 @@ func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEnt
 	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], storedID, extracted.list), entry.Position, w.account.alias)
 	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
 	w.account.adjustEntryCount(storedID, isListed)
-	if w.account.head.Status == reposync.StatusDeleted {
+	if w.account.head.Status == repostate.StatusDeleted {
 		w.erasedEntryCount++
 	}
 	if w.isPublished {
