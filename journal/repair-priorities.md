@@ -7,7 +7,7 @@ and a ready view showed the posts meanwhile. All requests to a host shared one q
 
 ## Decision
 
-There were three causes, and removing any two leaves the delay.
+Reading the code showed three causes. They were changed together, so no figure exists for one alone.
 
 | Cause | Change |
 |---|---|
