@@ -217,6 +217,9 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 	g.updateRaft(func() {
 		g.setAppliedState(batch.state)
 		g.reconfigureRaft(entries)
+		if prepared := &g.archiver.prepared; len(prepared.commands) > 0 {
+			prepared.added.notify()
+		}
 	})
 	g.proposals.resolve(proposals, nil)
 	g.proposals.resolve(batch.released, nil)

@@ -52,7 +52,10 @@ type recordFailure struct {
 }
 
 func (g *Group) openArchiver() {
-	g.archiver = &archiver{progress: logarchive.NewProgress(), run: runState{id: rand.Text()}}
+	g.archiver = &archiver{
+		progress: logarchive.NewProgress(), run: runState{id: rand.Text()},
+		prepared: preparedQueue{proposals: make(map[uint64]*Proposal), added: newSignal()},
+	}
 	g.archiver.service.Store(new(serviceState))
 	if g.config.ArchivesLog && g.node.Archive != nil {
 		g.archiver.log = logarchive.New(g.node.Archive.OpenService(g.node.Role, g.node.PublicURL, ""), g.config.Archive, g.node.Now)

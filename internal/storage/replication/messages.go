@@ -55,6 +55,8 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 	if err := monitored.AwaitKeepalive(); err != nil {
 		return err
 	}
+	target.isConnected.Store(true)
+	defer target.isConnected.Store(false)
 	tasks.Go(func() (err error) {
 		for err == nil {
 			target.keepaliveCount.Add(1)

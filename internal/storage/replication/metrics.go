@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/raft/v3"
 )
 
 type metrics struct {
@@ -37,6 +38,14 @@ func registerMetrics(g *Group) *metrics {
 		}
 		return value
 	})
+	addGauge("has_leader", "1 while this member knows a leader.", func() (value int64) {
+		if g.status.Lead != raft.None {
+			value = 1
+		}
+		return value
+	})
+	addGauge("voters", "Voters of the group.", func() int64 { return int64(max(len(g.membership.listVoterURLs()), 1)) })
+	addGauge("responsive_voters", "Voters that are connected to this member, which counts itself.", g.countConnectedVoters)
 	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
 	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.Files.SizeBytes)
 	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)

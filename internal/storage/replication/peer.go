@@ -33,6 +33,7 @@ type peer struct {
 	url            string
 	forwardedCount atomic.Int64 // Requests forwarded to it that are in progress.
 	keepaliveCount atomic.Int64 // Keepalives received from it.
+	isConnected    atomic.Bool  // It acknowledges the stream of messages to it.
 	outbound       *workQueue[*raftpb.Message]
 	redial         signal // Ends the delay before the next connection attempt.
 	cancel         context.CancelFunc
@@ -116,6 +117,19 @@ func (g *Group) connectMembers() {
 			g.addPeer(member.URL)
 		}
 	}
+}
+
+// countConnectedVoters includes this member. It requires mutex.
+func (g *Group) countConnectedVoters() (count int64) {
+	if g.id == standaloneID {
+		return 1
+	}
+	for _, url := range g.membership.listVoterURLs() {
+		if voter := g.peers[deriveMemberID(url)]; url == g.config.MemberURL || voter != nil && voter.isConnected.Load() {
+			count++
+		}
+	}
+	return count
 }
 
 // removeFormerPeers forgets the peers that are not members and have been silent. It requires mutex.

@@ -35,6 +35,7 @@ func makePreparedKey(index uint64) []byte {
 type preparedQueue struct {
 	commands  []preparedCommand    // Ascending.
 	proposals map[uint64]*Proposal // This member's, by index.
+	added     signal               // Unlike Group.changed, it does not wake its reader for other commands.
 }
 
 type preparedCommand struct {
@@ -57,10 +58,8 @@ func (q *preparedQueue) hasCommandThrough(index uint64) bool {
 // failProposals resolves this member's submitted and prepared proposals. It requires mutex.
 func (g *Group) failProposals(err error) {
 	g.proposals.failSubmitted(err)
-	if queue := &g.archiver.prepared; len(queue.proposals) > 0 {
-		g.proposals.resolve(slices.Collect(maps.Values(queue.proposals)), err)
-		clear(queue.proposals)
-	}
+	g.proposals.resolve(slices.Collect(maps.Values(g.archiver.prepared.proposals)), err)
+	clear(g.archiver.prepared.proposals)
 }
 
 // ProposeArchived is Propose for a command that is applied, on any member, only once the archive has it. Later commands
@@ -85,9 +84,6 @@ func (g *Group) applyPrepare(tx *Transaction, entry *raftpb.Entry, proposal *Pro
 	defer g.mutex.Unlock()
 	queue := &g.archiver.prepared
 	queue.commands = append(queue.commands, preparedCommand{entry.GetIndex(), len(entry.GetData())})
-	if queue.proposals == nil {
-		queue.proposals = make(map[uint64]*Proposal)
-	}
 	if proposal != nil {
 		queue.proposals[entry.GetIndex()] = proposal
 	}
@@ -143,9 +139,15 @@ func (g *Group) applyDecision(tx *Transaction, entry *raftpb.Entry, batch *appli
 func (g *Group) releasePrepared(ctx context.Context) error {
 	queue, progress := &g.archiver.prepared, g.archiver.progress
 	for ctx.Err() == nil {
-		var commands []preparedCommand
-		if g.waitUntil(ctx, func() bool { commands = queue.commands; return queue.hasCommandThrough(g.applied.Index) }) != nil {
-			break
+		g.mutex.Lock()
+		commands, isPending := queue.commands, queue.hasCommandThrough(g.applied.Index)
+		g.mutex.Unlock()
+		if !isPending {
+			select {
+			case <-queue.added:
+			case <-ctx.Done():
+			}
+			continue
 		}
 		decision, lastIndex := entryRelease, commands[len(commands)-1].index
 		if err := g.waitForArchive(ctx, commands[0].index, commands[0].sizeBytes); err == nil {
