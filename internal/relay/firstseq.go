@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"net/http"
 	"time"
 
@@ -16,8 +18,17 @@ const (
 	directoryTimeTimeout    = 5 * time.Second
 	directoryTimeRetryDelay = 100 * time.Millisecond
 	// maxDirectoryTimeLead keeps a wrong date from using up the sequence numbers.
-	maxDirectoryTimeLead = 100 * 365 * 24 * time.Hour
+	maxDirectoryTimeLead = 50 * 365 * 24 * time.Hour
 )
+
+// computeClockSeq returns a sequence number above all that the relay used before now, even on a lost disk, because it
+// publishes fewer than a million events per second. The offset gives each relay a range of its own, so that it does
+// not take another relay's cursor for one of its own. The result is below firehose.MaxSeq until the year 2112.
+func computeClockSeq(publicURL string, now time.Time) int64 {
+	const offsetBits = 52
+	digest := sha256.Sum256([]byte(publicURL))
+	return now.UnixMicro() + int64(binary.BigEndian.Uint64(digest[:])>>(64-offsetBits))
+}
 
 // readStartTime returns the time at which the sequence numbers of an empty relay start. Such a relay cannot compare its
 // clock with its previous start, so it takes the directory's if that is later. isFinal is false without a response.
@@ -48,9 +59,8 @@ func (s *storage) confirmFirstSeq(ctx context.Context, node *daemon.Node, direct
 	for {
 		startTime, isFinal := readStartTime(ctx, node, directoryURL)
 		if isFinal {
-			if startTime.After(node.Now()) && startTime.UnixMicro() > s.nextSeq {
-				s.nextSeq = startTime.UnixMicro()
-				if err := s.resetLog(); err != nil {
+			if clockSeq := computeClockSeq(node.PublicURL, startTime); startTime.After(node.Now()) && clockSeq > s.nextSeq {
+				if err := s.setNextSeq(clockSeq); err != nil {
 					return err
 				}
 			}

@@ -132,6 +132,9 @@ func (r *Relay) checkNewHost(ctx context.Context, hostURL string) error {
 }
 
 func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) error {
+	if err := r.record.checkStarted(); err != nil {
+		return xrpc.Unavailable("%v", err)
+	}
 	var input HostUpdate
 	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
 		return err
@@ -146,15 +149,7 @@ func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) e
 	if err := r.checkHostUpdate(&input, hostURL); err != nil {
 		return err
 	}
-	err = r.hosts.updateHost(hostURL, func(policy *hostpolicy.Policy) {
-		if input.Banned != nil {
-			policy.Banned = *input.Banned
-		}
-		if input.AccountLimit != nil {
-			policy.AccountLimit = *input.AccountLimit
-		}
-	})
-	if err != nil {
+	if err := r.hosts.changePolicy(request.Context(), hostURL, input); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, struct{}{})

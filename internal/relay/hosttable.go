@@ -7,9 +7,12 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -28,16 +31,24 @@ type hostTable struct {
 	engine        *reposync.Engine
 	defaultPolicy hostpolicy.Policy
 	crawlLimiter  *rate.Limiter
+	archive       *archive.Archive // Nil without one.
+	// archiveTurn orders the requests to the archive, and the changes that follow from them.
+	archiveTurn *semaphore.Weighted
 
-	mutex    sync.Mutex
-	policies map[string]hostpolicy.Policy // By normalized URL.
+	mutex      sync.Mutex
+	policies   map[string]hostpolicy.Policy // By normalized URL.
+	unarchived map[string]bool              // The URLs of updates that failed to reach the archive.
 }
 
-func loadHostTable(db *pebble.DB, engine *reposync.Engine, config Config) (*hostTable, error) {
+func loadHostTable(node *daemon.Node, db *pebble.DB, engine *reposync.Engine, config Config) (*hostTable, error) {
 	table := &hostTable{
 		db: db, engine: engine, defaultPolicy: hostpolicy.Policy{AccountLimit: config.DefaultAccountLimit},
 		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst),
 		policies:     make(map[string]hostpolicy.Policy),
+		archiveTurn:  semaphore.NewWeighted(1), unarchived: make(map[string]bool),
+	}
+	if node.Archive != nil {
+		table.archive = node.Archive.OpenService(node.Role, node.PublicURL, "")
 	}
 	for _, hostURL := range config.HostURLs {
 		table.policies[hostURL] = hostpolicy.Policy{}
@@ -77,13 +88,19 @@ func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) er
 		policy = t.defaultPolicy
 	}
 	edit(&policy)
-	if !isKnown || policy != previous {
-		value, _ := json.Marshal(policy)
-		if err := t.db.Set([]byte(hostPrefix+hostURL), value, pebble.Sync); err != nil {
-			return err
-		}
-		t.policies[hostURL] = policy
+	if isKnown && policy == previous {
+		t.engine.SetHost(hostURL, policy)
+		return nil
 	}
+	return t.setPolicy(hostURL, policy)
+}
+
+// setPolicy requires mutex.
+func (t *hostTable) setPolicy(hostURL string, policy hostpolicy.Policy) error {
+	if err := t.db.Set([]byte(hostPrefix+hostURL), []byte(encodePolicy(policy)), pebble.Sync); err != nil {
+		return err
+	}
+	t.policies[hostURL] = policy
 	t.engine.SetHost(hostURL, policy)
 	return nil
 }

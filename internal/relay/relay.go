@@ -7,6 +7,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ type Relay struct {
 	identities *identity.Mirror
 	engine     *reposync.Engine
 	hosts      *hostTable
+	record     *recordKeeper
 	stream     *stream.Server
 	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
 
@@ -72,13 +74,17 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 		IsSinkCurrent: r.storage.isCurrent,
 	}, r.storage)
 	if err == nil {
-		r.hosts, err = loadHostTable(r.storage.db, r.engine, config)
+		r.hosts, err = loadHostTable(node, r.storage.db, r.engine, config)
+	}
+	if err == nil {
+		r.record, err = openRecordKeeper(node, r.storage, r.hosts)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	maxIssuedSeq := r.storage.nextSeq - 1
-	r.stream = stream.NewServer(node, stream.Config{Log: r.storage.log, ExtractFrame: extractFrame, AnnouncesFrames: true, GetMaxIssuedSeq: func() int64 { return maxIssuedSeq }})
+	r.stream = stream.NewServer(node, stream.Config{
+		Log: r.storage.log, Ready: r.record.checkStarted, ExtractFrame: extractFrame, AnnouncesFrames: true, GetMaxIssuedSeq: r.storage.maxIssuedSeq.Load,
+	})
 	r.registerEndpoints()
 	hostmembers.ServeOnRelay(node)
 	return r, nil
@@ -92,6 +98,12 @@ func (r *Relay) Run(ctx context.Context) error {
 		if err := r.storage.confirmFirstSeq(ctx, r.node, r.config.DirectoryURL); err != nil || ctx.Err() != nil {
 			return err
 		}
+		if err := r.record.start(ctx); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return r.record.run(ctx) })
 		return r.engine.Run(ctx)
 	})
 	tasks.Go(func() error {
@@ -114,7 +126,9 @@ func (r *Relay) Run(ctx context.Context) error {
 }
 
 // Ready implements daemon.Service.
-func (r *Relay) Ready() error { return errors.Join(r.identities.CheckDirectory(), r.engine.Ready()) }
+func (r *Relay) Ready() error {
+	return cmp.Or(r.record.checkStarted(), errors.Join(r.identities.CheckDirectory(), r.engine.Ready()))
+}
 
 // Close implements daemon.Service.
 func (r *Relay) Close() error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +34,7 @@ const (
 	copiedCommitPrefix = "K"
 	// provisionalSeqKey is present until the first sequence number has been compared with the directory's time.
 	provisionalSeqKey = "F"
+	reservedSeqKey    = "R" // recordKeeper.reservedSeq.
 )
 
 const scanBatchBytes = 1 << 20
@@ -45,6 +47,10 @@ type storage struct {
 	failures  chan error // Receives the store's first background error.
 	createdAt time.Time  // Of the store; zero if an earlier release created it.
 	witness   *witness.Witness
+	wasEmpty  bool // At Open.
+	published publishedRevs
+	// maxIssuedSeq is at or above every number that this relay used before this process, on any disk.
+	maxIssuedSeq atomic.Int64
 	// isCurrent says that the state is not from an old disk, or has caught up since. After Open it belongs to the wait functions.
 	isCurrent bool
 
@@ -82,7 +88,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		return nil, errors.Join(err, s.log.Close(), s.db.Close())
 	}
 	createdAt, startTime := time.Time{}, node.Now()
-	if s.log.LastSeq() == 0 {
+	if s.wasEmpty = s.log.LastSeq() == 0; s.wasEmpty {
 		var isFinal bool
 		createdAt = startTime
 		if startTime, isFinal = readStartTime(context.Background(), node, config.DirectoryURL); !isFinal {
@@ -92,7 +98,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 		}
 	}
 	s.isCurrent = s.witness.IsDiskCurrent()
-	if err := errors.Join(s.loadCreationTime(createdAt), deleteRecoveryStores(node, s.db), s.recover(startTime.UnixMicro())); err != nil {
+	if err := errors.Join(s.loadCreationTime(createdAt), deleteRecoveryStores(node, s.db), s.recover(computeClockSeq(node.PublicURL, startTime))); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
@@ -112,9 +118,7 @@ func (s *storage) loadCreationTime(createdAt time.Time) error {
 }
 
 // recover selects the next sequence number and brings the store up to the log.
-// A relay publishes fewer than a million events per second, so the wall clock
-// in microseconds exceeds every number that it used, even with a lost disk.
-func (s *storage) recover(nowMicroseconds int64) error {
+func (s *storage) recover(clockSeq int64) error {
 	var appliedSeq int64
 	if _, err := store.View(s.db, []byte(appliedSeqKey), func(value []byte) error {
 		appliedSeq, _ = binary.Varint(value)
@@ -122,9 +126,8 @@ func (s *storage) recover(nowMicroseconds int64) error {
 	}); err != nil {
 		return err
 	}
-	s.nextSeq = max(s.log.LastSeq()+1, appliedSeq+1, nowMicroseconds)
-	if s.log.LastSeq() == 0 {
-		return s.resetLog()
+	if err := s.setNextSeq(max(s.log.LastSeq()+1, appliedSeq+1, clockSeq)); err != nil || s.wasEmpty {
+		return err
 	}
 	if appliedSeq < s.log.TrimmedSeq() {
 		s.isCurrent = false
@@ -152,8 +155,13 @@ func (s *storage) recover(nowMicroseconds int64) error {
 	return s.loadOrphans(orphans)
 }
 
-// resetLog starts the log after nextSeq, so that a cursor from before the loss of a disk gets OutdatedCursor.
-func (s *storage) resetLog() error {
+// setNextSeq must precede the first Submit. A new log starts after seq, so that a cursor from before the loss of a disk
+// gets OutdatedCursor.
+func (s *storage) setNextSeq(seq int64) error {
+	defer func() { s.maxIssuedSeq.Store(s.nextSeq - 1) }()
+	if s.nextSeq = seq; !s.wasEmpty {
+		return nil
+	}
 	if err := s.log.Reset(s.nextSeq); err != nil {
 		return err
 	}
@@ -231,7 +239,7 @@ func addCheckpoint(update *pebble.Batch, entries repostate.Checkpoint) error {
 // Submit implements repostate.Sink. It does not compare Change.Previous,
 // because the lock on the data directory rules out a second writer.
 func (s *storage) Submit(ctx context.Context, batch *repostate.Batch) (wait func(context.Context) error, err error) {
-	batch = s.orphans.removePublished(batch)
+	batch = s.published.removeRepeated(s.orphans.removePublished(batch))
 	update, frameCount, err := s.buildUpdate(batch)
 	if err != nil {
 		return nil, err
@@ -272,6 +280,7 @@ func (s *storage) Submit(ctx context.Context, batch *repostate.Batch) (wait func
 				return err
 			}
 		}
+		s.published.addChanges(batch.Changes)
 		return s.commitUpdate(batch, update, pebble.NoSync)
 	}, nil
 }

@@ -16,7 +16,6 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const testDID = ids.DID("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa")
@@ -100,15 +99,4 @@ func TestSequenceNumbersAreNotReusedAfterTheLossOfADisk(t *testing.T) {
 	if empty := openTestStorage(t, vfs.NewMem(), start.Add(time.Second)); empty.log.TrimmedSeq() <= publishedSeq {
 		t.Errorf("empty disk: TrimmedSeq = %d, expected cursor %d to be outdated", empty.log.TrimmedSeq(), publishedSeq)
 	}
-}
-
-func TestKnownIssueEmptyRelayWhoseClockWentBackLowersItsSequenceNumbers(t *testing.T) {
-	start := time.Now()
-	s := openTestStorage(t, vfs.NewMem(), start)
-	storeRevision(t, s, 1, 1000)
-	var violation error
-	if empty := openTestStorage(t, vfs.NewMem(), start.Add(-time.Second)); empty.nextSeq <= s.log.LastSeq() {
-		violation = fmt.Errorf("nextSeq = %d, expected above %d", empty.nextSeq, s.log.LastSeq())
-	}
-	knownissue.ExpectFailure(t, violation)
 }
