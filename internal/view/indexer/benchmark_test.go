@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base32"
 	"encoding/binary"
 	"errors"
@@ -220,7 +221,11 @@ func (p *benchmarkPartition) backfill() {
 func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) reposync.Change {
 	p.revisions[account]++
 	revision := p.revisions[account]
-	return reposync.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
+	change := reposync.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
+	signature := sha512.Sum512([]byte(change.Head.Commit.String()))
+	commit := repo.Commit{DID: change.DID, Rev: change.Head.Rev, Data: change.Head.Data, Prev: change.Previous.Commit, Signature: signature[:]}
+	change.Block = commit.Encode()
+	return change
 }
 
 func (p *benchmarkPartition) newLike(random *rand.Rand) reposync.Change {

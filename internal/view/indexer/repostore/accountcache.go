@@ -12,8 +12,8 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 )
 
-// accountSlotBytes holds the key and row of an account whose handle and host have usual lengths.
-const accountSlotBytes = 384
+// accountSlotBytes holds the key and row, with its signature, of an account whose handle and host have usual lengths.
+const accountSlotBytes = 512
 
 // accountSlot is empty if keyLength is zero.
 type accountSlot struct {

@@ -4,6 +4,11 @@ import (
 	"bytes"
 	"io"
 	"testing"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestAccountCacheNeverReturnsAReplacedRow(t *testing.T) {
@@ -53,5 +58,20 @@ func TestReadThroughCachesOnlyCurrentRows(t *testing.T) {
 		if _, isCached := cache.appendRow(nil, aliceKey); err != nil || isCached != testCase.expectsCached {
 			t.Errorf("%s: cached = %t, error = %v; expected cached = %t", name, isCached, err, testCase.expectsCached)
 		}
+	}
+}
+
+// A row that does not fit costs every commit of its account a read of the store.
+func TestUsualAccountFitsInTheCache(t *testing.T) {
+	link := cid.SumCBOR(nil)
+	commit := repo.Commit{DID: alice, Rev: 1, Data: link, Prev: link, Signature: make([]byte, 64)}
+	usual := account{
+		did: alice, head: repostate.Head{Rev: 1, Commit: link, Data: link, Epoch: link}, signature: NewSignature(commit.Encode()), entryCounts: make([]int64, 40),
+		host: "https://shiitake.us-east.host.example.com", signingKey: signing.GenerateK256().Public(), claimedHandle: "a-rather-long-name.host.example.com",
+	}
+	cache, key := newAccountCache(accountSlotBytes), newDIDKey(tableAccount, alice)
+	cache.storeRow(key, usual.encode(nil))
+	if _, found := cache.appendRow(nil, key); !found {
+		t.Errorf("a row of %d bytes is not cached", len(usual.encode(nil)))
 	}
 }
