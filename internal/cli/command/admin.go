@@ -42,6 +42,8 @@ func newAdminCommand() *cli.Command {
 			{Name: "hosts", Usage: "list the hosts that a relay crawls", Action: withAdminClient(0, listRelayHosts)},
 			{Name: "ban-host", Usage: "stop a relay from reading a host", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(true))},
 			{Name: "unban-host", Usage: "lift a ban; the relay catches up", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(false))},
+			{Name: "declare-host-gone", Usage: "make a view serve what it has of a host's accounts, without waiting for the host to confirm them", ArgsUsage: "HOST", Action: withAdminClient(1, setHostGone(true))},
+			{Name: "undeclare-host-gone", Usage: "make a view wait for the host again", ArgsUsage: "HOST", Action: withAdminClient(1, setHostGone(false))},
 			{Name: "limit-host", Usage: "set how many accounts a relay accepts from a host; 0 is unlimited", ArgsUsage: "HOST COUNT", Action: withAdminClient(2, setHostLimit)},
 		},
 	}

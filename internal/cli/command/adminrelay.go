@@ -22,19 +22,33 @@ func setHostBan(isBanned bool) adminAction {
 		if err := updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: hostname, Banned: &isBanned}); !xrpc.HasErrorName(err, "MethodNotImplemented") {
 			return err
 		}
-		var previous, policy hostpolicy.Policy
-		if err := client.Procedure(ctx, view.MethodUpdateHost, hostpolicy.Update{Hostname: hostname}, &previous); err != nil {
-			return err
-		}
-		// The update is sent in any case, because previous is that of only one partition.
-		if err := client.Procedure(ctx, view.MethodUpdateHost, hostpolicy.Update{Hostname: hostname, Banned: &isBanned}, &policy); err != nil {
-			return err
-		}
-		if policy == previous {
-			return printResult(command, policy, "%s: banned = %t, as before; nothing has changed", hostname, policy.Banned)
-		}
-		return printResult(command, policy, "%s: banned = %t", hostname, policy.Banned)
+		return updateViewHost(ctx, command, client, hostpolicy.Update{Hostname: hostname, Banned: &isBanned})
 	}
+}
+
+func setHostGone(isGone bool) adminAction {
+	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+		return updateViewHost(ctx, command, client, hostpolicy.Update{Hostname: command.Args().First(), Gone: &isGone})
+	}
+}
+
+func updateViewHost(ctx context.Context, command *cli.Command, client xrpc.Client, update hostpolicy.Update) error {
+	var previous, policy hostpolicy.Policy
+	if err := client.Procedure(ctx, view.MethodUpdateHost, hostpolicy.Update{Hostname: update.Hostname}, &previous); err != nil {
+		return err
+	}
+	// The update is sent in any case, because previous is that of only one partition.
+	if err := client.Procedure(ctx, view.MethodUpdateHost, update, &policy); err != nil {
+		return err
+	}
+	summary := fmt.Sprintf("%s: banned = %t", update.Hostname, policy.Banned)
+	if update.Gone != nil {
+		summary = fmt.Sprintf("%s: gone = %t", update.Hostname, policy.Gone)
+	}
+	if policy == previous {
+		summary += ", as before; nothing has changed"
+	}
+	return printResult(command, policy, "%s", summary)
 }
 
 func setHostLimit(ctx context.Context, command *cli.Command, client xrpc.Client) error {

@@ -92,6 +92,9 @@ func (x *Indexer) UpdateHost(ctx context.Context, update hostpolicy.Update) (hos
 }
 
 func (s *session) updateHost(ctx context.Context, update hostpolicy.Update) (result hostpolicy.Policy, err error) {
+	if update == (hostpolicy.Update{Hostname: update.Hostname}) { // It only reads the policy, and so needs no archive.
+		return s.engine.Load().UpdateHost(ctx, update)
+	}
 	err = s.policies.updatePolicies(ctx, func(ctx context.Context) (keys []string, err error) {
 		if result, err = s.engine.Load().UpdateHost(ctx, update); err != nil {
 			return nil, err

@@ -129,6 +129,9 @@ func TestPolicyAppliesAtOnceAndIsAcknowledgedOnceArchived(t *testing.T) {
 		t.Fatalf("error = %v without the archive, expected ErrUnavailable", err)
 	}
 	view.checkPolicies(member.Service, subjects, true)
+	if policy, err := member.Service.UpdateHost(t.Context(), hostpolicy.Update{Hostname: bannedHostURL}); err != nil || !policy.Banned {
+		t.Errorf("policy = %+v, error = %v; expected the ban", policy, err)
+	}
 	member.Restart()
 	store.SetFault(objectstoretest.Fault{})
 	waitForArchivedPolicies(t, member)

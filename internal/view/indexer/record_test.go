@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -142,4 +144,30 @@ func TestUnprovenDiskWaitsForTheArchive(t *testing.T) {
 	})
 	store.SetFault(objectstoretest.Fault{})
 	view.checkFirstAnswer(member.Service)
+}
+
+func TestViewWithoutAnArchiveServesTheAccountsOfAHostThatIsDeclaredGone(t *testing.T) {
+	view := newTestView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.WriteCommits(3)
+	view.waitUntilMatching(member.Service)
+	reboot := func() {
+		requireNoError(t, member.Stop())
+		member.SimulateReboot()
+		member.Start()
+		member.WaitUntilReady()
+	}
+	requireNoError(t, view.Host.Stop())
+	reboot()
+	if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed {
+		t.Fatalf("the account is confirmed; error = %v", err)
+	}
+	_, err := member.Service.UpdateHost(t.Context(), hostpolicy.Update{Hostname: view.Host.URL, Gone: new(true)})
+	requireNoError(t, err)
+	view.waitUntilMatching(member.Service)
+	daemontest.WaitUntil(t, "the account is exported", func() error { return member.Service.WriteExport(t.Context(), view.Accounts[0].DID, io.Discard) })
+	reboot()
+	requireNoError(t, view.CheckPartition(member.Service))
 }
