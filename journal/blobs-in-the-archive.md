@@ -45,6 +45,9 @@ One run each, before uploads waited for the archive of the log. "Cold" is the fi
 
 32 MiB of each new data directory are the [reserve](full-disks.md). A large download is slower than before, because it is decrypted.
 
+With the log archived too, 5 GB (1,000 blobs of 1 MB and 16 of 250 MB) sent through a follower to `file://` left 34 MB in each of three data directories,
+and no member exceeded 141 MB of memory. An upload of 10 KB then took 5.7 ms. `mumble account backup` and `migrate` moved a blob of 300 MB in under 70 MB of memory.
+
 | Change, by itself | Before | After |
 |---|---|---|
 | A cache of small blobs: 1 MB from SeaweedFS; from a directory | 6.9; 3.5 | 0.9; 0.7 |
