@@ -70,6 +70,9 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	config.Replication.TuneStore = state.TuneStore
 	node.GuardDiskSpace()
 	var store *state.Store
+	var recoveryService *recovery.Service
+	config.Replication.ArchivesLog = true
+	config.Replication.CanArchive = func() bool { return recoveryService.IsMigrated() }
 	config.Replication.GetBackupOrigin = func() (string, error) {
 		if !store.HasSecrets() {
 			return "", errors.New("the host's data directory is empty")
@@ -104,7 +107,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	node.Router.AddGuard(func(r *http.Request) error { return checkDiskSpace(b, r) })
 	records.Register(b)
 	blobs.Register(b)
-	recoveryService := recovery.Register(b, config.RelayURLs, config.ViewURL)
+	recoveryService = recovery.Register(b, config.RelayURLs, config.ViewURL)
 	relayService := relays.Register(b, config.RelayURLs, recoveryService.CheckCursor)
 	syncapi.Register(b, config.DisableRateLimits, recoveryService.CheckCursor)
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
@@ -137,6 +140,7 @@ func (h *Host) Run(ctx context.Context) error {
 	store := h.backend.Store
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return store.Group.Run(ctx) })
+	tasks.Go(func() error { return h.recovery.StopWhenSuperseded(ctx) })
 	tasks.Go(func() error {
 		_ = h.checkClock(ctx) // The periodic check reports a failure.
 		tasks.Go(func() error { return h.repeat(ctx, "checking the clock", time.Minute, h.checkClock) })

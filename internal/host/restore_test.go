@@ -29,6 +29,8 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/objectstore"
+	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
@@ -45,9 +47,13 @@ type restoreFixture struct {
 	// intercept, if set, reports whether it has answered a request in the relay's place.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	backup    []byte
-	// isRelayRemoved and otherRelayURLs apply from the next start of the host.
+	// isRelayRemoved, otherRelayURLs and viewURL apply from the next start of the host.
 	isRelayRemoved bool
 	otherRelayURLs []string
+	viewURL        string
+	// store is the archive, or nil. storePath is the members' path to it.
+	store     objectstore.Store
+	storePath *objectstoretest.Faulty
 
 	relayInstance *daemontest.Instance[*relay.Relay]
 	// isStreamStalled makes new subscriptions to the host deliver nothing.
@@ -56,7 +62,7 @@ type restoreFixture struct {
 	beforeHostRequest atomic.Pointer[func(*http.Request)]
 }
 
-func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
+func newRestoreFixture(t *testing.T, memberCount int, options ...func(*restoreFixture)) *restoreFixture {
 	t.Parallel()
 	f := &restoreFixture{fixture: &fixture{TB: t, directory: identitytest.Start(t)}}
 	f.relayInstance = daemontest.Start(f, "relay", func(node *daemon.Node) (*relay.Relay, error) {
@@ -71,7 +77,7 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	f.cluster = replicationtest.Start(t, "host", memberCount, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+	f.cluster = replicationtest.New(t, "host", memberCount, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
 		node.Router.AddResponseHeadersByRequest(func(_ http.Header, r *http.Request) {
 			if hook := f.beforeHostRequest.Load(); hook != nil {
 				(*hook)(r)
@@ -81,16 +87,24 @@ func newRestoreFixture(t *testing.T, memberCount int) *restoreFixture {
 				xrpc.AbortResponse()
 			}
 		})
+		config.Archive.PollInterval = archivePollInterval
 		relayURLs := append([]string{proxy.URL}, f.otherRelayURLs...)
 		if f.isRelayRemoved {
 			relayURLs = relayURLs[1:]
 		}
 		return host.Open(node, host.Config{
 			DirectoryURL: f.directory.URL, RelayURLs: relayURLs, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
+			ViewURL: f.viewURL,
 		})
 	})
+	for _, option := range options {
+		option(f)
+	}
+	f.cluster.Start()
 	f.host = hosttest.Wrap(t, f.cluster.Members[memberCount-1])
-	f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Status == "active" })
+	if !f.isRelayRemoved {
+		f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Status == "active" })
+	}
 	f.alice = f.host.CreateAccount("alice")
 	return f
 }
@@ -158,16 +172,16 @@ func (f *fixture) resetPasswords(accounts ...*hosttest.Account) {
 	f.Helper()
 	for _, account := range accounts {
 		f.callAsAdministrator("updateAccountPassword", object{"did": account.DID, "password": testPassword})
-		session, err := f.signIn(string(account.DID), testPassword)
-		f.check(err)
-		account.AccessToken, account.RefreshToken, account.Client = session.AccessToken, session.RefreshToken, session.Client
+		f.signInAgain(account)
 	}
 }
 
-func (f *restoreFixture) moveAccount(source, destination *hosttest.Account) *hosttest.Account {
+// signInAgain replaces the account's session with one of testPassword.
+func (f *fixture) signInAgain(account *hosttest.Account) {
 	f.Helper()
-	f.check(errors.Join(f.submitMove(destination, f.signMove(source, destination)), f.call(destination.Client, activateAccount, nil)))
-	return destination
+	session, err := f.signIn(string(account.DID), testPassword)
+	f.check(err)
+	account.AccessToken, account.RefreshToken, account.Client = session.AccessToken, session.RefreshToken, session.Client
 }
 
 func (f *fixture) rotateAlicesKey() {

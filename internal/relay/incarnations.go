@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,10 +25,18 @@ func (r *Relay) loadIncarnation(hostURL string) (incarnation *hostapi.Incarnatio
 	return incarnation, err
 }
 
-// fetchIncarnation asks the host itself, because only its URL shows which key is the host's.
+// fetchIncarnation asks the host itself, because only its URL shows which key is the host's. A pooled connection can
+// still lead to the former group, so it serves only to reach another member.
 func (r *Relay) fetchIncarnation(ctx context.Context, hostURL string) (hostapi.Incarnation, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostCheckTimeout)
 	defer cancel()
+	if unpooled, err := r.node.Network.NewUnpooledHTTP(hostURL); err == nil {
+		attemptContext, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if incarnation, err := hostapi.NewClient(unpooled, hostURL).GetIncarnation(attemptContext); err == nil {
+			return incarnation, nil
+		}
+	}
 	incarnation, err := hostapi.NewClient(r.node.Network.HTTP(), hostURL).GetIncarnation(ctx)
 	if err != nil {
 		return incarnation, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "%s does not answer %s: %v", hostURL, hostapi.MethodGetIncarnation, err)

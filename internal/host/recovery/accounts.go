@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/handover"
@@ -78,6 +79,10 @@ func (s *Service) createService(ctx context.Context) error {
 		return err
 	}
 	if _, err := s.updateRecord(ctx, nil, func(record) record { return record{Phase: PhaseServing, RelayURLs: s.relayURLs} }); err != nil {
+		return err
+	}
+	// No identity may name a rotation key that a restore would lack.
+	if err := s.Store.Group.WaitUntilArchived(ctx); err != nil {
 		return err
 	}
 	return s.Store.Group.ConfirmCurrent(ctx)
@@ -155,9 +160,14 @@ func (c *comparison) recreateAccount(ctx context.Context, did ids.DID, relayHead
 	c.Logger.Error("the state lacks the account, so only its repository is recovered; it needs a new password and an activation", "did", did)
 	_, err = c.Committer.Update(did, func(change *commit.Change) error {
 		change.Account = &state.Account{DID: did, PasswordHash: disabledPasswordHash}
+		handle := history.Head().Data.Handle()
+		holder, err := c.Store.ReadRow(state.HandleKey(handle))
+		if holder == nil && strings.HasSuffix(handle, c.HandleDomain) { // Its owner sets one of another domain again.
+			change.Account.Handle = handle
+		}
 		change.Head, change.IsRecovery = new(state.Head), true
 		change.Set(buildRecreatedKey(did), []byte{1})
-		return change.Account.Apply(handover.Created{Key: signing.GenerateK256()})
+		return cmp.Or(err, change.Account.Apply(handover.Created{Key: signing.GenerateK256()}))
 	})
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -13,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // Each restore raises the host's incarnation, and announces it at the relays and in the directory. A group that finds one
@@ -128,10 +130,11 @@ func (s *Service) compareIncarnation(ctx context.Context, announced ids.TID, sou
 		return err
 	}
 	s.Store.AllowWrites(false)
-	_, _ = s.updateRecord(ctx, nil, func(r record) record { // After a failure, the next leader finds the same announcement.
-		r.Phase, r.SupersededBy = PhaseSuperseded, sourceURL
-		return r
-	})
+	command := state.Command{Durability: state.Recoverable}
+	command.SetSuperseded(sourceURL)
+	if s.Store.Execute(ctx, &command) == nil { // After a failure, the next leader finds the same announcement.
+		_ = s.Store.Execute(ctx, &state.Command{Durability: state.Recoverable}) // It tells the followers that the first is committed.
+	}
 	return newSupersededError(sourceURL)
 }
 
@@ -140,12 +143,32 @@ func newSupersededError(sourceURL string) error {
 		"empty it, or to read or back it up first, start it where it reaches no peer and no client", sourceURL)}
 }
 
-// checkNotSuperseded lets an operator read a replaced data directory, by starting it with other peers.
-func (s *Service) checkNotSuperseded(stored record) error {
-	if stored.Phase == PhaseSuperseded && (stored.SupersededBy == s.Directory.BaseURL || slices.Contains(s.relayURLs, stored.SupersededBy)) {
-		return newSupersededError(stored.SupersededBy)
+// isPeer lets an operator read a replaced data directory, by starting it with other peers.
+func (s *Service) isPeer(peerURL string) bool {
+	const anyRelay = "\x01"
+	return peerURL == s.Directory.BaseURL || slices.Contains(s.relayURLs, peerURL) || peerURL == anyRelay && len(s.relayURLs) > 0
+}
+
+// checkNotSuperseded passes a restored state, whose recovery deletes the mark.
+func (s *Service) checkNotSuperseded() error {
+	if s.Store.IsSuperseded() && s.Store.Group.Continuity() != replication.StateRestored {
+		return newSupersededError(strings.Replace(s.Store.GetSupersedingPeer(), "\x01", "a relay", 1))
 	}
 	return nil
+}
+
+// StopWhenSuperseded runs on every member, and fails once that has applied the mark of a replaced group.
+func (s *Service) StopWhenSuperseded(ctx context.Context) error {
+	for ticks := time.Tick(incarnationCheckInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+		if err := s.checkNotSuperseded(); err != nil {
+			return err
+		}
+	}
 }
 
 // WatchIncarnation runs on the leader until ctx ends, or until the group is known to be replaced.

@@ -21,7 +21,8 @@ const (
 	PhaseServing Phase = "serving"
 	// PhaseRecovering answers nothing until every configured relay has been compared.
 	PhaseRecovering Phase = "recovering"
-	// PhaseSuperseded means that a restore has replaced this group.
+	// PhaseSuperseded means that a restore has replaced this group. Every read checks for it, so it has a row of its
+	// own: see state.Store.IsSuperseded.
 	PhaseSuperseded Phase = "superseded"
 )
 
@@ -81,8 +82,6 @@ type record struct {
 	FormerRelayURLs []string `json:"formerRelays,omitempty"`
 	// ComparedURLs are the relays and views that have been compared since StartedAt.
 	ComparedURLs []string `json:"compared,omitempty"`
-	// SupersededBy is the relay or directory that has shown a later incarnation.
-	SupersededBy string `json:"supersededBy,omitempty"`
 
 	// isAbsent marks the state of an earlier release, or an empty one.
 	isAbsent bool
@@ -117,7 +116,7 @@ func (r record) beginTerm(start termStart) record {
 	cause, mergesSeals := start.getCause(), r.isAbsent || start.isMergePending
 	switch {
 	case r.Phase != PhaseRecovering && cause == "":
-		r.Phase, r.SupersededBy = PhaseServing, ""
+		r.Phase = PhaseServing
 		return r
 	case r.Phase != PhaseRecovering:
 		r = r.beginComparison(start.now, start.lastSeq)
@@ -194,8 +193,8 @@ func (r seqRange) contains(seq int64) bool { return r.After < seq && seq < r.Bef
 
 var (
 	recordKey = state.MetadataKey("recovery")
-	// The keys at which 68e91c97 stored record.Unreturned, whose Before was also the time, and PhaseSuperseded.
-	legacyUnreturnedKey, legacySupersededKey = state.MetadataKey("unreturned seqs"), state.MetadataKey("superseded")
+	// legacyUnreturnedKey is where 68e91c97 stored record.Unreturned, whose Before was also the time.
+	legacyUnreturnedKey = state.MetadataKey("unreturned seqs")
 )
 
 func (s *Service) readRecord() (stored record, err error) {
@@ -208,11 +207,7 @@ func (s *Service) readRecord() (stored record, err error) {
 		err = json.Unmarshal(row, &stored.Unreturned)
 		stored.StartedAt = time.UnixMicro(stored.Unreturned.Before)
 	}
-	row, readErr := s.Store.ReadRow(legacySupersededKey)
-	if row != nil && len(s.relayURLs) > 0 {
-		stored.Phase, stored.SupersededBy = PhaseSuperseded, s.relayURLs[0]
-	}
-	return stored, cmp.Or(err, readErr)
+	return stored, err
 }
 
 // updateRecord stores the result of transition together with command, which may be nil, and returns it.

@@ -59,6 +59,7 @@ func Register(b *backend.Backend, relayURLs []string, viewURL string) *Service {
 	s.forkCount = promauto.With(b.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "host_forks_total", Help: "Repositories whose history has skipped commits that a relay or a view had.",
 	})
+	b.Store.IsPeer = s.isPeer
 	b.Store.Group.SetDiskCheck(s.hasLaterRelay)
 	s.reportCursor = b.Store.ServeWrite(s.recordLostCursor)
 	b.Router.HandleFunc("GET "+lostCursorPath, s.reportCursor)
@@ -72,7 +73,7 @@ func (s *Service) Ready() error {
 	if reason := s.waitReason.Load(); reason != nil {
 		return *reason
 	}
-	if err := s.Store.Ready(); err != nil {
+	if err := cmp.Or(s.checkNotSuperseded(), s.Store.Ready()); err != nil {
 		return err
 	}
 	stored, err := s.readRecord()
@@ -112,12 +113,16 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 	if err != nil {
 		return err
 	}
-	if start.continuity != replication.StateRestored {
-		if err := s.checkNotSuperseded(stored); err != nil {
+	if err := s.checkNotSuperseded(); err != nil {
+		return err
+	}
+	var term state.Command
+	if start.continuity == replication.StateRestored {
+		term.SetSuperseded("")
+		if start.lastSeq, err = group.FindLastSeqBeforeRestore(); err != nil {
 			return err
 		}
 	}
-	var term state.Command
 	isRecovering := stored.beginTerm(start).Phase == PhaseRecovering
 	if isRecovering && start.getCause() != CauseArchive {
 		term.MinSeq = start.now.UnixMicro() // No seq may name a second event, and microseconds outrun every earlier seq.

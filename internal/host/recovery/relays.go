@@ -84,7 +84,7 @@ func (r *recoveryRun) checkRelay(stored record, status relays.Status) error {
 		return r.waiter.checkServed(status, stored.LastSeq)
 	}
 	lacksRev, err := r.lacksRevision(status.PendingRev)
-	switch isAhead := status.Seq > stored.LastSeq || lacksRev; {
+	switch isAhead := status.Seq > stored.LastSeq || lacksRev || stored.Cause.isKnownOld(); {
 	case err != nil:
 		return err
 	case isAhead && status.PendingBytes > 0:

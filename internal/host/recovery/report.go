@@ -37,6 +37,9 @@ type LostCommits struct {
 func (s *Service) getRecovery(w http.ResponseWriter, _ *http.Request) error {
 	stored, recordErr := s.readRecord()
 	report := Report{Phase: stored.Phase, Cause: stored.Cause, StartedAt: stored.StartedAt}
+	if s.Store.IsSuperseded() {
+		report.Phase = PhaseSuperseded
+	}
 	peerURLs := joinURLs(s.relayURLs, stored.FormerRelayURLs)
 	if s.viewURL != "" {
 		peerURLs = append(peerURLs, s.viewURL)

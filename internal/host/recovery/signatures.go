@@ -22,11 +22,7 @@ func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signe
 	if signed.DID != account.DID {
 		return false, nil
 	}
-	hasSigned := func(key signing.PublicKey) bool { return signed.Verify(key) == nil }
-	for _, key := range []signing.PrivateKey{account.SigningKey(), account.PendingSigningKey()} {
-		if !key.Defined() || !hasSigned(key.Public()) {
-			continue
-		}
+	if isSignedByAny(signed, listHeldKeys(account)) {
 		if c.provesOldDisk(account, signed.Rev) {
 			err = c.noteProof(ctx)
 		}
@@ -42,7 +38,20 @@ func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signe
 		}
 		c.directoryKeys[account.DID] = keys
 	}
-	return slices.ContainsFunc(keys, hasSigned), nil
+	return isSignedByAny(signed, keys), nil
+}
+
+func listHeldKeys(account *state.Repo) (keys []signing.PublicKey) {
+	for _, key := range []signing.PrivateKey{account.SigningKey(), account.PendingSigningKey()} {
+		if key.Defined() {
+			keys = append(keys, key.Public())
+		}
+	}
+	return keys
+}
+
+func isSignedByAny(signed *repo.Commit, keys []signing.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key signing.PublicKey) bool { return signed.Verify(key) == nil })
 }
 
 // provesOldDisk takes the revision of a commit that a key of account has signed. An earlier recovery may have fenced the

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
@@ -66,7 +67,7 @@ func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, acco
 	if isOwn, err := c.isOwnCommit(ctx, account, &signed.Commit); !isOwn || err != nil {
 		return err
 	}
-	err = c.importExport(ctx, view, account, signed)
+	err = c.importExport(ctx, view, account)
 	if errors.Is(err, commit.ErrNotReplayable) || err != nil && xrpc.ToError(err).Status == http.StatusBadRequest {
 		c.Logger.Warn("the view has no usable export of the account", "did", account.DID, "error", err)
 		return nil
@@ -74,8 +75,10 @@ func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, acco
 	return err
 }
 
-// importExport replaces the repository if the export has the verified head, and the account is still at its own.
-func (c *comparison) importExport(ctx context.Context, view hostapi.Client, account *state.Repo, verified repo.Head) error {
+// importExport replaces the repository if a key that isOwnCommit has tried has signed the export, and the account is still
+// at its head.
+func (c *comparison) importExport(ctx context.Context, view hostapi.Client, account *state.Repo) error {
+	var rev ids.TID
 	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
 	defer cancel()
 	export, err := view.GetRepo(ctx, account.DID)
@@ -84,14 +87,18 @@ func (c *comparison) importExport(ctx context.Context, view hostapi.Client, acco
 	}
 	defer export.Close()
 	err = transfer.RestoreArchive(ctx, c.Backend, account.DID, export, func(change *commit.Change, checked repo.Checked) error {
-		if checked.CID != verified.CID || change.Current.Commit != account.Commit {
+		keys := append(listHeldKeys(account), c.directoryKeys[account.DID]...)
+		if !isSignedByAny(&checked.Commit, keys) {
+			return fmt.Errorf("%w: this host has not signed the export's head", commit.ErrNotReplayable)
+		}
+		if rev = checked.Commit.Rev; change.Current.Commit != account.Commit {
 			return fmt.Errorf("the head of %s has changed during its export", account.DID)
 		}
 		change.PublishHead = change.Current.Status() == ""
 		return acceptOwnCommit(change, checked)
 	})
 	if err == nil {
-		c.noteRecovered(account.DID, verified.Commit.Rev)
+		c.noteRecovered(account.DID, rev)
 	}
 	return err
 }

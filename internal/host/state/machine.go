@@ -40,6 +40,7 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any
 		return ErrConflict, err
 	}
 	for _, row := range command.Rows {
+		m.noteRow(row)
 		if err := writeRow(tx, row); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 
 	"mumble.social/mumble/internal/atproto/ids"
 )
@@ -16,6 +17,8 @@ type mirror struct {
 	repos      []encodedRepo
 	changeList changeList
 	terms      []term
+	// supersedingPeer is the row at supersededKey. It needs no lock.
+	supersedingPeer atomic.Pointer[string]
 }
 
 // didHash is long enough that nobody can find a DID with the hash of another's.

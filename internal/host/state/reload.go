@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -51,6 +52,9 @@ func (m *mirror) Reload(reader pebble.Reader) error {
 		terms = append(terms, term{firstSeq: int64(binary.BigEndian.Uint64(key[1:])), id: int64(binary.BigEndian.Uint64(value))})
 		return nil
 	})
+	peerURL, _, readErr := store.Get(reader, supersededKey)
+	m.noteRow(Row{Key: supersededKey, Value: peerURL})
+	err = cmp.Or(err, readErr)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.indexes, m.repos, m.changeList, m.terms = indexes, repos, changeList{changes: changes}, terms

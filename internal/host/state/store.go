@@ -30,6 +30,8 @@ var ErrConflict = xrpc.Unavailable("the request conflicted with another change a
 // Store is one member's copy of the state.
 type Store struct {
 	Group *replication.Group
+	// IsPeer, which is set before the group runs, reports whether a result of GetSupersedingPeer keeps the host from serving.
+	IsPeer func(peerURL string) bool
 
 	machine       *machine
 	proposer      proposer

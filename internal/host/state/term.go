@@ -71,8 +71,10 @@ func (s *Store) StartTerm(ctx context.Context, command *Command) error {
 	return s.collectStagedStorage(ctx)
 }
 
-// mayBeOld is true on every member until the leader has caught up from the relays.
-func (s *Store) mayBeOld() bool { return s.Group.Continuity() != replication.StateCurrent }
+// mayBeOld is true on every member until the leader has caught up from the relays, and once a restore has replaced the group.
+func (s *Store) mayBeOld() bool {
+	return s.Group.Continuity() != replication.StateCurrent || s.IsSuperseded()
+}
 
 // AllowWrites admits or holds requests that ServeWrite wraps.
 func (s *Store) AllowWrites(allowed bool) { s.writable.Store(allowed) }
