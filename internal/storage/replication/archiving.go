@@ -111,9 +111,9 @@ func (g *Group) getArchiveLag() time.Duration {
 	return lag
 }
 
-// getUnarchivedLimit returns the highest index that the archive does not need in this member's Raft log. After a very
+// getArchiveTrimLimit returns the highest index that the archive does not need in this member's Raft log. After a very
 // long outage, a snapshot replaces the entries.
-func (g *Group) getUnarchivedLimit(keptBytes int64) uint64 {
+func (g *Group) getArchiveTrimLimit(keptBytes int64) uint64 {
 	if !g.isArchived() {
 		return math.MaxUint64
 	}
@@ -170,15 +170,15 @@ func (g *Group) watchRecord(ctx context.Context) error {
 			return g.noteSuperseded(err)
 		case err != nil && ctx.Err() == nil:
 			warnings.Do(func() { g.logger.Warn("the service's record in the archive is unavailable", "error", err) })
-		case err == nil && leaderlessCount > 1 && g.mustRestoreGroup(ctx):
+		case err == nil && leaderlessCount > 1 && g.isGroupRestoreDue(ctx):
 			g.updateRaft(g.requestRecovery)
 		}
 	}
 	return nil
 }
 
-// mustRestoreGroup reports whether this running member is the one to restore a group that has lost its majority.
-func (g *Group) mustRestoreGroup(ctx context.Context) bool {
+// isGroupRestoreDue reports whether this running member is the one to restore a group that has lost its majority.
+func (g *Group) isGroupRestoreDue(ctx context.Context) bool {
 	state := g.readArchive(ctx)
 	g.mutex.Lock()
 	newest := g.getCommittedState().membership.mergeRecord(state)

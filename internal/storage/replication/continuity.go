@@ -110,8 +110,8 @@ func (g *Group) publishContinuity() {
 }
 
 // assessContinuity suspects a rollback, and starts a new epoch, unless the answers of the other voters exclude one.
-// With isVouched, the archive has excluded it, but the epoch still tells this history from any other. It requires mutex.
-func (g *Group) assessContinuity(poll pollResult, voterURLs []string, isVouched bool) {
+// With isVerifiedByArchive, the archive has excluded it, but the epoch still tells this history from any other. It requires mutex.
+func (g *Group) assessContinuity(poll pollResult, voterURLs []string, isVerifiedByArchive bool) {
 	if g.IsDiskCurrent() {
 		return // Any member whose disk is not current does this itself.
 	}
@@ -130,7 +130,7 @@ func (g *Group) assessContinuity(poll pollResult, voterURLs []string, isVouched 
 	// A leader has every committed entry, unless one of its voters has already told it of a suspicion.
 	hasLeader, isNewHistory := leaderTerm > 0 && leaderTerm == highestTerm, lastIndex <= 1
 	if !hasLeader && !isNewHistory && !meetsEveryMajority(currentCount, len(voterURLs)) {
-		if !isVouched {
+		if !isVerifiedByArchive {
 			g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
 		}
 		if len(voterURLs) > 1 {

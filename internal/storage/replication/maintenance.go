@@ -89,7 +89,7 @@ func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
 	g.updateRaft(func() {
 		index = g.status.Applied
 		if isKeptForOthers {
-			index = min(index, g.getUnarchivedLimit(g.config.CatchUpBytes*catchUpFactor))
+			index = min(index, g.getArchiveTrimLimit(g.config.CatchUpBytes*catchUpFactor))
 		}
 		switch {
 		case !isKeptForOthers:

@@ -326,11 +326,11 @@ func (p pollResult) joinFailures() error {
 	return errors.Join(slices.Collect(maps.Values(p.failures))...)
 }
 
-func (g *Group) adoptRecovery(poll pollResult, newest membership, isVouched bool) {
+func (g *Group) adoptRecovery(poll pollResult, newest membership, isVerifiedByArchive bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.id == standaloneID {
-		g.assessContinuity(poll, []string{g.config.MemberURL}, isVouched)
+		g.assessContinuity(poll, []string{g.config.MemberURL}, isVerifiedByArchive)
 		return
 	}
 	g.groupID = newest.GroupID
@@ -341,7 +341,7 @@ func (g *Group) adoptRecovery(poll pollResult, newest membership, isVouched bool
 	}
 	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
 	voterURLs, lastSuspected := newest.listVoterURLs(), g.rollbacks.LastSuspected
-	g.assessContinuity(poll, voterURLs, isVouched)
+	g.assessContinuity(poll, voterURLs, isVerifiedByArchive)
 	// Only a voter can lead, so no log would reach a floor beyond all of theirs. The role recovers such entries from its copies.
 	skipsNonVoters := g.rollbacks.LastSuspected > lastSuspected && len(poll.listMissing(g.config.MemberURL, voterURLs)) == 0
 	for url, status := range poll.statuses {

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -104,6 +105,31 @@ func TestRestoreStopsTheFormerServiceAndKeepsItsLastCommits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepeatedRestoreStillWaitsForTheFormerService(t *testing.T) {
+	t.Parallel()
+	service := startArchivedService(t, 0)
+	restored := service.addStandalone()
+	service.members[0].store.SetFault(outage)
+	ctx, cancel := context.WithCancel(t.Context())
+	restored.store.SetFaultFunc(func(request objectstoretest.Request) (fault objectstoretest.Fault) {
+		if request.IsWrite() && strings.HasSuffix(request.Key, "/record") {
+			time.AfterFunc(testPollInterval, cancel)
+		}
+		return fault
+	})
+	log := service.openLog(restored.Config.Archive)
+	if _, err := replication.RestoreArchive(ctx, restored.disk, restored.Config.DataDir, "test", log, time.Time{}); err == nil {
+		t.Fatal("the interrupted restore succeeded")
+	}
+	startedAt := time.Now()
+	_, err := service.restoreArchive(restored, time.Time{})
+	if elapsed := time.Since(startedAt); err != nil || elapsed < log.GetLeaseDuration() {
+		t.Fatalf("the second restore returned %v after %v, expected it to wait %v", err, elapsed, log.GetLeaseDuration())
+	}
+	service.members[0].store.SetFault(objectstoretest.Fault{})
+	requireExit(t, service.Members[0], "has been replaced")
 }
 
 func TestFormerDisksDoNotStartAfterARestore(t *testing.T) {

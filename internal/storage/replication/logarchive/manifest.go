@@ -76,8 +76,8 @@ type Snapshot struct {
 	Timeline  uint64    `json:"timeline"`
 	TakenAt   time.Time `json:"takenAt"`
 	SizeBytes int64     `json:"sizeBytes"`
-	// HasResidue means that its events, or its first segment, may hold data that the state has deleted.
-	HasResidue bool `json:"residue,omitempty"`
+	// HasEarlierData means that its events, or its first segment, may hold data that the state has deleted.
+	HasEarlierData bool `json:"earlierData,omitempty"`
 }
 
 // ErrChanged means that another process has changed the archive since the caller read it.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -211,7 +210,6 @@ type Grant struct {
 // TakeOver raises the incarnation, fences the log, passes its remainder to the target, and starts a timeline there.
 func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 	former := r.manifest
-	isRunning := slices.ContainsFunc(slices.Collect(maps.Values(former.Runs)), func(run Run) bool { return !run.IsStopped })
 	grant := Grant{ServiceID: former.ServiceID, Incarnation: former.Incarnation + 1}
 	err := r.updateManifest(ctx, func(manifest *Manifest) error {
 		switch {
@@ -231,7 +229,7 @@ func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 		manifest.SetRun(claim.URL, Run{ID: claim.RunID, IsStopped: claim.IsStopped})
 		return nil
 	})
-	if err == nil && claim.IsByOperator && isRunning { // It stops, and archives its last entries.
+	if err == nil && claim.IsByOperator { // The former service, which Runs may not list, stops and archives its last entries.
 		sleep(ctx, r.log.GetLeaseDuration())
 	}
 	var fence uint64

@@ -16,7 +16,7 @@ func (m *Manifest) isSnapshotDue(end Position, now time.Time, options Options) b
 	last := m.ListSnapshots(time.Time{})[0]
 	age := now.Sub(last.TakenAt).Abs() // The clock may have been wrong.
 	return end.Offset-last.Offset > max(last.SizeBytes, options.MinLogBytes) ||
-		age >= options.Retention/2 && (end.ID != last.ID || last.HasResidue)
+		age >= options.Retention/2 && (end.ID != last.ID || last.HasEarlierData)
 }
 
 // applyRetention drops the snapshots and timelines that no restore to a time within retention needs, and reports

@@ -28,14 +28,14 @@ func TestRetentionKeepsItsWindowAndErasesWithinThreeDays(t *testing.T) {
 				writeTimes[end.ID.Index] = now
 			}
 			if last := manifest.getLastSnapshot(); manifest.isSnapshotDue(end, now, options) {
-				if end.ID == last.ID && !last.HasResidue {
+				if end.ID == last.ID && !last.HasEarlierData {
 					t.Fatalf("seed %d: an unchanged state gets a snapshot", seed)
 				}
-				manifest.Snapshots = append(manifest.Snapshots, Snapshot{Position: end, Number: last.Number + 1, Timeline: 1, TakenAt: now, HasResidue: bytesPerStep > 0})
+				manifest.Snapshots = append(manifest.Snapshots, Snapshot{Position: end, Number: last.Number + 1, Timeline: 1, TakenAt: now, HasEarlierData: bytesPerStep > 0})
 			}
 			manifest.applyRetention(now, options.Retention)
 			firstKeptIndex := manifest.Snapshots[0].ID.Index + 1
-			if manifest.Snapshots[0].HasResidue {
+			if manifest.Snapshots[0].HasEarlierData {
 				firstKeptIndex--
 			}
 			switch writtenAt, exists := writeTimes[firstKeptIndex]; {

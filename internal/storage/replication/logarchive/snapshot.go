@@ -35,7 +35,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, number uint64, end Positi
 	err := u.archive.WriteStream(ctx, snapshot.Name, reader)
 	reader.Close()
 	<-written
-	snapshot.SizeBytes, snapshot.HasResidue = progress.byteCount, snapshot.ID != end.ID && end.ID.Index > 0 || afterSeq != math.MaxInt64
+	snapshot.SizeBytes, snapshot.HasEarlierData = progress.byteCount, snapshot.ID != end.ID && end.ID.Index > 0 || afterSeq != math.MaxInt64
 	return snapshot, err
 }
 

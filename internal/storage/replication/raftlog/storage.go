@@ -65,7 +65,7 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
-// ReadEntries is Entries for a caller other than Raft. It returns a Failure as an error, and leaves the writer a turn
+// ReadEntries is Entries for a caller other than Raft. It returns a Failure as an error, and releases the mutex
 // between its reads of files.
 func (l *Log) ReadEntries(low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
 	defer func() {

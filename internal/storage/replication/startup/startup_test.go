@@ -132,14 +132,14 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 
 // memberState is the truth about one member, of which it reports only a part.
 type memberState struct {
-	lastID    logarchive.EntryID
-	isProven  bool
-	isDown    bool
-	hasForgot bool // Its disk lacks entries that it has acknowledged.
+	lastID         logarchive.EntryID
+	isProven       bool
+	isDown         bool
+	hasLostEntries bool // Its disk lacks entries that it has acknowledged.
 }
 
 var memberStates = []memberState{
-	{hasForgot: true}, {lastID: oldID, hasForgot: true},
+	{hasLostEntries: true}, {lastID: oldID, hasLostEntries: true},
 	{lastID: oldID}, {lastID: endID}, {lastID: tailID},
 	{lastID: oldID, isProven: true}, {lastID: endID, isProven: true}, {lastID: tailID, isProven: true},
 	{isDown: true},
@@ -160,7 +160,7 @@ func TestDecisionsOfAGroupAreSafeAndMakeProgress(t *testing.T) {
 		count := func(isCounted func(memberState) bool) int {
 			return len(slices.DeleteFunc(slices.Clone(states), func(state memberState) bool { return !isCounted(state) }))
 		}
-		intactCount := count(func(state memberState) bool { return !state.hasForgot })
+		intactCount := count(func(state memberState) bool { return !state.hasLostEntries })
 		holderCount := count(func(state memberState) bool { return !state.lastID.IsBefore(endID) })
 		emptyCount := count(func(state memberState) bool { return state.lastID.Index == 0 })
 		actionCounts := map[Action]int{}
