@@ -28,7 +28,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -81,7 +81,7 @@ func formatPostURI(account, number int) string {
 }
 
 // newRecord likes or follows an account of a power law in which the first 1% get a fifth of all.
-func (p population) newRecord(account, number int) reposync.Record {
+func (p population) newRecord(account, number int) repostate.Record {
 	random := rand.New(rand.NewPCG(uint64(number), uint64(account)+1<<32))
 	tid, target := newRecordTime(account, number), int(float64(p.accountCount)*math.Pow(random.Float64(), 3))
 	return newRecord(p.collection, tid, func(value []byte) []byte {
@@ -96,15 +96,15 @@ func (p population) newRecord(account, number int) reposync.Record {
 }
 
 // newRecord returns a record with the two fields of appendFields, and a creation time shortly before tid.
-func newRecord(collection string, tid ids.TID, appendFields func(value []byte) []byte) reposync.Record {
+func newRecord(collection string, tid ids.TID, appendFields func(value []byte) []byte) repostate.Record {
 	createdAt := tid.Time().Add(-time.Duration(tid>>10%500) * time.Millisecond)
 	value := dagcbor.AppendText(appendFields(dagcbor.AppendMapHeader(make([]byte, 0, 256), 3)), "createdAt")
 	value = dagcbor.AppendText(value, createdAt.Format("2006-01-02T15:04:05.000Z"))
-	return reposync.Record{Path: collection + "/" + tid.String(), CID: cid.SumCBOR(value), Value: value}
+	return repostate.Record{Path: collection + "/" + tid.String(), CID: cid.SumCBOR(value), Value: value}
 }
 
-func newHead(account, revision int) reposync.Head {
-	return reposync.Head{
+func newHead(account, revision int) repostate.Head {
+	return repostate.Head{
 		Rev: ids.TID(revision), Commit: cid.FromCBORDigest(hashNumbers(account, -2*revision)), Data: cid.FromCBORDigest(hashNumbers(account, -2*revision-1)),
 		Epoch: cid.FromCBORDigest(hashNumbers(account, math.MinInt)), Host: 1, IdentityVersion: uint64(account) * 0x9e3779b97f4a7c15,
 	}
@@ -159,9 +159,9 @@ func (p *benchmarkPartition) measure(unit string, operationCount int, run func()
 }
 
 // submitAll submits the changes that produce sends, in batches of up to batchSize.
-func (p *benchmarkPartition) submitAll(batchSize int, produce func(ctx context.Context, changes chan<- reposync.Change) error) {
+func (p *benchmarkPartition) submitAll(batchSize int, produce func(ctx context.Context, changes chan<- repostate.Change) error) {
 	tasks, ctx := errgroup.WithContext(p.b.Context())
-	changes, waits := make(chan reposync.Change, 4*batchSize), make(chan func(context.Context) error, batchesInFlight-1)
+	changes, waits := make(chan repostate.Change, 4*batchSize), make(chan func(context.Context) error, batchesInFlight-1)
 	tasks.Go(func() error {
 		defer close(changes)
 		return produce(ctx, changes)
@@ -175,9 +175,9 @@ func (p *benchmarkPartition) submitAll(batchSize int, produce func(ctx context.C
 		return nil
 	})
 	for isOpen := true; isOpen; {
-		batch := new(reposync.Batch)
+		batch := new(repostate.Batch)
 		for isOpen && len(batch.Changes) < batchSize {
-			var change reposync.Change
+			var change repostate.Change
 			if change, isOpen = <-changes; isOpen {
 				batch.Changes = append(batch.Changes, change)
 			}
@@ -192,14 +192,14 @@ func (p *benchmarkPartition) submitAll(batchSize int, produce func(ctx context.C
 
 // backfill includes the CPU time of generating the records, about 2 µs each.
 func (p *benchmarkPartition) backfill() {
-	p.submitAll(snapshotsPerBatch, func(ctx context.Context, changes chan<- reposync.Change) error {
+	p.submitAll(snapshotsPerBatch, func(ctx context.Context, changes chan<- repostate.Change) error {
 		var workers errgroup.Group
 		var nextAccount atomic.Int64
 		for range 12 {
 			workers.Go(func() error {
 				for account := int(nextAccount.Add(1)) - 1; account < p.accountCount; account = int(nextAccount.Add(1)) - 1 {
 					did := formatDID(account)
-					snapshot, err := p.sink.PrepareSnapshot(ctx, did, func(yield func(reposync.Record, error) bool) {
+					snapshot, err := p.sink.PrepareSnapshot(ctx, did, func(yield func(repostate.Record, error) bool) {
 						for number := 0; number < recordsPerAccount && yield(p.newRecord(account, number), nil); number++ {
 						}
 					})
@@ -208,7 +208,7 @@ func (p *benchmarkPartition) backfill() {
 					}
 					p.revisions[account] = 1
 					id := &identity.Identity{Host: "https://host.example.com", SigningKey: benchmarkKey}
-					changes <- reposync.Change{DID: did, Head: newHead(account, 1), Identity: id, Snapshot: snapshot}
+					changes <- repostate.Change{DID: did, Head: newHead(account, 1), Identity: id, Snapshot: snapshot}
 				}
 				return nil
 			})
@@ -218,24 +218,24 @@ func (p *benchmarkPartition) backfill() {
 	p.check(p.sink.publish(p.b.Context()))
 }
 
-func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) reposync.Change {
+func (p *benchmarkPartition) newCommit(account int, ops ...repo.Op) repostate.Change {
 	p.revisions[account]++
 	revision := p.revisions[account]
-	change := reposync.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
+	change := repostate.Change{DID: formatDID(account), Previous: newHead(account, revision-1), Head: newHead(account, revision), Ops: ops}
 	signature := sha512.Sum512([]byte(change.Head.Commit.String()))
 	commit := repo.Commit{DID: change.DID, Rev: change.Head.Rev, Data: change.Head.Data, Prev: change.Previous.Commit, Signature: signature[:]}
 	change.Block = commit.Encode()
 	return change
 }
 
-func (p *benchmarkPartition) newLike(random *rand.Rand) reposync.Change {
+func (p *benchmarkPartition) newLike(random *rand.Rand) repostate.Change {
 	account := spammerCount + random.IntN(p.accountCount-spammerCount)
 	record := p.newRecord(account, recordsPerAccount+p.revisions[account])
 	return p.newCommit(account, repo.Op{Action: repo.ActionCreate, Path: record.Path, CID: record.CID, Record: record.Value})
 }
 
-func (p *benchmarkPartition) submitChanges(batchSize int, generated []reposync.Change) {
-	p.submitAll(batchSize, func(_ context.Context, changes chan<- reposync.Change) error {
+func (p *benchmarkPartition) submitChanges(batchSize int, generated []repostate.Change) {
+	p.submitAll(batchSize, func(_ context.Context, changes chan<- repostate.Change) error {
 		for _, change := range generated {
 			changes <- change
 		}
@@ -246,7 +246,7 @@ func (p *benchmarkPartition) submitChanges(batchSize int, generated []reposync.C
 // submitGenerated measures changes that are generated beforehand. It waits for compactions after each
 // changesPerFlush, as a load below saturation would let them finish, so only "applied/s", which leaves out those
 // waits, is a capacity.
-func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize, changesPerFlush int, generated []reposync.Change) {
+func (p *benchmarkPartition) submitGenerated(unit string, operationCount, batchSize, changesPerFlush int, generated []repostate.Change) {
 	countWrittenBytes := func() uint64 {
 		return p.member.Service.getStore().Metrics().Total().TableBytesCompacted
 	}
@@ -292,7 +292,7 @@ func BenchmarkLive(b *testing.B) {
 	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
 	p.backfill()
 	p.waitForCompactions()
-	var commits []reposync.Change
+	var commits []repostate.Change
 	for range 10 * b.N {
 		commits = append(commits, p.newLike(random))
 	}
@@ -321,7 +321,7 @@ func BenchmarkPurge(b *testing.B) {
 	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
 	p.backfill()
 	postCount := 50 * b.N / spammerCount
-	var commits []reposync.Change
+	var commits []repostate.Change
 	var deletions [spammerCount][]repo.Op
 	for account := range spammerCount {
 		var creations []repo.Op
@@ -383,11 +383,11 @@ func BenchmarkLongList(b *testing.B) {
 	subject := formatDID(-1)
 	op := newFollowOperation(subject)
 	applyToAccounts := func(firstAccount int) {
-		p.submitAll(1024, func(_ context.Context, changes chan<- reposync.Change) error {
+		p.submitAll(1024, func(_ context.Context, changes chan<- repostate.Change) error {
 			for account := firstAccount; account < b.N; account++ {
 				change := p.newCommit(account, op)
 				if op.Action == repo.ActionCreate {
-					change.Previous = reposync.Head{}
+					change.Previous = repostate.Head{}
 				}
 				changes <- change
 			}
