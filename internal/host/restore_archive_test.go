@@ -685,3 +685,51 @@ func TestEveryMemberOfAFormerGroupStops(t *testing.T) {
 		f.waitUntilStopped()
 	}
 }
+
+// The relay publishes no commit of an account until the host has confirmed its reactivation, or its new key.
+func TestRestoreRecoversTheCommitsThatARelayHolds(t *testing.T) {
+	for _, reason := range []string{"reactivation", "rotation"} {
+		t.Run(reason, func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive)
+			f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+			if reason == "reactivation" {
+				f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+				f.waitForRelayRepoStatus(f.alice.DID, hostapi.StatusDeactivated)
+			}
+			f.beforeHostRequest.Store(new(func(r *http.Request) {
+				for _, nsid := range []string{hostapi.MethodGetHeads, hostapi.MethodGetCommits, hostapi.MethodGetRepos} {
+					if strings.HasSuffix(r.URL.Path, nsid) {
+						xrpc.AbortResponse()
+					}
+				}
+			}))
+			if reason == "reactivation" {
+				f.check(f.call(f.alice.Client, activateAccount, nil))
+			} else {
+				f.rotateAlicesKey()
+			}
+			f.cutArchive()
+			f.createItems(f.alice, 0, 200)
+			last := f.post(f.alice)
+			f.waitForRelayCursor()
+			_, err := f.relay.ListHeldCommits(t.Context(), f.cluster.URL, "")
+			f.expectError(err, "AuthMissing")
+			f.restoreLostMachines()
+			f.expectHead(f.alice, last)
+		})
+	}
+}
+
+// A takedown applies at once, and is acknowledged only once it is archived.
+func TestRelayDropsATakedownThatARestoreHasLost(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.waitUntilArchived()
+	f.cutArchive()
+	input := hostapi.SubjectStatus{Subject: hostapi.Subject{DID: string(f.alice.DID)}, Takedown: &hostapi.StatusFlag{Applied: true}}
+	f.expectError(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateSubjectStatus", input), "ServiceUnavailable")
+	f.waitForRelayRepoStatus(f.alice.DID, hostapi.StatusTakendown)
+	f.restoreLostMachines()
+	f.expectStatus(f.alice.DID, "")
+	f.waitForRelayRepoStatus(f.alice.DID, "")
+}

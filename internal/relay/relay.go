@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -48,6 +49,7 @@ type Relay struct {
 	stream     *stream.Server
 	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
 
+	heldListings     *rate.Limiter
 	incarnationMutex sync.Mutex // Held from the comparison with a stored incarnation until its replacement.
 
 	config          Config
@@ -58,7 +60,7 @@ type Relay struct {
 func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	node.Network.Trust(config.DirectoryURL)
 	node.Network.Trust(config.HostURLs...)
-	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), config: config}
+	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), heldListings: rate.NewLimiter(heldListingsPerSecond, heldListingsPerSecond), config: config}
 	if r.storage, err = openStorage(node, config); err != nil {
 		return nil, err
 	}
@@ -150,6 +152,7 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
 	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
 	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
+	router.Query(hostapi.MethodListHeldCommits, r.handleListHeldCommits)
 	router.Query(hostapi.MethodListSeals, r.handleListSeals)
 	inspection.RegisterEndpoints(r.node, r)
 	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))

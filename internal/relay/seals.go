@@ -88,8 +88,7 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	token, hasToken := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
-	if !hasToken {
+	if request.Header.Get("Authorization") == "" { // An empty list would let an earlier host revive replaced passwords.
 		return xrpc.NewError(http.StatusUnauthorized, "AuthMissing", "only the host itself may read its seals; upgrade a host of 68e91c97 or earlier")
 	}
 	afterKey, err := base64.RawURLEncoding.DecodeString(query.Get("cursor"))
@@ -101,12 +100,8 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 		return err
 	}
 	if len(page.Seals) > 0 { // No other host is contacted.
-		incarnation, err := r.fetchIncarnation(request.Context(), hostURL)
-		if err != nil {
+		if err := r.authenticateHost(request.Context(), request.Header, hostapi.MethodListSeals, hostURL); err != nil {
 			return err
-		}
-		if err := hostapi.CheckHostToken(token, hostapi.MethodListSeals, hostURL, r.node.Now(), incarnation.Key); err != nil {
-			return xrpc.NewError(http.StatusUnauthorized, "InvalidToken", "the token is not one of %s: %v", hostURL, err)
 		}
 	}
 	return xrpc.WriteJSON(w, page)

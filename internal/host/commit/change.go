@@ -27,6 +27,8 @@ type Change struct {
 	Current *state.Repo
 	// AnnounceIdentity emits an #identity event even if the handle is the same.
 	AnnounceIdentity bool
+	// AnnounceStatus emits an #account event even if the status is the same.
+	AnnounceStatus bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
 	// MinRev is a lower bound of that commit's revision.
@@ -162,7 +164,7 @@ func (c *Committer) completeChange(change *Change) error {
 		}
 		change.emit(head.NewSyncEvent(0, now))
 	}
-	if status := after.Status(); before.Version == 0 || status != before.Status() || change.IsDeactivation {
+	if status := after.Status(); before.Version == 0 || status != before.Status() || change.AnnounceStatus || change.IsDeactivation {
 		event := firehose.Account{DID: after.DID, Time: now, Active: status == "", Status: status, Rev: change.Current.Rev}
 		change.Events = slices.Insert(change.Events, statusIndex, state.Event{Frame: event.Append(nil)})
 	}

@@ -36,6 +36,8 @@ type comparison struct {
 	skippedRevs map[ids.DID]ids.TID
 	// baseRevs caches the last revision before the recovery of each repository that has been written since.
 	baseRevs map[ids.DID]ids.TID
+	// heldFrames accumulates the results of readHeldCommits.
+	heldFrames [][]byte
 	// directoryKeys caches fetchDirectoryKeys.
 	directoryKeys map[ids.DID][]signing.PublicKey
 	recoveredDIDs map[ids.DID]struct{}
@@ -87,6 +89,9 @@ func (c *comparison) readRelays(ctx context.Context, statuses []relays.Status) e
 	var reports []statusReport
 	for _, status := range statuses {
 		relay := hostapi.NewClient(c.Network.HTTP(), status.URL)
+		if err := c.readHeldCommits(ctx, relay); err != nil {
+			return fmt.Errorf("relay %s: %w", status.URL, err)
+		}
 		for accounts, err := range c.Store.IterateRepoPages(pageSize) {
 			var heads []hostapi.SignedHead
 			if err == nil {
@@ -94,7 +99,7 @@ func (c *comparison) readRelays(ctx context.Context, statuses []relays.Status) e
 			}
 			for index := 0; index < len(heads) && err == nil; index++ {
 				err = c.compareHead(ctx, accounts[index], heads[index])
-				if isInactive(heads[index]) && accounts[index].Status() != heads[index].Status {
+				if hasOtherStatus(heads[index].Head, accounts[index]) {
 					reports = append(reports, statusReport{head: heads[index].Head, relaySeq: status.GetReceivedSeq()})
 				}
 			}
@@ -103,7 +108,7 @@ func (c *comparison) readRelays(ctx context.Context, statuses []relays.Status) e
 			}
 		}
 	}
-	if err := c.keepInactive(ctx, reports); err != nil { // It precedes the replay, which publishes only active accounts' commits.
+	if err := c.reconcileStatuses(ctx, reports); err != nil { // It precedes the replay, which publishes only active accounts' commits.
 		return err
 	}
 	return c.replayStreams(ctx, statuses)

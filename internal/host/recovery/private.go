@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/ownership"
@@ -78,13 +79,19 @@ func (s *Service) revokeAccount(account *state.Repo, cause Cause) error {
 	return err
 }
 
-// statusReport is a relay's claim that an account is inactive, as of the host's event at relaySeq.
+// statusReport is a relay's claim of another status than an account has, as of the host's event at relaySeq.
 type statusReport struct {
 	head     hostapi.Head
 	relaySeq int64
 }
 
-func isInactive(head hostapi.SignedHead) bool {
+// hasOtherStatus ignores a status that a peer assigns itself, and an account that the state has seen leave.
+func hasOtherStatus(peerHead hostapi.Head, account *state.Repo) bool {
+	isActive := peerHead.Status == "" && peerHead.Rev != 0
+	return (isActive || isInactive(peerHead)) && peerHead.Status != account.Status() && account.OtherKey() == ""
+}
+
+func isInactive(head hostapi.Head) bool {
 	return slices.Contains([]string{hostapi.StatusDeactivated, hostapi.StatusTakendown, hostapi.StatusDeleted}, head.Status)
 }
 
@@ -97,11 +104,15 @@ func (r record) acceptsStatus(relaySeq int64) bool {
 	return relaySeq > r.LastSeq || relaySeq == 0 && r.Cause.lacksPrivateState()
 }
 
-// keepInactive applies the reports that the record accepts. It only deactivates an account that is reported as deleted,
-// because nothing signs a report, and an erasure is final.
-func (c *comparison) keepInactive(ctx context.Context, reports []statusReport) error {
+// reconcileStatuses applies the inactive statuses that the record accepts. It only deactivates an account that is reported as
+// deleted, because nothing signs a report, and an erasure is final. For any other report it announces the stored status,
+// since consumers may have one from the lost history, such as a takedown that was never acknowledged.
+func (c *comparison) reconcileStatuses(ctx context.Context, reports []statusReport) error {
 	for _, report := range reports {
-		if !c.record.acceptsStatus(report.relaySeq) {
+		if !isInactive(report.head) || !c.record.acceptsStatus(report.relaySeq) {
+			if err := c.announceStatus(report.head.DID); err != nil {
+				return err
+			}
 			continue
 		}
 		isHosted, err := c.isHostedHere(ctx, report.head.DID)
@@ -120,4 +131,15 @@ func (c *comparison) keepInactive(ctx context.Context, reports []statusReport) e
 		}
 	}
 	return nil
+}
+
+func (c *comparison) announceStatus(did ids.DID) error {
+	if !c.record.Cause.isKnownOld() {
+		return nil
+	}
+	_, err := c.Committer.Update(did, func(change *commit.Change) error {
+		change.IsRecovery, change.AnnounceStatus = true, true
+		return nil
+	})
+	return err
 }

@@ -30,6 +30,9 @@ func (c *comparison) replayStreams(ctx context.Context, statuses []relays.Status
 				return fmt.Errorf("relay %s: %w", status.URL, err)
 			}
 		}
+		if err := c.replayHeldCommits(ctx); err != nil {
+			return err
+		}
 	}
 	return nil
 }

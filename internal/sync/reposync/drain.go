@@ -1,7 +1,10 @@
 package reposync
 
 import (
+	"bytes"
 	"context"
+	"maps"
+	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -41,6 +44,31 @@ func (e *Engine) DrainHost(ctx context.Context, hostURL string, exchangeCount in
 		}
 		return true
 	})
+}
+
+// ListHeldFrames returns copies of about maxBytes of the frames in the reorder buffers of a host's accounts, in the order of
+// their DIDs and revisions. cursor is empty, or the result of the previous call, which is empty after the last frame.
+func (e *Engine) ListHeldFrames(hostURL, cursor string, maxBytes int) (frames [][]byte, nextCursor string) {
+	e.env.Lock()
+	defer e.env.Unlock()
+	held := make(map[string][]byte)
+	for did, entry := range e.repos.Entries {
+		for _, commit := range entry.ListBuffered() {
+			if entry.Identity.Host != hostURL {
+				break
+			}
+			if key := string(did) + " " + commit.Rev.String(); key > cursor && commit.Frame != nil {
+				held[key] = commit.Frame
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(held)) {
+		if maxBytes <= 0 {
+			return frames, cursor
+		}
+		frames, cursor, maxBytes = append(frames, bytes.Clone(held[key])), key, maxBytes-len(held[key])
+	}
+	return frames, ""
 }
 
 // BuildFinalCheckpoint returns the entries that a Sink stores after Run.

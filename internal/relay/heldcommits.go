@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
+)
+
+const (
+	// maxHeldPageBytes is the size of the frames at which a page of listHeldCommits ends.
+	maxHeldPageBytes = 4 << 20
+	// heldListingsPerSecond bounds the scans of the engine's entries, which precede the authentication.
+	heldListingsPerSecond = 50
+)
+
+// handleListHeldCommits lets a restored host recover the commits that the relay holds until that host confirms something,
+// such as a reactivation. Only the host may read them, since their account may be inactive.
+func (r *Relay) handleListHeldCommits(w http.ResponseWriter, request *http.Request) error {
+	hostURL, err := r.resolveHostname(request.URL.Query().Get("hostname"))
+	if err != nil {
+		return err
+	}
+	if !r.heldListings.Allow() {
+		return xrpc.Unavailable("this relay lists held commits at most %d times per second", heldListingsPerSecond)
+	}
+	frames, cursor := r.engine.ListHeldFrames(hostURL, request.URL.Query().Get("cursor"), maxHeldPageBytes)
+	page := hostapi.HeldCommits{Cursor: cursor, Frames: []hostapi.Bytes{}}
+	for _, frame := range frames {
+		page.Frames = append(page.Frames, frame)
+	}
+	if len(frames) > 0 { // No other host is contacted.
+		if err := r.authenticateHost(request.Context(), request.Header, hostapi.MethodListHeldCommits, hostURL); err != nil {
+			return err
+		}
+	}
+	return xrpc.WriteJSON(w, page)
+}
+
+// authenticateHost requires a bearer token of hostapi.NewHostToken, by the key that the host's URL presents.
+func (r *Relay) authenticateHost(ctx context.Context, header http.Header, nsid, hostURL string) error {
+	token, hasToken := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
+	if !hasToken {
+		return xrpc.NewError(http.StatusUnauthorized, "AuthMissing", "only the host itself may call %s", nsid)
+	}
+	incarnation, err := r.fetchIncarnation(ctx, hostURL)
+	if err != nil {
+		return err
+	}
+	if err := hostapi.CheckHostToken(token, nsid, hostURL, r.node.Now(), incarnation.Key); err != nil {
+		return xrpc.NewError(http.StatusUnauthorized, "InvalidToken", "the token is not one of %s: %v", hostURL, err)
+	}
+	return nil
+}
