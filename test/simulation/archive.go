@@ -82,7 +82,7 @@ func (w *world) drawArchiveFault(condition archiveCondition) objectstoretest.Fau
 func (w *world) checkAvailability(a *account, r *response) {
 	// A node can take this long after a fault to reach its peers again.
 	const reconnectTime = history.Time(20 * time.Second / time.Microsecond)
-	isExcused := r.node.service.archivesInSync || hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received)
+	isExcused := r.node.service.archivesInSync || hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received+1) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received)
 	if !isExcused && (r.status == 0 || r.status >= http.StatusInternalServerError) {
 		w.reportViolation("A6", "%s failed a commit of %s, although no node and no link is faulty: %s", r.node.name, a.name, r)
 	}

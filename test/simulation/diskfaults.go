@@ -23,7 +23,7 @@ var asksForEmptyDisk = regexp.MustCompile(`move (it|the data directory) away|emp
 func (w *world) listDiskFaultKinds() []weighted[faultKind] {
 	isGroup := func(s *service) bool { return len(s.members) > 1 }
 	canLoseDisks := func(s *service) bool {
-		return w.archive != nil && s != w.liar && s.partition == nil && s.role != "host" && s.role != "relay"
+		return w.archive != nil && s != w.liar && s.partition == nil
 	}
 	canBeRestored := func(s *service) bool { return canLoseDisks(s) && s.archivesLog() }
 	return []weighted[faultKind]{

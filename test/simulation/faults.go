@@ -42,7 +42,7 @@ func (w *world) listFaultKinds() []weighted[faultKind] {
 		{8, faultKind{"partition", nil, false, w.injectPartition}},
 		{3, faultKind{"slow disk", nil, false, w.injectSlowDisk}},
 		{10, faultKind{archiveOutageName, hasArchive, false, w.injectArchiveOutage}},
-		{3, faultKind{"crash without the archive", func(s *service) bool { return hasArchive(s) && s.role != "relay" && s.partition == nil }, true, w.injectCrashWithoutArchive}},
+		{3, faultKind{"crash without the archive", func(s *service) bool { return hasArchive(s) && s.partition == nil }, true, w.injectCrashWithoutArchive}},
 		{2, faultKind{"power loss everywhere", isHonest, true, w.injectGlobalPowerLoss}},
 		{40, faultKind{"lies", func(s *service) bool { return s == w.liar }, true, w.injectLies}},
 	}, w.listDiskFaultKinds()...)

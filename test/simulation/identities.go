@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"mumble.social/mumble/client"
@@ -56,6 +55,7 @@ func (w *world) moveAccount(a *account) {
 	isFirstStay := len(a.passwords[destination]) == 0
 	if isFirstStay {
 		a.passwords[destination] = []string{w.newValue("password")}
+		w.addWrite(a.getPasswordKey(destination), a.getPassword(destination), interval, history.Unknown)
 	}
 	config := migration.Config{
 		DID: ids.DID(a.did), Directory: plc.Client{HTTP: w.client.HTTP(), BaseURL: w.plcDirectory.url}, HTTP: w.client.HTTP(),
@@ -73,7 +73,7 @@ func (w *world) moveAccount(a *account) {
 			}
 		}
 		config.Account.Password = a.getPassword(destination)
-		return w.continueMove(a, config, &state)
+		return w.continueMove(a, destination, config, &state)
 	})
 	if !isMoved {
 		return
@@ -94,7 +94,7 @@ func (w *world) moveAccount(a *account) {
 	a.host, a.session, a.uploads = destination, state.Destination, nil
 }
 
-func (w *world) continueMove(a *account, config migration.Config, state *migration.State) error {
+func (w *world) continueMove(a *account, destination *service, config migration.Config, state *migration.State) error {
 	session, err := w.signIn(a, a.host)
 	if err != nil {
 		return err
@@ -105,10 +105,13 @@ func (w *world) continueMove(a *account, config migration.Config, state *migrati
 	}
 	w.withTimeout(moveAttemptTimeout, func(ctx context.Context) { *state, err = migration.Run(ctx, config, *state) })
 	w.logf("client", "the move of %s is at step %v: %v", a.name, state.Step, err)
-	if err != nil {
-		return errors.New(strings.ReplaceAll(err.Error(), w.directory, ""))
+	if errors.Is(err, client.ErrSessionEnded) { // The command advises a sign-in at the new host.
+		if session, err := w.signIn(a, destination); err == nil {
+			session.Host = destination.url
+			state.Destination = session
+		}
 	}
-	return nil
+	return err
 }
 
 func (w *world) recordMove(a *account, operation *plc.Operation, sentAt time.Time) {

@@ -19,6 +19,7 @@ type lossRecord struct {
 	// outages are the periods in which a service may be unable to write to the archive.
 	outages   []*period
 	sightings []sighting
+	receipts  []receipt
 }
 
 type acknowledgedCommit struct {
@@ -40,6 +41,13 @@ type sighting struct {
 	relay    *service
 	did, rev string
 	at       history.Time
+}
+
+// receipt says that a relay's process has read a revision from a host.
+type receipt struct {
+	relay *process
+	rev   string
+	at    history.Time
 }
 
 func startPeriod(periods *[]*period, s *service) (end func()) {
@@ -66,11 +74,14 @@ func (r *lossRecord) hasHadTimeToArchive(host *service, start, end history.Time)
 
 func (r *lossRecord) mayBeLost(commit acknowledgedCommit) bool {
 	return !commit.host.archivesInSync && slices.ContainsFunc(r.diskLosses, func(loss *period) bool {
-		isAtRelay := func(s sighting) bool {
+		isOnRelayDisk := func(s sighting) bool {
 			return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.relay, s.at, loss.end)
 		}
+		isInRelayMemory := func(received receipt) bool {
+			return received.rev == commit.Receipt.Rev && received.at < loss.start && (received.relay.diedAt == 0 || received.relay.diedAt > loss.end)
+		}
 		return loss.service == commit.host && commit.Sent <= loss.start && !r.hasHadTimeToArchive(commit.host, commit.Received, loss.start) &&
-			!slices.ContainsFunc(r.sightings, isAtRelay)
+			!slices.ContainsFunc(r.sightings, isOnRelayDisk) && !slices.ContainsFunc(r.receipts, isInRelayMemory)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/test/simulation/simnet"
 )
 
@@ -54,6 +55,7 @@ type process struct {
 	exited chan struct{}
 	// isDead makes each further use of the disk or the archive block forever, since goroutines cannot be killed.
 	isDead atomic.Bool
+	diedAt history.Time
 }
 
 func (p *process) blockIfDead() {
@@ -90,7 +92,7 @@ func (w *world) startProcess(m *machine) {
 		Role: m.service.role, PublicURL: m.service.url, DataDir: getDataDirectory(), WitnessDir: m.witnessDirectory,
 		AdminTokenFile: filepath.Join(w.directory, daemon.AdminTokenFileName), AllowPrivateNetwork: true, BufferBytes: daemon.MinBufferBytes,
 		LogLevel: slog.LevelInfo, LogOutput: logWriter{w, m, p}, IsSimulated: true, Archive: w.connectArchive(m, p),
-		FS: w.mountDisk(m, p), Listener: sockets, Dial: w.observeFetches(m, sockets.Dial), Resolver: netclient.LoopbackNetwork{},
+		FS: w.mountDisk(m, p), Listener: sockets, Dial: w.observeTraffic(m, p, sockets.Dial), Resolver: netclient.LoopbackNetwork{},
 	}
 	group := w.groupConfig
 	if len(m.service.members) > 1 {
@@ -144,6 +146,7 @@ func (w *world) restartLater(m *machine) {
 func (w *world) killProcess(m *machine) {
 	if p := m.process; p != nil {
 		p.isDead.Store(true)
+		p.diedAt = history.Now()
 		m.link.KillProcess()
 		p.cancel()
 		m.process = nil

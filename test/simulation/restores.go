@@ -115,7 +115,7 @@ func (w *world) injectFormerGroup(s *service) {
 	isCutOff := informant != "archive" || w.drawChance(50)
 	former.reachesArchive = !isCutOff && !hasOverlap(w.outages, s, history.Now(), history.Now()+1)
 	w.reportFault("%s keeps running and can learn of a restore from the %s, isCutOff=%t", s.name, informant, isCutOff)
-	defer w.startDiskLoss(s)()
+	endLoss := w.startDiskLoss(s)
 	w.replaceMachines(s, former)
 
 	peers := listMembers(w.services...)
@@ -134,6 +134,7 @@ func (w *world) injectFormerGroup(s *service) {
 	})
 	w.restoreFromArchive(drawElement(w, s.members...))
 	w.recoverService(s)
+	endLoss()
 	w.sleep(w.drawDuration(3 * time.Second))
 
 	w.logf("fault", "the former %s reaches the %s", s.name, informant)
@@ -143,10 +144,11 @@ func (w *world) injectFormerGroup(s *service) {
 	for _, m := range former.members {
 		m.isCutOffFromArchive = informant != "archive"
 	}
-	w.waitUntil("the former "+s.name+" has stopped", func() error { return w.checkStopped(s, former) })
+	hasStopped := w.waitUntil("the former "+s.name+" has stopped", func() error { return w.checkStopped(s, former) })
 	isRunning = false
-	w.join(clients)
-	w.restartFormerGroup(s, former)
+	if w.join(clients); hasStopped {
+		w.restartFormerGroup(s, former)
+	}
 }
 
 // replaceMachines gives the URLs of s to new machines with empty disks.

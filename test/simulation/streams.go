@@ -105,6 +105,8 @@ func (w *world) consumeEvents(s *service, cursor int64, lifetime time.Duration) 
 			w.reportViolation("A3a", "%s reused a sequence number: %+v, after %+v", m.name, event, earlier)
 		case event.Seq <= cursor:
 			w.reportViolation("A3a", "%s sent seq=%d after %d", m.name, event.Seq, cursor)
+		case event.Seq >= 1<<53:
+			w.reportViolation("A3a", "%s sent seq=%d, which is above the protocol's limit", m.name, event.Seq)
 		case !isKnown:
 			w.logf("subscriber", "%s sent seq=%d type=%v did=%s rev=%v", m.name, event.Seq, event.Type, event.DID, event.Rev)
 		}

@@ -68,7 +68,7 @@ func (o *Overlay) ApplyPatch(rootDirectory, patchPath string) error {
 			}
 		}
 	}
-	command := exec.Command("git", "apply", "-C1", "-")
+	command := exec.Command("git", "apply", "-C0", "-")
 	command.Dir, command.Stdin = filepath.Join(o.directory, rootDirectory), strings.NewReader(string(patch))
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("git apply %s: %w: %s", patchPath, err, output)
