@@ -63,7 +63,7 @@ func Indexes() []viewstate.Index {
 		IndexListBlocks:  {Name: "listBlocks", Collections: []string{ListBlockCollection}, Distinct: true, Uncounted: true, Extract: extractBlockedList},
 		IndexGates:       {Name: "gates", Collections: []string{ThreadgateCollection, PostgateCollection}, Local: true, Uncounted: true, Extract: extractGateAuthor},
 
-		IndexPostSearch:    {Name: "postSearch", Version: 3, Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
+		IndexPostSearch:    {Name: "postSearch", Version: 4, Collections: posts, Text: true, Digest: fulltext.UnicodeVersions, Extract: forPosts(extractPostTerms)},
 		IndexAccountSearch: {Name: "accountSearch", Version: 2, Collections: []string{ProfileCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractProfileTerms, ExtractHandle: extractHandleTerms},
 		IndexCatalogSearch: {Name: "catalogSearch", Version: 2, Collections: []string{GeneratorCollection, StarterPackCollection}, Text: true, Digest: fulltext.UnicodeVersions, Extract: extractCatalogTerms},
 		IndexCreations:     {Name: "creations", Collections: []string{ListCollection, GeneratorCollection, StarterPackCollection, LabelerCollection}, Local: true, Extract: extractCreator},
@@ -108,8 +108,17 @@ func parsePostOnce(record viewstate.Record) *Post {
 	return memo.Value.(*Post)
 }
 
+// parseSubjectOnce is ParseSubjectURI for a like or a repost that several indexes read.
+func parseSubjectOnce(record viewstate.Record) string {
+	memo := cmp.Or(record.Memo, new(viewstate.Memo))
+	if memo.Value == nil {
+		memo.Value = ParseSubjectURI(record)
+	}
+	return memo.Value.(string)
+}
+
 func extractSubjectURI(record viewstate.Record, emit emitFunc) {
-	if uri := ParseSubjectURI(record); uri != "" {
+	if uri := parseSubjectOnce(record); uri != "" {
 		emit(uri, nil)
 	}
 }
@@ -183,7 +192,7 @@ func ParseFeedValue(value []byte) (flags FeedFlags, repostedURI string) {
 
 func extractFeedItem(record viewstate.Record, emit emitFunc) {
 	if record.Collection() == RepostCollection {
-		if uri := ParseSubjectURI(record); IsPostURI(uri) {
+		if uri := parseSubjectOnce(record); GetCollection(uri) == PostCollection {
 			emit(string(record.DID), append([]byte{byte(FeedRepost)}, uri...))
 		}
 	} else if post := parsePostOnce(record); post != nil {

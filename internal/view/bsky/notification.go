@@ -27,7 +27,7 @@ func extractRecipients(record viewstate.Record, emit emitFunc) {
 		emitOther(author, reason)
 	}
 	if record.Collection() != PostCollection {
-		if uri := ParseSubjectURI(record); GetCollection(uri) == PostCollection {
+		if uri := parseSubjectOnce(record); GetCollection(uri) == PostCollection {
 			emitAuthor(uri, "")
 		}
 		return

@@ -30,6 +30,8 @@ const (
 	AttributeEmbed    Attribute = "embed"
 	AttributeTopic    Attribute = "topic"
 	AttributeKind     Attribute = "kind"
+	// AttributePlainWord has a link or an @handle in the text of a post, outside its facets.
+	AttributePlainWord Attribute = "plain"
 	// AttributeIdentifier has an account's DID, its handle, and the first label of that.
 	AttributeIdentifier Attribute = "identifier"
 )
@@ -54,6 +56,8 @@ func (a Attribute) FormatTerm(value string) string {
 		value, _, _ = strings.Cut(strings.ToLower(value), "-")
 	case AttributeIdentifier:
 		value = strings.ToLower(value)
+	case AttributePlainWord:
+		value = strings.ToLower(plainWordPattern.FindString(value))
 	case AttributeDomain:
 		value, _ = splitLink(value)
 	case AttributeURL:
@@ -133,6 +137,9 @@ func EmitPostAttributes(record viewstate.Record, post Post, emit func(term strin
 	for _, link := range ListFeatures(value, "app.bsky.richtext.facet#link") {
 		add.addLink(link.Get("uri").Text())
 	}
+	for _, word := range listPlainWords(value) {
+		add(AttributePlainWord, word)
+	}
 }
 
 // ListTags returns the first hashtags of a post, from its facets, its field "tags" and the text outside its facets.
@@ -162,13 +169,27 @@ func ListTags(post dagcbor.Value) (tags []string) {
 // plainWordPattern matches a link or an @handle, without the punctuation that follows it.
 var plainWordPattern = regexp.MustCompile(`(?i)\bhttps?://[^\s<>"]*[^\s<>".,;:!?')]|\B@[a-z\d-]+(?:\.[a-z\d-]+)+`)
 
-// HasPlainWord reports whether the text of post has word, a link or an @handle, outside its facets.
-func HasPlainWord(post dagcbor.Value, word string) bool {
+// listPlainWords returns the links and @handles in the text of post that are outside its facets.
+func listPlainWords(post dagcbor.Value) (words []string) {
 	const maxTextBytes = 3000 // The lexicon's limit.
-	text, expected := post.Get("text").TextBytes(), plainWordPattern.Find([]byte(word))
-	return slices.ContainsFunc(plainWordPattern.FindAllIndex(text[:min(len(text), maxTextBytes)], -1), func(match []int) bool {
-		return bytes.EqualFold(text[match[0]:match[1]], expected) && !isInFacet(post, match[0])
-	})
+	text := post.Get("text").TextBytes()
+	// The pattern is slow, and no match has a space or a line break.
+	for text, offset := text[:min(len(text), maxTextBytes)], 0; offset < len(text); {
+		field := text[offset:]
+		if end := bytes.IndexAny(field, " \n"); end >= 0 {
+			field = field[:end]
+		}
+		mayMatch := bytes.IndexByte(field, '@') >= 0 || bytes.Contains(field, []byte("://"))
+		if mayMatch && !(isInFacet(post, offset) && isInFacet(post, offset+len(field)-1)) {
+			for _, match := range plainWordPattern.FindAllIndex(field, -1) {
+				if !isInFacet(post, offset+match[0]) {
+					words = append(words, string(field[match[0]:match[1]]))
+				}
+			}
+		}
+		offset += len(field) + 1
+	}
+	return words
 }
 
 // isInFacet reports whether a facet of post covers the byte of its text at offset.

@@ -173,3 +173,19 @@ func TestQuotesSortByLikes(t *testing.T) {
 	alice.Create(bsky.LikeCollection, newSubject(liked))
 	expectEqual(t, "top quotes", findPosts(client, "app.bsky.feed.getQuotes", "uri", post, "sort", "top"), []string{liked, newer})
 }
+
+func TestSearchForAHandleOrALinkSkipsPostsWithOthersOfItsDomain(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := network.CreateAccount("alice")
+	expected := createPost(alice, "@bo.example.test\nhttps://example.test/articles/1")
+	var writes []querytest.Write
+	for range 2100 {
+		writes = append(writes, alice.NewWrite(bsky.PostCollection, object{"text": "@al.example.test https://example.test/articles/2"}))
+	}
+	alice.Commit(writes...)
+	client.Synchronize()
+	for _, query := range []string{"@bo.example.test", "https://example.test/articles/1", "@bo.example.test OR tea"} {
+		expectFields(t, client.Get(searchPosts, "q", query).JSON, map[string]string{"posts.0.uri": expected, "posts.1": "", "cursor": ""})
+	}
+}

@@ -29,18 +29,8 @@ const (
 type condition struct {
 	phrase []string
 	term   string
-	// plainWord, if set, is the link or @handle of term. A post also matches if its text has that outside its facets.
-	plainWord string
-}
-
-// listPlainTerms returns up to limit terms that every post with plainWord has.
-func (c condition) listPlainTerms(limit int) []string {
-	tokens := fulltext.Tokenize(c.plainWord)
-	if len(tokens) > 1 && c.plainWord[0] != '@' {
-		tokens = tokens[1:] // Every link has a scheme.
-	}
-	terms := condition{phrase: tokens}.listTerms()
-	return terms[:min(len(terms), limit)]
+	// plainTerm, if set, is an alternative to term: its link or @handle in the text of a post, outside the facets.
+	plainTerm string
 }
 
 // listTerms returns terms that every matching post has, the longest first.
@@ -114,11 +104,11 @@ func (f *postFilter) parseWord(word fulltext.Word) condition {
 		f.limitTime(operator, value)
 		return condition{}
 	case strings.HasPrefix(value, "//") && (operator == "http" || operator == "https"):
-		return condition{term: f.newCondition("url", bsky.AttributeURL, word.Text).term, plainWord: word.Text}
+		return condition{term: f.newCondition("url", bsky.AttributeURL, word.Text).term, plainTerm: bsky.AttributePlainWord.FormatTerm(word.Text)}
 	case len(word.Text) > 1 && word.Text[0] == '#':
 		return f.newCondition("tag", bsky.AttributeTag, word.Text)
 	case word.Text[0] == '@' && handleErr == nil:
-		return condition{term: f.newCondition("mentions", bsky.AttributeMention, word.Text).term, plainWord: word.Text}
+		return condition{term: f.newCondition("mentions", bsky.AttributeMention, word.Text).term, plainTerm: bsky.AttributePlainWord.FormatTerm(word.Text)}
 	}
 	return condition{phrase: fulltext.Tokenize(word.Text)}
 }
@@ -188,16 +178,14 @@ func (f *postFilter) planSearch() viewstate.Search {
 	for _, clause := range f.clauses {
 		switch {
 		case clause.isNegated:
-		case len(clause.conditions) == 1 && clause.conditions[0].plainWord != "":
-			for _, term := range clause.conditions[0].listPlainTerms(maxTermsPerPhrase / 2) {
-				search.Clauses = append(search.Clauses, []string{clause.conditions[0].term, term})
-			}
-		case len(clause.conditions) == 1:
+		case len(clause.conditions) == 1 && clause.conditions[0].plainTerm == "":
 			search.Clauses = slices.AppendSeq(search.Clauses, slices.Chunk(clause.conditions[0].listTerms(), 1))
 		default:
 			var terms []string
 			for _, alternative := range clause.conditions {
-				terms = append(append(terms, alternative.listTerms()[0]), alternative.listPlainTerms(1)...)
+				if terms = append(terms, alternative.listTerms()[0]); alternative.plainTerm != "" {
+					terms = append(terms, alternative.plainTerm)
+				}
 			}
 			search.Clauses = append(search.Clauses, terms)
 		}
@@ -218,7 +206,7 @@ func (f *postFilter) matchesPost(record viewstate.Record) bool {
 	}
 	isMet := func(c condition) bool {
 		if c.term != "" {
-			return slices.Contains(terms, c.term) || c.plainWord != "" && bsky.HasPlainWord(record.Value, c.plainWord)
+			return slices.Contains(terms, c.term) || slices.Contains(terms, c.plainTerm)
 		}
 		return slices.ContainsFunc(texts, func(tokens []string) bool { return fulltext.ContainsPhrase(tokens, c.phrase) })
 	}
