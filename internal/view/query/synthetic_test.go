@@ -111,6 +111,10 @@ func (p *syntheticPartition) Fill(_ context.Context, minPosition viewstate.FeedP
 			for id := range query.Index + 1 {
 				result.Counts = append(result.Counts, int64(countList(viewstate.Query{Index: id, Key: query.Key})))
 			}
+		case viewstate.QueryLookup:
+			if did, path := bsky.SplitURI(query.Key); path == notifyingPostPath {
+				result.Found, result.Entries = true, []viewstate.Entry{{Position: viewstate.Position{Path: formatPath(bsky.LikeCollection, parseAccount(string(did)))}}}
+			}
 		case viewstate.QueryList:
 			*result = listByKey(query)
 		case viewstate.QuerySourceEntries:
@@ -121,12 +125,17 @@ func (p *syntheticPartition) Fill(_ context.Context, minPosition viewstate.FeedP
 	return response, nil
 }
 
+// notifyingPostPath is the post that the likes in an account's notifications are of. Their key is the number of that account.
+var notifyingPostPath = formatPath(bsky.PostCollection, 1<<21)
+
 // newSyntheticRecord makes a quarter of the posts replies, and a twentieth quotes.
 func newSyntheticRecord(did ids.DID, path string) *viewstate.Record {
 	random := newRandom(parseAccount(string(did)), parseAccount("at://"+path))
 	value := map[string]any{"createdAt": "2023-11-14T22:13:20.000Z"}
 	if path == bsky.ProfilePath {
 		value["displayName"], value["description"] = "Synthetic Account", strings.Repeat("about ", 15)
+	} else if strings.HasPrefix(path, bsky.LikeCollection) {
+		value["subject"] = map[string]any{"uri": bsky.FormatURI(formatAccount(parseAccount("at://"+path)), notifyingPostPath), "cid": cid.SumCBOR(nil).String()}
 	} else {
 		value["$type"], value["text"], value["langs"] = bsky.PostCollection, strings.Repeat("word ", random.IntN(48)), []any{"en"}
 		reference := map[string]any{"uri": drawPostURI(random), "cid": cid.SumCBOR(nil).String()}
@@ -154,8 +163,8 @@ func countList(query viewstate.Query) int {
 		return 1 + drawLength(account, bsky.IndexAuthorFeed, 20, 100_000)
 	case bsky.IndexFollows:
 		return drawLength(account+1, query.Index, 30, 0) + drawLength(account, query.Index, 0, 8_000_000)
-	case bsky.IndexLikes:
-		return drawLength(account, query.Index, 20, 1_000_000)
+	case bsky.IndexLikes, bsky.IndexNotifications:
+		return drawLength(account, bsky.IndexLikes, 20, 1_000_000)
 	case bsky.IndexReplies:
 		return drawLength(account, query.Index, 3, 100_000)
 	}
@@ -181,6 +190,9 @@ func listByKey(query viewstate.Query) (result viewstate.Result) {
 			entry.Source, entry.Path = formatAccount((account*31+number+8)%syntheticAccountCount), formatPath(bsky.PostCollection, 1<<20+number)
 		} else if query.Index == bsky.IndexAuthorFeed && (account+number)%10 == 0 {
 			entry.Value = append([]byte{byte(bsky.FeedRepost)}, drawPostURI(newRandom(account, number))...)
+		}
+		if query.Index == bsky.IndexNotifications {
+			entry.Path = formatPath(bsky.LikeCollection, account)
 		}
 		result.Entries = append(result.Entries, entry)
 	}

@@ -39,15 +39,14 @@ func (c *Call) isNotifying(item *cache.Item) bool {
 		return false
 	}
 	switch reason := getNotificationReason(item); reason {
-	case bsky.ReasonFollow:
-		return true
 	case bsky.ReasonLike:
 		return c.isListedReaction(item, bsky.IndexLikes)
 	case bsky.ReasonRepost:
 		return c.isListedReaction(item, bsky.IndexReposts)
-	default:
+	case bsky.ReasonReply, bsky.ReasonQuote, bsky.ReasonMention:
 		return !c.isGated(item, reason)
 	}
+	return true
 }
 
 // isListedReaction reports whether a like or a repost is of a post that exists, and is no duplicate in index. A miss counts as true.

@@ -41,6 +41,9 @@ type Builder struct {
 	lastThreadgate *Gate
 	// listBlocks has the results of findBlockedList in this assembly.
 	listBlocks map[listBlockKey]listBlock
+	// lastBlocks spares finding the blocks of lastBlocker for each of its followers.
+	lastBlocker *cache.Actor
+	lastBlocks  cache.Relation
 	// checkedAccountCount is the work of listBlockCandidates in this assembly.
 	checkedAccountCount int64
 }

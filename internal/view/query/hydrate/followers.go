@@ -29,7 +29,10 @@ func (b *Builder) checkBlock(blocker *cache.Actor, did ids.DID) (isBlocked, isKn
 	if did == blocker.Account.DID {
 		return false, true
 	}
-	blocks := b.Reader.Outbound(bsky.IndexBlocks, blocker.Account.DID, blocker.Key)
+	if b.lastBlocker != blocker {
+		b.lastBlocker, b.lastBlocks = blocker, b.RequestBlocks(blocker.Account.DID)
+	}
+	blocks := b.lastBlocks
 	if isBlocked = !blocks.IsEmpty() && b.Reader.FindRecordKey(blocks, cache.HashDID(did), string(did)) != ""; isBlocked || blocker.ListBlockCount == 0 {
 		return isBlocked, true
 	}
