@@ -1,4 +1,4 @@
-# Counts include what lists omit (open)
+# Counts include what lists omit
 
 ## Found by
 
@@ -58,3 +58,5 @@ partition come from walking lists on each read, and a default labeler usually ha
 `TestKnownIssueCountIncludesARedactedLike`, `TestKnownIssueCountIncludesARefusedReplyBeyondTheNewestHundred`,
 `TestKnownIssueHiddenAccountLeavesCountsInParts`.
 `TestTakedownLabelKeepsCachedCountsAvailableWithAFailedPartition` fails with the second attempt.
+
+A later change [addressed all three](exact-counts.md), and replaced those tests.

@@ -16,3 +16,5 @@ Assuming one would hide every reply in every thread of such an account.
 
 **Tests.** `TestThreadgateOfAnInactiveAuthorApplies`, `TestThreadIsIncompleteWhileItsGateNeedsTheFollowsOfAnInactiveAuthor`,
 `TestKnownIssueThreadgateThatTheViewNeverReceivedDoesNotApply`.
+
+A later change [treats such a gate as unknown](exact-counts.md#unknown-gates), and replaced the expected failure.

@@ -1,4 +1,4 @@
-# Hidden notifications end the unread count (open)
+# Hidden notifications end the unread count
 
 **Found by** an independent, model-run test of queries.
 
@@ -12,3 +12,5 @@ Clients poll this method, so a blocked account could occupy a view with them. Th
 **Mitigation.** A count that reaches the limit has `Mumble-Incomplete: totals`.
 
 **Test.** `TestKnownIssueUnreadCountEndsAfter2000HiddenItems`.
+
+A later change [added a cursor](notifications-by-recipient.md), and replaced that test.

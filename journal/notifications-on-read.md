@@ -13,3 +13,5 @@ that a like of an older post raises its count but does not notify.
 (acknowledged, then lost on a restart and absent on the next node), in a repository record (public), or on the
 account's host. The host stores it beside the preferences, and adds it to proxied reads as the standard `seenAt`
 parameter. A view answers `updateSeen` with an error that says so. Behind a standard host, the client passes `seenAt` itself.
+
+A later change [added that index](notifications-by-recipient.md).

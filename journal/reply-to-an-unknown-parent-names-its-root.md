@@ -1,4 +1,4 @@
-# A reply to a parent that the view never received chooses its own root (open)
+# A reply to a parent that the view never received chooses its own root
 
 **Found by** an independent, model-run test of the clients, as a lead that was then reproduced on separate processes.
 
@@ -11,3 +11,5 @@ feed item a `reply`, and the earlier view did not. They agreed for a reply with 
 The views would agree if the earlier one forgot the parent, but a deactivation would then [lift the gate](deactivation-lifts-threadgates.md) there too.
 
 **Test.** `TestKnownIssueReplyToAParentThatTheViewNeverReceivedCanNameAnotherRoot`.
+
+A later change [treats such a gate as unknown](exact-counts.md#unknown-gates), and replaced the expected failure.

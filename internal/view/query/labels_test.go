@@ -135,8 +135,8 @@ func TestRedactionHidesWhatALabelerHasTakenDown(t *testing.T) {
 	createFollow(alice, bob)
 	createFollow(alice, carol)
 	labeler.Publish(labeler.SignLabel(string(bob.DID), "!suspend"), labeler.SignLabel(reply, "!takedown"), labeler.SignLabel(profile, "!takedown"))
-	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
-	client = client.As(alice)
+	_, client := startLabelingNode(t, network, &labels.Config{Labelers: []ids.DID{labeler.DID}})
+	client = client.As(alice).WithHeader(labels.AcceptHeader, string(labeler.DID)+";redact")
 	unredacted := client.WithHeader(labels.AcceptHeader, string(labeler.DID))
 
 	for _, read := range []struct {
