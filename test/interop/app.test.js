@@ -118,20 +118,20 @@ test('search', async () => {
 
 test('notifications', async () => {
   const { notification } = await getMethods()
-  assert.deepEqual(await getGroups(), ['1 unread followGroup', '1 unread replyNotification', '2 unread likeGroup'])
+  assert.deepEqual(await getGroups(), ['1 unread followGroup', '1 unread replyNotification', '1 unread replyNotification', '2 unread likeGroup'])
   assert.deepEqual(await getGroups('feed=people-i-follow'), ['1 unread likeGroup', '1 unread replyNotification'])
-  assert.equal((await notification.getUnreadCount()).data.count, 4)
+  assert.equal((await notification.getUnreadCount()).data.count, 5)
 
   const { preferences } = (await notification.getPreferences()).data
   await notification.putPreferencesV2({ like: { include: 'follows', list: true, push: false } })
   assert.equal((await notification.putPreferencesV2({ follow: { include: 'all', list: false, push: false } })).data.preferences.like.include, 'follows')
-  assert.deepEqual(await getGroups(), ['1 unread likeGroup', '1 unread replyNotification'])
-  assert.equal((await notification.getUnreadCount()).data.count, 2)
+  assert.deepEqual(await getGroups(), ['1 unread likeGroup', '1 unread replyNotification', '1 unread replyNotification'])
+  assert.equal((await notification.getUnreadCount()).data.count, 3)
   await notification.putPreferencesV2(preferences)
 
   await notification.updateSeen({ seenAt: new Date().toISOString() })
-  assert.deepEqual(await getGroups('feed=conversations'), ['1 read replyNotification'])
-  assert.deepEqual((await notification.listNotifications()).data.notifications.map(({ isRead }) => isRead), [true, true, true, true])
+  assert.deepEqual(await getGroups('feed=conversations'), ['1 read replyNotification', '1 read replyNotification'])
+  assert.deepEqual((await notification.listNotifications()).data.notifications.map(({ isRead }) => isRead), [true, true, true, true, true])
 })
 
 test('mutes and list blocks', async () => {
@@ -143,7 +143,7 @@ test('mutes and list blocks', async () => {
 
   await graph.muteActorList({ list: moderated })
   assert.deepEqual(await getTimeline(), [root.uri])
-  assert.deepEqual(await getNotifiers(), [carol.did, carol.did])
+  assert.deepEqual(await getNotifiers(), [carol.did, carol.did, carol.did])
   assert.equal((await getViewerState()).mutedByList.uri, moderated)
   assert.deepEqual((await graph.getListMutes()).data.lists.map(({ uri, viewer }) => [uri, viewer.muted]), [[moderated, true]])
   const { value } = (await unspecced.getPostThreadV2({ anchor: root.uri })).data.thread[1]
