@@ -144,16 +144,17 @@ var archivedChanges = map[string]func(f *restoreFixture) (verify func()){
 	},
 	"sessions": func(f *restoreFixture) func() {
 		bob, _ := f.signUpWithKey("bob")
-		signedOut := f.host.CreateAccount("carol")
+		signedOut, _ := f.signUpWithKey("carol")
 		signOut := signedOut.Client
 		signOut.Token = signedOut.RefreshToken
 		f.check(f.call(signOut, "com.atproto.server.deleteSession", nil))
 		return func() {
-			f.expectError(f.tryPost(bob), "ExpiredToken")
+			f.expectError(f.tryPost(signedOut), "ExpiredToken")
+			f.post(bob)
 			_, err := f.host.OpenSession(f.Context(), refreshSession, bob.RefreshToken, nil)
 			f.expectError(err, "ExpiredToken")
-			f.expectError(f.tryPost(signedOut), "ExpiredToken")
-			f.post(f.alice) // Her session is her only credential.
+			_, err = f.host.OpenSession(f.Context(), refreshSession, f.alice.RefreshToken, nil) // It is her only credential.
+			f.check(err)
 		}
 	},
 	"codes": func(f *restoreFixture) func() {

@@ -158,8 +158,8 @@ func (m *Mutator) CheckStillAuthorized(r *http.Request, account, current *state.
 	return nil
 }
 
-// completeSessionChange sets the durability of a change by ForSessions. A restore keeps the sessions of an account without
-// a password, so the end of such a session must be archived.
+// completeSessionChange sets the durability of a change by ForSessions. A restore revokes only refresh tokens, so the
+// end of a session must be archived.
 func completeSessionChange(change *commit.Change) error {
 	change.Durability = state.Recoverable
 	if change.Account == nil {
@@ -169,7 +169,7 @@ func completeSessionChange(change *commit.Change) error {
 	if withoutSessions.Sessions = change.Current.Sessions; withoutSessions.HasChangedSince(change.Current.Account) || change.HasEditedDetails() {
 		return fmt.Errorf("a change of the sessions of %s alters the account, and would not wait for the archive", change.DID)
 	}
-	if len(change.Account.PasswordHash) == 0 && len(change.Account.Sessions) < len(change.Current.Sessions) {
+	if len(change.Account.Sessions) < len(change.Current.Sessions) {
 		change.Durability = state.AppliedFirst
 	}
 	return nil

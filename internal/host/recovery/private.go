@@ -21,37 +21,28 @@ import (
 // disabledPasswordHash matches no password. Unlike an empty hash, it does not make the account's sessions its credential.
 var disabledPasswordHash = []byte("revoked")
 
-// maxConcurrentRevocations lets the accounts share log entries and uploads.
+// maxConcurrentRevocations lets the accounts share log entries.
 const maxConcurrentRevocations = 256
 
-// revokeAccess ends the sessions of a state that is known to be old. If that can lack any change, it also disables every
-// password, app password and code.
+// revokeAccess ends the refresh tokens of a state that is known to be old. Its access tokens stay valid until they expire,
+// since the end of a session is archived before it is acknowledged. A state that can lack any change loses every credential.
 func (s *Service) revokeAccess(ctx context.Context) error {
 	stored, err := s.readRecord()
 	if err != nil || !stored.needsRevocation() {
 		return err
 	}
-	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
-		var updates errgroup.Group
-		updates.SetLimit(maxConcurrentRevocations)
-		for _, account := range accounts {
-			updates.Go(func() error { return s.revokeAccount(account, stored.Cause) })
-		}
-		if err := cmp.Or(err, updates.Wait(), ctx.Err()); err != nil {
+	if stored.Cause.lacksPrivateState() {
+		if err := s.disableCredentials(ctx); err != nil {
 			return err
 		}
 	}
 	var command state.Command
+	auth.RevokeRefreshTokens(&command)
 	command.DeletePrefix(state.ExpiringKey(auth.ApprovalKind, ""))
 	if stored.Cause != CauseArchive {
 		ownership.RevokeCodes(&command)
 	}
-	if stored.Cause.lacksPrivateState() {
-		s.Logger.Error("the state may lack changes of credentials, so every password, app password, session and invite code is disabled; " +
-			"owners reset their password by email, or the operator sets it")
-	} else {
-		s.Logger.Warn("the state has been restored, so every session has ended")
-	}
+	s.Logger.Warn("the state is from an earlier time, so every refresh token is revoked")
 	_, err = s.updateRecord(ctx, &command, func(r record) record {
 		r.RevokedCause = stored.Cause
 		return r
@@ -59,24 +50,36 @@ func (s *Service) revokeAccess(ctx context.Context) error {
 	return err
 }
 
-func (s *Service) revokeAccount(account *state.Repo, cause Cause) error {
-	// The sessions of an account without a password are its only credential, and their changes are archived like one.
-	if !cause.lacksPrivateState() && (len(account.Sessions) == 0 || len(account.PasswordHash) == 0) {
-		return nil
-	}
-	_, err := s.Committer.Update(account.DID, func(change *commit.Change) error {
-		if change.IsRecovery, change.Account.Sessions = true, nil; !cause.lacksPrivateState() || change.Current.IsDeleted() {
-			return nil
+func (s *Service) disableCredentials(ctx context.Context) error {
+	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
+		var updates errgroup.Group
+		updates.SetLimit(maxConcurrentRevocations)
+		for _, account := range accounts {
+			updates.Go(func() error {
+				_, err := s.Committer.Update(account.DID, s.disableAccountCredentials)
+				return err
+			})
 		}
-		change.Account.PasswordHash = disabledPasswordHash
-		details, err := s.Store.ReadDetails(change.DID)
-		if err != nil || len(details.AppPasswords) == 0 {
+		if err := cmp.Or(err, updates.Wait(), ctx.Err()); err != nil {
 			return err
 		}
-		details.AppPasswords = nil
-		return change.SetDetails(details)
-	})
-	return err
+	}
+	s.Logger.Error("the state may lack changes of credentials, so every password, app password, session and invite code is disabled; " +
+		"owners reset their password by email, or the operator runs `mumble admin reset-password`")
+	return nil
+}
+
+func (s *Service) disableAccountCredentials(change *commit.Change) error {
+	if change.IsRecovery = true; change.Current.IsDeleted() {
+		return nil
+	}
+	change.Account.PasswordHash, change.Account.Sessions = disabledPasswordHash, nil
+	details, err := s.Store.ReadDetails(change.DID)
+	if err != nil || len(details.AppPasswords) == 0 {
+		return err
+	}
+	details.AppPasswords = nil
+	return change.SetDetails(details)
 }
 
 // statusReport is a relay's claim of another status than an account has, as of the host's event at relaySeq.

@@ -35,7 +35,7 @@ const (
 	CauseReboot Cause = "reboot"
 	// CauseUpgrade is a recovery that 68e91c97 has left unfinished. The relays' seals have what the state lacks besides commits.
 	CauseUpgrade Cause = "upgrade"
-	// CauseArchive lacks only the last commits, and the last changes of sessions.
+	// CauseArchive lacks only the last commits, and the last sign-ins and refreshes.
 	CauseArchive Cause = "archive"
 	// CauseOldDisk is CauseReboot after proof that the disk is old. It can lack any change.
 	CauseOldDisk Cause = "oldDisk"
