@@ -29,7 +29,8 @@ var upgradeOrders = map[string][]string{
 }
 
 // TestRollingUpgradeUnderLoad replaces the processes of a replicated network one at a time. No write may fail, and
-// after each write every view must come to show exactly the account's posts.
+// after each write every view must come to show exactly the account's posts. Afterwards each host loses all of its disks,
+// and its archive must have every acknowledged change from before, during and after the upgrade.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("requires -previous-binary")
@@ -48,13 +49,19 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			for _, role := range roles {
 				nodes = append(nodes, n.Manifest().SelectRole(role)...)
 			}
-			upgradeUnderLoad(n, nodes)
+			writers := upgradeUnderLoad(n, nodes)
+			for _, host := range n.Manifest().SelectServices(cluster.RoleHost) {
+				restoreFromArchive(n, newBinary, host)
+			}
+			for _, w := range writers {
+				w.verifyRestored(n)
+			}
 		})
 	}
 }
 
 // upgradeUnderLoad adds one writing account before each restart.
-func upgradeUnderLoad(n *network, nodes []cluster.Node) {
+func upgradeUnderLoad(n *network, nodes []cluster.Node) (all []*writer) {
 	ctx, cancel := context.WithCancel(n.t.Context())
 	load := &checkedLoad{network: n}
 	var writers sync.WaitGroup
@@ -62,7 +69,8 @@ func upgradeUnderLoad(n *network, nodes []cluster.Node) {
 	defer cancel()
 	hosts := n.Manifest().SelectServices(cluster.RoleHost)
 	for index, node := range nodes {
-		account := n.createAccount(hosts[index%len(hosts)].URL, fmt.Sprint("writer", index))
+		account := newWriter(n, hosts[index%len(hosts)].URL, fmt.Sprint("writer", index))
+		all = append(all, account)
 		writers.Go(func() {
 			if err := load.runWriter(ctx, account); err != nil {
 				n.t.Errorf("%s: %v", account.Handle, err)
@@ -74,6 +82,7 @@ func upgradeUnderLoad(n *network, nodes []cluster.Node) {
 		n.t.Logf("upgraded %s: %d rounds checked, %d reads refused by every query node", node.Name, load.roundCount.Swap(0), load.outageCount.Swap(0))
 	}
 	n.waitUntilReady()
+	return all
 }
 
 type checkedLoad struct {
@@ -94,10 +103,14 @@ func (l *checkedLoad) waitForRounds(count int64) {
 	})
 }
 
-// runWriter repeats a round until ctx ends: it posts, deletes the oldest of more than five posts, and reads the view.
-func (l *checkedLoad) runWriter(ctx context.Context, account *hosttest.Account) error {
+// runWriter repeats a round until ctx ends: it changes a preference, posts, deletes the oldest of more than five posts, and
+// reads the view.
+func (l *checkedLoad) runWriter(ctx context.Context, account *writer) error {
 	var uris []string
 	for ; ctx.Err() == nil; l.roundCount.Add(1) {
+		if err := account.changePreference(l.t.Context()); err != nil {
+			return fmt.Errorf("putPreferences: %w", err)
+		}
 		result, err := account.Post(l.t.Context(), "during the upgrade")
 		if uris = append(uris, result.URI); err == nil && len(uris) > 5 {
 			result, err = account.Write(l.t.Context(), "deleteRecord", map[string]any{"collection": postCollection, "rkey": path.Base(uris[0])})
@@ -106,10 +119,11 @@ func (l *checkedLoad) runWriter(ctx context.Context, account *hosttest.Account) 
 		if err != nil {
 			return fmt.Errorf("write: %w", err)
 		}
-		shown, err := l.waitForFeed(account, result.Commit.Rev)
+		shown, err := l.waitForFeed(account.Account, result.Commit.Rev)
 		if slices.Sort(shown); err != nil || !slices.Equal(shown, slices.Sorted(slices.Values(uris))) {
 			return fmt.Errorf("the view shows %v, error %v, expected %v", shown, err, uris)
 		}
+		account.uris = shown
 	}
 	return nil
 }

@@ -82,6 +82,9 @@ func (s *Supervisor) LocateLog(name string) string {
 	return filepath.Join(s.plan.DataDir, "logs", name+".log")
 }
 
+// GetArchive returns the archive of the nodes.
+func (s *Supervisor) GetArchive() ArchiveOptions { return s.plan.Archive }
+
 // LocalNodeCount returns the number of nodes on this machine.
 func (s *Supervisor) LocalNodeCount() int { return len(s.processes) }
 

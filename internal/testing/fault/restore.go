@@ -17,12 +17,20 @@ import (
 )
 
 // restoreBackup begins Age before the fault's time, with `mumble backup` of a host or the directory. Later every member
-// loses its disk, and the first gets the backup through `mumble restore`.
+// loses its disk, and the first gets the backup through `mumble restore`. With FromArchive, it gets the archive's state instead.
 func (e *execution) restoreBackup(ctx context.Context) (string, error) {
 	first := e.listCandidates()[0]
 	e.targets = slices.DeleteFunc(e.selectRole(first.Role), func(member *node) bool { return member.Service != first.Service })
 	backupPath := filepath.Join(e.workDir, fmt.Sprintf("backup-%x", e.random.Uint64()))
+	source := []string{backupPath}
+	if e.FromArchive {
+		archive := e.Supervisor.GetArchive()
+		source = []string{"--archive", archive.URL, "--archive-key-file", archive.KeyFile, "--role", first.Role, "--public-url", first.URL}
+	}
 	err := session.Poll(ctx, func() error {
+		if e.FromArchive {
+			return nil
+		}
 		return e.Supervisor.RunCommand(ctx, "backup", backupPath, "--node", first.backendURL, "--admin-token-file", e.Supervisor.Manifest().AdminTokenFile)
 	})
 	if err != nil {
@@ -45,8 +53,11 @@ func (e *execution) restoreBackup(ctx context.Context) (string, error) {
 		if err := os.RemoveAll(member.DataDir); err != nil || member != first {
 			return err
 		}
-		return e.Supervisor.RunCommand(ctx, "restore", backupPath, "--data-dir", member.DataDir)
+		return e.Supervisor.RunCommand(ctx, append([]string{"restore", "--data-dir", member.DataDir}, source...)...)
 	})
+	if e.FromArchive {
+		return evidence + " from the archive", err
+	}
 	return fmt.Sprintf("%s from a backup %v old", evidence, e.started.Sub(copied).Round(time.Millisecond)), err
 }
 

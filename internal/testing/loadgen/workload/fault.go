@@ -70,6 +70,9 @@ type Fault struct {
 	Fraction float64       `yaml:"fraction"` // Of the accounts for withhold, and of the commits for lyingRelay.
 	Lies     []string      `yaml:"lies"`
 
+	// FromArchive restores from the archive alone, and takes no Age.
+	FromArchive bool `yaml:"fromArchive"`
+
 	Class  string `yaml:"class"`  // The accounts that migrate, change their status or rotate their key.
 	ToHost int    `yaml:"toHost"` // The index of its new host.
 	// Stale keeps the old host signing for Duration, unaware of the move. Otherwise the old host cooperates.
@@ -186,7 +189,7 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 	case FaultDelay:
 		v.check(field+".delay", checkRange(fault.Delay, time.Millisecond, time.Minute))
 	case FaultOldDisk, FaultRestore, FaultReplay:
-		v.check(field+".age", require(fault.Age > 0, "missing"))
+		v.check(field+".age", require(fault.Age > 0 || fault.Kind == FaultRestore && fault.FromArchive, "missing"))
 	}
 	v.check(field+".target", require(fault.Target != "", "missing"))
 }
