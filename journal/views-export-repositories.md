@@ -31,6 +31,8 @@ A streamable export is in pre-order, and a builder emits nodes in post-order. An
 record (estimated). But both orders visit the nodes of one layer from left to right, so a queue for each layer needs no index. Each queue holds 256 KiB, and then
 moves to an unlinked temporary file. The first pass also recomputes the root, so nothing is sent for a damaged repository or one with a taken-down record.
 
+One run each on the same loaded machine: 20,000 records (4.2 MB) took 0.10 s and 1.2 MiB of live heap, and 200,000 (42 MB) took 1.03 s and 2.0 MiB.
+
 An export runs on an indexer, from one snapshot. Paging through fills was rejected: a busy repository would change between the pages.
 
 **Tests.** `TestExportsOutliveTheirHost`, `TestHiddenContentIsNotExported`, `TestExportNeedsTheSignatureAndTheSignedRoot`, `TestNodeSpoolKeepsLargeLayersInFiles`, `TestUsualAccountFitsInTheCache`.

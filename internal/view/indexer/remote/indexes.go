@@ -13,7 +13,7 @@ import (
 // The nodes of a view may have different indexes. A caller lists its own in SchemaHeader. A member
 // translates the queries of a fill, and tells the reader of a feed how to translate its entries.
 
-// schemaPrefix tells a list of fingerprints from the single hash that a node of format 2 sends.
+// schemaPrefix tells an empty list of fingerprints from an absent header.
 const schemaPrefix = "indexes:"
 
 // FormatSchema returns the value of SchemaHeader.
