@@ -12,11 +12,12 @@ had to remember it: read state, reports and blobs had none.
 | Wait for every command, commits included | 32 ms instead of 1.2 for each write with a store that takes 30 ms, and no writes during an outage. It is `--archive-commits sync`. |
 | A field of the command, whose zero value waits | Chosen. Only commits and staged rows bypass `Store.Execute`. |
 
-Two exceptions name themselves. `Recoverable` is for sessions, a restore's own steps, cursors, garbage and the fence that follows from the directory. `AppliedFirst` is
-for what only restricts: a takedown, and the end of a session that a restore would keep. A change of sessions that alters anything else is refused.
+Two exceptions name themselves. `Recoverable` is for sign-ins and refreshes, a restore's own steps, cursors, garbage and the fence that follows from the directory. `AppliedFirst` is
+for what only restricts: a takedown, and the end of a session, whose access token a restore would revive. A change of sessions that alters anything else is refused.
 
-**What waits with it.** A change held the account's mutex until it was applied, and a commit takes that mutex with a processor's ticket in hand. With an upload in between, a few
-commits of one account would have held every processor. A change now holds a separate read-write lock, and a commit that finds it taken returns its ticket first.
+**What waits with it.** A change held the account's mutex until it was applied, and a commit takes that mutex with a processor's ticket in hand, and again before its response. A change now holds
+a separate read-write lock, and a commit that finds it taken returns its ticket first. The first guess was that such commits would otherwise hold every processor. They would not:
+the test passes without that step, because the scheduler gives out a blocked processor again after one or two ticks of 5 ms. Returning the ticket only saves those.
 Waking the waiters through a channel was rejected, because a stream of changes could then starve a commit.
 
 **Orders that needed thought.**

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/url"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -95,8 +94,10 @@ func TestCommitsSessionsAndRestrictionsContinueWithoutTheArchive(t *testing.T) {
 		f.check(err)
 		f.post(session)
 		f.verifyExport(session)
-		session.Client.Token = session.RefreshToken
-		f.check(f.call(session.Client, "com.atproto.server.deleteSession", nil))
+		refreshClient := session.Client
+		refreshClient.Token = session.RefreshToken
+		f.expectUnavailable("deleteSession", f.call(refreshClient, "com.atproto.server.deleteSession", nil))
+		f.expectError(f.tryPost(session), "ExpiredToken")
 		f.host.Restart()
 	}
 
@@ -143,7 +144,7 @@ func TestPendingChangeDelaysOnlyTheCommitsOfItsAccount(t *testing.T) {
 	var requests errgroup.Group
 	requests.Go(func() error { return f.call(f.alice.Client, deactivateAccount, object{}) })
 	<-started
-	for range 2 * runtime.GOMAXPROCS(0) { // Enough to hold every processor, if a waiting commit kept its own.
+	for range 64 {
 		requests.Go(func() error {
 			if err := f.tryPost(f.alice); !xrpc.HasErrorName(err, "AccountDeactivated") {
 				return fmt.Errorf("a post behind the deactivation gave %v", err)

@@ -54,7 +54,7 @@ func ByCaller(r *http.Request, did ids.DID) Principal {
 // ByHost is a periodic task, or a step that must follow an effect of a request whether or not that is still authorized.
 func ByHost(did ids.DID) Principal { return Principal{did: did} }
 
-// ForSessions opens, refreshes or ends sessions, which needs no archive because a restore ends them. The change itself must
+// ForSessions opens, refreshes or ends sessions, which takes effect without the archive. The change itself must
 // check the credential, and may not alter the account otherwise.
 func ForSessions(did ids.DID) Principal { return Principal{did: did, changesOnlySessions: true} }
 
