@@ -96,7 +96,9 @@ func TestCommitsSessionsAndRestrictionsContinueWithoutTheArchive(t *testing.T) {
 		f.verifyExport(session)
 		refreshClient := session.Client
 		refreshClient.Token = session.RefreshToken
-		f.expectUnavailable("deleteSession", f.call(refreshClient, "com.atproto.server.deleteSession", nil))
+		for range 2 { // The repetition finds no session.
+			f.expectUnavailable("deleteSession", f.call(refreshClient, "com.atproto.server.deleteSession", nil))
+		}
 		f.expectError(f.tryPost(session), "ExpiredToken")
 		f.host.Restart()
 	}

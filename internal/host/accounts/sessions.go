@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"strings"
 
@@ -169,7 +170,7 @@ func (s *Service) deleteSession(_ http.ResponseWriter, r *http.Request) error {
 // EndSession revokes the tokens of a session, unless it has ended already.
 func (s *Service) EndSession(did ids.DID, sessionID int64) error {
 	if account := s.Store.GetRepo(did); account == nil || account.FindSession(sessionID) < 0 {
-		return nil
+		return s.Store.Group.WaitUntilArchived(context.Background()) // An earlier attempt may have failed to archive its end.
 	}
 	return s.Committer.RunWithTicket(did, commit.Ticket{}, func() error {
 		_, err := s.Mutate(mutation.ForSessions(did), func(change *commit.Change) error {
