@@ -82,6 +82,16 @@ export async function submitDraft(page, text) {
   await page.getByRole('dialog').waitFor({ state: 'detached' })
 }
 
+// Holds the requests that match pattern. Returns a promise of the first one's arrival, and the function that forwards them all.
+export async function holdRequests(page, pattern) {
+  const [arrival, release] = [Promise.withResolvers(), Promise.withResolvers()]
+  await page.route(pattern, (route) => {
+    arrival.resolve()
+    return release.promise.then(() => route.continue())
+  })
+  return { arrival: arrival.promise, release: release.resolve }
+}
+
 // Changes the JSON responses of one method of the view, as a lying view would.
 export function alterResponses(page, nsid, alter) {
   return page.route(`${viewUrl}/xrpc/${nsid}?*`, async (route) => {

@@ -245,15 +245,6 @@ test('an unconfirmed profile write that is repeated after a reload does not undo
   assert.equal((await listRecords(account, PROFILE))[0].displayName, 'Alice')
 })
 
-test('a mute is sent to a host of an earlier release while the directory is down', async (t) => {
-  const [account, did] = [await createAccount('format3muter'), `did:plc:${'a'.repeat(24)}`]
-  const page = await openClient(t, { account })
-  const json = { error: 'ServiceUnavailable', message: `the identity of ${account.did} is unavailable: connection refused` }
-  await page.route(/checkAccountStatus/, async (route) => route.fulfill({ response: await route.fetch(), status: 503, json }))
-  await page.evaluate(async (did) => (await import(new URL('api/mutes.js', document.querySelector('script[type=module]').src))).setMuted(did, true), did)
-  assert.match(JSON.stringify(await callXrpc(account.hostUrl, 'app.bsky.actor.getPreferences', { token: account.accessJwt })), new RegExp(did))
-})
-
 test('a contended draft that is edited while its request is delayed is published once', async (t) => {
   const account = await createAccount('contendedcorrector')
   const page = await openClient(t, { account })

@@ -53,13 +53,17 @@ export async function waitUntil(check) {
   }
 }
 
-export async function createAccount(name, { hostUrl = hostUrls[0], keyType } = {}) {
+export async function createAccount(name, { hostUrl = hostUrls[0], keyType, email } = {}) {
   const { availableUserDomains: [domain], inviteCodeRequired } = await callXrpc(hostUrl, 'com.atproto.server.describeServer')
   const password = `${name}-secret-password`
-  const input = { handle: name + domain, password, keyType, inviteCode: inviteCodeRequired ? await createInviteCode(hostUrl) : undefined }
+  const input = { handle: name + domain, password, keyType, email, inviteCode: inviteCodeRequired ? await createInviteCode(hostUrl) : undefined }
   const account = { ...(await callXrpc(hostUrl, 'com.atproto.server.createAccount', { input })), hostUrl, password }
   await waitUntilIndexed(account)
   return account
+}
+
+export function changeHandle({ hostUrl, handle, accessJwt }, name) {
+  return callXrpc(hostUrl, 'com.atproto.identity.updateHandle', { input: { handle: handle.replace(/^[^.]+/, name) }, token: accessJwt })
 }
 
 // Returns a strong reference to each new record, once the view has them all.

@@ -4,8 +4,8 @@ import { mkdtempSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
-import { approveAtHost, findButton, findLink, findPost, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, viewUrl, waitUntil } from './network.js'
+import { approveAtHost, enterHandle, findButton, findLink, findPost, holdRequests, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
+import { callXrpc, changeHandle, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, viewUrl, waitUntil } from './network.js'
 
 const fetchIdentity = async ({ did }) => (await fetch(`${directoryUrl}/${did}/data`)).json()
 
@@ -391,9 +391,10 @@ for (const [name, slowMethod] of [['latecommit', 'getLatestCommit'], ['laterepo'
 }
 
 for (const [name, slowMethod] of [['hiddenincopy', 'importRepo'], ['hiddeninswitch', 'submitPlcOperation']]) {
-  test(`a deactivation during the last ${slowMethod} of a move stays`, async (t) => {
+  test(`a deactivation during the last ${slowMethod} of a move stays, if the old host ignores freezeStatus`, async (t) => {
     const account = await createAccount(name)
     const page = await beginMove(t, account)
+    await page.route(/fenceAccount/, (route) => route.continue({ postData: { ...route.request().postDataJSON(), freezeStatus: undefined } }))
     await findButton(page, 'Copy my data').click()
     await enterCodeFromHost(page, account.password)
     await page.route(`**/*.${slowMethod}`, (route) => deactivateAccount(account).then(() => route.continue()))
@@ -402,28 +403,6 @@ for (const [name, slowMethod] of [['hiddenincopy', 'importRepo'], ['hiddeninswit
     assert.equal(await fetchStatus(hostUrls[1], account), 'deactivated')
   })
 }
-
-test('a resumed move deactivates the account on a host that ignored keepDeactivated', async (t) => {
-  const account = await createAccount('hiddenonformat3')
-  const page = await beginMove(t, account)
-  await findButton(page, 'Copy my data').click()
-  await enterCodeFromHost(page, account.password)
-  await deactivateAccount(account)
-  await page.route(`${hostUrls[1]}/xrpc/*.checkAccountStatus*`, async (route) => {
-    const response = await route.fetch()
-    await route.fulfill({ response, json: { ...(await response.json()), migrationVersion: undefined } })
-  })
-  await page.route('**/*.activateAccount', async (route) => {
-    const response = await route.fetch({ postData: { ...route.request().postDataJSON(), keepDeactivated: undefined } })
-    await (response.ok() ? route.abort() : route.fulfill({ response }))
-  })
-  await findButton(page, 'Move my account').click()
-  await waitForText(page, 'did not respond')
-  await findButton(page, 'Move my account').click()
-  await waitForText(page, 'Your account is now on')
-  assert.equal(await fetchStatus(hostUrls[1], account), 'deactivated')
-  await page.unrouteAll({ behavior: 'ignoreErrors' })
-})
 
 test('an account that is taken down cannot abandon a signed move of which the browser has no record', async (t) => {
   const account = await createAccount('bannedforgetful')
@@ -551,4 +530,123 @@ test('a move does not replace a later copy on the new host', async (t) => {
   await page.route(`${hostUrls[1]}/xrpc/com.atproto.server.checkAccountStatus`, (route) => route.fulfill({ json: { indexedRecords: 1, repoRev: 'jzzzzzzzzzzzz' } }))
   await findButton(page, 'Copy my data').click()
   await waitForText(page, 'has a later copy of your account')
+})
+
+for (const [name, moment] of [['earlyrenamer', 'before'], ['laterenamer', 'after']]) {
+  test(`the host's page acts on the account although another one takes its handle ${moment} that page opens`, async (t) => {
+    const account = await createAccount(name)
+    const page = await openClient(t, { account, route: '#/account' })
+    await page.waitForLoadState('networkidle')
+    const passHandleOn = () => changeHandle(account, `${name}2`).then(() => createAccount(name))
+    let successor = moment === 'before' && (await passHandleOn())
+    const [hostPage] = await Promise.all([page.context().waitForEvent('page'), findLink(page, 'Delete account').click()])
+    await hostPage.getByLabel('Password').waitFor()
+    successor ||= await passHandleOn()
+    await approveAtHost(hostPage, account.password, 'Sign in')
+    await hostPage.getByLabel('Type your handle').fill(await hostPage.getByText(/^@/).innerText())
+    await findButton(hostPage, 'Delete permanently').click()
+    await waitForText(hostPage, 'Your account has been deleted')
+    assert.deepEqual([await fetchStatus(account.hostUrl, account), await fetchStatus(account.hostUrl, successor)], ['deleted', undefined])
+  })
+}
+
+test('a slow action does not reach an account that another tab has signed in to', async (t) => {
+  const [account, other] = await Promise.all([createAccount('slowactor'), createAccount('nextactor')])
+  for (const [route, buttonName, pattern] of [['#/account/deactivation', 'Deactivate', `${directoryUrl}/*`], ['#/edit-profile', 'Save', /repo\.getRecord/]]) {
+    const page = await openClient(t, { account, route })
+    await findButton(page, buttonName).waitFor()
+    const form = await page.locator('main form').elementHandle()
+    const { arrival, release } = await holdRequests(page, pattern)
+    await findButton(page, buttonName).click()
+    await arrival
+    await page.evaluate((session) => localStorage.setItem('mumble.session', JSON.stringify(session)), other)
+    release()
+    await waitUntil(async () => assert.equal(await form.getAttribute('aria-busy'), null))
+  }
+  assert.deepEqual([await fetchStatus(other.hostUrl, other), await listRecords(other, 'app.bsky.actor.profile')], [undefined, []])
+})
+
+async function finishMove(page, password, beforeSignature) {
+  await findButton(page, 'Copy my data').click()
+  await enterCodeFromHost(page, password)
+  await beforeSignature?.()
+  await findButton(page, 'Move my account').click()
+  return page.getByText('Your account is now on').innerText()
+}
+
+test('a move publishes the handle that was changed meanwhile, and keeps the email address', async (t) => {
+  const account = await createAccount('formername', { email: 'formername@example.test' })
+  const message = await finishMove(await beginMove(t, account), account.password, () => changeHandle(account, 'presentname'))
+  assert.match((await fetchIdentity(account)).alsoKnownAs[0], /^at:\/\/presentname\./)
+  assert.equal((await signInAtSecondHost(account)).email, 'formername@example.test')
+  assert.match(message, /Password resets go to formername@example.test\./)
+})
+
+test('a move reports a handle that the new host refuses, and a missing email address', async (t) => {
+  const [account] = await Promise.all([createAccount('contested'), createAccount('occupied', { hostUrl: hostUrls[1] })])
+  const message = await finishMove(await beginMove(t, account), account.password, () => changeHandle(account, 'occupied'))
+  assert.match(message, /Your handle there is @contested\..*refused @occupied\..*no email address/)
+})
+
+test('a return replaces the password, the email address and the handle of the earlier stay', async (t) => {
+  const account = await createAccount('homecomer', { email: 'earlier@example.test' })
+  const page = await beginMove(t, account)
+  await finishMove(page, account.password)
+  const moved = await signInAtSecondHost(account)
+  await changeHandle(moved, 'homecomer2')
+  await callXrpc(moved.hostUrl, 'com.atproto.server.updateEmail', { input: { email: 'later@example.test', token: 'another-secret-password' }, token: moved.accessJwt })
+  await findLink(page, 'Move to another host').click()
+  await page.getByLabel('Address of the new host').fill(hostUrls[0])
+  await findButton(page, 'Continue').click()
+  await approveAtHost(page, 'third-secret-password', 'Create account and allow')
+  await page.route(/signPlcOperation/, (route) => route.request().postDataJSON().services.mumble_move ? route.abort() : route.continue())
+  await page.route(`${directoryUrl}/${account.did}/data`, async (route) => { // As after a move with the command line.
+    const response = await route.fetch()
+    const json = await response.json()
+    await route.fulfill({ response, json: { ...json, services: { ...json.services, mumble_move: { type: 'MumbleMovedRevision', endpoint: 'urn:mumble:rev:3aaaaaaaaaaaa' } } } })
+  })
+  await finishMove(page, 'another-secret-password')
+  const signIn = (password) => callXrpc(hostUrls[0], 'com.atproto.server.createSession', { input: { identifier: account.did, password } })
+  await assert.rejects(signIn(account.password), /AuthenticationRequired/)
+  const { handle, email } = await signIn('third-secret-password')
+  assert.deepEqual([handle.split('.')[0], email], ['homecomer2', 'later@example.test'])
+})
+
+test('the old host refuses a deactivation during the last step of a move', async (t) => {
+  const account = await createAccount('frozenmover')
+  const page = await beginMove(t, account)
+  const { arrival, release } = await holdRequests(page, /submitPlcOperation/)
+  const completion = finishMove(page, account.password)
+  await arrival
+  await assert.rejects(deactivateAccount(account).finally(release), /AccountMigrated/)
+  await completion
+  assert.equal(await fetchStatus(hostUrls[1], account), undefined)
+})
+
+test('an unfinished move is shown after a new sign-in, and keeps the handle that was chosen', async (t) => {
+  const account = await createAccount('pausedmover')
+  const page = await beginMove(t, account)
+  await changeHandle(await signInAtSecondHost(account), 'chosenname')
+  await findLink(page, 'Account').click()
+  await findButton(page, 'Sign out').click()
+  await findLink(page, 'Sign in').click()
+  await enterHandle(page, account.handle)
+  await findButton(page, 'Continue to the host').click()
+  await approveAtHost(page, account.password)
+  await findLink(page, 'Finish or abandon it').click()
+  await findButton(page, 'Continue').click()
+  await approveAtHost(page, 'another-secret-password')
+  assert.match(await finishMove(page, account.password), /Your handle there is @chosenname\./)
+  await findLink(page, 'Finish or abandon it').waitFor({ state: 'hidden' })
+})
+
+test('another browser shows a signed move, and abandons it', async (t) => {
+  const account = await createAccount('strandedmover')
+  await interruptMove(t, account)
+  const page = await openClient(t, { account })
+  await findLink(page, 'Finish or abandon it').click()
+  await findButton(page, 'Stay on the current host').click()
+  await waitForText(page, 'Your account stays on its host')
+  await findLink(page, 'Finish or abandon it').waitFor({ state: 'hidden' })
+  await createPost(account, 'Accepted again')
 })

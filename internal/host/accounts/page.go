@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -23,7 +24,7 @@ const pageTokenLifetime = 15 * time.Minute
 
 // accountPage is the data of account.html. It offers what needs the password, so that no app has to ask for that.
 type accountPage struct {
-	Identifier            string
+	Identifier            pages.Identifier
 	FormID                string // For pages.ReplayDuplicates.
 	Notice, Secret, Error string
 	Warning               string // Set for the old copy of an account that has moved.
@@ -42,7 +43,7 @@ func (s *Service) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err := r.ParseForm(); err != nil {
 		return xrpc.InvalidRequest("the form is malformed: %v", err)
 	}
-	page := accountPage{Identifier: r.Form.Get("identifier"), FormID: rand.Text(), SendsEmail: s.Mailer != nil}
+	page := accountPage{Identifier: s.DescribeIdentifier(r.Form.Get("identifier")), FormID: rand.Text(), SendsEmail: s.Mailer != nil}
 	var failure error
 	if r.Method == http.MethodPost {
 		failure = s.submitPage(r, &page)
@@ -54,6 +55,17 @@ func (s *Service) servePage(w http.ResponseWriter, r *http.Request) error {
 	return pages.Render(w, status, "account.html", page)
 }
 
+// DescribeIdentifier binds a form to text if that is a DID, and shows the handle that the account has now.
+func (s *Service) DescribeIdentifier(text string) pages.Identifier {
+	if !strings.HasPrefix(text, "did:") {
+		return pages.Identifier{Text: text}
+	}
+	if account, err := s.Store.FindRepo(text); err == nil && account.Handle != "" {
+		return pages.Identifier{Text: account.Handle, DID: text}
+	}
+	return pages.Identifier{Text: text, DID: text}
+}
+
 func (s *Service) submitPage(r *http.Request, page *accountPage) error {
 	account, expiresAt, err := s.authenticatePage(r)
 	if err != nil {
@@ -62,7 +74,7 @@ func (s *Service) submitPage(r *http.Request, page *accountPage) error {
 	page.Warning = s.DescribeFormerCopy(account)
 	failure := s.applyPageAction(r, account, page)
 	current := s.Store.GetRepo(account.DID)
-	if page.Identifier = current.Handle; !bytes.Equal(current.PasswordHash, account.PasswordHash) {
+	if page.Identifier = s.DescribeIdentifier(string(account.DID)); !bytes.Equal(current.PasswordHash, account.PasswordHash) {
 		return failure
 	}
 	claims := jwt.RegisteredClaims{Subject: string(account.DID), ExpiresAt: jwt.NewNumericDate(expiresAt)}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/accounts"
@@ -37,6 +38,9 @@ type authorizationPage struct {
 	Title, Notice, Error       string
 	MovingDID, HandleDomain    string
 	RequiresInvite, SendsEmail bool
+	Identifier                 pages.Identifier
+	// IsReturn is set if MovingDID has left this host. A sign-in would revive the credentials of that time, which a sign-up replaces.
+	IsReturn bool
 }
 
 // ClientName is the part of the client's identity that it cannot choose freely.
@@ -70,6 +74,9 @@ func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err
 	if err != nil {
 		return pages.Render(w, xrpc.ToError(err).Status, "error.html", xrpc.ToError(err).Message)
 	}
+	if existing := s.Store.GetRepo(ids.DID(page.MovingDID)); existing != nil && !existing.IsDeleted() {
+		page.IsReturn, page.RequiresInvite = existing.HasDeparted(), false
+	}
 	if formTitles[page.Form] == "" {
 		if page.Form = formSignIn; page.Prompt == "create" {
 			page.Form = formSignUp
@@ -92,9 +99,7 @@ func (s *server) renderPage(w http.ResponseWriter, page authorizationPage, failu
 	if err != nil {
 		return err
 	}
-	if hinted, err := s.Store.FindRepo(page.LoginHint); err == nil && strings.HasPrefix(page.LoginHint, "did:") {
-		page.LoginHint = hinted.Handle
-	}
+	page.Identifier = s.DescribeIdentifier(cmp.Or(page.MovingDID, page.Values.Get("identifier"), page.LoginHint))
 	_, hostName, _ := strings.Cut(s.PublicURL, "://")
 	page.Title, page.FormID = formTitles[page.Form]+hostName, rand.Text()
 	return pages.Render(w, status, "authorize.html", page)

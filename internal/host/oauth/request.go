@@ -39,6 +39,8 @@ type pushedRequest struct {
 	LoginHint, Prompt         string
 	// ServiceToken makes a sign-up that of an existing account, which moves to this host.
 	ServiceToken string
+	// EmailHint fills in the address of a sign-up.
+	EmailHint string `json:",omitempty"`
 }
 
 func (s *server) pushRequest(r *http.Request, form url.Values) (any, error) {
@@ -63,7 +65,7 @@ func (s *server) pushRequest(r *http.Request, form url.Values) (any, error) {
 		Grant:       auth.Grant{ClientID: caller.ID, Scope: form.Get("scope"), ProofKey: proofKey, ClientKey: caller.key, CreatedAt: s.Committer.Clock.Now()},
 		RedirectURI: form.Get("redirect_uri"), ResponseMode: cmp.Or(form.Get("response_mode"), responseModes[0]),
 		State: form.Get("state"), CodeChallenge: form.Get("code_challenge"), LoginHint: form.Get("login_hint"), Prompt: form.Get("prompt"),
-		ServiceToken: form.Get("mumble_service_token"),
+		ServiceToken: form.Get("mumble_service_token"), EmailHint: form.Get("mumble_email_hint"),
 	}
 	if len(caller.RedirectURIs) == 1 {
 		request.RedirectURI = cmp.Or(request.RedirectURI, caller.RedirectURIs[0])

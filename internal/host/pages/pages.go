@@ -51,6 +51,12 @@ func DescribeFailure(w http.ResponseWriter, failure error, message *string) (sta
 	return response.Status, nil
 }
 
+// Identifier is the account that a form signs in to.
+type Identifier struct {
+	Text string // What the form shows.
+	DID  string // If set, the form submits it instead of Text, because a handle can pass to another account meanwhile.
+}
+
 // MinPasswordLength is the minlength of the pages' fields for a new password, as in the web client. The API leaves
 // this rule to its clients, so that an account can move here with the password that it has.
 const MinPasswordLength = 8

@@ -11,7 +11,7 @@ import (
 var oauthConfig = struct {
 	MetadataPath string `json:"metadataPath"`
 	Scope        string `json:"scope"`
-}{"/oauth-client-metadata.json", "atproto transition:generic identity:* account:status?action=manage account:repo?action=manage"}
+}{"/oauth-client-metadata.json", "atproto transition:generic identity:* account:email account:status?action=manage account:repo?action=manage"}
 
 // serveClientMetadata describes the client at the origin of the request, because each query node of a view can have its own.
 func serveClientMetadata(w http.ResponseWriter, r *http.Request) error {

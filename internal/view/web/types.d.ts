@@ -101,10 +101,10 @@ interface Session {
   /** Absent if the session was opened with a password. */
   oauth?: OAuthBinding;
   /** At the destination of a move: the last copy, and the operation that the old host has signed. */
-  /** Set before an activateAccount with keepDeactivated. */
-  isDeactivationPending?: boolean;
   copy?: { rev: string; missingCount: number; isDeactivated?: boolean };
   operation?: { verificationMethods: { atproto: string } };
+  /** The handle that the new host did not give to the account after a change at the old one. */
+  refusedHandle?: string;
   /** The number of requests, from all tabs, that the old host may have signed even if operation is absent. */
   signatureRequestCount?: number;
   /** The time up to which the user had read notifications on the old host. */

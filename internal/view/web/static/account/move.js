@@ -1,7 +1,7 @@
 // Moves the account to another Mumble host. The old host signs the move, which stops its writes, and the new host
 // refuses to publish or activate without the last of them. So every function here can be interrupted and repeated.
 
-import { resolveDid } from '../api/identity.js';
+import { resolveDid, resolveVerifiedDid } from '../api/identity.js';
 import { describeAuthorizationServer, startAuthorization } from '../api/oauth.js';
 import { adoptSession, callHost, currentHost, destinationHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
 import { formatVersionHeader } from '../api/version.js';
@@ -9,11 +9,13 @@ import { callNotifications } from '../api/view.js';
 import { callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
 import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
 import { fetchRotationKeys } from './keys.js';
+import { copyHandleChange, describeCredentials, fetchEmail, removeHostDomain } from './move-credentials.js';
+import { readMoveRecord, storeMoveRecord } from './move-record.js';
 /** @import { HostClient } from '../api/host-client.js' */
 /** @import { RequestOptions } from '../api/xrpc.js' */
 
 const SIGN_UP_TOKEN_LIFETIME_SECONDS = 1800;
-const FORMER_HOST_TIMEOUT_MS = 5000;
+export const FORMER_HOST_TIMEOUT_MS = 5000;
 
 /** Returns the session at the new host, if the user's account has begun to move. */
 export function getDestination() {
@@ -26,11 +28,20 @@ export function getDestination() {
 export function storeDestination(session) {
   const previous = getDestination();
   destinationHost.storeSession({ ...(previous?.hostUrl === session.hostUrl && previous), signatureRequestCount: previous?.signatureRequestCount, ...session });
+  const record = readMoveRecord();
+  storeMoveRecord({ ...(record?.hostUrl === session.hostUrl && record), hostUrl: session.hostUrl, isBegun: true });
+}
+
+/** Whether this browser has begun a move, or the host has signed one, which has been neither completed nor abandoned. */
+export async function hasUnfinishedMove() {
+  if (getDestination() || readMoveRecord()?.isBegun) return true;
+  const status = await callHost('com.atproto.server.checkAccountStatus', { timeoutMs: FORMER_HOST_TIMEOUT_MS }).catch(() => ({}));
+  return Boolean(status.hasSignedMove);
 }
 
 /** Leaves for the new host's page, where the user creates an inactive account or signs in to an earlier one. @param {string} hostUrl */
 export async function startMove(hostUrl) {
-  const { did, handle, hostUrl: currentUrl } = requireSession();
+  const { did, hostUrl: currentUrl } = requireSession();
   await requireCurrentHost();
   await checkSource();
   if (hostUrl === currentUrl) throw new Error('Your account is already on that host.');
@@ -40,13 +51,17 @@ export async function startMove(hostUrl) {
   const status = await callXrpc(hostUrl, 'com.atproto.sync.getRepoStatus', { parameters: { did } }).catch((error) => {
     if (!hasErrorCode(error, 'RepoNotFound')) throw error;
   });
-  if (status && status.status !== 'deleted') return startAuthorization(hostUrl, 'move', { login_hint: did });
+  const { handles: [sourceHandle = ''], formerHostUrls } = await resolveVerifiedDid(did);
+  const record = readMoveRecord();
+  // A sign-up at a former host replaces the password, the email address and the handle of the earlier stay.
+  const isReturn = formerHostUrls.includes(hostUrl) && !(record?.hostUrl === hostUrl && record.isBegun);
+  if (status && status.status !== 'deleted' && !isReturn) return startAuthorization(hostUrl, 'move', { login_hint: did });
   const server = await callXrpc(hostUrl, 'com.atproto.server.describeServer');
   const parameters = { aud: server.did, lxm: 'com.atproto.server.createAccount', exp: Math.floor(Date.now() / 1000) + SIGN_UP_TOKEN_LIFETIME_SECONDS };
   const { token } = await callHost('com.atproto.server.getServiceAuth', { parameters });
-  const { availableUserDomains } = await callXrpc(currentUrl, 'com.atproto.server.describeServer');
-  const isOwnDomain = !availableUserDomains.some((/** @type {string} */ domain) => handle.endsWith(domain));
-  return startAuthorization(hostUrl, 'move', { prompt: 'create', login_hint: isOwnDomain ? handle : handle.split('.')[0], mumble_service_token: token });
+  const [name, email = ''] = await Promise.all([removeHostDomain(sourceHandle), fetchEmail()]);
+  storeMoveRecord({ hostUrl, sourceHandle });
+  return startAuthorization(hostUrl, 'move', { prompt: 'create', login_hint: name, mumble_service_token: token, mumble_email_hint: email });
 }
 
 /** @param {HostClient} host */
@@ -103,7 +118,7 @@ async function copyData(reportProgress, isSuperseded) {
   const { rev } = await callHost('com.atproto.sync.getLatestCommit', { parameters });
   await transferInOrder('com.atproto.repo.importRepo', () => sendToHost('com.atproto.sync.getRepo', { parameters, timeoutMs }).then(readRepository), isSuperseded);
   const missingCount = await copyAttachments(reportProgress, isSuperseded);
-  const { activated } = await fetchStatus(currentHost); // A fence does not prevent a deactivation.
+  const { activated } = await fetchStatus(currentHost); // A host of the previous release ignores freezeStatus.
   const storedRev = getDestination()?.copy?.rev ?? '';
   if (storedRev !== previousRev && storedRev > rev) return; // Another tab has completed a later copy meanwhile.
   destinationHost.updateSession({ copy: { rev, missingCount, isDeactivated: !activated } });
@@ -137,14 +152,15 @@ async function recordReadState() {
 async function signMove(token) {
   await checkSource();
   await recordReadState();
+  await copyHandleChange();
   const [{ identity, ownKeys }, recommended] = await Promise.all([fetchRotationKeys(), destinationHost.callMethod('com.atproto.identity.getRecommendedDidCredentials')]);
-  // Entries that belong to neither host are kept.
+  // Entries that belong to neither host are kept. mumble_move is the last revision of an earlier move, and that of this one is not known yet.
   const input = {
     token,
     rotationKeys: [...new Set([...ownKeys, ...recommended.rotationKeys])],
     alsoKnownAs: [...recommended.alsoKnownAs, ...identity.alsoKnownAs.filter((alias) => !alias.startsWith('at://'))],
     verificationMethods: { ...identity.verificationMethods, atproto_kem: undefined, ...recommended.verificationMethods },
-    services: { ...identity.services, ...recommended.services },
+    services: { ...identity.services, mumble_move: undefined, ...recommended.services },
   };
   const { migrationVersion } = await fetchStatus(currentHost);
   addSignatureRequests(1);
@@ -185,13 +201,13 @@ export async function prepareMove(reportProgress) {
 
 async function adoptDestination() {
   await adoptSession(destinationHost.requireSession());
+  storeMoveRecord(undefined);
   destinationHost.storeSession(undefined);
 }
 
-/** Activates the account, if keepDeactivated allows. A host of format 3 ignores that field. @param {HostClient} host @param {{keepDeactivated?: boolean, minRev?: string, skipPreviousHost?: boolean}} input */
-async function endFence(host, input) {
-  await host.callMethod('com.atproto.server.activateAccount', { input });
-  if (input.keepDeactivated) await host.callMethod('com.atproto.server.deactivateAccount', { input: {} });
+/** Ends the fence. @param {HostClient} host @param {{keepDeactivated?: boolean, minRev?: string, skipPreviousHost?: boolean}} input */
+function activateAccount(host, input) {
+  return host.callMethod('com.atproto.server.activateAccount', { input });
 }
 
 /** Whether the new host offers another signing key than the operation names, as it does once the account has arrived and left. */
@@ -203,11 +219,14 @@ async function isOperationOutdated() {
 /** @param {string} token The old host's confirmation code, unless it has signed already. @param {ProgressListener} reportProgress */
 async function publishMove(token, reportProgress) {
   if (!destinationHost.requireSession().operation) await signMove(token);
-  await recordReadState(); // The old host now refuses updateSeen.
-  await copyData(reportProgress, isPublished);
-  reportProgress('Publishing the move');
+  const { did, operation } = destinationHost.requireSession();
   try {
-    await destinationHost.callMethod('com.atproto.identity.submitPlcOperation', { input: { operation: destinationHost.requireSession().operation } });
+    // The old host then refuses updateSeen and deactivateAccount, so what is read next is final.
+    await callXrpc(requireSession().hostUrl, 'social.mumble.server.fenceAccount', { input: { did, operation, freezeStatus: true } });
+    await recordReadState();
+    await copyData(reportProgress, isPublished);
+    reportProgress('Publishing the move');
+    await destinationHost.callMethod('com.atproto.identity.submitPlcOperation', { input: { operation } });
   } catch (cause) {
     if (!hasErrorCode(cause, 'InvalidMove') && !(hasErrorCode(cause, 'InvalidRequest') && (await isOperationOutdated()))) throw cause;
     destinationHost.updateSession({ operation: undefined });
@@ -217,9 +236,7 @@ async function publishMove(token, reportProgress) {
 
 /** Does nothing if the account has been in use on the new host, whose state is then newer than the copy. @param {ProgressListener} reportProgress */
 async function activateDestination(reportProgress) {
-  const [{ copy, operation, isDeactivationPending }, status] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
-  // A host of format 3, which has no migrationVersion, ignored keepDeactivated in an interrupted endFence.
-  if (isDeactivationPending && status.activated && !status.migrationVersion) await destinationHost.callMethod('com.atproto.server.deactivateAccount', { input: {} });
+  const [{ copy, operation }, status] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
   if (!copy || !operation || status.activated) return;
   // The old host may be gone, which must not stop a published move.
   const source = await currentHost.callMethod('com.atproto.server.checkAccountStatus', { timeoutMs: FORMER_HOST_TIMEOUT_MS }).catch(() => ({}));
@@ -229,8 +246,7 @@ async function activateDestination(reportProgress) {
   if (source.activated === false) destinationHost.updateSession({ copy: Object.assign(copy, { isDeactivated: true }) });
   // The new host may have been restored since.
   if (status.expectedBlobs - status.importedBlobs > copy.missingCount) await copyAttachments(reportProgress, hasArrived);
-  destinationHost.updateSession({ isDeactivationPending: copy.isDeactivated });
-  const activate = () => endFence(destinationHost, { minRev: getDestination()?.copy?.rev, skipPreviousHost: true, keepDeactivated: copy.isDeactivated });
+  const activate = () => activateAccount(destinationHost, { minRev: getDestination()?.copy?.rev, skipPreviousHost: true, keepDeactivated: copy.isDeactivated });
   await activate().catch(async (error) => {
     if (!hasErrorCode(error, 'RepoBehind')) throw error;
     await copyData(reportProgress, hasArrived); // A restore has replaced the last import.
@@ -238,7 +254,7 @@ async function activateDestination(reportProgress) {
   });
 }
 
-/** Returns the number of missing files, and the status on the new host. @param {string} token @param {ProgressListener} reportProgress */
+/** Returns the number of missing files, and the status and credentials on the new host. @param {string} token @param {ProgressListener} reportProgress */
 export async function completeMove(token, reportProgress) {
   if (!(await isPublished())) await publishMove(token, reportProgress);
   await activateDestination(reportProgress);
@@ -248,22 +264,27 @@ export async function completeMove(token, reportProgress) {
   // the account would take this deactivation for the owner's.
   if (await hasArrived()) await currentHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } }).catch(() => undefined);
   const [{ copy }, { activated }] = [destinationHost.requireSession(), await fetchStatus(destinationHost)];
+  const credentialsText = await describeCredentials(FORMER_HOST_TIMEOUT_MS);
   await adoptDestination();
-  return { missingCount: copy?.missingCount ?? 0, isDeactivated: !activated };
+  return { missingCount: copy?.missingCount ?? 0, isDeactivated: !activated, credentialsText };
 }
 
+/** It needs no session at the new host. */
 export async function abortMove() {
-  if (await isPublished()) throw new Error('The move has been published, so it can only be completed.');
+  if (!getDestination()) await requireCurrentHost();
+  else if (await isPublished()) throw new Error('The move has been published, so it can only be completed.');
   const { activated, lacksCommits, hasSignedMove } = await fetchStatus(currentHost);
   const isMumbleHost = lacksCommits !== undefined;
-  if (!isMumbleHost && destinationHost.requireSession().operation) throw new Error('Your host has signed the move and cannot cancel it, so it can only be completed.');
+  if (!isMumbleHost && getDestination()?.operation) throw new Error('Your host has signed the move and cannot cancel it, so it can only be completed.');
   // The old host may have signed although this browser has no record of that. It signs no move while it lacks commits.
   if (isMumbleHost && !lacksCommits) {
-    await endFence(currentHost, { keepDeactivated: !activated }).catch((cause) => {
+    await activateAccount(currentHost, { keepDeactivated: !activated }).catch((cause) => {
       if (!hasErrorCode(cause, 'AccountTakedown')) throw cause;
       if (getDestination()?.operation) throw new Error('Your host has signed the move and cannot cancel it while your account is taken down, so it can only be completed.', { cause });
       if (hasSignedMove || getDestination()?.signatureRequestCount) throw new Error('Your host may have signed the move and cannot cancel it while your account is taken down. Complete the move, or try again after the takedown.', { cause });
     });
   }
-  await destinationHost.signOut();
+  const signOut = getDestination() && destinationHost.signOut();
+  storeMoveRecord(undefined);
+  await signOut;
 }

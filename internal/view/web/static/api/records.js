@@ -25,7 +25,7 @@ export async function deleteRecord(uri, collection) {
     throw new Error(`${uri} is not one of your ${collection} records.`);
   }
   const requestId = generateTid();
-  await retryWrite(() => writeRecord('deleteRecord', { collection, rkey: target.rkey }, requestId));
+  await retryWrite(() => writeRecord('deleteRecord', { repo: target.did, collection, rkey: target.rkey }, requestId));
 }
 
 /** The poll is first, so that the post stays for another attempt. @param {Post} post */
@@ -131,13 +131,14 @@ export async function getProfileRecord() {
 
 /** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob} [avatar] */
 export async function updateProfile(texts, avatar) {
+  const repo = requireSession().did;
   const changes = { ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
-  const storageKey = `mumble.profileRequestId ${requireSession().did}`; // The ID must outlive a reload.
+  const storageKey = `mumble.profileRequestId ${repo}`; // The ID must outlive a reload.
   unconfirmedProfileRequestId ??= localStorage.getItem(storageKey) ?? undefined;
   for (let attemptCount = 0; attemptCount < MAX_PROFILE_ATTEMPTS; attemptCount++) {
     const { cid, value } = await retryWrite(getProfileRecord);
     // The host recognizes a retry only if its record is the same too.
-    const input = { ...PROFILE_KEY, record: { ...value, $type: PROFILE_KEY.collection, ...changes }, swapRecord: cid };
+    const input = { repo, ...PROFILE_KEY, record: { ...value, $type: PROFILE_KEY.collection, ...changes }, swapRecord: cid };
     const isReused = unconfirmedProfileRequestId !== undefined;
     const requestId = (unconfirmedProfileRequestId ??= generateTid());
     localStorage.setItem(storageKey, requestId);

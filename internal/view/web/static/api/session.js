@@ -14,6 +14,11 @@ export const destinationHost = new HostClient('mumble.destination');
 export const getSession = () => currentHost.getSession();
 export const requireSession = () => currentHost.requireSession();
 
+/** Throws if another tab has changed the account since an action on did began. @param {string} did */
+export function requireAccount(did) {
+  if (requireSession().did !== did) throw new Error('Another account has signed in, so this change was not saved.');
+}
+
 /** Calls listener when any tab signs in or out, or completes a move. @param {() => void} listener */
 export function watchAccount(listener) {
   const identifyAccount = () => `${getSession()?.did} ${getSession()?.hostUrl}`;
@@ -92,6 +97,7 @@ export async function endSessionIfMoved(error) {
 export async function requireCurrentHost() {
   const session = requireSession();
   const { hostUrl } = config.directoryUrl ? await resolveDid(session.did) : session;
+  requireAccount(session.did);
   if (hostUrl === session.hostUrl) return;
   endSessionIfElsewhere(session, hostUrl);
   throw new Error(`Your account has moved to ${hostUrl}, so nothing was changed.`);

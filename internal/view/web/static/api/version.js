@@ -1,6 +1,6 @@
 // Orders the requests that have no request ID. Each one advances migrationVersion, which invalidates every earlier one.
 
-import { callHost, requireSession } from './session.js';
+import { callHost, requireAccount, requireSession } from './session.js';
 import { hasErrorCode } from './xrpc.js';
 
 const MAX_ATTEMPTS = 10;
@@ -8,8 +8,6 @@ const MAX_ATTEMPTS = 10;
 const BACKOFF_STEP_MS = 100;
 /** With these, a host refuses checkAccountStatus to this session, or lacks the method. */
 const REFUSAL_STATUSES = [400, 403, 404, 501];
-/** A host of format 2 or 3 ignores versionOnly, and has no migrationVersion. Only this message identifies its directory error. */
-const DIRECTORY_ERROR_PATTERN = /^the identity of \S+ is unavailable/;
 
 /** @type {Promise<unknown>} */
 let lastWrite = Promise.resolve();
@@ -27,7 +25,7 @@ export function formatVersionHeader(migrationVersion) {
 export async function writeInOrder(write) {
   const { did } = requireSession();
   const writeAsSameAccount = () => writeWithVersion((headers) => {
-    if (requireSession().did !== did) throw new Error('Another account has signed in, so this change was not saved.');
+    requireAccount(did);
     return write(headers);
   });
   const writeExclusively = async () => (isSecureContext ? navigator.locks.request('mumble.preferences', writeAsSameAccount) : writeAsSameAccount());
@@ -39,7 +37,7 @@ async function writeWithVersion(write) {
   for (let attemptCount = 1; ; attemptCount++) {
     // With versionOnly, a Mumble host answers without the directory.
     const { migrationVersion } = await callHost('com.atproto.server.checkAccountStatus', { parameters: { versionOnly: 'true' } }).catch((error) => {
-      if (!REFUSAL_STATUSES.includes(error.status) && !DIRECTORY_ERROR_PATTERN.test(error.message)) throw error;
+      if (!REFUSAL_STATUSES.includes(error.status)) throw error;
       return {};
     });
     try {

@@ -1,15 +1,16 @@
 // Writes that happen once, although their responses can be lost. Each names its record key, so it can be repeated.
 
-import { callHost, recordWrite, requireSession } from './session.js';
+import { callHost, recordWrite, requireAccount, requireSession } from './session.js';
 import { generateTid } from './syntax.js';
 import { hasErrorCode, isServiceFailure } from './xrpc.js';
 
 const RETRY_DELAYS_MS = [200, 800, 2000];
 
-/** @param {string} method @param {object} input @param {string} [requestId] Equal for the repetitions of one write, which a Mumble host then executes once. @param {Record<string, string>} [headers] */
+/** @param {string} method @param {{repo: string} & Record<string, unknown>} input @param {string} [requestId] Equal for the repetitions of one write, which a Mumble host then executes once. @param {Record<string, string>} [headers] */
 export async function writeRecord(method, input, requestId, headers) {
-  const { did } = requireSession();
-  const output = await callHost(`com.atproto.repo.${method}`, { input: { repo: did, ...input }, headers: { ...headers, ...(requestId && { 'Mumble-Request-Id': requestId }) } });
+  const did = input.repo;
+  requireAccount(did);
+  const output = await callHost(`com.atproto.repo.${method}`, { input, headers: { ...headers, ...(requestId && { 'Mumble-Request-Id': requestId }) } });
   // A repeated write changes nothing, and so names no commit.
   const { rev } = output.commit ?? (await callHost('com.atproto.sync.getLatestCommit', { parameters: { did } }));
   recordWrite(did, rev);

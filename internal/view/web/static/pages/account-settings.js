@@ -1,7 +1,7 @@
 // The pages for blocks, mutes, the handle, the recovery key and deactivation.
 
 import { fetchRotationKeys, generateRecoveryKey, publishRecoveryKey } from '../account/keys.js';
-import { callHost, currentHost, requireCurrentHost, requireSession } from '../api/session.js';
+import { callHost, currentHost, refreshHandle, requireCurrentHost, requireSession } from '../api/session.js';
 import { profiles } from '../api/store.js';
 import { normalizeIdentifier } from '../api/syntax.js';
 import { callThroughHost } from '../api/view.js';
@@ -22,6 +22,7 @@ export function returnToAccount(message) {
 
 /** @returns {Promise<Page>} */
 export async function loadHandlePage() {
+  await refreshHandle();
   const { did, handle, hostUrl } = requireSession();
   const { availableUserDomains: [domain = ''] } = await callXrpc(hostUrl, 'com.atproto.server.describeServer');
   const handleInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, value: handle });

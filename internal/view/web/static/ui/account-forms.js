@@ -15,8 +15,8 @@ export function saveFile(fileName, content) {
 
 /** Returns a link to the host's own page for everything that needs the password. @param {string} label @param {string} [className] */
 export function renderHostPageLink(label, className) {
-  const { hostUrl, handle, oauth } = requireSession();
-  const href = `${new URL(oauth?.issuer ?? hostUrl).origin}/account?${new URLSearchParams({ identifier: handle })}`;
+  const { hostUrl, did, oauth } = requireSession();
+  const href = `${new URL(oauth?.issuer ?? hostUrl).origin}/account?${new URLSearchParams({ identifier: did })}`;
   return createElement('a', { href, target: '_blank', class: className }, label);
 }
 

@@ -3,7 +3,8 @@
 import { XrpcError } from '../api/xrpc.js';
 import { createElement } from './dom.js';
 
-const TOAST_DURATION_MS = 6000;
+const MIN_TOAST_DURATION_MS = 6000;
+const TOAST_MS_PER_CHARACTER = 80;
 
 export const toastRegion = createElement('div', { class: 'toasts', role: 'status' });
 
@@ -29,7 +30,7 @@ export function describeError(error) {
 export function showToast(...content) {
   const toast = createElement('p', { class: 'toast' }, ...content);
   toastRegion.replaceChildren(toast);
-  setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+  setTimeout(() => toast.remove(), Math.max(MIN_TOAST_DURATION_MS, toast.textContent.length * TOAST_MS_PER_CHARACTER));
 }
 
 /** @param {unknown} error */

@@ -1,5 +1,6 @@
 // The navigation and sidebar around every page.
 
+import { hasUnfinishedMove } from '../account/move.js';
 import { refreshMutes } from '../api/mutes.js';
 import { skipHost } from '../api/outage.js';
 import { getSession } from '../api/session.js';
@@ -79,7 +80,25 @@ function renderHostNotice() {
   return notice;
 }
 
+/** Shows a notice on every page but that of the move, because an account cannot post after its move has been signed. */
+function renderMoveNotice() {
+  const notice = createElement('p', { class: 'notice move-notice', hidden: true }, 'Your move to another host is not finished. ',
+    createElement('a', { href: '#/account/move' }, 'Finish or abandon it'));
+  let [isUnfinished, checkCount] = [false, 0];
+  const updateVisibility = () => (notice.hidden = !isUnfinished || location.hash === '#/account/move');
+  const checkMove = async () => {
+    const checkIndex = ++checkCount;
+    const result = !!getSession() && (await hasUnfinishedMove());
+    if (checkIndex === checkCount) isUnfinished = result;
+    updateVisibility();
+  };
+  addEventListener('movechange', checkMove);
+  addEventListener('routechange', updateVisibility);
+  return { moveNotice: notice, checkMove };
+}
+
 export function createShell() {
+  const { moveNotice, checkMove } = renderMoveNotice();
   const navigation = createElement('nav', { class: 'navigation', 'aria-label': 'Main' });
   const main = createElement('main', { tabindex: -1 });
   const sidebar = createElement('aside', { class: 'sidebar', 'aria-label': 'Suggestions' });
@@ -92,9 +111,11 @@ export function createShell() {
       ...renderAccountLinks());
     renderSidebar(sidebar);
     updateUnreadBadge();
+    checkMove();
   };
   document.body.append(renderButton('Skip to content', () => main.focus(), 'skip-link'), navigation, main, sidebar, renderHostNotice(), toastRegion);
   addEventListener('routechange', () => markCurrentLink(navigation));
+  addEventListener('routechange', () => main.querySelector('h1')?.after(moveNotice));
   setInterval(updateUnreadBadge, UNREAD_POLL_INTERVAL_MS);
   for (const refresh of [updateAges, refreshMutes]) {
     addEventListener('routechange', refresh);
