@@ -59,7 +59,10 @@ func startNetwork(b *testing.B) *network {
 	topology := cluster.DefaultTopology()
 	topology.Hosts, topology.HostReplicas, topology.Relays, topology.Views, topology.BasePort = 1, *memberCount, 1, 0, 0
 	topology.Args = map[string][]string{cluster.RoleHost: {"--retention-bytes", "256MiB", "--cache-bytes", *cacheBytes}}
-	plan, err := cluster.NewPlan(topology, cluster.Options{DataDir: n.directory})
+	if *archiveCommits != "" {
+		topology.Args[cluster.RoleHost] = append(topology.Args[cluster.RoleHost], "--archive-commits", *archiveCommits)
+	}
+	plan, err := cluster.NewPlan(topology, cluster.Options{DataDir: n.directory, Archive: selectArchive(b)})
 	n.check(err)
 	b.Cleanup(plan.Release)
 	plan.Nodes = slices.DeleteFunc(plan.Nodes, func(node *cluster.NodeSpec) bool { return node.Role == cluster.RoleRelay })

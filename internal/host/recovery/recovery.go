@@ -170,6 +170,9 @@ func isFatal(err error) bool {
 
 func (s *Service) recoverState(ctx context.Context, followDirectory FollowDirectory) error {
 	nextSeq := s.Store.Group.GetNextSeq()
+	if group := s.Store.Group; group.Continuity() == replication.StateRestored && group.IsRestoredFromArchive() {
+		nextSeq = group.GetRestoredSeq() // An earlier leader may have served the seqs after it.
+	}
 	_, err := s.updateRecord(ctx, nil, func(r record) record {
 		r.Unreturned.Before, r.Unreturned.IsSeen = nextSeq, r.Unreturned.IsSeen || r.IsPointInTime
 		return r

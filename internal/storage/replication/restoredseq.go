@@ -2,10 +2,13 @@ package replication
 
 import "cmp"
 
+// GetRestoredSeq returns the first seq of the incarnation that a restore from the archive has begun, or 0.
+func (g *Group) GetRestoredSeq() int64 { return g.archiver.service.Load().FirstSeq }
+
 // FindLastSeqBeforeRestore returns the seq of the last event that precedes the present incarnation. The commands that a
 // restore from the archive releases can have emitted later ones. It is meaningful while Continuity is StateRestored.
 func (g *Group) FindLastSeqBeforeRestore() (int64, error) {
-	firstSeq := g.archiver.service.Load().FirstSeq
+	firstSeq := g.GetRestoredSeq()
 	low, high := g.events.TrimmedSeq(), g.events.LastSeq()
 	if firstSeq == 0 || high < firstSeq {
 		return high, nil
