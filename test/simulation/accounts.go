@@ -172,6 +172,7 @@ func (w *world) repeatUntilStopping(clients *taskGroup, meanInterval time.Durati
 }
 
 func (w *world) startClients(clients *taskGroup) {
+	w.accountChanges = skewWeights(w, w.listAccountChanges())
 	startAccount := func(a *account) {
 		w.repeatUntilStopping(clients, 1500*time.Millisecond, func() { w.writeRecords(a) })
 		w.repeatUntilStopping(clients, 1500*time.Millisecond, func() { w.changeAccount(a) })

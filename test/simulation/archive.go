@@ -53,7 +53,7 @@ func (w *world) connectArchive(m *machine, p *process) *archive.Location {
 			fault = w.drawArchiveFault(m.archiveCondition)
 			fault.IsRefused = fault.IsRefused || m.isCutOffFromArchive
 			if request.IsWrite() {
-				m.reportDurableWrite()
+				m.onDurableWrite.call()
 				w.count("archive writes")
 				w.logf(m.name, "archive %s %s %+v", request.Method, request.Key, fault)
 			}

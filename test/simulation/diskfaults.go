@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,7 +49,7 @@ func (w *world) saveOldDisks() {
 }
 
 // replaceDisk stops m, and gives it an earlier state of its disk or, if oldDiskIndex is negative, an empty one.
-func (w *world) replaceDisk(m *machine, oldDiskIndex int) (copiedAt history.Time) {
+func (w *world) replaceDisk(m *machine, oldDiskIndex int) {
 	if w.drawChance(70) {
 		w.cutPower(m)
 	} else {
@@ -57,12 +58,11 @@ func (w *world) replaceDisk(m *machine, oldDiskIndex int) (copiedAt history.Time
 	if m.service.mayHaveOldDisk = true; oldDiskIndex < 0 {
 		m.disk = vfs.NewCrashableMem()
 		w.reportFault("%s gets an empty disk", m.name)
-		return 0
+		return
 	}
 	old := m.oldDisks[oldDiskIndex]
 	m.disk = old.files.CrashClone(vfs.CrashCloneCfg{})
 	w.reportFault("%s gets its disk of %s", m.name, w.formatTime(old.copiedAt))
-	return old.copiedAt
 }
 
 func (w *world) drawOldDiskIndex(m *machine) int {
@@ -111,19 +111,43 @@ func (w *world) injectDiskLoss(s *service) {
 		index := w.random.IntN(len(members))
 		members = slices.Delete(members, index, index+1)
 	}
-	w.waitForDurableWrite(members)
+	restoreLinks := w.exposeToDiskLoss(s)
 	defer w.startDiskLoss(s)()
+	loss := w.diskLosses[len(w.diskLosses)-1]
 	oldDiskIndex, isMixed := w.drawOldDiskIndex(members[0]), w.drawChance(30)
 	for _, m := range members {
 		if isMixed {
 			oldDiskIndex = w.drawOldDiskIndex(m)
 		}
-		if copiedAt := w.replaceDisk(m, oldDiskIndex); copiedAt != 0 && !w.hasHadTimeToArchive(s, copiedAt, history.Now()) {
-			s.recentRollbackCount++
-		}
+		w.replaceDisk(m, oldDiskIndex)
+		loss.hasOldDisk = loss.hasOldDisk || oldDiskIndex >= 0
 	}
+	restoreLinks()
 	w.sleep(w.drawFaultDuration())
 	w.recoverService(s)
+}
+
+// exposeToDiskLoss returns at a moment when the disks of s are likely to have the only copy of something.
+// The caller calls restoreLinks after the loss.
+func (w *world) exposeToDiskLoss(s *service) (restoreLinks func()) {
+	restoreLinks = func() {}
+	switch choice := w.random.IntN(4); {
+	case choice == 0:
+		w.spawn(new(taskGroup), func() { w.disruptArchive([]*service{s}, s.members, 4*time.Second) })
+		w.sleep(w.drawDuration(2 * time.Second))
+	case choice == 1 && s.role == "host":
+		// Only the periodic upload then saves a commit.
+		w.reportFault("%s is cut off from its consumers, and gets only commits", s.name)
+		heal := w.separate(s.members, listMembers(slices.Concat(w.relays, w.views)...), false)
+		s.getsOnlyCommits, restoreLinks = true, func() { heal(); s.getsOnlyCommits = false }
+		w.sleep(w.drawDuration(5 * time.Second))
+	}
+	if w.drawChance(30) {
+		w.waitForDurableWrite(s.members)
+		return restoreLinks
+	}
+	w.waitForCallback(&s.onAcknowledgement, 4*time.Second)
+	return restoreLinks
 }
 
 // startDiskLoss tells the checks that s has lost the disks that had its last commits.

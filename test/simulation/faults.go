@@ -48,12 +48,9 @@ func (w *world) listFaultKinds() []weighted[faultKind] {
 	}, w.listDiskFaultKinds()...)
 }
 
-// injectFaults starts faults at random times, so that some overlap. Each seed uses its own subset of the kinds.
+// injectFaults starts faults at random times, so that some overlap.
 func (w *world) injectFaults(faults *taskGroup) {
-	kinds := w.listFaultKinds()
-	for index := range kinds {
-		kinds[index].weight *= drawElement(w, 1, 1, 8)
-	}
+	kinds := skewWeights(w, w.listFaultKinds())
 	if w.archive != nil && w.drawChance(4) { // Only then is every failed commit, and every repair, a violation.
 		kinds = slices.DeleteFunc(kinds, func(kind weighted[faultKind]) bool { return kind.value.name != archiveOutageName })
 	}
@@ -111,16 +108,25 @@ func (w *world) waitForDurableWrite(machines []*machine) {
 	if w.drawChance(30) {
 		return
 	}
-	started, m := make(chan struct{}), machines[0]
-	m.onDurableWrite = func() { m.onDurableWrite = nil; close(started) }
-	w.withTimeout(2*time.Second, func(ctx context.Context) {
-		select {
-		case <-started:
-		case <-ctx.Done():
-		}
-	})
-	m.onDurableWrite = nil
+	w.waitForCallback(&machines[0].onDurableWrite, 2*time.Second)
 	w.sleep(w.drawDuration(drawElement(w, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)))
+}
+
+// callback wakes a fault that waits for its moment. It is nil while none does.
+type callback func()
+
+func (c callback) call() {
+	if c != nil {
+		c()
+	}
+}
+
+func (w *world) waitForCallback(target *callback, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	*target = callback(cancel)
+	w.block(func() { <-ctx.Done() })
+	*target = nil
 }
 
 // interruptMembers stops some members with stop, and starts them again. Sometimes it does so again while they start.
@@ -256,15 +262,20 @@ func (w *world) injectSlowDisk(s *service) {
 }
 
 func (w *world) injectArchiveOutage(s *service) {
-	condition, duration := drawElement(w, archiveRefusing, archiveSilent, archiveSlow, archiveLossy, archiveLossy), w.drawFaultDuration()
-	members, services := w.drawMembers(s), []*service{s}
 	if w.drawChance(25) {
-		members, services = listMembers(w.services...), w.services
+		w.disruptArchive(w.services, listMembers(w.services...), w.drawFaultDuration())
+	} else {
+		w.disruptArchive([]*service{s}, w.drawMembers(s), w.drawFaultDuration())
 	}
+}
+
+// disruptArchive affects some members of services.
+func (w *world) disruptArchive(services []*service, members []*machine, duration time.Duration) {
+	condition := drawElement(w, archiveRefusing, archiveSilent, archiveSlow, archiveLossy, archiveLossy)
 	// A request that started during the outage can last beyond it.
 	recoveryTime := archiveRetryTime + map[archiveCondition]time.Duration{archiveSilent: silenceTimeout, archiveSlow: maxSlowLatency}[condition]
 	for _, affected := range services {
-		w.outages = append(w.outages, &period{affected, history.Now(), history.TimeOf(time.Now().Add(duration + recoveryTime))})
+		w.outages = append(w.outages, &period{service: affected, start: history.Now(), end: history.TimeOf(time.Now().Add(duration + recoveryTime))})
 	}
 	w.reportFault("the archive is %s for %s for %v", condition, formatNames(members), duration)
 	for _, m := range members {

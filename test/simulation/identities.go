@@ -115,6 +115,7 @@ func (w *world) continueMove(a *account, destination *service, config migration.
 }
 
 func (w *world) recordMove(a *account, operation *plc.Operation, sentAt time.Time) {
+	w.plcDirectory.onAcknowledgement.call()
 	w.record(history.Event{DirectoryOperation: &history.DirectoryOperation{
 		Interval: history.Interval{Sent: history.TimeOf(sentAt), Received: history.Now()}, DID: a.did, Purpose: "migrate",
 		Outcome: history.Acknowledged, SigningKey: operation.Data.SigningKey(), Host: operation.Data.Host(),

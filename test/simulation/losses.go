@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/car"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/testing/history"
 )
 
@@ -17,9 +21,10 @@ type lossRecord struct {
 	// diskLosses last from the loss of a service's current disks until it is ready again.
 	diskLosses []*period
 	// outages are the periods in which a service may be unable to write to the archive.
-	outages   []*period
-	sightings []sighting
-	receipts  []receipt
+	outages      []*period
+	sightings    []sighting
+	emptyCommits []*history.Write // As a host or a relay has published them.
+	receipts     []receipt
 }
 
 type acknowledgedCommit struct {
@@ -30,6 +35,7 @@ type acknowledgedCommit struct {
 type period struct {
 	service    *service
 	start, end history.Time // end is 0 while the period lasts.
+	hasOldDisk bool         // Only for a loss of disks.
 }
 
 func (p *period) overlaps(start, end history.Time) bool {
@@ -85,8 +91,52 @@ func (r *lossRecord) mayBeLost(commit acknowledgedCommit) bool {
 	})
 }
 
+func (w *world) saveEmptyCommit(frame []byte, event firehose.Summary) {
+	isSaved := func(write *history.Write) bool { return write.Receipt.CID == event.Commit.String() }
+	if event.Type != firehose.TypeCommit || event.OpCount > 0 || slices.ContainsFunc(w.emptyCommits, isSaved) {
+		return
+	}
+	decoded, _ := firehose.Decode(frame) // The checker verifies the block.
+	_, blocks, _ := car.Parse(nil, decoded.(*firehose.Commit).Blocks)
+	byCID := mst.BlockMap{}
+	byCID.Apply(mst.Changes{Added: blocks})
+	w.emptyCommits = append(w.emptyCommits, &history.Write{
+		Interval: history.Interval{Received: history.Now()}, DID: string(event.DID), Outcome: history.Acknowledged,
+		Receipt: &history.Receipt{CID: event.Commit.String(), Rev: event.Rev.String(), Block: byCID[event.Commit]},
+	})
+}
+
+// recordRepeatedSignatures tells the checker of the empty commits with which a restored host signs a head again. It accepts
+// unrecorded commits anyway from an account that has moved.
+func (w *world) recordRepeatedSignatures() {
+	for _, a := range w.accounts {
+		for _, write := range w.emptyCommits {
+			if write.DID == a.did && a.moveCount == 0 && hasOverlap(w.diskLosses, a.host, 0, write.Received) {
+				w.record(history.Event{Write: write})
+				w.commits = append(w.commits, acknowledgedCommit{write, a.host})
+			}
+		}
+	}
+}
+
+// applyViewLossLimit attributes to another node the reads from which a view may go back on an old disk.
+func (w *world) applyViewLossLimit(s *service) {
+	for index, loss := range w.diskLosses {
+		for _, event := range w.events {
+			read := event.ViewRead
+			if loss.service == s.getStorage() && loss.hasOldDisk && read != nil && read.Node == s.name && read.Sent < loss.start &&
+				!w.hasHadTimeToArchive(loss.service, read.Received, loss.start) {
+				read.Node = fmt.Sprint(s.name, " before loss ", index)
+			}
+		}
+	}
+}
+
 // applyLossLimit makes the outcome of each commit that may be lost unknown.
 func (w *world) applyLossLimit() {
+	for _, s := range w.views {
+		w.applyViewLossLimit(s)
+	}
 	for _, commit := range w.commits {
 		if w.mayBeLost(commit) {
 			w.logf("checker", "revision %s of %s may be lost", commit.Receipt.Rev, commit.DID)

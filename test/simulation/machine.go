@@ -44,8 +44,8 @@ type machine struct {
 	maxSyncTime         time.Duration
 	archiveCondition    archiveCondition
 	isCutOffFromArchive bool // It overrides archiveCondition.
-	// onDurableWrite, if set, is called during each sync of the disk and each write to the archive.
-	onDurableWrite func()
+	// onDurableWrite is called during each sync of the disk and each write to the archive.
+	onDurableWrite callback
 	// onExit, if set, receives the error of a process that has exited by itself. Otherwise that is a violation.
 	onExit func(error)
 }
@@ -190,19 +190,13 @@ func (w *world) mountDisk(m *machine, p *process) vfs.FS {
 		p.blockIfDead()
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 			w.runLocked(func() {
-				m.reportDurableWrite()
+				m.onDurableWrite.call()
 				w.sleep(w.drawDuration(m.maxSyncTime))
 			})
 			p.blockIfDead()
 		}
 		return nil
 	}))}
-}
-
-func (m *machine) reportDurableWrite() {
-	if m.onDurableWrite != nil {
-		m.onDurableWrite()
-	}
 }
 
 // unlockedFS has no file locks, which a killed process could not release.

@@ -80,6 +80,7 @@ func (w *world) checkRegisters() {
 }
 
 func (w *world) checkHistory() {
+	w.recordRepeatedSignatures()
 	w.applyLossLimit()
 	for _, missing := range w.missingBlobs {
 		if missing.post.Outcome == history.Acknowledged {

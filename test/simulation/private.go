@@ -53,11 +53,17 @@ func formatFlag(isSet bool) string {
 
 // changeAccount makes one change other than a plain commit. Those of one account do not overlap.
 func (w *world) changeAccount(a *account) {
-	drawWeighted(w, []weighted[func(*account)]{
+	if !a.host.getsOnlyCommits {
+		drawWeighted(w, w.accountChanges)(a)
+	}
+}
+
+func (w *world) listAccountChanges() []weighted[func(*account)] {
+	return []weighted[func(*account)]{
 		{10, w.changePassword}, {10, w.putPreferences}, {5, w.createDraft}, {8, w.uploadBlob}, {8, w.postBlob}, {5, w.createReport},
 		{5, w.createAppPassword}, {4, w.revokeAppPassword}, {3, w.endSession}, {3, w.deactivateBriefly}, {3, w.takeDownBriefly},
 		{3, w.changeHandle}, {2, w.rotateKey}, {2, w.moveAccount},
-	})(a)
+	}
 }
 
 func (w *world) listAccountReads() []func(*account) {

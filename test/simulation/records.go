@@ -162,11 +162,7 @@ func (w *world) readView(s *service) {
 	if a.rev != "" && w.drawChance(40) {
 		r.headers = map[string]string{"Mumble-Min-Rev": a.did + "=" + a.rev}
 	}
-	read := w.send(r).toRead(viewer)
-	if count := s.getStorage().recentRollbackCount; count > 0 {
-		read.Node = fmt.Sprint(read.Node, "#", count) // Revisions may decrease by the last second, which is a stated limit.
-	}
-	w.record(history.Event{ViewRead: read})
+	w.record(history.Event{ViewRead: w.send(r).toRead(viewer)})
 }
 
 // probeFreshness measures how long a post of each account takes to reach the views, while there is no fault.

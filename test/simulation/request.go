@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const requestTimeout = 8 * time.Second
 
 // errNotSent is the error of a request that needs a session, if the sign-in has failed.
 var errNotSent = errors.New("not sent")
+
+var directoryChangePattern = regexp.MustCompile(`createAccount|updateHandle|rotateSigningKey`)
 
 // object is a JSON object.
 type object = map[string]any
@@ -89,6 +92,12 @@ func (w *world) send(r request) *response {
 	}
 	if !r.isSilent {
 		w.logf("client", "%s (sent %s) %s %.300s -> %s", r.node.name, w.formatTime(result.Sent), strings.TrimPrefix(r.path, "/xrpc/"), formatBody(r.body), result)
+	}
+	if result.status == http.StatusOK && r.method == http.MethodPost && !strings.HasSuffix(r.path, "createSession") {
+		r.node.service.getStorage().onAcknowledgement.call()
+		if directoryChangePattern.MatchString(r.path) {
+			w.plcDirectory.onAcknowledgement.call()
+		}
 	}
 	if result.status == http.StatusInternalServerError {
 		w.count("responses with status 500")

@@ -69,11 +69,12 @@ func (w *world) saveBackup() {
 
 // injectRestore destroys every disk, and restores one member from the archive, or from a backup that catches up from there.
 func (w *world) injectRestore(s *service) {
-	w.waitForDurableWrite(s.members)
+	restoreLinks := w.exposeToDiskLoss(s)
 	defer w.startDiskLoss(s)()
 	for _, m := range s.members {
 		w.replaceDisk(m, -1)
 	}
+	restoreLinks()
 	m := drawElement(w, s.members...)
 	if w.sleep(w.drawFaultDuration()); len(s.backups) == 0 || w.drawChance(60) {
 		w.reportFault("%s is restored from the archive", m.name)

@@ -40,11 +40,12 @@ type service struct {
 	formerGroups    []*formerGroup
 	partition       *service // The indexer of a view that is only a query node.
 	mayHaveOldDisk  bool     // A member has had an old or empty disk, or a reboot without an archive.
-	// recentRollbackCount counts the starts from a disk that lacks only what the service has not had a second to archive.
-	recentRollbackCount int
-	backups             [][]byte
-	isBusy              bool // A fault is in progress.
-	archivesInSync      bool // --archive-commits sync.
+	backups         [][]byte
+	// onAcknowledgement is called when a client has learned of a change of the service.
+	onAcknowledgement callback
+	getsOnlyCommits   bool
+	isBusy            bool // A fault is in progress.
+	archivesInSync    bool // --archive-commits sync.
 }
 
 type topology struct {

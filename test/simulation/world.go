@@ -44,6 +44,7 @@ type world struct {
 	clientMachine   *simnet.Machine
 	client          *netclient.Client
 	archive         *archiveServer // Nil in a network without one.
+	accountChanges  []weighted[func(*account)]
 	accounts        []*account
 	deletedAccounts []*account
 	observations
@@ -162,6 +163,14 @@ func drawElement[T any](w *world, elements ...T) T { return elements[w.random.In
 type weighted[T any] struct {
 	weight int
 	value  T
+}
+
+// skewWeights makes some choices much more frequent, so that each seed concentrates on a few.
+func skewWeights[T any](w *world, choices []weighted[T]) []weighted[T] {
+	for index := range choices {
+		choices[index].weight *= drawElement(w, 1, 1, 8)
+	}
+	return choices
 }
 
 func drawWeighted[T any](w *world, choices []weighted[T]) T {
