@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -66,5 +67,19 @@ func TestHostDoesNotAcknowledgeAMovedAccountBehindAStandardDirectorysBacklog(t *
 				t.Errorf("the host has sent %d requests for the log, expected at most 60", actual)
 			}
 		})
+	}
+}
+
+func TestIdleHostLeavesAStandardDirectorysAllowanceToSignUps(t *testing.T) {
+	f := newFixture(t)
+	var requestCount atomic.Int64
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = f.startStandardDirectory(0, &requestCount) })
+	f.post(f.alice) // It follows the first poll.
+	time.Sleep(time.Second)
+	requestCount.Store(0)
+	start := time.Now()
+	time.Sleep(4 * time.Second)
+	if actual, limit := requestCount.Load(), 1+int64(time.Since(start)/(4*time.Second)); actual > limit {
+		t.Errorf("the idle host sent %d requests in %v, expected at most %d", actual, time.Since(start), limit)
 	}
 }

@@ -107,6 +107,9 @@ func (s *Service) checkIncarnation(ctx context.Context, statuses []relays.Status
 			return err
 		}
 	}
+	if s.HasStandardDirectory() { // It has none, and each request would count against its limit.
+		return nil
+	}
 	announced, err := s.fetchDirectoryIncarnation(ctx)
 	if err != nil {
 		return nil
