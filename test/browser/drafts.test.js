@@ -1,8 +1,8 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
-import { findButton, findPost, openClient, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, listRecords, viewUrl, waitUntil } from './network.js'
+import { findButton, findPost, holdRequests, openClient, submitDraft, waitForText } from './client.js'
+import { callXrpc, createAccount, createPost, listRecords, viewUrl, waitUntil } from './network.js'
 
 const [POSTS, POLLS] = ['app.bsky.feed.post', 'social.mumble.poll.poll']
 const findText = (page) => page.getByLabel('Text', { exact: true })
@@ -162,4 +162,131 @@ test('an image stays in the draft of the tab that added it', async (t) => {
   }
   const posts = (await listRecords(account, POSTS)).map(({ text, embed }) => [text, embed?.images.length ?? 0])
   assert.deepEqual(posts.sort(), [['With an image', 1], ['Without an image', 0]])
+})
+
+async function discardDraft(page) {
+  await findButton(page, 'Cancel').click()
+  await findButton(page, 'Discard').click()
+  await page.getByRole('dialog').first().waitFor({ state: 'detached' })
+}
+
+// Returns a function that waits until the submission has ended.
+async function beginSubmission(page, text) {
+  await findButton(page, 'New post').click()
+  await findText(page).fill(text)
+  const form = await page.locator('dialog form').elementHandle()
+  await findButton(page, 'Post').click()
+  return () => waitUntil(async () => assert.equal(await form.getAttribute('aria-busy'), null))
+}
+
+for (const [name, location] of [['hungdialog', 'its dialog'], ['hungreopened', 'a reopened dialog'], ['hungtab', 'another tab']]) {
+  test(`a draft that is discarded in ${location} while its host hangs is not sent`, async (t) => {
+    const account = await createAccount(name)
+    const page = await openClient(t, { account })
+    await findButton(page, 'New post').waitFor()
+    const { arrival, release } = await holdRequests(page, /getLatestCommit/)
+    let requestCount = 0
+    page.on('request', (request) => request.postData()?.includes('Discarded') && requestCount++)
+    const waitForSubmission = await beginSubmission(page, 'Discarded')
+    await arrival
+    const tab = location === 'another tab' ? await openSecondTab(page) : page
+    if (location === 'a reopened dialog') await page.getByRole('dialog').evaluate((dialog) => dialog.close())
+    if (location !== 'its dialog') await findButton(tab, 'New post').click()
+    await discardDraft(tab)
+    await waitUntil(async () => assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /Discarded/))
+    release()
+    await waitForSubmission()
+    assert.deepEqual([requestCount, await listTexts(account)], [0, []])
+    assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /Discarded/)
+  })
+}
+
+const waitForWithdrawal = (page) => waitUntil(async () => assert.match(await page.evaluate(() => JSON.stringify(localStorage)), /isComplete/))
+
+test('the request of a discarded draft is refused if it arrives late', async (t) => {
+  const account = await createAccount('latediscarder')
+  const page = await openClient(t, { account })
+  const { arrival, release } = await holdRequests(page, /repo\.createRecord/)
+  const waitForSubmission = await beginSubmission(page, 'Discarded')
+  await arrival
+  await discardDraft(page)
+  await waitForWithdrawal(page).finally(release)
+  await waitForSubmission()
+  assert.deepEqual(await listTexts(account), [])
+})
+
+test('a post that its host publishes after the discard is deleted, also after a reload', async (t) => {
+  const account = await createAccount('overtakendiscarder')
+  const page = await openClient(t, { account })
+  await holdRequests(page, /repo\.applyWrites/)
+  const { arrival, release } = await holdRequests(page, /repo\.createRecord/)
+  const waitForSubmission = await beginSubmission(page, 'Discarded')
+  await arrival
+  await discardDraft(page)
+  release()
+  await waitForSubmission()
+  assert.deepEqual(await listTexts(account), ['Discarded'])
+  await openSecondTab(page)
+  await waitUntil(async () => assert.deepEqual(await listTexts(account), []))
+})
+
+for (const [name, action, endDraft] of [['imageposter', 'posts', (tab) => submitDraft(tab, 'Shared')], ['imagediscarder', 'discards', discardDraft]]) {
+  test(`a draft keeps its image if another tab ${action} it`, async (t) => {
+    const first = await openClient(t, { account: await createAccount(name) })
+    await findButton(first, 'New post').click()
+    await findText(first).fill('Shared')
+    await first.locator('input[type=file]').setInputFiles(await createImageFile(first, 'image.png'))
+    await first.getByLabel('Alt text for image.png').waitFor()
+    const second = await openSecondTab(first)
+    await findButton(second, 'New post').click()
+    await second.getByLabel('Alt text for image.png').waitFor()
+    await endDraft(second)
+    await waitUntil(async () => assert.doesNotMatch(await first.evaluate(() => JSON.stringify(localStorage)), /Shared/))
+    await findText(first).fill('Continued')
+    await second.reload()
+    await findButton(second, 'New post').click()
+    assert.equal(await findText(second).inputValue(), 'Continued')
+    await second.waitForFunction(() => document.querySelector('.attachment img')?.naturalWidth > 0)
+  })
+}
+
+test('the draft of a reply is reopened, also once its parent is deleted', async (t) => {
+  const account = await createAccount('orphanwriter')
+  const [kept, deleted] = [await createPost(account, 'Kept parent'), await createPost(account, 'Deleted parent')]
+  const page = await openClient(t, { account })
+  for (const name of ['Kept', 'Deleted']) {
+    await findButton(findPost(page, `${name} parent`), 'Reply').click()
+    await findText(page).fill(`To ${name}`)
+    await page.reload()
+  }
+  await findButton(findPost(page, 'Deleted parent'), 'Delete post').click()
+  await findButton(page, 'Delete').click()
+  await waitForText(page, 'Post deleted')
+  for (const [name, expectedText] of [['Kept', 'Kept parent'], ['Deleted', 'is deleted or not available']]) {
+    await findButton(page, 'New post').click()
+    await findButton(page, `Reply: To ${name}`).click()
+    await waitForText(page.getByRole('dialog'), expectedText)
+    await submitDraft(page, await findText(page).inputValue())
+  }
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text, reply }) => [text, reply?.parent.uri]), [['To Deleted', undefined], ['To Kept', kept.uri], ['Kept parent', undefined]])
+  assert.doesNotMatch(await page.evaluate(() => Object.keys(localStorage).join()), new RegExp(deleted.uri))
+})
+
+test('links and mentions are found next to Chinese, Japanese and Korean text, and end at its punctuation', async (t) => {
+  const account = await createAccount('cjkwriter')
+  const page = await openClient(t, { account })
+  const cases = [
+    ['https://a.test/x。次の文 https://a.test/y?z=1，然后', ['https://a.test/x', 'https://a.test/y?z=1']],
+    ['请看https://a.test了解 请看https://a.test/p/123了解', ['https://a.test', 'https://a.test/p/123']],
+    ['詳しくはwww.a.testへ https://a.test/pageを見て（https://a.test/x）です', ['www.a.test', 'https://a.test/page', 'https://a.test/x']],
+    ['https://a.test:8080에서 https://a.test/wiki/2024年 https://a.test/wiki/佐々木 https://例え.test/', ['https://a.test:8080', 'https://a.test/wiki/2024年', 'https://a.test/wiki/佐々木', 'https://例え.test/']],
+    [`こんにちは@${account.handle}さん、见https://a.test/x。@${account.handle}`, [`@${account.handle}`, 'https://a.test/x', `@${account.handle}`]],
+    [`xhttps://a.test é@${account.handle}`, []],
+  ]
+  for (const [text, expected] of cases) {
+    await findButton(page, 'New post').click()
+    await submitDraft(page, text)
+    const [{ facets = [] }] = await listRecords(account, POSTS)
+    assert.deepEqual(facets.map(({ index }) => Buffer.from(text).subarray(index.byteStart, index.byteEnd).toString()), expected)
+  }
 })

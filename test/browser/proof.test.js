@@ -91,12 +91,18 @@ test('verifies proofs from a host, and rejects every damaged one', async () => {
   }
 })
 
-test('images from a former host are neither verified nor a forgery', async () => {
-  const [did, formerHostUrl] = ['did:web:alice.test', 'https://former.test']
-  const post = { uri: `at://${did}/app.bsky.feed.post/1`, author: { did, handle: 'handle.invalid' }, embed: { images: [{ fullsize: `${formerHostUrl}/1`, thumb: `${formerHostUrl}/1` }] } }
-  const identity = { did, handles: [], hostUrl: 'https://current.test' }
-  await assert.rejects(verifyPost(post, { ...identity, formerHostUrls: [formerHostUrl] }), FormerHostError)
-  await assert.rejects(verifyPost(post, identity), /loads the images from/)
+test('images from a former host are neither verified nor a forgery, and hide none', async () => {
+  const [account, formerHostUrl] = [await createAccount('formerprover'), 'https://former.test']
+  const [{ uri }] = await createRecords(account, 'app.bsky.feed.post', [{ text: 'Signed' }])
+  const { posts: [signed] } = await callXrpc(viewUrl, `app.bsky.feed.getPosts?uris=${uri}`)
+  const { verificationMethods } = await (await fetch(`${directoryUrl}/${account.did}/data`)).json()
+  const identity = { ...account, handles: [account.handle], signingKey: verificationMethods.atproto.replace('did:key:', '') }
+  const proof = await (await fetch(`${account.hostUrl}/xrpc/com.atproto.sync.getRecord?did=${account.did}&collection=app.bsky.feed.post&rkey=${uri.split('/').at(-1)}`)).bytes()
+  const post = { ...signed, embed: { images: [{ fullsize: `${formerHostUrl}/1`, thumb: `${formerHostUrl}/1` }] } }
+  const movedIdentity = { ...identity, formerHostUrls: [formerHostUrl] }
+  await assert.rejects(verifyPost(post, movedIdentity, proof), FormerHostError)
+  await assert.rejects(verifyPost(post, identity, proof), /loads the images from/)
+  await assert.rejects(verifyPost({ ...post, record: { ...post.record, text: 'Forged' } }, movedIdentity, proof), /differs from the record signed/)
 })
 
 test('computes SHA-256 without WebCrypto', async (t) => {

@@ -71,6 +71,8 @@ test('a directory cannot forge the identity that a post is verified with', async
     [[genesis, renaming, { ...head, rotationKeys: [] }], /^Verification failed.*not signed by a rotation key/],
     [[genesis, head], /^Verification failed.*does not follow/],
     [otherLog, /^Verification failed.*belongs to/],
+    [[genesis, renaming, { ...head, sig: undefined }], /^Verification failed/],
+    [[genesis, null], /^Verification failed.*malformed/],
     [[], /^Verification failed.*empty/],
   ]) {
     await page.route(`${directoryUrl}/${account.did}/log`, (route) => route.fulfill({ json, headers: { 'Access-Control-Allow-Origin': '*' } }))
@@ -91,6 +93,18 @@ test('an unreachable host or an oversized proof is not reported as a forgery', a
     await page.route('**/com.atproto.sync.getRecord?*', respond)
     await page.reload()
     assert.match(await verifyAnchor(page), expected)
+  }
+})
+
+test('an unreachable host does not hide a forged author or handle', async (t) => {
+  const [author, other] = await Promise.all([createAccount('silentauthor'), createAccount('framed')])
+  const page = await openClient(t, { route: formatThreadRoute(await createPost(author, 'Misattributed')) })
+  await alterResponses(page, 'app.bsky.actor.getSuggestions', (output) => (output.actors = []))
+  await page.route('**/com.atproto.sync.getRecord?*', (route) => route.abort())
+  for (const fields of [{ did: other.did }, { handle: other.handle }]) {
+    await alterResponses(page, 'app.bsky.feed.getPostThread', ({ thread }) => Object.assign(thread.post.author, fields))
+    await page.reload()
+    assert.match(await verifyAnchor(page), /^Verification failed/)
   }
 })
 

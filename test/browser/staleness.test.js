@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
-import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
+import { findButton, findLink, findPost, formatThreadRoute, holdRequests, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createPost, createRecords, listRecords, takeDownRecordInView, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
 
 const [LIKES, FOLLOWS] = ['app.bsky.feed.like', 'app.bsky.graph.follow']
@@ -217,16 +217,87 @@ test('an unlike removes a duplicate that the view has taken down', async (t) => 
   assert.deepEqual(await listRecords(account, collection), [])
 })
 
-test('an undo limits its listing if the view is current', async (t) => {
-  const account = await createAccount('boundedundoer')
-  await waitUntilIndexed(account)
-  const page = await openClient(t, { account })
-  let pageCount = 0
-  await page.route(/listRecords.*graph\.follow/, (route) =>
-    route.fulfill({ json: { records: [], cursor: ++pageCount < 50 ? String(pageCount) : undefined }, headers: { 'Access-Control-Allow-Origin': '*' } }))
-  await page.evaluate(async (did) => {
-    const { deleteDuplicates } = await import(new URL('api/records.js', document.querySelector('script[type=module]').src))
-    await deleteDuplicates(`at://${did}/app.bsky.graph.follow/deleted`, 'following', did)
-  }, account.did)
-  assert.equal(pageCount, 10)
+test('an undo removes a taken-down duplicate of any age, without a listing if the view is current', async (t) => {
+  const [account, author] = await Promise.all([createAccount('boundedundoer'), createAccount('boundedundone')])
+  const [oldest] = await createRecords(account, FOLLOWS, [{ subject: author.did }])
+  await takeDownRecordInView(oldest)
+  for (let index = 0; index < 6; index++) await createRecords(account, FOLLOWS, Array(200).fill({ subject: `did:plc:${'a'.repeat(24)}` }))
+  await createRecords(account, FOLLOWS, [{ subject: author.did }])
+  const page = await openClient(t, { account, route: `#/profile/${author.did}` })
+  let listingCount = 0
+  page.on('request', (request) => request.url().includes('repo.listRecords') && listingCount++)
+  await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
+  await waitForWrites(page)
+  await assert.rejects(callXrpc(account.hostUrl, `com.atproto.repo.getRecord?repo=${account.did}&collection=${FOLLOWS}&rkey=${oldest.uri.split('/').at(-1)}`), /RecordNotFound/)
+  assert.equal(listingCount, 0)
 })
+
+for (const [name, outcome] of [['threadliker', 'succeeds'], ['failedliker', 'fails']]) {
+  test(`the like count is right if a thread is opened during a write that ${outcome}`, async (t) => {
+    const account = await createAccount(name)
+    await createPost(account, 'Liked slowly')
+    const page = await openClient(t, { account })
+    const { promise: heldRoute, resolve: holdRoute } = Promise.withResolvers()
+    await page.route(/repo\.createRecord/, holdRoute)
+    await findButton(page, 'Like').click()
+    const button = await findButton(page, 'Like (1)').elementHandle()
+    await page.getByRole('link', { name: 'Open thread' }).click()
+    await page.locator('.anchor').waitFor()
+    assert.equal(await findLink(page, '1 like').count(), 1)
+    const route = await heldRoute
+    await (outcome === 'succeeds' ? route.continue() : route.fulfill({ status: 429, json: { error: 'RateLimitExceeded' }, headers: { 'Access-Control-Allow-Origin': '*' } }))
+    await waitUntil(async () => assert.equal(await button.getAttribute('aria-busy'), null))
+    assert.equal(await findLink(page, outcome === 'succeeds' ? '1 like' : '0 likes').count(), 1)
+  })
+}
+
+test('a response from before an unlike does not bring the like back', async (t) => {
+  const account = await createAccount('overtakenliker')
+  await createRecords(account, LIKES, [{ subject: await createPost(account, 'Unliked') }])
+  const page = await openClient(t, { account })
+  const { promise: heldDelivery, resolve: holdDelivery } = Promise.withResolvers()
+  await page.route(/getPostThread\?/, (route) => route.fetch().then((response) => holdDelivery(() => route.fulfill({ response }))))
+  await page.getByRole('link', { name: 'Open thread' }).click()
+  const deliverThread = await heldDelivery
+  await findButton(page, 'Like (1)').click()
+  await waitForWrites(page)
+  await deliverThread()
+  await page.locator('.anchor').waitFor()
+  assert.deepEqual([await findButton(page, 'Like').count(), await findLink(page, '0 likes').count()], [1, 1])
+})
+
+for (const [name, method] of [['earlyreliker', 'deleteRecord'], ['latereliker', 'getPosts']]) {
+  test(`a click during the ${method} of an unlike counts`, async (t) => {
+    const account = await createAccount(name)
+    await createRecords(account, LIKES, [{ subject: await createPost(account, 'Liked again') }])
+    const page = await openClient(t, { account })
+    const { arrival, release } = await holdRequests(page, new RegExp(method))
+    await findButton(page, 'Like (1)').click()
+    await arrival
+    await findButton(page, 'Like').click()
+    release()
+    await waitForWrites(page)
+    assert.deepEqual([(await listRecords(account, LIKES)).length, await findButton(page, 'Like (1)').count()], [1, 1])
+  })
+}
+
+for (const [name, readCount] of [['firstreader', 0], ['secondreader', 5]]) {
+  test(`unread notifications on later pages are shown as new, after ${readCount} that were read`, async (t) => {
+    const [account, liker] = await Promise.all([createAccount(name), createAccount(`${name}fan`)])
+    const [token, posts] = [account.accessJwt, await createRecords(account, 'app.bsky.feed.post', Array(30 + readCount).fill({ text: 'Liked' }))]
+    const likePosts = (subjects) => createRecords(liker, LIKES, subjects.map((subject) => ({ subject })))
+    const expectUnread = (count) => waitUntil(async () => assert.deepEqual(await callXrpc(account.hostUrl, 'app.bsky.notification.getUnreadCount', { token }), { count }))
+    if (readCount > 0) {
+      await likePosts(posts.slice(30))
+      await expectUnread(readCount)
+      await callXrpc(account.hostUrl, 'app.bsky.notification.updateSeen', { input: { seenAt: new Date().toISOString() }, token })
+    }
+    await likePosts(posts.slice(0, 30))
+    await expectUnread(30)
+    const page = await openClient(t, { account, route: '#/notifications' })
+    await expectUnread(0)
+    await findButton(page, 'Load more').click()
+    await findButton(page, 'Load more').waitFor({ state: 'detached' })
+    assert.deepEqual([await page.getByText('New · Liked').count(), await page.getByText('Liked your post').count()], [30, 30 + readCount])
+  })
+}

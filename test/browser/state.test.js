@@ -227,3 +227,43 @@ test('saving the profile keeps a change from another device', async (t) => {
   await page.getByRole('heading', { name: 'From the browser' }).waitFor()
   await waitForText(page, 'From elsewhere')
 })
+
+const measureTop = async (locator) => Math.round((await locator.boundingBox()).y)
+
+for (const [name, action] of [['backreposter', 'repost'], ['backquoter', 'quote'], ['backfollower', 'follow']]) {
+  test(`Back keeps the pages and the position after a ${action}, and shows its result`, async (t) => {
+    const [account, other] = await Promise.all([createAccount(name), createAccount(`${name}2`)])
+    await createRecords(account, POSTS, Array.from({ length: 50 }, (_, index) => ({ text: `Entry ${100 + index}` })))
+    const subject = await createPost(other, 'Of another account')
+    const page = await openClient(t, { account })
+    await findButton(page, 'Load more').click()
+    const post = findPost(page, 'Entry 110')
+    await post.getByRole('link', { name: 'Open thread' }).focus()
+    const expectedTop = await measureTop(post)
+    await page.evaluate((route) => (location.hash = route), action === 'follow' ? `#/profile/${other.did}` : formatThreadRoute(subject))
+    await findPost(page, 'Of another account').waitFor()
+    await findButton(page.locator('main'), { repost: 'Repost', quote: 'Quote', follow: `Follow @${other.handle}` }[action]).click()
+    await (action === 'quote' ? submitDraft(page, 'Commentary') : waitForWrites(page))
+    await page.goBack()
+    await waitForHeading(page, 'Home')
+    assert.equal(await post.count(), 1)
+    assert.ok(Math.abs((await measureTop(post)) - expectedTop) <= 1)
+    assert.equal(await post.locator('a:focus').count(), 1)
+    assert.match(await page.locator('article').first().innerText(), /Of another account/)
+  })
+}
+
+test('a reply on a later page of a thread appears there', async (t) => {
+  const account = await createAccount('latereplier')
+  const root = await createPost(account, 'Root')
+  await createRecords(account, POSTS, Array.from({ length: 40 }, (_, index) => ({ text: `Entry ${100 + index}`, reply: { root, parent: root } })))
+  const page = await openClient(t, { account, route: formatThreadRoute(root) })
+  await findButton(page, 'Load more').click()
+  const parent = findPost(page, 'Entry 108')
+  await findButton(parent, 'Reply').click()
+  const expectedTop = await measureTop(parent)
+  await submitDraft(page, 'On the second page')
+  await findPost(page, 'On the second page').waitFor()
+  assert.ok(Math.abs((await measureTop(parent)) - expectedTop) <= 1)
+  assert.equal(await page.locator('article').count(), 42)
+})

@@ -21,7 +21,7 @@ interface Profile {
   followersCount?: number;
   followsCount?: number;
   postsCount?: number;
-  viewer?: { following?: string; followedBy?: string; blocking?: string };
+  viewer?: { following?: string; followedBy?: string; blocking?: string; blockedBy?: boolean };
   /** The client adds this. */
   isMuted?: boolean;
 }
@@ -125,6 +125,12 @@ interface DraftReferences { parent?: Post; quoted?: Post }
 interface Draft extends DraftReferences { text: string; attachments: Attachment[]; pollOptions?: string[] }
 /** A field of a subject's viewer state. */
 type Relation = 'like' | 'repost' | 'following' | 'blocking';
+
+/** A post or a profile. The client adds expectedRelations, the state that the writes in progress lead to. */
+interface Subject { viewer?: Partial<Record<Relation, string>>; expectedRelations?: Partial<Record<Relation, boolean>> }
+
+/** Reads the loaded pages of a list again, as far as any of visibleKeys. It returns the function that shows them. */
+type ListUpdater = (visibleKeys: (string | undefined)[]) => Promise<() => void>;
 
 /** Back loads a volatile page again. */
 interface Page { title: string; content: Child[]; focusTarget?: HTMLElement; isVolatile?: boolean; onShow?: () => void }

@@ -3,6 +3,7 @@
 import { clearStoredAnswers } from './api/outage.js';
 import { refreshHandle, watchAccount } from './api/session.js';
 import { posts, profiles } from './api/store.js';
+import { unindexedRelations } from './api/unindexed.js';
 import { prefetchHostAnswers } from './api/view.js';
 import { loadAccountPage } from './pages/account.js';
 import { loadEditProfilePage } from './pages/edit-profile.js';
@@ -25,6 +26,7 @@ watchAccount(() => {
   prefetchHostAnswers();
   posts.clear();
   profiles.clear();
+  unindexedRelations.clear();
   shell.renderAccount();
   reloadAllPages();
 });

@@ -6,13 +6,17 @@ import { publishPost } from './publish.js';
 import { findRecord } from './records.js';
 import { requireSession } from './session.js';
 import { POST_COLLECTION, generateTid } from './syntax.js';
+import { cancelWithdrawal, checkNotWithdrawn, storeWithdrawal } from './withdrawals.js';
 
 /** A repetition within this time sends the same record, which the host recognizes even after a deletion. */
 const REPETITION_TIMEOUT_MS = 60 * 60_000;
+/** The timeout of an upload. */
+const SUBMISSION_TIMEOUT_MS = 10 * 60_000;
 
 /**
- * The last three fields are set once a request may have reached the host. formerKeys are the record keys of its other unconfirmed versions.
- * @typedef {{text: string, pollText?: string, mediaSummary?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[]}} DraftFields
+ * The last four fields are set once a request may have reached the host. formerKeys are the record keys of its other unconfirmed versions.
+ * isFirstAttempt is set while the first submission with rkey runs.
+ * @typedef {{text: string, pollText?: string, mediaSummary?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[], isFirstAttempt?: boolean}} DraftFields
  */
 
 /** Adds the record keys of edited to fields.formerKeys, if it is another version of that draft. Returns whether it is. @param {DraftFields} fields @param {DraftFields} edited */
@@ -27,6 +31,21 @@ function summarizeAttachments(attachments) {
   return attachments.map(({ name, alt, blob }) => [name, alt, blob.size]);
 }
 
+/** @param {string} did */
+const formatAccountPrefix = (did) => `mumble.draft ${did} `;
+
+/** @typedef {{storageKey: string, parentUri?: string, quotedUri?: string, text: string}} DraftSummary */
+
+/** Returns the user's drafts that have any content. @returns {DraftSummary[]} */
+export function listDrafts() {
+  const prefix = formatAccountPrefix(requireSession().did);
+  return Object.keys(localStorage).filter((key) => key.startsWith(prefix)).sort().flatMap((storageKey) => {
+    const { text, pollText, mediaSummary } = JSON.parse(localStorage.getItem(storageKey) ?? '{}');
+    const [parentUri, quotedUri] = storageKey.slice(prefix.length).split(' ').map((uri) => (uri === 'undefined' ? undefined : uri));
+    return text?.trim() || pollText || mediaSummary ? [{ storageKey, parentUri, quotedUri, text: text.trim() }] : [];
+  });
+}
+
 export class StoredDraft {
   #did = requireSession().did;
   #keyPrefix;
@@ -38,13 +57,22 @@ export class StoredDraft {
   /** @type {DraftFields} */
   fields;
 
-  /** @param {DraftReferences} references */
-  constructor({ parent, quoted }) {
-    this.#keyPrefix = `mumble.draft ${this.#did} ${parent?.uri} ${quoted?.uri}`;
+  /** Without storageKey, it opens the first draft with these references. @param {Partial<DraftSummary>} summary */
+  constructor({ parentUri, quotedUri, storageKey }) {
+    this.#keyPrefix = `${formatAccountPrefix(this.#did)}${parentUri} ${quotedUri}`;
     const keys = Object.keys(localStorage).filter((key) => key === this.#keyPrefix || key.startsWith(`${this.#keyPrefix} `));
-    this.#storageKey = keys.sort()[0] ?? this.#keyPrefix;
+    this.#storageKey = storageKey ?? keys.sort()[0] ?? this.#keyPrefix;
     this.#storedText = localStorage.getItem(this.#storageKey);
     this.fields = JSON.parse(this.#storedText ?? '{"text": ""}');
+  }
+
+  get storageKey() {
+    return this.#storageKey;
+  }
+
+  /** Whether a post of this draft would be one that the user has not had the time to see. A closed tab leaves isFirstAttempt set. */
+  get isBeingSubmitted() {
+    return !!this.fields.isFirstAttempt && Date.now() - Date.parse(this.fields.createdAt ?? '') < SUBMISSION_TIMEOUT_MS;
   }
 
   /** Whether another tab has stored a different text or media in place of this draft. */
@@ -57,8 +85,9 @@ export class StoredDraft {
 
   /** Follows what another tab does with this draft. @param {StorageEvent} event */
   observeStorage({ key, newValue }) {
-    const { rkey, createdAt, sentContent, formerKeys } = (key === this.#storageKey && JSON.parse(newValue ?? 'null')) || {};
-    if (createdAt && rkey === this.fields.rkey) Object.assign(this.fields, { createdAt, sentContent, formerKeys });
+    const { rkey, createdAt, sentContent, formerKeys, isFirstAttempt } = (key === this.#storageKey && JSON.parse(newValue ?? 'null')) || {};
+    if (createdAt && rkey === this.fields.rkey) Object.assign(this.fields, { createdAt, sentContent, formerKeys, isFirstAttempt });
+    if (key === this.#storageKey && newValue === null) this.fields.isFirstAttempt = undefined;
     if (newValue && key?.startsWith(this.#keyPrefix)) mergeVersionKeys(this.fields, JSON.parse(newValue));
     this.#separateIfReplaced();
   }
@@ -75,8 +104,12 @@ export class StoredDraft {
   /** Moves the draft to a storage key of its own if another tab has replaced it. */
   #separateIfReplaced() {
     if (!this.#isReplaced()) return;
-    this.#storageKey = `${this.#keyPrefix} ${generateTid()}`;
     if (!this.fields.createdAt) this.fields.rkey = undefined;
+    this.#saveUnderNewKey();
+  }
+
+  #saveUnderNewKey() {
+    [this.#storageKey, this.#storedText] = [`${this.#keyPrefix} ${generateTid()}`, null];
     this.saveFields({});
     this.saveAttachments(this.#attachments);
   }
@@ -84,6 +117,8 @@ export class StoredDraft {
   /** @param {Partial<DraftFields>} fields */
   saveFields(fields) {
     this.#separateIfReplaced();
+    // Another tab has posted or discarded the draft, and deletes the attachments under its key.
+    if (this.#storedText !== null && localStorage.getItem(this.#storageKey) === null) this.#saveUnderNewKey();
     Object.assign(this.fields, fields).rkey ??= generateTid();
     localStorage.setItem(this.#storageKey, (this.#storedText = JSON.stringify(this.fields)));
   }
@@ -106,19 +141,26 @@ export class StoredDraft {
   async publish(draft) {
     if (requireSession().did !== this.#did) throw new Error('This draft belongs to another account. Sign in to that one to post it.');
     const sentContent = JSON.stringify([draft.text, draft.pollOptions, summarizeAttachments(draft.attachments)]);
+    cancelWithdrawal(this.#did, this.fields.rkey ?? '');
     // Another content must not take the URI of a deleted post, with its likes and replies.
     const isEdited = this.fields.sentContent && this.fields.sentContent !== sentContent;
     const { rkey: sentKey = '', formerKeys: earlierKeys = [] } = this.fields;
     if (isEdited && !(await findRecord({ collection: POST_COLLECTION, rkey: sentKey }))) {
+      checkNotWithdrawn(this.#did, sentKey);
       this.saveFields({ rkey: undefined, createdAt: undefined, formerKeys: [...earlierKeys, sentKey] });
       this.#updateStoredVersions();
     }
+    checkNotWithdrawn(this.#did, this.fields.rkey ?? '');
     const isRepetition = Date.now() - Date.parse(this.fields.createdAt ?? '') < REPETITION_TIMEOUT_MS;
-    this.saveFields({ sentContent, createdAt: isRepetition ? this.fields.createdAt : new Date().toISOString() });
+    this.saveFields({ sentContent, isFirstAttempt: !this.fields.createdAt, createdAt: isRepetition ? this.fields.createdAt : new Date().toISOString() });
     const { rkey = '', createdAt = '', formerKeys = [] } = this.fields;
-    const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt, formerKeys });
+    const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt, formerKeys }).finally(() => {
+      this.fields.isFirstAttempt = undefined;
+      checkNotWithdrawn(this.#did, rkey);
+      if (localStorage.getItem(this.#storageKey) !== null) this.saveFields({});
+    });
     if (outcome === 'published') {
-      await this.discard();
+      await this.#removeFromStorage();
       return uri;
     }
     this.saveFields({ rkey: undefined, createdAt: undefined, sentContent: undefined, formerKeys: undefined });
@@ -127,7 +169,14 @@ export class StoredDraft {
       : 'An earlier version of this draft was published, and stays as it is. Select Post to publish this one as well.');
   }
 
+  /** Also withdraws the requests that are not confirmed. */
   async discard() {
+    const { rkey, createdAt } = this.fields;
+    if (rkey && createdAt) storeWithdrawal(this.#did, rkey, this.isBeingSubmitted);
+    await this.#removeFromStorage();
+  }
+
+  async #removeFromStorage() {
     if (this.#isReplaced()) return;
     localStorage.removeItem(this.#storageKey);
     await deleteValue(this.#storageKey);

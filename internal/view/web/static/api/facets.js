@@ -4,8 +4,24 @@ import { resolveHandle } from './identity.js';
 import { parseWebUrl } from './syntax.js';
 import { XrpcError } from './xrpc.js';
 
-/** A facet starts anywhere outside a word, a path or a character reference. An emoji, a comma, a dash or full-width punctuation ends a domain. */
-const FACET_PATTERN = /(?<![\p{L}\p{N}_/.&#@])(?:(?:https?:\/\/|www\.)[^\s<>"/?#,\u2012-\u2027\p{Extended_Pictographic}\p{Regional_Indicator}\u3000-\u303f\uff00-\uff65]+(?:[/?#][^\s<>"]*)?|@[a-z0-9-]+(?:\.[a-z0-9-]+)+|#[a-z]#\B|#(?!\d+(?![\p{L}\p{N}_])|[\p{M}+.-])(?:[\p{L}\p{M}\p{N}_+]|[-.](?=[\p{L}\p{N}_])){1,64})/giu;
+/** Chinese, Japanese and Korean have no space between a link and the next word. */
+const CJK = String.raw`[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}ー]`;
+const CJK_PUNCTUATION = String.raw`\u3000-\u3004\u3008-\u3020\uff01-\uff0f\uff1a-\uff20\uff3b-\uff40\uff5b-\uff65`;
+/** Outside a word, a path or a character reference. */
+const WORD_START = String.raw`(?<![\p{L}\p{N}_/.&#@])`;
+/** An emoji, a comma, a dash or full-width punctuation ends a domain. So does a CJK letter, unless it is in a label of CJK letters. */
+const ORIGIN = String.raw`(?:https?://|www\.)(?:(?!(?=${CJK})(?<=[.:][a-z0-9-]+))[^\s<>"/?#,\u2012-\u2027\p{Extended_Pictographic}\p{Regional_Indicator}\u3000-\u303f\uff00-\uff65])+`;
+
+/** A path can have CJK letters, as in /wiki/東京. It ends where a letter of endPattern follows an ASCII one or a digit. @param {string} endPattern */
+const formatLinkPattern = (endPattern) => String.raw`${ORIGIN}(?:[/?#](?:(?!(?<=[a-z0-9])${endPattern})[^\s<>"“”${CJK_PUNCTUATION}])*)?`;
+
+const FACET_PATTERN = new RegExp([
+  `(?<=${CJK}|[${CJK_PUNCTUATION}])${formatLinkPattern(CJK)}`,
+  // In text with spaces, only a particle ends a path, so /wiki/2024年 stays whole.
+  WORD_START + formatLinkPattern(String.raw`[\p{sc=Hiragana}\p{sc=Hangul}]`),
+  String.raw`(?:${WORD_START}|(?<=${CJK}))@[a-z0-9-]+(?:\.[a-z0-9-]+)+`,
+  String.raw`${WORD_START}#(?:[a-z]#\B|(?!\d+(?![\p{L}\p{N}_])|[\p{M}+.-])(?:[\p{L}\p{M}\p{N}_+]|[-.](?=[\p{L}\p{N}_])){1,64})`,
+].join('|'), 'giu');
 const OPENING_BRACKETS = new Map([[')', '('], [']', '['], ['}', '{']]);
 
 /** @param {string} text */
@@ -15,7 +31,7 @@ function countBytes(text) {
 
 /** Removes sentence punctuation, and each closing bracket that the URL did not open. @param {string} token @returns {string} */
 function trimPunctuation(token) {
-  const trimmed = token.replace(/[.,;:!?'’”»。、）」]+$/, '');
+  const trimmed = token.replace(/[.,;:!?'’»]+$/, '');
   const closing = trimmed.slice(-1);
   const opening = OPENING_BRACKETS.get(closing);
   return opening && trimmed.split(closing).length > trimmed.split(opening).length ? trimPunctuation(trimmed.slice(0, -1)) : trimmed;

@@ -3,6 +3,7 @@
 import { SLOW_HOST_MS, getStoredAnswer, storeAnswer, waitForHost } from './outage.js';
 import { callHost, getSession } from './session.js';
 import { writeInOrder } from './version.js';
+import { hasErrorCode } from './xrpc.js';
 
 const TYPE_PREFIX = 'app.bsky.actor.defs#';
 /** @type {(keyof Preferences)[]} */
@@ -71,5 +72,8 @@ export function advanceVersion() {
     if (Object.keys(headers).length === 0) return;
     const { preferences, version } = await fetchEntries();
     if (version) await callHost('app.bsky.actor.putPreferences', { input: { preferences, swapVersion: version }, headers });
+  }).catch((error) => {
+    // A session that cannot write the preferences must still be able to post.
+    if (![400, 403, 413].includes(error.status) || hasErrorCode(error, 'InvalidSwap')) throw error;
   });
 }

@@ -7,6 +7,7 @@ import { POLL_COLLECTION, buildPostFields, findRecord } from './records.js';
 import { callHost } from './session.js';
 import { POST_COLLECTION } from './syntax.js';
 import { writeInOrder } from './version.js';
+import { checkNotWithdrawn } from './withdrawals.js';
 import { describeUnknownOutcome, retryWrite, writeRecord } from './writes.js';
 import { XrpcError, hasErrorCode } from './xrpc.js';
 
@@ -43,14 +44,10 @@ function sendRecords(records, repo, rkey, { swapCommit, headers }) {
 async function createRecordsInOrder(records, { repo, rkey, formerKeys }) {
   const createUnlessPublished = async (/** @type {Precondition} */ precondition) => {
     const formerPosts = await Promise.all(formerKeys.map((formerKey) => findRecord({ collection: POST_COLLECTION, rkey: formerKey })));
+    checkNotWithdrawn(repo, rkey);
     return formerPosts.some(Boolean) ? 'different' : createRecords(records, repo, rkey, precondition);
   };
-  if (formerKeys.length > 0) {
-    await advanceVersion().catch((error) => {
-      // A session that cannot write the preferences must still be able to post.
-      if (![400, 403, 413].includes(error.status) || hasErrorCode(error, 'InvalidSwap')) throw error;
-    });
-  }
+  if (formerKeys.length > 0) await advanceVersion();
   for (let attemptCount = 0; attemptCount < MAX_SWAP_ATTEMPTS; attemptCount++) {
     const { cid } = await callHost('com.atproto.sync.getLatestCommit', { parameters: { did: repo } });
     try {

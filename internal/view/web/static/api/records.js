@@ -3,7 +3,7 @@
 import { detectFacets } from './facets.js';
 import { resolveDid } from './identity.js';
 import { callHost, requireSession } from './session.js';
-import { POST_COLLECTION, generateTid, parseAtUri } from './syntax.js';
+import { POST_COLLECTION, generateTid, namesList, parseAtUri } from './syntax.js';
 import { queryView } from './view.js';
 import { retryWrite, writeRecord } from './writes.js';
 import { callXrpc, hasErrorCode, iteratePages } from './xrpc.js';
@@ -54,23 +54,31 @@ async function findOwnRecord(relation, subject) {
   return namesList(uri) ? undefined : uri;
 }
 
-/** Without a block record, viewer.blocking can name a blocked list. @param {string | undefined} uri */
-export function namesList(uri) {
-  return !!uri?.includes('/app.bsky.graph.list/');
-}
-
-/** Reads up to maxPages of the collection from the host, newest first. @param {string} collection @param {(value: any) => boolean} isMatch */
-export async function deleteMatchingRecords(collection, isMatch, maxPages = Infinity) {
+/** Reads the whole collection from the host. @param {string} collection @param {(value: any) => boolean} isMatch */
+export async function deleteMatchingRecords(collection, isMatch) {
   const repo = requireSession().did;
-  let pageCount = 0;
   for await (const { records } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
     for (const record of records) if (isMatch(record.value)) await deleteRecord(record.uri, collection);
-    if (++pageCount === maxPages) return;
   }
 }
 
-/** Limits the search for a duplicate that the view has taken down. */
-const MAX_DUPLICATE_PAGES = 10;
+/** With more taken-down records than this, an undo lists their collection instead of reading each. */
+const MAX_TAKEDOWN_READS = 20;
+
+/** Is deleteMatchingRecords for the records that the view omits. @param {string} collection @param {(value: any) => boolean} isMatch */
+async function deleteTakenDownRecords(collection, isMatch) {
+  const { did } = requireSession();
+  const parameters = { did, collection, limit: MAX_TAKEDOWN_READS + 1 };
+  const { records, cursor } = await queryView('social.mumble.view.listTakedownPaths', parameters, undefined, { allowsStaleRead: false }).catch(() => ({}));
+  if (!records || cursor || records.length > MAX_TAKEDOWN_READS) return deleteMatchingRecords(collection, isMatch);
+  for (const { path } of records) {
+    const uri = `at://${did}/${path}`;
+    const record = await findRecord({ collection, rkey: parseAtUri(uri).rkey }).catch((error) => {
+      if (!hasErrorCode(error, 'RecordTakendown')) throw error;
+    });
+    if (record && isMatch(record.value)) await deleteRecord(uri, collection);
+  }
+}
 
 /**
  * Deletes the records that other devices made for the same subject as the one at deletedUri.
@@ -79,15 +87,15 @@ const MAX_DUPLICATE_PAGES = 10;
 export async function deleteDuplicates(deletedUri, relation, subject) {
   const collection = RELATIONS[relation];
   const getTarget = (/** @type {string | StrongRef | undefined} */ value) => (typeof value === 'string' ? value : value?.uri);
-  const deleteListedRecords = (maxPages = Infinity) => deleteMatchingRecords(collection, (value) => getTarget(value.subject) === getTarget(subject), maxPages);
+  const isMatch = (/** @type {any} */ value) => getTarget(value.subject) === getTarget(subject);
   for (let uri; (uri = await findOwnRecord(relation, subject).catch(() => deletedUri)); deletedUri = uri) {
-    if (uri === deletedUri) return deleteListedRecords(); // The view lags or fails, so only the host knows the others.
+    if (uri === deletedUri) return deleteMatchingRecords(collection, isMatch); // The view lags or fails, so only the host knows the others.
     // The view must not be able to have the records of other subjects deleted.
     const record = await findRecord({ collection, rkey: parseAtUri(uri).rkey });
-    if (record && getTarget(record.value.subject) !== getTarget(subject)) throw new Error(`The view named ${uri}, which has another subject.`);
+    if (record && !isMatch(record.value)) throw new Error(`The view named ${uri}, which has another subject.`);
     await deleteRecord(uri, collection);
   }
-  await deleteListedRecords(MAX_DUPLICATE_PAGES); // The view omits a record that it has taken down.
+  await deleteTakenDownRecords(collection, isMatch);
 }
 
 /** @param {StrongRef} post */

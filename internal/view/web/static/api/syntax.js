@@ -61,3 +61,8 @@ export function generateTid() {
   const value = BigInt(Date.now()) * BigInt(TIDS_PER_MS) + BigInt(Math.floor(Math.random() * TIDS_PER_MS));
   return value.toString(32).padStart(TID_LENGTH, '0').replace(/./g, (digit) => TID_ALPHABET[parseInt(digit, 32)]);
 }
+
+/** Without a block record, viewer.blocking can name a blocked list. @param {string | undefined} uri */
+export function namesList(uri) {
+  return !!uri?.includes('/app.bsky.graph.list/');
+}

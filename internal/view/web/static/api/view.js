@@ -6,6 +6,7 @@ import { getPosition, mergePosition } from './position.js';
 import { loadPreferences } from './preferences.js';
 import { callHost, endSessionIfMoved, getSession } from './session.js';
 import { discardToken, getServiceToken, prefetchToken } from './tokens.js';
+import { confirmWrite } from './unindexed.js';
 import { XrpcError, callXrpc, hasErrorCode, readJson, sendXrpc } from './xrpc.js';
 
 const MIN_REV_TIMEOUT_MS = 3000;
@@ -14,9 +15,6 @@ const MIN_REV_LIFETIME_MS = 5 * 60_000;
 
 /** @type {Promise<Feed[]> | undefined} */
 let feeds;
-
-/** @type {Map<string, string | undefined>} The URI that each like, repost, follow or block has since the user changed it, until a read confirms the last write. */
-export const unindexedRelations = new Map();
 
 /** Lets the feeds open even if the host stops answering before their first read. */
 export function prefetchHostAnswers() {
@@ -34,13 +32,13 @@ async function readMonotonically(send, allowsStaleRead = true) {
   const { did, lastWrite } = getSession() ?? {};
   const position = getPosition();
   const minRev = lastWrite && Date.now() - lastWrite.timeMs < MIN_REV_LIFETIME_MS ? lastWrite.rev : '';
-  if (!minRev) unindexedRelations.clear();
+  if (!minRev) confirmWrite(lastWrite?.rev);
   try {
     const response = await send({
       ...(position && { 'Mumble-Min-Position': position }),
       ...(minRev && { 'Mumble-Min-Rev': `${did}=${minRev}`, 'Mumble-Min-Rev-Timeout-Ms': String(MIN_REV_TIMEOUT_MS) }),
     });
-    if (minRev && minRev === getSession()?.lastWrite?.rev) unindexedRelations.clear();
+    if (minRev) confirmWrite(minRev);
     return response;
   } catch (error) {
     if (!allowsStaleRead || !(position || minRev) || !hasErrorCode(error, 'NotYet', 'ServiceUnavailable')) throw error;

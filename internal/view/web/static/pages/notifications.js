@@ -47,23 +47,37 @@ function renderNotification(notification, posts) {
 
 /** @typedef {{notifications: AccountNotification[], cursor?: string, seenSet?: string}} NotificationPage */
 
-/** Skips pages that have only muted notifications. @param {string} [cursor] @returns {Promise<NotificationPage>} */
-async function fetchNotifications(cursor, pageCount = 1) {
+/** @typedef {{seenAt?: string, seenSet?: string}} ReadState */
+
+/** Skips pages that have only muted notifications. @param {string | undefined} cursor @param {ReadState} readState Empty for the host's. @returns {Promise<NotificationPage>} */
+async function fetchNotifications(cursor, readState, pageCount = 1) {
   /** @type {NotificationPage} */
-  const page = await callNotifications('listNotifications', { parameters: { limit: PAGE_LENGTH, cursor, includeSeenSet: String(!cursor) } });
+  const page = await callNotifications('listNotifications', { parameters: { ...readState, limit: PAGE_LENGTH, cursor, includeSeenSet: String(!cursor) } });
   if (page.notifications.length > 0 || !page.cursor || pageCount === MAX_EMPTY_PAGES) return page;
-  return { ...(await fetchNotifications(page.cursor, pageCount + 1)), seenSet: page.seenSet };
+  return { ...(await fetchNotifications(page.cursor, readState, pageCount + 1)), seenSet: page.seenSet };
+}
+
+/** @returns {Promise<ReadState>} */
+async function fetchStoredReadState() {
+  const { seenAt = new Date(0).toISOString(), seenSet } = await callNotifications('listNotifications', { parameters: { limit: 1, includeSeenSet: 'stored' } });
+  return { seenAt, seenSet };
 }
 
 /** @type {PageLoader} */
 export async function loadNotificationsPage() {
-  /** @type {{seenAt?: string, seenSet?: string}} */
+  /** @type {ReadState} */
   const readState = {};
+  /** @type {ReadState} The host's before this page has replaced it. Later pages are compared with that. */
+  let previousReadState = {};
+  const markAsRead = async () => {
+    previousReadState = await fetchStoredReadState();
+    await callNotifications('updateSeen', { input: readState });
+  };
   let onShow = () => {};
   /** @type {Promise<void>} */
   const shown = new Promise((resolve) => (onShow = resolve));
   const list = await loadList(async (cursor) => {
-    const { notifications, cursor: nextCursor, seenSet } = await fetchNotifications(cursor);
+    const { notifications, cursor: nextCursor, seenSet } = await fetchNotifications(cursor, previousReadState);
     const uris = [...new Set(notifications.flatMap((notification) => getPostUri(notification) ?? []))];
     const { posts } = uris.length > 0 ? await queryView('app.bsky.feed.getPosts', { uris }) : { posts: [] };
     readState.seenSet ??= seenSet;
@@ -71,9 +85,7 @@ export async function loadNotificationsPage() {
       // The newest time shown, not the clock, so that a later arrival stays unread. A failure leaves them all unread.
       readState.seenAt = notifications[0].indexedAt;
       // A delayed notification can be unread on a later page.
-      if (nextCursor || notifications.some(({ isRead }) => !isRead)) {
-        shown.then(() => callNotifications('updateSeen', { input: readState })).then(updateUnreadBadge, () => {});
-      }
+      if (nextCursor || notifications.some(({ isRead }) => !isRead)) shown.then(markAsRead).then(updateUnreadBadge, () => {});
     }
     return { elements: renderItems(notifications, (notification) => renderNotification(notification, posts)), cursor: nextCursor };
   }, 'No notifications yet.');

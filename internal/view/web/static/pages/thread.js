@@ -63,14 +63,14 @@ export async function loadThreadPage([actor, rkey]) {
   /** @param {string} [cursor] @returns {Promise<{thread: Thread, cursor?: string}>} */
   const fetchThread = (cursor) =>
     queryView('app.bsky.feed.getPostThread', { uri: `at://${actor}/${POST_COLLECTION}/${rkey}`, depth: REPLY_DEPTH, limit: PAGE_LENGTH, cursor });
-  const firstPage = await fetchThread();
-  const mutes = await loadMutes();
+  /** @type {Thread} */
+  let thread = {};
   const replyList = await loadList(async (cursor) => {
-    const page = cursor ? await fetchThread(cursor) : firstPage;
+    const [page, mutes] = await Promise.all([fetchThread(cursor), loadMutes()]);
+    if (!cursor) thread = page.thread;
     const replies = [...(page.thread.replies ?? []), ...groupDetachedReplies(page.thread)];
     return { elements: renderItems(replies, (reply) => renderReply(reply, mutes)), cursor: page.cursor };
   }, 'No replies yet.');
-  const { thread } = firstPage;
   const ancestors = renderItems(await fetchAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
   const anchor = renderThreadPost(thread, 'anchor');
   anchor.tabIndex = -1;

@@ -27,7 +27,14 @@ async function isSignedByAny({ sig, ...unsigned }, didKeys) {
 }
 
 /** Returns the data of each operation, oldest first. @param {string} did @param {any[]} operations */
-export async function verifyOperations(did, operations) {
+export function verifyOperations(did, operations) {
+  return verifyChain(did, operations).catch((cause) => {
+    throw cause instanceof InvalidLogError ? cause : new InvalidLogError(`The directory's log of ${did} has a malformed operation.`, { cause });
+  });
+}
+
+/** @param {string} did @param {any[]} operations */
+async function verifyChain(did, operations) {
   if (operations.length === 0) throw new InvalidLogError(`The directory's log of ${did} is empty.`);
   let previousCid = null;
   for (const [index, operation] of operations.entries()) {

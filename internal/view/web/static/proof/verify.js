@@ -26,13 +26,20 @@ async function verifyCommit(block, { did, signingKey }) {
 /** The page may be older than its author's move, so this is no evidence of forgery. */
 export class FormerHostError extends Error {}
 
-/** Checks what the view supplies in addition to the record. @param {Post} post @param {Identity & {formerHostUrls?: string[]}} identity */
-function verifyAttribution(post, { did, handles, hostUrl, formerHostUrls = [] }) {
-  const { author } = post;
-  if (author.did !== did || parseAtUri(post.uri).did !== did) throw new Error(`The view attributes ${post.uri} to ${author.did}.`);
+/** It needs no server, so no outage hides this forgery. @param {Post} post */
+export function verifyAuthor({ uri, author }) {
+  if (author.did !== parseAtUri(uri).did) throw new Error(`The view attributes ${uri} to ${author.did}.`);
+}
+
+/** @param {Post} post @param {Identity} identity */
+export function verifyHandle({ author }, { handles }) {
   if (author.handle !== 'handle.invalid' && !handles.includes(author.handle)) {
     throw new Error(`The view shows the handle ${author.handle}, which the DID document does not claim.`);
   }
+}
+
+/** @param {Post} post @param {Identity & {formerHostUrls?: string[]}} identity */
+function verifyImageOrigin(post, { hostUrl, formerHostUrls = [] }) {
   const imageOrigin = getImageOrigin(post) ?? hostUrl;
   if (imageOrigin !== hostUrl && formerHostUrls.includes(imageOrigin)) {
     throw new FormerHostError(`The images are from ${imageOrigin}, which the author has left. Reload the page, and verify the post again.`);
@@ -45,7 +52,8 @@ function verifyAttribution(post, { did, handles, hostUrl, formerHostUrls = [] })
  * @param {Post} post @param {Identity} identity @param {Bytes} carBytes
  */
 export async function verifyPost(post, identity, carBytes) {
-  verifyAttribution(post, identity);
+  verifyAuthor(post);
+  verifyHandle(post, identity);
   const proof = await readCar(carBytes);
   const { rev, data, curveName } = await verifyCommit(proof.getBlock(proof.rootCid), identity);
   const { collection, rkey } = parseAtUri(post.uri);
@@ -54,5 +62,6 @@ export async function verifyPost(post, identity, carBytes) {
   if (cid !== post.cid || !matchesJson(decodeCbor(proof.getBlock(cid)), post.record)) {
     throw new Error(`The post that this view shows differs from the record signed at revision ${rev}.`);
   }
+  verifyImageOrigin(post, identity); // It is last, because a FormerHostError must not hide a forgery.
   return { rev, curveName, nodeCount, blockCount: proof.blocks.size, commitCid: proof.rootCid };
 }

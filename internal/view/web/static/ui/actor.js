@@ -1,10 +1,9 @@
 // Avatars, names and rows of accounts.
 
 import { setMuted } from '../api/mutes.js';
-import { namesList } from '../api/records.js';
 import { getSession } from '../api/session.js';
 import { profiles } from '../api/store.js';
-import { parseWebUrl } from '../api/syntax.js';
+import { namesList, parseWebUrl } from '../api/syntax.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton } from './feedback.js';
 import { hasWarning, renderLabels } from './moderation.js';
@@ -62,14 +61,10 @@ function renderRelationButton(profile, relation, [createLabel, deleteLabel]) {
     entity: profile,
     relation,
     subject: profile.value.did,
-    adjustCounts(difference) {
-      if (relation !== 'following') return;
-      profile.adjustCount('followersCount', difference);
-      profiles.findEntity(getSession()?.did)?.adjustCount('followsCount', difference);
-    },
     renderState(button, isActive) {
       button.textContent = isActive ? deleteLabel : createLabel;
       button.ariaLabel = `${button.textContent} @${profile.value.handle}`;
+      button.hidden = relation === 'following' && !isActive && !!profile.value.viewer?.blockedBy;
       button.className = isActive || relation !== 'following' ? 'button small' : 'button small tinted';
     },
   });

@@ -1,15 +1,17 @@
 // The dialog that writes a post, a reply or a quote.
 
-import { StoredDraft } from '../api/drafts.js';
+import { StoredDraft, listDrafts } from '../api/drafts.js';
 import { requireSession } from '../api/session.js';
 import { posts, profiles } from '../api/store.js';
+import { queryView } from '../api/view.js';
 import { AttachmentList } from './attachments.js';
 import { createElement } from './dom.js';
 import { renderExcerpt } from './embed.js';
 import { openDialog, renderButton, requestConfirmation, showToast } from './feedback.js';
 import { renderField, renderForm, renderSubmitButton } from './forms.js';
 import { createIcon } from './icons.js';
-import { discardCachedPages, formatPostRoute, reloadPage } from './router.js';
+import { formatPostRoute, invalidatePages, updateCurrentPage } from './router.js';
+/** @import { DraftSummary } from '../api/drafts.js' */
 
 const MAX_GRAPHEMES = 300;
 const MAX_POLL_OPTION_BYTES = 200;
@@ -66,14 +68,37 @@ async function showPublishedPost(uri, { parent, quoted }) {
   posts.findEntity(quoted?.uri)?.adjustCount('quoteCount', 1);
   profiles.findEntity(requireSession().did)?.adjustCount('postsCount', 1);
   showToast('Posted. ', createElement('a', { href: formatPostRoute(uri) }, 'View post'));
-  // A reply leaves the reader's position in a list.
-  discardCachedPages((route) => !parent || route.startsWith('#/post/'));
-  if (!parent || location.hash.startsWith('#/post/')) await reloadPage({ keepsPosition: !!parent });
+  const canShowPost = (/** @type {string} */ route) => !parent || route.startsWith('#/post/') || route.endsWith('/replies');
+  invalidatePages(canShowPost);
+  if (!parent && !quoted) scrollTo(0, 0);
+  // The post is published, so a failure only leaves the page as it is until the next visit.
+  if (canShowPost(location.hash)) await updateCurrentPage().catch(() => {});
 }
 
-/** The draft is kept until it is posted or discarded, however the dialog closes. @param {DraftReferences} [references] */
-export function openComposer(references = {}) {
-  const [{ parent, quoted }, draft] = [references, new StoredDraft(references)];
+/** Lists the other drafts, because the post that one refers to may be gone. @param {StoredDraft} current @param {() => void} closeDialog */
+function renderOtherDrafts(current, closeDialog) {
+  /** @param {DraftSummary} summary */
+  const openDraft = async (summary) => {
+    const uris = summary.parentUri ?? summary.quotedUri;
+    const [post] = uris ? (await queryView('app.bsky.feed.getPosts', { uris })).posts : [];
+    closeDialog();
+    openComposer(summary.parentUri ? { parent: post } : { quoted: post }, summary);
+  };
+  const buttons = listDrafts().filter(({ storageKey }) => storageKey !== current.storageKey).map((summary) =>
+    renderButton(`${(summary.parentUri && 'Reply') ?? (summary.quotedUri && 'Quote') ?? 'Post'}: ${summary.text || 'without text'}`, () => openDraft(summary), 'small'));
+  return buttons.length > 0 && createElement('div', { class: 'drafts', role: 'group', 'aria-label': 'Other drafts' }, createElement('small', {}, 'Other drafts'), ...buttons);
+}
+
+/** @param {StoredDraft} draft */
+function explainDiscard(draft) {
+  if (draft.isBeingSubmitted) return 'Your host has not confirmed it. If your host publishes it all the same, this browser deletes the post.';
+  return draft.fields.createdAt ? 'It may have been published. Discarding it deletes no post, so look at your profile.' : 'It has not been posted.';
+}
+
+/** The draft is kept until it is posted or discarded, however the dialog closes. @param {DraftReferences} [references] @param {Partial<DraftSummary>} [summary] */
+export function openComposer(references = {}, summary = { parentUri: references.parent?.uri, quotedUri: references.quoted?.uri }) {
+  const [{ parent, quoted }, draft] = [references, new StoredDraft(summary)];
+  const isReferenceMissing = !parent && !quoted && !!(summary.parentUri ?? summary.quotedUri);
   const textInput = createElement('textarea', { 'aria-label': 'Text', placeholder: 'What is on your mind?', rows: 5, dir: 'auto', autofocus: true });
   textInput.value = draft.fields.text;
   const attachments = new AttachmentList(draft);
@@ -99,21 +124,23 @@ export function openComposer(references = {}) {
   };
   const discardDraft = async () => {
     const isEmpty = !textInput.value.trim() && !draft.fields.pollText && attachments.isEmpty;
-    const explanation = draft.fields.createdAt ? 'It may have been published. Discarding it deletes no post, so look at your profile.' : 'It has not been posted.';
-    if (!isEmpty && !(await requestConfirmation('Discard this draft?', explanation, 'Discard'))) return;
+    if (!isEmpty && !(await requestConfirmation('Discard this draft?', explainDiscard(draft), 'Discard'))) return;
     dialog.close();
     await attachments.getAttachments();
     await draft.discard();
   };
   const form = renderForm(publishDraft,
     parent && renderExcerpt(parent),
+    isReferenceMissing && createElement('p', { class: 'notice' }, `The post that this draft ${summary.parentUri ? 'replies to' : 'quotes'} is deleted or not available, so it becomes a post of its own.`),
     textInput,
     attachments.element,
     pollField,
     quoted && renderExcerpt(quoted),
     status,
     createElement('div', { class: 'button-row' },
-      attachments.addButton, pollButton, renderCounter(textInput), renderButton('Cancel', discardDraft), renderSubmitButton('Post')));
+      attachments.addButton, pollButton, renderCounter(textInput), renderButton('Cancel', discardDraft), renderSubmitButton('Post')),
+    !parent && !quoted && renderOtherDrafts(draft, () => dialog.close()));
+  /** @type {HTMLDialogElement} */
   const dialog = openDialog((parent && 'Reply') ?? (quoted && 'Quote') ?? 'New post', form);
   dialog.addEventListener('cancel', (event) => {
     // The cancel event of the file input bubbles. A browser does not let a page refuse a repeated Escape.

@@ -1,5 +1,6 @@
 // Formats times, counts and named values.
 
+import { applyExpectedRelations } from '../api/store.js';
 import { createElement, setChildren } from './dom.js';
 /** @import { Entity } from '../api/store.js' */
 
@@ -39,7 +40,7 @@ export function renderFacts(facts) {
 /** @template T @param {string} href @param {Entity<T>} entity @param {keyof T} countName @param {string} singular @param {string} [plural] */
 export function renderStatistic(href, entity, countName, singular, plural = `${singular}s`) {
   return entity.bindElement(createElement('a', { href }), (value, link) => {
-    const count = /** @type {number | undefined} */ (value[countName]);
+    const count = /** @type {number | undefined} */ (applyExpectedRelations(value)[countName]);
     setChildren(link, createElement('strong', {}, formatCount(count)), ` ${count === 1 ? singular : plural}`);
   });
 }

@@ -1,8 +1,10 @@
 // Paged lists, and the tabs that select one.
 
+import { trackLoad } from '../api/unindexed.js';
 import { queryView } from '../api/view.js';
-import { createElement } from './dom.js';
+import { createElement, setChildren } from './dom.js';
 import { renderButton } from './feedback.js';
+import { listUpdaters } from './router.js';
 
 export const PAGE_LENGTH = 25;
 
@@ -11,16 +13,26 @@ export function renderPlaceholder(text) {
   return createElement('p', { class: 'placeholder' }, text);
 }
 
+/** Identifies a post, a repost, a thread, an account or a like among the items of a list. @param {any} item */
+function getItemKey({ post, reason, uri, did, actor }) {
+  return `${post?.uri ?? uri ?? did ?? actor?.did} ${reason?.by?.did}`;
+}
+
 /** One record that violates its lexicon must not hide its whole page. @template Item @param {Item[]} items @param {(item: Item) => HTMLElement} renderItem */
 export function renderItems(items, renderItem) {
   return items.map((item) => {
     try {
-      return renderItem(item);
+      const element = renderItem(item);
+      element.dataset.key = getItemKey(item);
+      return element;
     } catch {
       return renderPlaceholder('This item is malformed.');
     }
   });
 }
+
+/** New items can push the reader's item beyond the pages that were loaded. An update looks for it in this many more. */
+const MAX_EXTRA_PAGES = 4;
 
 /**
  * Loads the first page. Later pages load on request, so that keyboard users can reach the end.
@@ -28,16 +40,37 @@ export function renderItems(items, renderItem) {
  * @param {string} emptyText
  */
 export async function loadList(loadPage, emptyText) {
-  let page = await loadPage();
-  if (page.elements.length === 0 && !page.cursor) return renderPlaceholder(emptyText);
+  const list = createElement('div', { class: 'list' });
+  /** @type {string | undefined} */
+  let cursor;
+  let [pageCount, updateCount] = [1, 0];
   const moreButton = renderButton('Load more', async () => {
-    page = await loadPage(page.cursor);
+    const updateIndex = updateCount;
+    const page = await trackLoad(() => loadPage(cursor));
+    if (updateIndex !== updateCount) return; // The cursor is that of the replaced items.
+    [cursor, pageCount] = [page.cursor, pageCount + 1];
     moreButton.before(...page.elements);
     page.elements[0]?.setAttribute('tabindex', '-1');
     page.elements[0]?.focus({ preventScroll: true });
-    if (!page.cursor) moreButton.remove();
+    if (!cursor) moreButton.remove();
   }, 'load-more');
-  return createElement('div', { class: 'list' }, ...page.elements, !!page.cursor && moreButton);
+  /** @type {ListUpdater} */
+  const fetchItems = async (visibleKeys) => {
+    let page = await loadPage();
+    const elements = [...page.elements];
+    const lacksVisibleItems = () => visibleKeys.length > 0 && !elements.some(({ dataset }) => visibleKeys.includes(dataset.key));
+    for (let count = 1; page.cursor && count < pageCount + (lacksVisibleItems() ? MAX_EXTRA_PAGES : 0); count++) {
+      page = await loadPage(page.cursor);
+      elements.push(...page.elements);
+    }
+    return () => {
+      [cursor, updateCount] = [page.cursor, updateCount + 1];
+      setChildren(list, ...elements, cursor ? moreButton : elements.length === 0 && renderPlaceholder(emptyText));
+    };
+  };
+  (await fetchItems([]))();
+  listUpdaters.set(list, fetchItems);
+  return list;
 }
 
 /**

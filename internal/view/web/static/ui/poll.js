@@ -1,8 +1,8 @@
 // The options of a poll, each a button that casts or withdraws the user's vote.
 
 import { deleteMatchingRecords, deleteRecord } from '../api/records.js';
-import { getSession } from '../api/session.js';
-import { queryView, unindexedRelations } from '../api/view.js';
+import { trackLoad, unindexedRelations } from '../api/unindexed.js';
+import { queryView } from '../api/view.js';
 import { NewRecord } from '../api/writes.js';
 import { hasErrorCode } from '../api/xrpc.js';
 import { createElement, setChildren } from './dom.js';
@@ -14,7 +14,7 @@ import { runSignedIn } from './toggle.js';
 const VOTE_COLLECTION = 'social.mumble.poll.vote';
 
 /** @param {string} uri @param {number} option */
-const formatVoteKey = (uri, option) => `${getSession()?.did} vote ${uri} ${option}`;
+const formatVoteKey = (uri, option) => `vote ${uri} ${option}`;
 
 /** Shows options with the user's changes that a lagging view lacks. @param {Entity<Post>} post @param {string} uri @param {Post['pollOptions']} options */
 function showResults(post, uri, options = []) {
@@ -27,8 +27,8 @@ function showResults(post, uri, options = []) {
 }
 
 /** @param {Entity<Post>} post @param {string} uri */
-async function loadResults(post, uri) {
-  showResults(post, uri, (await queryView('social.mumble.poll.getResults', { uri })).options);
+function loadResults(post, uri) {
+  return trackLoad(async () => showResults(post, uri, (await queryView('social.mumble.poll.getResults', { uri })).options));
 }
 
 /** @param {Entity<Post>} post @param {string} uri @param {number} option */

@@ -2,7 +2,7 @@
 
 import { deletePostAndPoll, findPollUri, getStrongRef } from '../api/records.js';
 import { getSession } from '../api/session.js';
-import { posts, profiles } from '../api/store.js';
+import { applyExpectedRelations, posts, profiles } from '../api/store.js';
 import { getQuotedUri } from '../api/syntax.js';
 import { getDisplayName, mergeProfile, renderActorLink, renderAvatar } from './actor.js';
 import { openComposer } from './composer.js';
@@ -16,7 +16,7 @@ import { applyLabels, openReportDialog } from './moderation.js';
 import { renderPoll } from './poll.js';
 import { renderProvenance } from './provenance.js';
 import { renderRichText } from './rich-text.js';
-import { discardCachedPages, formatPostRoute } from './router.js';
+import { formatPostRoute, invalidatePages } from './router.js';
 import { renderToggle, runSignedIn } from './toggle.js';
 /** @import { Entity } from '../api/store.js' */
 /** @import { IconName } from './icons.js' */
@@ -43,9 +43,8 @@ function renderReaction(post, kind, label) {
     entity: post,
     relation: kind,
     subject: getStrongRef(post.value),
-    adjustCounts: (difference) => post.adjustCount(`${kind}Count`, difference),
     renderState(button, isActive) {
-      fillAction(button, kind, label, post.value[`${kind}Count`]).ariaPressed = String(isActive);
+      fillAction(button, kind, label, applyExpectedRelations(post.value)[`${kind}Count`]).ariaPressed = String(isActive);
     },
   });
 }
@@ -71,7 +70,7 @@ function renderProvenanceAction(post, author, region) {
 async function deletePost(post, article) {
   if (!(await requestConfirmation('Delete this post?', 'It is removed from your repository, and then from every view.', 'Delete'))) return;
   await deletePostAndPoll(post);
-  discardCachedPages((route) => route.startsWith('#/notifications'));
+  invalidatePages((route) => route.startsWith('#/notifications'));
   posts.findEntity(post.uri)?.updateFields({ isDeleted: true });
   posts.findEntity(post.record.reply?.parent.uri)?.adjustCount('replyCount', -1);
   posts.findEntity(getQuotedUri(post.record))?.adjustCount('quoteCount', -1);

@@ -4,7 +4,7 @@ import { resolveVerifiedDid } from '../api/identity.js';
 import { parseAtUri } from '../api/syntax.js';
 import { sendXrpc } from '../api/xrpc.js';
 import { InvalidLogError } from '../proof/operations.js';
-import { AbsentRecordError, FormerHostError, verifyPost } from '../proof/verify.js';
+import { AbsentRecordError, FormerHostError, verifyAuthor, verifyHandle, verifyPost } from '../proof/verify.js';
 import { createElement, setChildren } from './dom.js';
 import { describeError } from './feedback.js';
 import { renderFacts } from './format.js';
@@ -28,13 +28,24 @@ async function readProof(response) {
   return new Uint8Array(buffer);
 }
 
-/** @param {Post} post */
-async function fetchEvidence(post) {
-  if (!isSecureContext) throw new Error('Browsers provide WebCrypto only to pages served over HTTPS or from localhost.');
+/** A server that fails is no evidence of forgery. */
+class MissingEvidenceError extends Error {}
+
+/** @param {unknown} cause @returns {never} */
+function reportMissingEvidence(cause) {
+  throw cause instanceof InvalidLogError ? cause : new MissingEvidenceError(describeError(cause), { cause });
+}
+
+/** Makes each check as soon as it has the evidence, so that a later outage does not hide its result. @param {Post} post */
+async function fetchAndVerify(post) {
+  verifyAuthor(post);
+  if (!isSecureContext) throw new MissingEvidenceError('Browsers provide WebCrypto only to pages served over HTTPS or from localhost.');
   const parameters = parseAtUri(post.uri);
-  const identity = await resolveVerifiedDid(parameters.did);
+  const identity = await resolveVerifiedDid(parameters.did).catch(reportMissingEvidence);
   if (!identity.handles.includes(post.author.handle)) identity.handles.push(...identity.formerHandles);
-  return { identity, carBytes: await readProof(await sendXrpc(identity.hostUrl, 'com.atproto.sync.getRecord', { parameters })) };
+  verifyHandle(post, identity);
+  const carBytes = await sendXrpc(identity.hostUrl, 'com.atproto.sync.getRecord', { parameters }).then(readProof).catch(reportMissingEvidence);
+  return { identity, result: await verifyPost(post, identity, carBytes) };
 }
 
 /** @param {Post} post @param {Identity} identity @param {Awaited<ReturnType<typeof verifyPost>>} result */
@@ -65,15 +76,12 @@ function renderDetails(post, identity, result) {
 
 /** @param {Post} post @returns {Promise<{outcome: string, heading: string, details: Child[]}>} */
 async function checkProvenance(post) {
-  let evidence;
   try {
-    evidence = await fetchEvidence(post);
-    const result = await verifyPost(post, evidence.identity, evidence.carBytes);
-    return { outcome: 'success', heading: 'Verified in your browser', details: renderDetails(post, evidence.identity, result) };
+    const { identity, result } = await fetchAndVerify(post);
+    return { outcome: 'success', heading: 'Verified in your browser', details: renderDetails(post, identity, result) };
   } catch (error) {
     if (error instanceof AbsentRecordError) return { outcome: '', heading: 'Not in the account now', details: [createElement('p', {}, error.message)] };
-    // A server that does not respond is no evidence of forgery.
-    const isForged = (evidence && !(error instanceof FormerHostError)) || error instanceof InvalidLogError;
+    const isForged = !(error instanceof MissingEvidenceError || error instanceof FormerHostError);
     const verdict = isForged ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
     return { ...verdict, details: [createElement('p', {}, describeError(error))] };
   }

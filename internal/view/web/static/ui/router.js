@@ -1,13 +1,19 @@
 // Shows the page that the URL's fragment names, such as #/profile/alice.test.
 
 import { parseAtUri } from '../api/syntax.js';
+import { trackLoad } from '../api/unindexed.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton, renderError } from './feedback.js';
+import { capturePosition, restorePosition } from './reading-position.js';
+/** @import { ReadingPosition } from './reading-position.js' */
 
 /** Browsers keep this many history entries. */
 const MAX_CACHED_PAGES = 50;
 
-/** @typedef {{page: Page, route: string, scrollY: number, focusedElement?: Element | null}} CachedPage */
+/** @typedef {{page: Page, route: string, position: ReadingPosition, isOutdated?: boolean}} CachedPage */
+
+/** @type {WeakMap<object, ListUpdater>} By the element of a list, which is part of a page's content. */
+export const listUpdaters = new WeakMap();
 
 /** @type {Map<number, CachedPage>} By history entry, least recently shown first, so that Back restores a paged list, its position and the focus. */
 const cachedPages = new Map();
@@ -44,15 +50,47 @@ async function loadPage() {
   }
 }
 
+/** Returns the functions that show the current items of a page's lists. @param {CachedPage} entry */
+function fetchListUpdates(entry) {
+  const updaters = entry.page.content.flatMap((child) => (child instanceof Element && listUpdaters.get(child)) || []);
+  entry.isOutdated = false;
+  return trackLoad(() => Promise.all(updaters.map((fetchItems) => fetchItems(entry.position.visibleItems.map(({ key }) => key)))));
+}
+
+/** Returns entry with current lists. A page is loaded again if it has none, or if their update fails. @param {CachedPage} entry @returns {Promise<CachedPage>} */
+async function updateCachedPage(entry) {
+  if (!entry.isOutdated) return entry;
+  const updates = await fetchListUpdates(entry).catch(() => []);
+  for (const showItems of updates) showItems();
+  entry.isOutdated ||= updates.length === 0;
+  return updates.length > 0 ? entry : { ...entry, isOutdated: false, page: await trackLoad(loadPage) };
+}
+
+/** Updates the lists of the page that is shown, and keeps the reader's position and the rest of the page. */
+export async function updateCurrentPage() {
+  const entry = current;
+  if (!entry) return;
+  entry.position = capturePosition(outlet);
+  const updates = await fetchListUpdates(entry).catch((error) => {
+    entry.isOutdated = true;
+    throw error;
+  });
+  const position = capturePosition(outlet);
+  for (const showItems of updates) showItems();
+  if (entry === current) restorePosition(outlet, position)?.focus({ preventScroll: true });
+}
+
 /** @param {{isReload?: boolean, keepsPosition?: boolean}} [options] */
 async function showPage({ isReload, keepsPosition } = {}) {
   const navigationIndex = ++navigationCount;
   if (typeof history.state !== 'number') history.replaceState(Math.random(), '');
   const entryKey = history.state;
-  if (current) Object.assign(current, { scrollY, focusedElement: document.activeElement });
+  if (current) current.position = capturePosition(outlet);
   outlet.setAttribute('aria-busy', 'true');
   const cached = isReload ? undefined : cachedPages.get(entryKey);
-  const next = cached ?? { route: location.hash, page: await loadPage(), scrollY: keepsPosition ? scrollY : 0 };
+  const next = cached
+    ? await updateCachedPage(cached)
+    : { route: location.hash, page: await trackLoad(loadPage), position: { scrollY: keepsPosition ? scrollY : 0, visibleItems: [] } };
   if (navigationIndex !== navigationCount) return;
   cachedPages.delete(entryKey);
   if (!next.page.isVolatile) cachedPages.set(entryKey, next);
@@ -63,13 +101,12 @@ async function showPage({ isReload, keepsPosition } = {}) {
   document.title = `${title} · Mumble`;
   setChildren(outlet, heading, ...content);
   outlet.removeAttribute('aria-busy');
-  scrollTo(0, next.scrollY);
-  const restoredFocus = next.focusedElement instanceof HTMLElement && outlet.contains(next.focusedElement) ? next.focusedElement : undefined;
+  dispatchEvent(new Event('routechange')); // Its listeners can change the layout.
+  const restoredFocus = restorePosition(outlet, next.position);
   // The first page leaves the focus at the start of the document, as any page load does.
   (restoredFocus ?? focusTarget ?? (current && heading))?.focus({ preventScroll: !!cached || keepsPosition });
   current = next;
   next.page.onShow?.();
-  dispatchEvent(new Event('routechange'));
 }
 
 /** @param {{keepsPosition?: boolean}} [options] */
@@ -77,13 +114,17 @@ export function reloadPage(options) {
   return showPage({ ...options, isReload: true });
 }
 
-/** Makes Back load the pages again that a write has outdated. @param {(route: string) => boolean} [isOutdated] */
-export function discardCachedPages(isOutdated = () => true) {
-  for (const [entryKey, { route }] of cachedPages) if (isOutdated(route)) cachedPages.delete(entryKey);
+/** Makes Back update the lists that a write has changed. @param {(route: string) => boolean} [isOutdated] */
+export function invalidatePages(isOutdated = () => true) {
+  for (const entry of cachedPages.values()) entry.isOutdated ||= isOutdated(entry.route);
+}
+
+export function discardCachedPages() {
+  cachedPages.clear();
 }
 
 export function reloadAllPages() {
-  cachedPages.clear();
+  discardCachedPages();
   return showPage();
 }
 

@@ -5,6 +5,7 @@ import { refreshMutes } from '../api/mutes.js';
 import { skipHost } from '../api/outage.js';
 import { getSession } from '../api/session.js';
 import { callNotifications, listSuggestions } from '../api/view.js';
+import { completeWithdrawals } from '../api/withdrawals.js';
 import { renderActorRow } from './actor.js';
 import { openComposer } from './composer.js';
 import { createElement, setChildren } from './dom.js';
@@ -112,11 +113,12 @@ export function createShell() {
     renderSidebar(sidebar);
     updateUnreadBadge();
     checkMove();
+    completeWithdrawals();
   };
   document.body.append(renderButton('Skip to content', () => main.focus(), 'skip-link'), navigation, main, sidebar, renderHostNotice(), toastRegion);
   addEventListener('routechange', () => markCurrentLink(navigation));
   addEventListener('routechange', () => main.querySelector('h1')?.after(moveNotice));
-  setInterval(updateUnreadBadge, UNREAD_POLL_INTERVAL_MS);
+  for (const poll of [updateUnreadBadge, completeWithdrawals]) setInterval(poll, UNREAD_POLL_INTERVAL_MS);
   for (const refresh of [updateAges, refreshMutes]) {
     addEventListener('routechange', refresh);
     setInterval(refresh, UNREAD_POLL_INTERVAL_MS);

@@ -2,11 +2,12 @@
 
 import { RELATIONS, deleteDuplicates, deleteRecord } from '../api/records.js';
 import { getSession } from '../api/session.js';
-import { unindexedRelations } from '../api/view.js';
+import { applyExpectedRelations, profiles } from '../api/store.js';
+import { unindexedRelations } from '../api/unindexed.js';
 import { NewRecord } from '../api/writes.js';
 import { createElement } from './dom.js';
-import { runAction } from './feedback.js';
-import { discardCachedPages, navigateTo, reloadPage } from './router.js';
+import { describeError, showToast } from './feedback.js';
+import { discardCachedPages, invalidatePages, navigateTo, reloadPage } from './router.js';
 /** @import { Entity } from '../api/store.js' */
 
 /** Sends a signed-out visitor to the sign-in page instead. @param {() => unknown} action */
@@ -14,57 +15,70 @@ export function runSignedIn(action) {
   return getSession() ? action() : navigateTo('#/sign-in');
 }
 
-/** @type {WeakMap<object, Promise<void>>} */
-const lastWrites = new WeakMap();
+/** A new record is kept until it is confirmed. @type {WeakMap<object, {lastWrite: Promise<unknown>, newRecords: Map<Relation, NewRecord>}>} By entity. */
+const writeQueues = new WeakMap();
 
-/** A subject can be on the page twice, and its other button must not create a second record. @param {object} entity @param {() => Promise<void>} write */
-function enqueueWrite(entity, write) {
-  const result = lastWrites.get(entity)?.then(write, write) ?? write();
-  lastWrites.set(entity, result);
-  return result;
+/** @param {Entity<any>} entity @param {Relation} relation @param {boolean | undefined} isExpected */
+function setExpected(entity, relation, isExpected) {
+  const { [relation]: _, ...others } = entity.value.expectedRelations ?? {};
+  entity.updateFields({ expectedRelations: { ...others, ...(isExpected !== undefined && { [relation]: isExpected }) } });
 }
 
-/**
- * Every button of the subject changes at once, and changes back if the write fails.
- * @param {object} options
- * @param {Entity<any>} options.entity
- * @param {Relation} options.relation
- * @param {string | StrongRef} options.subject
- * @param {(difference: number) => void} [options.adjustCounts]
- * @param {(button: HTMLButtonElement, isActive: boolean) => void} options.renderState
- */
-export function renderToggle({ entity, relation, subject, adjustCounts, renderState }) {
-  const collection = RELATIONS[relation];
-  /** expected is the state that a write in progress leads to. A new record is kept until it is confirmed. @returns {{expected?: boolean, newRecord?: NewRecord}} */
-  const getWrite = () => entity.value[`${relation}Write`] ?? {};
-  const relationKey = `${getSession()?.did} ${relation} ${typeof subject === 'string' ? subject : subject.uri}`;
-  /** @param {string | undefined} uri */
-  const setRecord = (uri) => entity.updateFields({ [`${relation}Write`]: undefined, viewer: { ...entity.value.viewer, [relation]: uri } });
-  // A view that lags has returned the state before the user's last change.
-  if (unindexedRelations.has(relationKey) && !unindexedRelations.get(relationKey) !== !entity.value.viewer?.[relation] && getWrite().expected === undefined) {
-    adjustCounts?.(unindexedRelations.get(relationKey) ? 1 : -1);
-    setRecord(unindexedRelations.get(relationKey));
+/** Updates what a confirmed write has changed besides its subject. @param {Relation} relation @param {boolean} isCreated */
+function updateDependents(relation, isCreated) {
+  if (relation === 'following') profiles.findEntity(getSession()?.did)?.adjustCount('followsCount', isCreated ? 1 : -1);
+  // After an unblock, any part of a page can change. Each other relation but a like decides which items the lists have.
+  if (relation === 'blocking' && !isCreated) discardCachedPages();
+  else invalidatePages((route) => relation !== 'like' || route.startsWith('#/reactions/') || route.endsWith('/likes'));
+}
+
+/** Makes the record exist if isExpected, and not exist otherwise. @param {ToggleTarget} target @param {boolean} isExpected @param {Map<Relation, NewRecord>} newRecords */
+async function writeRelation({ entity, relation, subject }, isExpected, newRecords) {
+  const [collection, currentUri] = [RELATIONS[relation], entity.value.viewer?.[relation]];
+  if (isExpected === !!currentUri) return;
+  let uri;
+  if (isExpected) {
+    const newRecord = newRecords.get(relation) ?? new NewRecord(collection);
+    newRecords.set(relation, newRecord);
+    uri = await newRecord.save({ subject });
+  } else {
+    await deleteRecord(currentUri, collection);
   }
+  newRecords.delete(relation);
+  unindexedRelations.set(`${relation} ${typeof subject === 'string' ? subject : subject.uri}`, uri);
+  entity.updateFields({ viewer: { ...entity.value.viewer, [relation]: uri } });
+  updateDependents(relation, isExpected);
+  if (currentUri) await deleteDuplicates(currentUri, relation, subject);
+  if (relation === 'blocking' && location.hash.startsWith('#/profile/')) await reloadPage({ keepsPosition: true });
+}
+
+/** @typedef {{entity: Entity<any>, relation: Relation, subject: string | StrongRef}} ToggleTarget */
+
+/**
+ * Every button of the subject changes at once, and changes back if the write fails. The writes of a subject run one
+ * at a time, each toward the state after the last click.
+ * @param {ToggleTarget & {renderState: (button: HTMLButtonElement, isActive: boolean) => void}} options
+ */
+export function renderToggle({ renderState, ...target }) {
+  const { entity, relation } = target;
+  const isActive = () => !!applyExpectedRelations(entity.value).viewer?.[relation];
+  const getExpected = () => entity.value.expectedRelations?.[relation];
+  let clickCount = 0;
   const toggleRecord = async () => {
-    const { newRecord = new NewRecord(collection) } = getWrite();
-    const deletedUri = entity.value.viewer?.[relation];
-    entity.updateFields({ [`${relation}Write`]: { expected: !deletedUri } });
-    adjustCounts?.(deletedUri ? -1 : 1);
-    try {
-      const uri = await (deletedUri ? deleteRecord(deletedUri, collection) : newRecord.save({ subject }));
-      unindexedRelations.set(relationKey, uri ?? undefined);
-      setRecord(uri ?? undefined);
-    } catch (error) {
-      entity.updateFields({ [`${relation}Write`]: { newRecord } });
-      adjustCounts?.(deletedUri ? 1 : -1);
-      throw error;
-    }
-    // Each relation but a like decides which items the other pages have.
-    discardCachedPages((route) => relation !== 'like' || route.startsWith('#/reactions/') || route.endsWith('/likes'));
-    if (deletedUri) await deleteDuplicates(deletedUri, relation, subject);
-    if (relation === 'blocking' && location.hash.startsWith('#/profile/')) await reloadPage({ keepsPosition: true });
+    const queue = writeQueues.get(entity) ?? { lastWrite: Promise.resolve(), newRecords: new Map() };
+    writeQueues.set(entity, queue);
+    setExpected(entity, relation, !isActive());
+    button.ariaBusy = 'true';
+    clickCount++;
+    await (queue.lastWrite = queue.lastWrite.then(async () => {
+      const isExpected = getExpected();
+      if (isExpected === undefined) return;
+      await writeRelation(target, isExpected, queue.newRecords).catch((error) => showToast(describeError(error)));
+      if (getExpected() === isExpected) setExpected(entity, relation, undefined);
+    }));
+    if (--clickCount === 0) button.ariaBusy = null;
   };
   /** @type {HTMLButtonElement} */
-  const button = createElement('button', { type: 'button', click: () => runSignedIn(() => runAction(button, () => enqueueWrite(entity, toggleRecord))) });
-  return entity.bindElement(button, (value) => renderState(button, getWrite().expected ?? !!value.viewer?.[relation]));
+  const button = createElement('button', { type: 'button', click: () => runSignedIn(toggleRecord) });
+  return entity.bindElement(button, () => renderState(button, isActive()));
 }
