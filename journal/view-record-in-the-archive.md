@@ -29,11 +29,21 @@ The record is replaced only after the catch-up has stored which accounts are unc
 A version is a time, above the previous one. It is stored after its value, so a different value under an equal version is the later one. That covers a
 crash between the two, and a leader of the last release, which stores no versions. The archive keeps the higher value, so a former leader's delayed write undoes nothing.
 
-One set for the whole view, named by its secret, would survive a rebuild at other URLs. It was rejected because two views with one secret would share their takedowns.
+A partition's URL is its first member's, so a rebuild on other machines changes it. The first design then started without any takedown.
+
+| Name of the set | Result |
+|---|---|
+| The partition's URL and slots only | A rebuild at another URL, or with other slots, shows what was taken down. |
+| The view's secret only | Two views with one secret reverse each other's takedowns at every restart, and a lost secret loses them all. |
+| A flag that names the view | The default is still wrong. |
+| Both (chosen) | Each decision goes to both sets. Only a disk that is empty or not known to be current reads the view's set, so running views never affect each other. |
+
+It costs one more read and write of an object for each decision, and up to 256 reads at the start of a session. A rebuild with both a new URL and a new secret is a new view.
 
 A restored takedown can precede its account. It then leaves a key that the account's first update reads. A partition that never had one reads nothing.
 
 **Found on the way.** `ban-host` first reads the policy with an empty update. That counted as a change, so during an outage it failed before the ban was sent.
 
 **Tests.** `TestRebootKeepsServingTheAccountsOfAHostThatIsDown`, `TestDiskOfAFormerMachineIsNotTrusted`, `TestUnprovenDiskWaitsForTheArchive`,
-`TestPoliciesSurviveEmptyAndOldDisks`, `TestPolicyAppliesAtOnceAndIsAcknowledgedOnceArchived`, `TestExistingPoliciesRegisterThemselves`, `TestSuccessorsArchiveTheirPolicies`.
+`TestPoliciesSurviveEmptyAndOldDisks`, `TestPolicyAppliesAtOnceAndIsAcknowledgedOnceArchived`, `TestExistingPoliciesRegisterThemselves`, `TestSuccessorsArchiveTheirPolicies`,
+`TestPoliciesSurviveARebuildAtOtherURLsAndSlots`, `TestPartitionWithAnotherSecretKeepsOnlyThePoliciesOfItsURL`.

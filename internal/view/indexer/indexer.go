@@ -84,6 +84,7 @@ type Indexer struct {
 	fillCache     *fillcache.Cache
 	auditGateway  *auditgateway.Gateway
 	archive       *archive.Archive // Nil without one.
+	viewArchive   *archive.Archive // Has the policies of all partitions. Nil without an archive or a secret.
 	archiveStatus archiveStatus
 	exports       *semaphore.Weighted
 	// newSnapshot is group.NewSnapshot, which a test wraps.
@@ -117,7 +118,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if node.Archive != nil {
 		var part string
 		if config.Replication.Secret != "" {
-			part = config.Slots.String()
+			part, indexer.viewArchive = config.Slots.String(), openViewArchive(node.Archive, config.Replication.Secret)
 		}
 		indexer.archive = node.Archive.OpenService(node.Role, node.PublicURL, part)
 		promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -192,3 +192,44 @@ func TestSuccessorsArchiveTheirPolicies(t *testing.T) {
 		view.checkPolicies(member.Service, ownSubjects, true)
 	}
 }
+
+func TestPoliciesSurviveARebuildAtOtherURLsAndSlots(t *testing.T) {
+	view, _ := newArchivedView(t)
+	first, subjects := view.startGroup(ids.AllSlots, 1, false).Members[0], view.createSubjects()
+	view.checkPolicies(first.Service, subjects, false)
+	requireNoError(t, view.updatePolicies(first.Service, subjects, true), first.Stop())
+
+	for _, member := range slices.Concat(view.startGroup(lowSlots, 1, false).Members, view.startGroup(highSlots, 1, false).Members) {
+		slots := member.Service.Slots()
+		ownSubjects := slices.DeleteFunc(slices.Clone(subjects), func(subject repostore.Takedown) bool { return !slots.Contains(subject.DID.Slot()) })
+		view.checkPolicies(member.Service, ownSubjects, true)
+		waitForArchivedPolicies(t, member)
+		requireNoError(t, view.updatePolicies(member.Service, ownSubjects, false), member.Stop())
+	}
+
+	// The record at the first URL still has the takedowns.
+	startInDirectory(t, first, t.TempDir())
+	first.WaitUntilReady()
+	view.checkPolicies(first.Service, subjects, false)
+}
+
+func TestPartitionWithAnotherSecretKeepsOnlyThePoliciesOfItsURL(t *testing.T) {
+	view, _ := newArchivedView(t)
+	member, subjects := view.startGroup(ids.AllSlots, 1, false).Members[0], view.createSubjects()
+	other := view.startGroup(ids.AllSlots, 1, false).Members[0]
+	view.checkPolicies(member.Service, subjects, false)
+	requireNoError(t, view.updatePolicies(member.Service, subjects, true))
+	requireNoError(t, other.Stop())
+	other.Start()
+	other.WaitUntilReady()
+	view.checkPolicies(other.Service, subjects, false) // A current disk inherits nothing.
+
+	for rebuilt, isApplied := range map[*testMember]bool{member: true, other: false} {
+		config := rebuilt.Service.config
+		config.Replication.Secret += rebuilt.URL
+		rebuilt.Open = func(node *daemon.Node) (*Indexer, error) { return Open(node, config) }
+		startInDirectory(t, rebuilt, t.TempDir())
+		rebuilt.WaitUntilReady()
+		view.checkPolicies(rebuilt.Service, subjects, isApplied)
+	}
+}

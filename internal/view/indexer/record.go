@@ -125,7 +125,13 @@ func (s *session) restorePolicies(ctx context.Context, metadata *repostore.Metad
 	if x.archive == nil || x.isCaughtUp() || !s.isRecordChecked {
 		return nil
 	}
-	isProven := x.group.Continuity() == replication.StateCurrent && s.diskAge == diskCurrent && metadata.IsPublished
+	isCurrent := s.diskAge == diskCurrent && metadata.IsPublished
+	if !isCurrent && x.viewArchive != nil {
+		if _, err := x.awaitArchive(ctx, false, s.policies.inheritPolicies); err != nil {
+			return err
+		}
+	}
+	isProven := isCurrent && x.group.Continuity() == replication.StateCurrent
 	_, err := x.awaitArchive(ctx, isProven, s.policies.archivePolicies)
 	return err
 }
