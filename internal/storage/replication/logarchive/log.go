@@ -37,13 +37,13 @@ type Options struct {
 	PollInterval time.Duration
 	// Retention is how far back a restore can go. A changed state gets a snapshot after half of it.
 	Retention time.Duration
-	// MinLogBytes is the size below which the log does not cause a snapshot. Default: 256 MiB.
+	// MinLogBytes is the size below which the log does not cause a snapshot. Default: 1 GiB.
 	MinLogBytes int64
 }
 
 // WithDefaults fills the zero fields.
 func (o Options) WithDefaults() Options {
-	return Options{cmp.Or(o.PollInterval, time.Second), cmp.Or(o.Retention, DefaultRetention), cmp.Or(o.MinLogBytes, 256<<20)}
+	return Options{cmp.Or(o.PollInterval, time.Second), cmp.Or(o.Retention, DefaultRetention), cmp.Or(o.MinLogBytes, 1<<30)}
 }
 
 // Log is the log archive of one service. It is safe for concurrent use.
@@ -108,7 +108,9 @@ func (l *Log) readSegment(ctx context.Context, number uint64) (*segment, error) 
 }
 
 func (l *Log) createSegment(ctx context.Context, number uint64, content *segment) error {
-	encoded := content.encode()
+	buffers := segmentBufferPool.Get().(*segmentBuffers)
+	defer segmentBufferPool.Put(buffers)
+	encoded := content.encode(buffers)
 	ctx, cancel := l.withTimeout(ctx, len(encoded))
 	defer cancel()
 	return l.archive.CreateObject(ctx, formatName(segmentPrefix, number), encoded)

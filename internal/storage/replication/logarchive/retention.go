@@ -8,14 +8,18 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// snapshotsPerRetention bounds the snapshots that are kept besides the newest two.
-const snapshotsPerRetention = 8
+const (
+	// snapshotsPerRetention bounds the snapshots that are kept besides the newest two.
+	snapshotsPerRetention = 8
+	// logBytesPerSnapshotByte trades the CPU time of snapshots against the log that a restore replays.
+	logBytesPerSnapshotByte = 4
+)
 
 // isSnapshotDue reports whether the log up to end has outgrown the last snapshot, or may hold old deleted data.
 func (m *Manifest) isSnapshotDue(end Position, now time.Time, options Options) bool {
 	last := m.ListSnapshots(time.Time{})[0]
 	age := now.Sub(last.TakenAt).Abs() // The clock may have been wrong.
-	return end.Offset-last.Offset > max(last.SizeBytes, options.MinLogBytes) ||
+	return end.Offset-last.Offset > max(logBytesPerSnapshotByte*last.SizeBytes, options.MinLogBytes) ||
 		age >= options.Retention/2 && (end.ID != last.ID || last.HasEarlierData)
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,13 +32,19 @@ type segment struct {
 
 func (s *segment) isFence() bool { return len(s.entries) == 0 }
 
-func (s *segment) encode() []byte {
+// segmentBuffers is memory that one encoding at a time uses.
+type segmentBuffers struct{ plain, compressed []byte }
+
+var segmentBufferPool = sync.Pool{New: func() any { return new(segmentBuffers) }}
+
+// encode returns a slice of buffers.
+func (s *segment) encode(buffers *segmentBuffers) []byte {
 	const maxHeaderBytes = 4 * binary.MaxVarintLen64
 	var firstIndex uint64
 	if !s.isFence() {
 		firstIndex = s.entries[0].GetIndex()
 	}
-	encoded := make([]byte, 0, (1+len(s.entries))*maxHeaderBytes+countDataBytes(s.entries))
+	encoded := slices.Grow(buffers.plain[:0], (1+len(s.entries))*maxHeaderBytes+countDataBytes(s.entries))
 	appendFields := func(fields ...uint64) {
 		for _, field := range fields {
 			encoded = binary.AppendUvarint(encoded, field)
@@ -47,7 +55,8 @@ func (s *segment) encode() []byte {
 		appendFields(entry.GetTerm(), uint64(entry.GetType()), uint64(s.timesMicros[index]), uint64(len(entry.GetData())))
 		encoded = append(encoded, entry.GetData()...)
 	}
-	return s2.Encode(nil, encoded)
+	buffers.plain, buffers.compressed = encoded, slices.Grow(buffers.compressed[:0], s2.MaxEncodedLen(len(encoded)))
+	return s2.Encode(buffers.compressed, encoded)
 }
 
 func countDataBytes(entries []*raftpb.Entry) (byteCount int) {

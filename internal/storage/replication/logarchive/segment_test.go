@@ -31,7 +31,7 @@ func TestSegmentRoundTripsAndDetectsTruncation(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		original := generateSegment(random)
-		encoded := original.encode()
+		encoded := original.encode(new(segmentBuffers))
 		if decoded, err := decodeSegment(encoded); err != nil || !areEqual(decoded, original) {
 			t.Fatalf("seed %d: decodeSegment() = %+v, %v, expected %+v", seed, decoded, err, original)
 		}
@@ -43,7 +43,7 @@ func TestSegmentRoundTripsAndDetectsTruncation(t *testing.T) {
 
 func FuzzDecodeSegment(f *testing.F) {
 	for seed := range uint64(4) {
-		uncompressed, _ := s2.Decode(nil, generateSegment(rand.New(rand.NewPCG(seed, 0))).encode())
+		uncompressed, _ := s2.Decode(nil, generateSegment(rand.New(rand.NewPCG(seed, 0))).encode(new(segmentBuffers)))
 		f.Add(uncompressed)
 	}
 	f.Fuzz(func(t *testing.T, uncompressed []byte) {
@@ -51,7 +51,7 @@ func FuzzDecodeSegment(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := decodeSegment(decoded.encode()); err != nil || !areEqual(again, decoded) {
+		if again, err := decodeSegment(decoded.encode(new(segmentBuffers))); err != nil || !areEqual(again, decoded) {
 			t.Fatalf("the second decoding gives %+v, %v, expected %+v", again, err, decoded)
 		}
 	})
