@@ -161,7 +161,8 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		case entry.GetType() == entryMigration:
 			err = g.applyMigration(tx, entry.GetData())
 		case entry.GetType() == entryService:
-			tx.AdvanceSeq(result.state.Membership.Service.FirstSeq)
+			service, _ := decodeService(entry.GetData()) // updateMembership has checked it.
+			tx.AdvanceSeq(service.FirstSeq)
 		case entry.GetType() == entryPrepare:
 			err, proposals[result.entryCount] = g.applyPrepare(tx, entry, proposals[result.entryCount]), nil
 		case entry.GetType() == entryRelease || entry.GetType() == entryCancel:

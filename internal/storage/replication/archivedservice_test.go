@@ -120,6 +120,15 @@ func (s *archivedService) setFault(fault objectstoretest.Fault) {
 	}
 }
 
+// cutPower ends every member, so that none uploads anything after the first has stopped.
+func (s *archivedService) cutPower() {
+	s.t.Helper()
+	s.setFault(outage)
+	for _, member := range s.members {
+		member.cutPower()
+	}
+}
+
 // commit applies a command that does not wait for the archive.
 func (s *archivedService) commit(command string) {
 	s.t.Helper()

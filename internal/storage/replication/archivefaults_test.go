@@ -55,10 +55,10 @@ type archiveFaultRun struct {
 
 // runRound cuts the power of random members under load, and returns once all serve again.
 func (r *archiveFaultRun) runRound(round int) {
+	r.waitUntilArchived() // A copy with entries that a restore abandons would be refused.
 	for _, member := range r.members {
 		r.oldDisks[member] = append(r.oldDisks[member], member.copyDisk())
 	}
-	r.commitArchived("padding=.") // A copy with the archive's end would count as current.
 	stopLoad := r.startLoad(round)
 	for range 2 {
 		for _, member := range r.members {

@@ -36,7 +36,7 @@ type runState struct {
 	isProven atomic.Bool
 	// isBegun is set once file names this process.
 	isBegun bool
-	// skipsDiskCheck means that the record excludes any later state, also in its last second.
+	// skipsDiskCheck means that the record has shown this process to be the only one.
 	skipsDiskCheck bool
 	challenge      *archive.Lease // The lease after this process's last challenge has ended.
 
@@ -139,9 +139,8 @@ func (g *Group) buildStartInput(state *startup.Archive, poll pollResult, newest 
 				URL: g.config.MemberURL, GroupID: own.GroupID, LastID: g.log.GetDurableID(), IsProven: g.IsDiskCurrent() || g.isRecovered(),
 				ServiceID: service.ID, IsRegistered: service.IsRegistered, Incarnation: service.Incarnation,
 			},
-			MembershipIndex: own.Index, Origin: origin, IsBackup: file.IsBackup, RunIDs: file.IDs,
-			IsSuspect: g.rollbacks.getContinuity() == StateUnverified,
-			Contains:  func(id entryID) bool { return g.containsEntry(id, own.Boundaries) },
+			MembershipIndex: own.Index, Origin: origin, IsBackup: file.IsBackup, IsDownload: file.IsDownload, RunIDs: file.IDs,
+			Contains: func(id entryID) bool { return g.containsEntry(id, own.Boundaries) },
 		},
 	}
 	highestTerm := poll.getHighestTerm()
@@ -205,7 +204,7 @@ func (g *Group) beginRun(state *startup.Archive) error {
 			return id != state.Manifest.Lease.Holder && id != state.Manifest.Runs[g.config.MemberURL].ID
 		})
 	}
-	file.IDs, file.IsStopped, file.IsDownload, run.isBegun = append(slices.Clip(file.IDs), run.id), false, false, true
+	file.IDs, file.IsStopped, run.isBegun = append(slices.Clip(file.IDs), run.id), false, true
 	if err := g.saveRunFile(file); err != nil {
 		return conflictError{err}
 	}
@@ -222,6 +221,11 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 	if err := g.beginRun(state); err != nil {
 		return err
 	}
+	if !isProven {
+		g.mutex.Lock()
+		g.suspectRollback(true)
+		g.mutex.Unlock()
+	}
 	term := g.log.HardState.Term
 	_, err := g.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {
 		if manifest.Incarnation != state.Manifest.Incarnation || manifest.Lease.Holder != run.id && !manifest.HasLease(state.Manifest.Lease) {
@@ -236,7 +240,7 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 	})
 	g.log.HardState.Term = term // Also if only the response was lost.
 	if err == nil {
-		run.skipsDiskCheck = isProven
+		run.skipsDiskCheck = true
 		run.isProven.Store(true)
 	}
 	return err
@@ -245,6 +249,11 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 // enterRecord is the last step before Raft starts. It invalidates a recorded shutdown that this start relies on.
 func (g *Group) enterRecord(ctx context.Context, state *startup.Archive) error {
 	run := &g.archiver.run
+	if run.file.IsDownload { // The process ended just after its restore.
+		if err := g.saveRunFile(runFile{IDs: run.file.IDs}); err != nil {
+			return conflictError{err}
+		}
+	}
 	if err := g.beginRun(state); err != nil || !run.isProven.Load() || g.witness.IsDiskCurrent() || state == nil || state.Manifest.Lease.Holder == run.id {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -155,29 +157,47 @@ func TestDiskWithEntriesThatARestoreAbandonedIsRefused(t *testing.T) {
 	service.requireRestoreCount(1)
 }
 
-func TestDiskThatAnotherServiceShowsToBeOldGetsANewIncarnation(t *testing.T) {
-	t.Parallel()
-	service, published := startArchivedService(t, 0), eventHistory{}
-	member := service.members[0]
-	service.commitArchived("a=1")
-	service.waitUntilArchived()
-	service.setFault(outage)
-	oldDisk := member.copyDisk()
-	service.commit("a=lost")
-	published.record(t, member.listInstance)
-	member.cutPower()
-	member.mountDisk(oldDisk)
-	open := member.Open
-	member.Open = func(node *daemon.Node) (*listService, error) {
-		opened, err := open(node)
-		opened.SetDiskCheck(func(context.Context) bool { return true })
-		return opened, err
+func TestOldDisksAtTheArchivesEndReuseNoSequenceNumber(t *testing.T) {
+	for _, isRelayAhead := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRelayAhead=%t", isRelayAhead), func(t *testing.T) {
+			forEachSize(t, []int{0, 3}, func(t *testing.T, memberCount int) {
+				service, published := startArchivedService(t, memberCount), eventHistory{}
+				service.commitArchived("a=1")
+				service.waitUntilArchived()
+				requireSameEvents(t, service.Members)
+				service.setFault(outage)
+				var oldDisks []*vfs.MemFS
+				for _, member := range service.members {
+					oldDisks = append(oldDisks, member.copyDisk())
+				}
+				service.commit("a=lost")
+				leader := service.getLeader()
+				published.record(t, leader.listInstance)
+				lostSeq := leader.Service.Events().LastSeq()
+				service.cutPower()
+				for index, member := range service.members {
+					member.mountDisk(oldDisks[index])
+					open := member.Open
+					member.Open = func(node *daemon.Node) (*listService, error) {
+						opened, err := open(node)
+						opened.SetDiskCheck(func(context.Context) bool { return isRelayAhead && opened.GetNextSeq() <= lostSeq })
+						return opened, err
+					}
+				}
+				service.start(service.members...)
+				service.commit("a=2")
+				leader = service.getLeader()
+				published.record(t, leader.listInstance)
+				requireList(t, leader.listInstance, "a", "12")
+				if isRestored := service.restoreCount.Load() > 0; isRestored != isRelayAhead || leader.Service.IsRestoredFromArchive() != isRelayAhead {
+					t.Errorf("the role was told of a restore: %t, with %+v", isRestored, leader.Service.GetRestoration())
+				}
+				if group := leader.Service; !group.IsSkippedSeq(lostSeq) || group.IsSkippedSeq(lostSeq-1) || group.IsSkippedSeq(group.Events().LastSeq()) {
+					t.Error("IsSkippedSeq does not tell the lost event from the others")
+				}
+			})
+		})
 	}
-	service.start(member)
-	service.commit("a=2")
-	published.record(t, member.listInstance)
-	requireList(t, member.listInstance, "a", "12")
-	service.requireRestoreCount(1)
 }
 
 func TestOnlyProvenDisksStartWithoutTheArchive(t *testing.T) {

@@ -31,12 +31,13 @@ const (
 
 // archiver is a member's link to the log archive. Every Group has one; log is nil without an archive.
 type archiver struct {
-	log      *logarchive.Log
-	progress *logarchive.Progress
-	service  atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
-	prepared preparedQueue
-	run      runState
-	uploader *logarchive.Uploader // Of the last leadership.
+	log          *logarchive.Log
+	progress     *logarchive.Progress
+	service      atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
+	prepared     preparedQueue
+	run          runState
+	uploader     *logarchive.Uploader       // Of the last leadership.
+	hasLaterCopy func(context.Context) bool // From SetDiskCheck; may be nil.
 	// recordFailure is set while the last request for the record has failed.
 	recordFailure atomic.Pointer[recordFailure]
 
@@ -121,10 +122,11 @@ func (g *Group) getArchiveTrimLimit(keptBytes int64) uint64 {
 }
 
 // isAwaitingArchive reports whether the Lead function must wait: a new or restored service serves only what a
-// restore would find.
+// restore would find. It requires mutex.
 func (g *Group) isAwaitingArchive() bool {
 	service := g.archiver.service.Load()
-	return service.IsNew || g.isArchived() && g.Continuity() == StateRestored && g.archiver.progress.GetArchivedIndex() < service.StartIndex
+	return service.IsNew || g.rollbacks.isCheckPending() ||
+		g.isArchived() && g.Continuity() == StateRestored && g.archiver.progress.GetArchivedIndex() < service.StartIndex
 }
 
 // runArchiver uploads the log, and releases prepared commands, while this member leads.
@@ -138,7 +140,12 @@ func (g *Group) runArchiver(ctx context.Context) error {
 		uploader := g.archiver.log.NewUploader(archiveSource{g}, g.archiver.progress, g.logger)
 		g.archiver.uploader = uploader
 		tasks, ctx := errgroup.WithContext(current.ctx)
-		tasks.Go(func() error { return g.releasePrepared(ctx) })
+		tasks.Go(func() error {
+			if err := g.checkUnprovenStart(ctx); err != nil { // A release can emit events.
+				return err
+			}
+			return g.releasePrepared(ctx)
+		})
 		tasks.Go(func() error {
 			if err := uploader.Repeat(ctx, func(ctx context.Context) error { return g.register(ctx, uploader) }); err != nil {
 				return err
@@ -171,7 +178,8 @@ func (g *Group) watchRecord(ctx context.Context) error {
 		case err != nil && ctx.Err() == nil:
 			warnings.Do(func() { g.logger.Warn("the service's record in the archive is unavailable", "error", err) })
 		case err == nil && leaderlessCount > 1 && g.isGroupRestoreDue(ctx):
-			g.updateRaft(g.requestRecovery)
+			g.updateRaft(func() { g.archiver.isRecoveryDue = true })
+			g.driverSignal.notify()
 		}
 	}
 	return nil
@@ -185,12 +193,6 @@ func (g *Group) isGroupRestoreDue(ctx context.Context) bool {
 	g.mutex.Unlock()
 	poll := g.fetchStatuses(ctx, newest.listVoterURLs(), statusRequest{})
 	return g.excludeAbandonedDisks(poll) == nil && startup.Decide(g.buildStartInput(state, poll, newest)).Action == startup.Restore
-}
-
-// requestRecovery requires mutex.
-func (g *Group) requestRecovery() {
-	g.archiver.isRecoveryDue = true
-	g.driverSignal.notify()
 }
 
 // archiveSource implements logarchive.Source.

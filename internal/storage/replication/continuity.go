@@ -34,7 +34,8 @@ const rollbacksFileName = "rollbacks.json"
 // rollbackRecord numbers the suspected rollbacks. Each field only rises, so members merge records in any order.
 type rollbackRecord struct {
 	LastSuspected uint64 `json:"lastSuspected"`
-	LastRestored  uint64 `json:"lastRestored"` // The last one that a restore caused.
+	LastRestored  uint64 `json:"lastRestored"`           // The last one that a restore caused.
+	LastUnproven  uint64 `json:"lastUnproven,omitempty"` // The last one of disks that have the archive's end.
 	LastRecovered uint64 `json:"lastRecovered"`
 }
 
@@ -86,6 +87,7 @@ func (g *Group) mergeRollbacks(other rollbackRecord) {
 	g.rollbacks = rollbackRecord{
 		LastSuspected: max(previous.LastSuspected, other.LastSuspected),
 		LastRestored:  max(previous.LastRestored, other.LastRestored),
+		LastUnproven:  max(previous.LastUnproven, other.LastUnproven),
 		LastRecovered: max(previous.LastRecovered, other.LastRecovered),
 	}
 	if g.rollbacks == previous || g.raft == nil {
@@ -110,7 +112,7 @@ func (g *Group) publishContinuity() {
 }
 
 // assessContinuity suspects a rollback, and starts a new epoch, unless the answers of the other voters exclude one.
-// With isVerifiedByArchive, the archive has excluded it, but the epoch still tells this history from any other. It requires mutex.
+// With isVerifiedByArchive, the disks have the archive's end. It requires mutex.
 func (g *Group) assessContinuity(poll pollResult, voterURLs []string, isVerifiedByArchive bool) {
 	if g.IsDiskCurrent() {
 		return // Any member whose disk is not current does this itself.
@@ -130,9 +132,7 @@ func (g *Group) assessContinuity(poll pollResult, voterURLs []string, isVerified
 	// A leader has every committed entry, unless one of its voters has already told it of a suspicion.
 	hasLeader, isNewHistory := leaderTerm > 0 && leaderTerm == highestTerm, lastIndex <= 1
 	if !hasLeader && !isNewHistory && !meetsEveryMajority(currentCount, len(voterURLs)) {
-		if !isVerifiedByArchive {
-			g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
-		}
+		g.suspectRollback(isVerifiedByArchive)
 		if len(voterURLs) > 1 {
 			g.log.HardState.Term = getNextEpochTerm(g.log.HardState.Term, g.node.Now())
 		}

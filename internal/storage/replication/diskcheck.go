@@ -12,10 +12,10 @@ import (
 
 const diskCheckTimeout = 2 * time.Second
 
-// SetDiskCheck must precede Run. hasLaterCopy runs in Lead, with the whole log applied, and reports whether another
+// SetDiskCheck must precede Run. hasLaterCopy runs on the leader before its Lead function, with the whole log applied, and reports whether another
 // service has state that this member lacks. Continuity is StateUnverified until it has returned false.
 func (g *Group) SetDiskCheck(hasLaterCopy func(context.Context) bool) {
-	g.pendingDiskCheck = hasLaterCopy
+	g.pendingDiskCheck, g.archiver.hasLaterCopy = hasLaterCopy, hasLaterCopy
 }
 
 // GetNextSeq returns a number above those of all events that this member's history has issued or skipped.
@@ -42,10 +42,7 @@ func (g *Group) runDiskCheck(leadCtx context.Context) error {
 	g.updateRaft(func() {
 		if g.pendingDiskCheck = nil; isOld {
 			g.logger.Warn("another service has later state than this disk, so this node catches up before it answers")
-			g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1})
-			if g.archiver.service.Load().IsRegistered {
-				g.requestRecovery()
-			}
+			g.suspectRollback(g.archiver.service.Load().IsRegistered)
 		}
 		g.publishContinuity()
 	})

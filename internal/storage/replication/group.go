@@ -197,6 +197,8 @@ func (g *Group) initialize() error {
 // with an empty disk always gets a snapshot, which has the membership. It needs no migration.
 func (g *Group) writeInitialState(initial membership) error {
 	state := storedState{Position: g.applied, Membership: g.membership.withMembersOf(initial)}
+	// A member can get its snapshot before the log of a restore is applied, and must not look like a replaced one.
+	state.Membership.Service = *g.archiver.service.Load()
 	isNew := state.Position.Index == 0
 	if isNew {
 		if g.events.AppendedSeq() > 0 {

@@ -82,7 +82,7 @@ func (g *Group) Lead(ctx context.Context, run func(ctx context.Context) error) e
 				current, lastIndex = g.leadership, g.lastID.Index+uint64(g.proposals.countQueued())
 			}
 			return current != nil && current != previous && g.applied.Index >= lastIndex && !g.canMigrate() &&
-				!g.archiver.prepared.hasCommandThrough(lastIndex) && !g.isAwaitingArchive() && !g.archiver.isRecoveryDue
+				!g.archiver.prepared.hasCommandThrough(lastIndex) && !g.isAwaitingArchive()
 		})
 		if err != nil || ctx.Err() != nil {
 			return nil

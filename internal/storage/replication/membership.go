@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -91,8 +90,11 @@ func (m membership) applyEntry(previousTerm uint64, entry *raftpb.Entry) (_ memb
 		m.Boundaries, isChanged = append(slices.Clip(m.Boundaries), boundary), true
 	}
 	if entry.GetType() == entryService {
-		m.Service = serviceState{}
-		return m, true, json.Unmarshal(entry.GetData(), &m.Service)
+		service, err := decodeService(entry.GetData())
+		if service.Incarnation >= m.Service.Incarnation { // A group that a restored disk has formed starts with the last one.
+			m.Service = service
+		}
+		return m, true, err
 	}
 	if entry.GetType() != raftpb.EntryConfChange {
 		return m, isChanged, nil

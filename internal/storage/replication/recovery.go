@@ -43,7 +43,10 @@ func (g *Group) recoverState(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return nil
 		case err == nil:
-			return errors.Join(g.saveRollbacks(), g.commitLog())
+			if err := g.saveRollbacks(); err != nil {
+				return err
+			}
+			return g.commitLog()
 		case errors.Is(err, errDecideAgain):
 			continue
 		case time.Since(warnedAt) > recoveryWarningInterval:

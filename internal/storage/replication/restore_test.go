@@ -20,6 +20,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/storage/replication"
@@ -157,6 +158,63 @@ func TestFormerDiskBesideTheRestoredGroupIsNamedAsReplaced(t *testing.T) {
 	member.mountDisk(formerDisk)
 	member.Start()
 	requireExit(t, member.listInstance, "has been replaced")
+}
+
+func TestEmptyMembersJoinARestoredOneThatStillAppliesItsLog(t *testing.T) {
+	t.Parallel()
+	service := newArchivedService(t, 3)
+	service.configure = func(config *replication.Config) { config.Archive.MinLogBytes = 1 }
+	service.start(service.members...)
+	service.waitForSnapshot() // The first one precedes the registration.
+	service.cutPower()
+	service.configure = func(*replication.Config) {}
+	service.start(service.members...)
+	service.commitArchived("a=1")
+	service.cutPower()
+	for _, member := range service.members {
+		member.loseDisk()
+	}
+	founder := service.members[0]
+	_, err := service.restoreArchive(founder, time.Time{})
+	requireNoError(t, err)
+	for _, member := range service.members {
+		open := member.Open
+		member.Open = func(node *daemon.Node) (*listService, error) {
+			opened, err := open(node)
+			opened.beforeApply = sync.OnceFunc(func() { time.Sleep(6 * testPollInterval) })
+			return opened, err
+		}
+	}
+	service.start(service.members...)
+	requireList(t, service.Members[1], "a", "1")
+}
+
+func TestInterruptedRestoreAfterAnOperatorsRestoreContinues(t *testing.T) {
+	t.Parallel()
+	service := startArchivedService(t, 0)
+	member := service.members[0]
+	service.commitArchived("a=1")
+	member.cutPower()
+	_, err := service.restoreArchive(service.addStandalone(), time.Time{})
+	requireNoError(t, err)
+	member.loseDisk()
+	var isRefused atomic.Bool
+	member.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+		if request.IsWrite() {
+			isRefused.Store(true)
+		}
+		return objectstoretest.Fault{IsRefused: request.IsWrite()}
+	})
+	member.Start()
+	daemontest.WaitUntil(t, "the member has downloaded the state", func() error {
+		if !isRefused.Load() {
+			return errors.New("it has not tried to write")
+		}
+		return nil
+	})
+	member.crash(100)
+	service.start(member)
+	requireList(t, member.listInstance, "a", "1")
 }
 
 func TestRestoreToATimeCanBeRepeatedWithAnother(t *testing.T) {

@@ -24,15 +24,21 @@ type serviceState struct {
 	IsRegistered bool   `json:"registered,omitempty"` // The archive has the record.
 	IsNew        bool   `json:"new,omitempty"`        // It was created with an archive, and is not registered yet.
 	Incarnation  uint64 `json:"incarnation,omitempty"`
-	// The incarnation began at the entry StartIndex, and numbers its events from FirstSeq.
+	// The incarnation began at the entry StartIndex. That entry, or Check, has raised the sequence numbers to FirstSeq.
 	StartIndex  uint64      `json:"startIndex,omitempty"`
 	FirstSeq    int64       `json:"firstSeq,omitempty"`
 	Restoration Restoration `json:"restoration,omitzero"`
+	Check       startCheck  `json:"check,omitzero"`
 }
 
 func (s serviceState) encode() []byte {
 	encoded, _ := json.Marshal(s) // Strings and integers always encode.
 	return encoded
+}
+
+func decodeService(encoded []byte) (service serviceState, err error) {
+	err = json.Unmarshal(encoded, &service)
+	return service, err
 }
 
 // Restoration describes the restore that began the present incarnation.
@@ -81,16 +87,12 @@ func (g *Group) register(ctx context.Context, uploader *logarchive.Uploader) err
 	if service.IsRegistered && !g.node.IsNewService {
 		return nil
 	}
-	proposeService := func() error {
-		_, err := g.enqueueProposal(&Proposal{entryType: entryService, command: service.encode()}).Wait(ctx)
-		return err
-	}
 	if service.ID == "" {
 		if err := g.waitUntilRegistrable(ctx); err != nil {
 			return err
 		}
 		service.ID, service.Incarnation = rand.Text(), max(service.Incarnation, 1)
-		if err := proposeService(); err != nil {
+		if err := g.proposeService(ctx, service); err != nil {
 			return err
 		}
 	}
@@ -99,7 +101,12 @@ func (g *Group) register(ctx context.Context, uploader *logarchive.Uploader) err
 	}
 	g.logger.Info("registered the service in the archive", "serviceId", service.ID)
 	service.IsRegistered, service.IsNew = true, false
-	return proposeService()
+	return g.proposeService(ctx, service)
+}
+
+func (g *Group) proposeService(ctx context.Context, service serviceState) error {
+	_, err := g.enqueueProposal(&Proposal{entryType: entryService, command: service.encode()}).Wait(ctx)
+	return err
 }
 
 // waitUntilRegistrable returns once an existing service can bind itself to the archive.

@@ -22,7 +22,9 @@ import (
 // the new list, so a lost, repeated or reordered command changes every later answer.
 type listService struct {
 	*replication.Group
-	lead func(context.Context) error // Optional.
+	// These are optional.
+	lead        func(context.Context) error
+	beforeApply func()
 }
 
 func (s *listService) Run(ctx context.Context) error {
@@ -72,6 +74,9 @@ func (s *listService) serveAppend(w http.ResponseWriter, r *http.Request) error 
 }
 
 func (s *listService) Apply(tx *replication.Transaction, command []byte, _ any) (any, error) {
+	if s.beforeApply != nil {
+		s.beforeApply()
+	}
 	key, value, _ := strings.Cut(string(command), "=")
 	if key == "skip" {
 		tx.AdvanceSeq(1_000_000)

@@ -66,8 +66,7 @@ type Disk struct {
 	MembershipIndex uint64
 	Origin          string
 	IsBackup        bool // `mumble restore FILE` has written it, and it has not run since.
-	// IsSuspect means that another service has shown later state.
-	IsSuspect bool
+	IsDownload      bool // It was empty, and has only what an unfinished restore has written.
 	// RunIDs are those under which the record may know this disk.
 	RunIDs []string
 	// Contains reports whether the disk's history has an entry.
@@ -159,7 +158,7 @@ func (in Input) decideWithoutArchive() Decision {
 	provenCount := in.countVoters(func(voter Member) bool { return voter.IsProven })
 	switch {
 	case disk.IsBackup:
-	case isSole && disk.IsProven && !disk.IsSuspect && !disk.isEmpty():
+	case isSole && disk.IsProven && !disk.isEmpty():
 		return Decision{Action: Resume}
 	case !isSole && len(in.Voters) > 0 && (disk.IsProven || in.hasLeader() || in.meetsEveryMajority(provenCount)):
 		return Decision{Action: Join}
@@ -188,7 +187,7 @@ func (in Input) checkLineage() error {
 			manifest.Incarnation, disk.Incarnation)
 	case disk.GroupID == "" && slices.ContainsFunc(in.Peers, func(peer Member) bool { return peer.GroupID != "" }):
 		return errors.New("the data directories of another member and of this one hold unrelated histories; empty the one that is not wanted, or correct --member")
-	case disk.IsBackup:
+	case disk.IsBackup, disk.IsDownload:
 	case manifest.IsReplaced(disk.Incarnation):
 		return fmt.Errorf("%w: the service was restored as incarnation %d, and this disk has incarnation %d; move the data directory away",
 			logarchive.ErrSuperseded, manifest.Incarnation, disk.Incarnation)
@@ -211,8 +210,6 @@ func (in Input) decideForSoleVoter() Decision {
 		return decide(Restore, "the service has run on another disk since this one")
 	case !disk.Contains(in.Archive.End.ID):
 		return decide(Restore, "the disk ends at entry %d, and the archive at entry %d", disk.LastID.Index, in.Archive.End.ID.Index)
-	case disk.IsSuspect:
-		return decide(Restore, "another service has later state than this disk")
 	}
 	return Decision{Action: Resume}
 }

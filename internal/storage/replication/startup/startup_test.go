@@ -56,7 +56,7 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		backup       change = func(in *Input) { in.Disk.IsBackup, in.Disk.IsProven, in.Disk.RunIDs = true, false, nil }
 		unregistered change = func(in *Input) { in.Disk.ServiceID, in.Disk.IsRegistered, in.Disk.Incarnation = "", false, 0 }
 		sameOrigin   change = func(in *Input) { in.Disk.Origin = "origin" }
-		suspect      change = func(in *Input) { in.Disk.IsSuspect = true }
+		download     change = func(in *Input) { in.Disk.IsDownload = true }
 		expired      change = func(in *Input) { in.Archive.IsLeaseExpired = true }
 		released     change = func(in *Input) { in.Archive.Manifest.SetRun("a", logarchive.Run{ID: "run", IsStopped: true}) }
 		otherRun     change = func(in *Input) { in.Archive.Manifest.Lease.Holder = "other" }
@@ -86,7 +86,7 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		"old disk":                            {ChallengeLease, []change{old}},
 		"old disk, lease expired":             {Restore, []change{old, expired}},
 		"old disk of an earlier incarnation":  {Restore, []change{old, selfRestored, released}},
-		"disk that a relay is ahead of":       {Restore, []change{suspect}},
+		"unfinished restore":                  {Restore, []change{old, download, replaced, released}},
 		"empty disk":                          {ChallengeLease, []change{empty}},
 		"empty disk, lease released":          {Restore, []change{empty, released}},
 		"empty disk with --new-service":       {Restore, []change{empty, expired, newService}},
@@ -114,7 +114,6 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		"restart, outage":                     {Resume, []change{outage}},
 		"reboot, outage":                      {Wait, []change{reboot, outage}},
 		"reboot, outage, --trust-disk":        {StartUnverified, []change{reboot, outage, trustDisk}},
-		"suspect disk, outage":                {Wait, []change{suspect, outage}},
 		"wrong key":                           {Refuse, []change{failWith(archive.ErrWrongKey)}},
 		"restart, damage":                     {Resume, []change{failWith(archive.ErrDamaged)}},
 		"reboot, damage":                      {Refuse, []change{reboot, failWith(archive.ErrDamaged)}},

@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"context"
+	"errors"
+
+	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
+)
+
+// Disks that have the archive's end, but no proof of being current, may be copies from the last second before a crash.
+// That is a suspected rollback which the leader resolves before its Lead function runs: it asks the role whether another
+// service is ahead, which waits for none that is down, and skips the sequence numbers that may have been published.
+
+// startCheck is the replicated result of the last such check.
+type startCheck struct {
+	Rollback uint64 `json:"rollback"` // Its number in rollbackRecord.
+	IsBehind bool   `json:"behind,omitempty"`
+	// SkippedSeq is the first sequence number that it has skipped.
+	SkippedSeq int64 `json:"skippedSeq"`
+}
+
+// IsSkippedSeq reports whether seq is among the numbers that the last start without a proof has skipped. Only an event
+// that the disks have lost can have such a number.
+func (g *Group) IsSkippedSeq(seq int64) bool {
+	service := g.archiver.service.Load()
+	return service.Check.Rollback > 0 && seq >= service.Check.SkippedSeq && seq < service.FirstSeq
+}
+
+// suspectRollback starts a rollback. With isUnproven, it is one that checkUnprovenStart resolves. It requires mutex.
+func (g *Group) suspectRollback(isUnproven bool) {
+	suspicion := rollbackRecord{LastSuspected: max(g.rollbacks.LastSuspected, g.archiver.service.Load().Check.Rollback) + 1}
+	if isUnproven {
+		suspicion.LastUnproven = suspicion.LastSuspected
+	}
+	g.mergeRollbacks(suspicion)
+}
+
+func (r rollbackRecord) isCheckPending() bool {
+	return r.LastUnproven > max(r.LastRecovered, r.LastRestored)
+}
+
+// checkUnprovenStart returns once no check is pending, or when ctx, which is that of a leadership, ends.
+func (g *Group) checkUnprovenStart(ctx context.Context) error {
+	for ; ; sleep(ctx, g.config.Archive.PollInterval/10) {
+		var rollbacks rollbackRecord
+		err := g.waitUntil(ctx, func() bool {
+			rollbacks = g.rollbacks
+			return !rollbacks.isCheckPending() || g.archiver.service.Load().IsRegistered
+		})
+		if err != nil || ctx.Err() != nil || !rollbacks.isCheckPending() {
+			return nil
+		}
+		isBehind, err := g.skipReservedSeqs(ctx, rollbacks)
+		if logarchive.IsFatal(err) {
+			return err
+		}
+		if err != nil {
+			continue // The uploader reports an outage.
+		}
+		g.updateRaft(func() {
+			if isBehind || rollbacks.getContinuity() == StateRestored {
+				g.mergeRollbacks(rollbackRecord{LastRestored: rollbacks.LastUnproven})
+			} else {
+				g.mergeRollbacks(rollbackRecord{LastRecovered: rollbacks.LastUnproven})
+			}
+		})
+		return g.saveRollbacks()
+	}
+}
+
+// skipReservedSeqs returns once the result of the check is archived, and with it a new reservation.
+func (g *Group) skipReservedSeqs(ctx context.Context, rollbacks rollbackRecord) (isBehind bool, _ error) {
+	service := *g.archiver.service.Load()
+	if service.Check.Rollback < rollbacks.LastUnproven {
+		manifest, err := archiveSource{g}.SyncRecord(ctx)
+		if err != nil {
+			return false, err
+		}
+		service.Check, service.FirstSeq = startCheck{Rollback: rollbacks.LastUnproven, SkippedSeq: g.GetNextSeq()}, manifest.ReservedSeq+1
+		if hasLaterCopy := g.archiver.hasLaterCopy; hasLaterCopy != nil && rollbacks.getContinuity() != StateRestored {
+			checkCtx, cancel := activetime.WithTimeout(ctx, diskCheckTimeout)
+			defer cancel()
+			service.Check.IsBehind = hasLaterCopy(checkCtx)
+		}
+		if err := ctx.Err(); err != nil {
+			return false, err
+		}
+		if service.Check.IsBehind {
+			g.logger.Warn("another service has later state than the disks, so this service catches up before it answers")
+			service.Restoration = Restoration{IsFromArchive: true}
+		}
+		if err := g.proposeService(ctx, service); err != nil {
+			return false, err
+		}
+	}
+	return service.Check.IsBehind, errors.Join(g.WaitUntilArchived(ctx), ctx.Err())
+}
