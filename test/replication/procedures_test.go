@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
+	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/freeport"
@@ -24,6 +25,7 @@ type deployment struct {
 	directoryURL string
 	secretFile   string
 	publicURL    string
+	archiveFlags []string
 }
 
 type hostProcess struct {
@@ -34,6 +36,9 @@ type hostProcess struct {
 func newDeployment(t *testing.T) (*deployment, []*hostProcess) {
 	d := &deployment{t: t, directoryURL: identitytest.Start(t).URL, secretFile: filepath.Join(t.TempDir(), "group-secret")}
 	requireNoError(t, os.WriteFile(d.secretFile, []byte("a secret of the test's group\r\n"), 0o600))
+	keyFile := filepath.Join(t.TempDir(), "archive-key")
+	requireNoError(t, os.WriteFile(keyFile, []byte(archivetest.Secret), 0o600))
+	d.archiveFlags = []string{"--archive", "file://" + t.TempDir(), "--archive-key-file", keyFile}
 	members := []*hostProcess{d.newProcess(), d.newProcess(), d.newProcess()}
 	d.publicURL = members[0].url
 	return d, members
@@ -54,6 +59,7 @@ func (d *deployment) start(process *hostProcess, group []*hostProcess) {
 		"host", "--listen", process.port, "--data-dir", process.dataDir, "--public-url", d.publicURL, "--directory", d.directoryURL,
 		"--open-signup", "--no-rate-limits", "--allow-private-network", "--loopback-only", "--log-level", "warn",
 	}
+	arguments = append(arguments, d.archiveFlags...)
 	if len(group) > 0 {
 		arguments = append(arguments, "--member-url", process.url, "--group-secret-file", d.secretFile)
 	}
