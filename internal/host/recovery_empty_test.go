@@ -1,9 +1,14 @@
 package host_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 func TestHostOnAnEmptyDiskRefusesToStartIfAPeerKnowsIt(t *testing.T) {
@@ -26,4 +31,25 @@ func TestHostOnAnEmptyDiskRefusesToStartIfAPeerKnowsIt(t *testing.T) {
 			f.host.WaitUntilReady()
 		})
 	}
+}
+
+// The operator first configures an archive on the replacement machine, and then follows the advice of the refusal.
+func TestRefusedEmptyDiskLeavesItsArchiveUsableForABackup(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	last := f.post(f.alice)
+	f.waitForRelayCursor()
+	f.check(f.host.Stop())
+	withArchive(f)
+	f.host.Config.DataDir = t.TempDir()
+	f.host.Start()
+	f.waitForRecoveryError("mumble restore")
+	if err := f.host.Stop(); err == nil {
+		t.Fatal("the host on the empty disk ended without an error")
+	}
+	f.host.Config.DataDir = t.TempDir()
+	_, err := replication.Restore(t.Context(), vfs.Default, f.host.Config.DataDir, bytes.NewReader(f.backup))
+	f.check(err)
+	f.startRestored()
+	f.expectHead(f.alice, last)
 }

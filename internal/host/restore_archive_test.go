@@ -734,3 +734,18 @@ func TestRelayDropsATakedownThatARestoreHasLost(t *testing.T) {
 	f.expectStatus(f.alice.DID, "")
 	f.waitForRelayRepoStatus(f.alice.DID, "")
 }
+
+func TestOldDiskWithAnArchiveDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	oldDirectory := t.TempDir()
+	f.restartWith(func() { f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir))) })
+	last := f.post(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
+	f.waitUntilArchived()
+	f.loseMachines()
+	f.host.Config.DataDir = oldDirectory
+	f.restartRelayWithoutKeys("k")
+	f.withholdCommits()
+	f.cluster.Start()
+	f.expectHead(f.alice, last)
+}
