@@ -73,6 +73,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	var recoveryService *recovery.Service
 	config.Replication.ArchivesLog = true
 	config.Replication.CanArchive = func() bool { return recoveryService.IsMigrated() }
+	config.Replication.CheckIsNew = func(ctx context.Context) error { return recoveryService.CheckIsNew(ctx) }
 	config.Replication.GetBackupOrigin = func() (string, error) {
 		if !store.HasSecrets() {
 			return "", errors.New("the host's data directory is empty")

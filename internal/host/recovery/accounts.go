@@ -60,19 +60,8 @@ func (s *Service) scanDirectory(ctx context.Context, cursor *int64, visit func(i
 
 // createService starts the first term, unless the empty disk belongs to a host that exists.
 func (s *Service) createService(ctx context.Context) error {
-	if !s.IsNewService {
-		var cursor int64
-		const advice = "the data directory is empty, and the host cannot tell yet whether it is new (start the directory, or pass --new-service)"
-		startedAt := time.Now()
-		if err := s.repeatUntilDone(ctx, advice, func() error {
-			err := s.checkIsNew(ctx, &cursor)
-			if s.Archive != nil && !isFatal(err) && time.Since(startedAt) > directoryTimeout {
-				return nil // The archive has no record of the host, so the directory is only a second check.
-			}
-			return err
-		}); err != nil {
-			return err
-		}
+	if err := s.CheckIsNew(ctx); err != nil {
+		return err
 	}
 	// A relay may have seqs of an earlier host at this URL.
 	if err := s.Store.StartTerm(ctx, &state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}); err != nil {
@@ -88,8 +77,27 @@ func (s *Service) createService(ctx context.Context) error {
 	return s.Store.Group.ConfirmCurrent(ctx)
 }
 
-// checkIsNew needs the directory's answer, since every account is there, and takes that of each relay that responds.
-func (s *Service) checkIsNew(ctx context.Context, cursor *int64) error {
+// CheckIsNew fails if the directory or a relay knows a host at this URL, or if ctx ends.
+func (s *Service) CheckIsNew(ctx context.Context) error {
+	if s.IsNewService || s.isKnownNew.Load() {
+		return nil
+	}
+	var cursor int64
+	const advice = "the data directory is empty, and the host cannot tell yet whether it is new (start the directory, or pass --new-service)"
+	startedAt := time.Now()
+	err := s.repeatUntilDone(ctx, advice, func() error {
+		err := s.checkPeersLackHost(ctx, &cursor)
+		if s.Archive != nil && !isFatal(err) && time.Since(startedAt) > directoryTimeout {
+			return nil // The archive has no record of the host, so the directory is only a second check.
+		}
+		return err
+	})
+	s.isKnownNew.Store(err == nil)
+	return err
+}
+
+// checkPeersLackHost needs the directory's answer, since every account is there, and takes that of each relay that responds.
+func (s *Service) checkPeersLackHost(ctx context.Context, cursor *int64) error {
 	refuse := func(evidence string, args ...any) error {
 		return fatalError{fmt.Errorf("the data directory is empty, but %s; restore the host with `mumble restore`, or pass --new-service to give up its accounts",
 			fmt.Sprintf(evidence, args...))}

@@ -47,6 +47,8 @@ type Service struct {
 	waitReason atomic.Pointer[error]
 	// diskCheck is nil unless a relay has not responded since the restart of a sole voter.
 	diskCheck atomic.Pointer[diskCheck]
+	// isKnownNew is set once CheckIsNew has passed.
+	isKnownNew atomic.Bool
 
 	lateMutex       sync.Mutex // Held by CompleteRecovery, and guards the remaining fields.
 	lateWaiter      relayWaiter

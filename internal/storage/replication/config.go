@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,6 +62,9 @@ type Config struct {
 	// CanArchive, if set, delays the registration and the first snapshot of an existing service until it returns true.
 	// The leader calls it repeatedly, also while its Lead function runs.
 	CanArchive func() bool
+	// CheckIsNew, if set, runs on the leader before a service on empty disks registers. An error stops the member, and
+	// leaves the archive free for the backup of the service that exists.
+	CheckIsNew func(ctx context.Context) error
 	// Archive has the retention and the timing of the log archive.
 	Archive logarchive.Options
 

@@ -87,6 +87,14 @@ func (g *Group) register(ctx context.Context, uploader *logarchive.Uploader) err
 	if service.IsRegistered && !g.node.IsNewService {
 		return nil
 	}
+	if service.IsNew && g.config.CheckIsNew != nil {
+		if err := g.config.CheckIsNew(ctx); err != nil {
+			if ctx.Err() == nil {
+				g.stop(err)
+			}
+			return err
+		}
+	}
 	if service.ID == "" {
 		if err := g.waitUntilRegistrable(ctx); err != nil {
 			return err
