@@ -21,14 +21,20 @@ type lossRecord struct {
 	// diskLosses last from the loss of a service's current disks until it is ready again.
 	diskLosses []*period
 	// outages are the periods in which a service may be unable to write to the archive.
-	outages      []*period
-	sightings    []sighting
-	emptyCommits []*history.Write // As a host or a relay has published them.
-	receipts     []receipt
+	outages                 []*period
+	sightings               []sighting
+	emptyCommits            []*history.Write // As a host or a relay has published them.
+	unacknowledgedTakedowns []takedown
+	receipts                []receipt
 }
 
 type acknowledgedCommit struct {
 	*history.Write
+	host *service
+}
+
+type takedown struct {
+	*history.StatusChange
 	host *service
 }
 
@@ -132,8 +138,21 @@ func (w *world) applyViewLossLimit(s *service) {
 	}
 }
 
+// applyTakedownLimit lets a loss of disks undo a takedown that was applied at once, but neither archived nor acknowledged (A6).
+func (w *world) applyTakedownLimit() {
+	for _, applied := range w.unacknowledgedTakedowns {
+		for _, loss := range w.diskLosses {
+			if loss.service == applied.host && applied.Sent <= loss.start && !w.hasHadTimeToArchive(loss.service, applied.Received, loss.start) {
+				interval := history.Interval{Sent: loss.start, Received: loss.end}
+				w.record(history.Event{StatusChange: &history.StatusChange{Interval: interval, DID: applied.DID, Status: "active", Outcome: history.Unknown}})
+			}
+		}
+	}
+}
+
 // applyLossLimit makes the outcome of each commit that may be lost unknown.
 func (w *world) applyLossLimit() {
+	w.applyTakedownLimit()
 	for _, s := range w.views {
 		w.applyViewLossLimit(s)
 	}

@@ -300,7 +300,10 @@ func (w *world) setStatusBriefly(a *account, status string, send func(isSet bool
 	change := func(isSet bool, newStatus string) *response {
 		r := send(isSet)
 		w.addResponse(a.getKey(status), formatFlag(isSet), r).IsServedEarly = status == "takendown" // A6.
-		w.record(history.Event{StatusChange: &history.StatusChange{Interval: r.Interval, DID: a.did, Status: newStatus, Outcome: r.getOutcome()}})
+		recorded := &history.StatusChange{Interval: r.Interval, DID: a.did, Status: newStatus, Outcome: r.getOutcome()}
+		if w.record(history.Event{StatusChange: recorded}); newStatus == "takendown" && recorded.Outcome == history.Unknown {
+			w.unacknowledgedTakedowns = append(w.unacknowledgedTakedowns, takedown{recorded, r.node.service})
+		}
 		return r
 	}
 	if change(true, status).getOutcome() == history.Failed {
