@@ -9,6 +9,9 @@ import (
 // IsComplete reports whether the model has every write to the account.
 func (p *Population) IsComplete(id ID) bool { return p.Share.Owns(id) && !p.Reused }
 
+// GetLoadedRev returns the revision of an account that every view had before the traffic.
+func (p *Population) GetLoadedRev(id ID) ids.TID { return p.accounts[id].LoadedRev }
+
 // GetPresence says whether a record is in a repository at rev, which is at least the account's LoadedRev.
 func (p *Population) GetPresence(id ID, key Key, rev ids.TID) Presence {
 	if journal := p.accounts[id].journal.Load(); journal != nil {

@@ -45,6 +45,13 @@ func (r *Report) Evaluate() {
 	for _, window := range r.Windows {
 		r.addResourceFigures(r.WindowFigures[window.Name], r.WindowResources[window.Name], (window.To - window.From).Seconds())
 	}
+	for _, window := range r.Windows {
+		r.WindowFigures[window.Name].addReadCPU("read.cpu_us", Figures{})
+		if window.BaselineWindow != "" {
+			r.WindowFigures[window.Name].addReadCPU("read.net_cpu_us", r.WindowFigures[window.BaselineWindow])
+		}
+	}
+	r.Figures.addReadCPU("read.cpu_us", Figures{})
 	r.findDisruptions()
 	r.NotMeasured = r.findLaggingPeriods()
 	r.Problems = r.findProblems()
@@ -101,6 +108,14 @@ func (r *Report) addResourceFigures(figures Figures, usages map[string]Usage, se
 		if (role == "view" || role == "indexer") && reads > 0 {
 			figures[role+".cpu_us_per_read"] = microseconds / reads
 		}
+	}
+}
+
+// addReadCPU sets the CPU time of query nodes and indexers per answered read, both in excess of baseline.
+func (f Figures) addReadCPU(name string, baseline Figures) {
+	getExcess := func(figure string) float64 { return f[figure] - baseline[figure] }
+	if readRate := getExcess(Read + ".rate"); readRate > 0 && f["view.cores"] > 0 {
+		f[name] = (getExcess("view.cores") + getExcess("indexer.cores")) * 1e6 / readRate
 	}
 }
 

@@ -147,3 +147,21 @@ func TestProgressCountsStalledWritesAndLateFailuresOnce(t *testing.T) {
 	expectSummary(10*time.Second, "1 failed, 0 unfinished")
 	expectSummary(20*time.Second, "0 failed, 0 unfinished")
 }
+
+func TestReadCPUSubtractsTheBaselineWindow(t *testing.T) {
+	windows := []workload.Window{{Name: "reads", To: 5 * time.Second, BaselineWindow: "writes"}, {Name: "writes", From: 5 * time.Second, To: 7 * time.Second}}
+	result := New(&workload.Workload{Windows: windows}, "1/1", "")
+	recorder := NewRecorder(result)
+	recorder.SetWindow(testStart, 7*time.Second)
+	for index := range 5000 {
+		recorder.Record(Read, testStart.Add(time.Duration(index)*time.Millisecond), time.Millisecond, 0)
+	}
+	result.WindowResources["reads"] = map[string]Usage{"view": {CPUSeconds: 1}, "indexer": {CPUSeconds: 4}, "relay": {CPUSeconds: 9}}
+	result.WindowResources["writes"] = map[string]Usage{"view": {CPUSeconds: 0.2}, "indexer": {CPUSeconds: 1.2}}
+	result.Evaluate()
+	for name, expected := range map[string]float64{"read.cpu_us": 1000, "read.net_cpu_us": 300} {
+		if actual := result.WindowFigures["reads"][name]; math.Abs(actual-expected) > 0.01 {
+			t.Errorf("%s is %v, expected %v", name, actual, expected)
+		}
+	}
+}

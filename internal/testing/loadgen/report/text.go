@@ -65,6 +65,9 @@ func writeResources(table io.Writer, figures Figures, usages map[string]Usage, s
 			figures.format(role+".cpu_us_per_commit"), figures.format(role+".cpu_us_per_read"), figures.format(role+".cpu_us_per_request"),
 			usage.MemoryBytes/1e6, usage.DiskBytes/1e6, usage.ReceivedBytes/1e6/seconds, usage.SentBytes/1e6/seconds)
 	}
+	if _, isMeasured := figures["read.cpu_us"]; isMeasured {
+		fmt.Fprintf(table, "query nodes and indexers: %s µs/read, %s above the baseline window\n", figures.format("read.cpu_us"), figures.format("read.net_cpu_us"))
+	}
 }
 
 func (r *Report) writeIncidents(table io.Writer) {

@@ -11,17 +11,17 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/reading"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
 	"mumble.social/mumble/internal/testing/loadgen/session"
-	"mumble.social/mumble/internal/testing/loadgen/verify"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
 // Generator sends one share of the traffic.
 type Generator struct {
 	*session.Session
-	checker *verify.Checker
+	sender *reading.Sender
 
 	writeMix, readMix population.Sampler
 	readers           []reader
@@ -36,10 +36,11 @@ type Generator struct {
 func Prepare(ctx context.Context, shared *session.Session) (*Generator, error) {
 	definition := shared.Workload
 	g := &Generator{
-		Session: shared, checker: verify.NewChecker(shared.Population),
+		Session:  shared,
 		writeMix: newMixSampler(definition.Writes.Mix, workload.WriteNames),
 		readMix:  newMixSampler(definition.Reads.Mix, workload.ReadNames),
 	}
+	g.sender = reading.NewSender(shared, readSource{shared.Population, g})
 	if len(shared.Network.Views) == 0 {
 		if definition.Reads.Rate.Peak() > 0 || definition.Freshness.Rate > 0 || len(definition.Events) > 0 {
 			return nil, errors.New("the network has no view, so the workload must have no reads, no events and freshness.rate 0")

@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/reading"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
@@ -147,9 +148,9 @@ func (g *Generator) readAtRevision(exchange *transport.Exchange, change observat
 	exchange.SetHeader("Mumble-Min-Rev-Timeout-Ms", fmt.Sprint(min(5*time.Second, g.Workload.RequestTimeout/2).Milliseconds()))
 	g.Network.Views[viewIndex].Do(exchange)
 	if g.IsRecorded(change.author) && exchange.Err == nil && exchange.Status() != http.StatusServiceUnavailable {
-		g.recordViewRead(exchange, time.Time{}, viewer)
+		g.sender.RecordViewRead(exchange, time.Time{}, viewer)
 	}
-	if reported := g.getReportedRev(exchange, change.author); exchange.OK() && reported < change.rev {
+	if reported := g.sender.GetReportedRev(exchange, change.author); exchange.OK() && reported < change.rev {
 		g.Recorder.RecordWrongAnswer("%s %s: reported revision %v of %s, but %v was required",
 			exchange.Member.Name, exchange.URI, reported, g.Population.DID(change.author), change.rev)
 		return false
@@ -165,7 +166,7 @@ func (g *Generator) observePost(change observation, viewIndex int, key populatio
 	var firstPageAt time.Time
 	cursor := ""
 	for range maxSearchedPages {
-		exchange := transport.Query(timelineEndpoint.nsid).Authorize(probe.tokens[viewIndex])
+		exchange := transport.Query(reading.Timeline.NSID).Authorize(probe.tokens[viewIndex])
 		if cursor == "" {
 			exchange.Param("limit", "10")
 		} else {
@@ -224,7 +225,7 @@ func (g *Generator) newRemovalObserver(change observation, keys []population.Key
 
 func (g *Generator) newGetPosts(author population.ID, keys []population.Key) *transport.Exchange {
 	const maxURIs = 25
-	exchange := transport.Query(endpoints["getPosts"].nsid)
+	exchange := transport.Query(reading.Endpoints["getPosts"].NSID)
 	for _, key := range keys[:min(len(keys), maxURIs)] {
 		exchange.Param("uris", g.Population.URI(author, key))
 	}

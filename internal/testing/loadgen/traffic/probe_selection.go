@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/reading"
 )
 
 // The categories of probed author.
@@ -110,7 +111,7 @@ func (g *Generator) prepareProbes(ctx context.Context) error {
 	}
 	return g.ForEach(ctx, "", len(distinct)*len(g.Network.Views), func(ctx context.Context, index int) (err error) {
 		probe, view := distinct[index%len(distinct)], index/len(distinct)
-		probe.tokens[view], err = g.fetchToken(ctx, probe.follower, g.Network.Views[view], timelineEndpoint)
+		probe.tokens[view], err = g.fetchToken(ctx, probe.follower, g.Network.Views[view], reading.Timeline)
 		return err
 	})
 }

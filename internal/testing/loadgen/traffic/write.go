@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/reading"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
 	"mumble.social/mumble/internal/testing/loadgen/session"
@@ -146,8 +147,8 @@ func (g *Generator) newHotPostStreams(event workload.Event) []schedule.Stream {
 		}
 	}
 	sendRead := func(_ context.Context, next schedule.Arrival) {
-		endpoint := []*endpoint{endpoints["getPostThread"], endpoints["getLikes"], endpoints["getPosts"]}[next.Index%3]
-		g.readPages(next, &read{endpoint: endpoint, metric: "read.hot_post", post: post})
+		name := []string{"getPostThread", "getLikes", "getPosts"}[next.Index%3]
+		g.readPages(next, reading.Endpoints[name], "read.hot_post", post)
 	}
 	from, to := event.At, event.At+event.Duration
 	return []schedule.Stream{

@@ -19,7 +19,11 @@ type profileView struct {
 }
 
 type postView struct {
-	URI string
+	URI    string
+	Record struct {
+		Text  string
+		Embed *struct{}
+	}
 }
 
 // FeedItem is one entry of a timeline or an author feed.
@@ -37,8 +41,9 @@ func (f FeedItem) getURI() string {
 }
 
 // GetTime returns the createdAt of the post or repost, which the load generator also encodes in the record key.
-func (f FeedItem) GetTime() time.Time {
-	uri := f.getURI()
+func (f FeedItem) GetTime() time.Time { return getCreationTime(f.getURI()) }
+
+func getCreationTime(uri string) time.Time {
 	key, _ := ids.ParseTID(uri[strings.LastIndexByte(uri, '/')+1:])
 	return key.Time()
 }
@@ -46,21 +51,33 @@ func (f FeedItem) GetTime() time.Time {
 // page has the top-level fields of every read endpoint.
 type page struct {
 	profileView
-	Cursor     string
-	Feed       []FeedItem
-	Posts      []postView
-	Thread     struct{ Post postView }
-	Likes      []struct{ Actor profileView }
-	RepostedBy []profileView
-	Follows    []profileView
-	Followers  []profileView
-	Profiles   []profileView
+	Cursor        string
+	Feed          []FeedItem
+	Posts         []postView
+	Thread        struct{ Post postView }
+	Likes         []struct{ Actor profileView }
+	RepostedBy    []profileView
+	Follows       []profileView
+	Followers     []profileView
+	Profiles      []profileView
+	Actors        []actorView
+	Notifications []notification
+	Count         int
 }
 
 func (p *page) listItems() []string {
 	var items []string
 	for _, item := range p.Feed {
 		items = append(items, item.getURI())
+	}
+	for _, post := range p.Posts {
+		items = append(items, post.URI)
+	}
+	for _, item := range p.Notifications {
+		items = append(items, item.URI)
+	}
+	for _, actor := range p.Actors {
+		items = append(items, actor.DID)
 	}
 	for _, like := range p.Likes {
 		items = append(items, like.Actor.DID)
@@ -87,7 +104,7 @@ func (c *Checker) checkPage(request *Request, page *page, shown revisions) error
 		}
 	case "app.bsky.feed.getPosts":
 		uri := c.model.URI(request.Subject, request.Post)
-		if request.Public && isStable && request.Post.IsBulk() && !slices.Contains(page.Posts, postView{uri}) {
+		if request.Public && isStable && request.Post.IsBulk() && !slices.Contains(page.listItems(), uri) {
 			return fmt.Errorf("%s is missing", uri)
 		}
 	case "app.bsky.actor.getProfile":
@@ -102,18 +119,33 @@ func (c *Checker) checkPage(request *Request, page *page, shown revisions) error
 		return c.checkFollows(request.Subject, page.Follows, shown)
 	case "app.bsky.graph.getFollowers":
 		return c.checkFollowers(request.Subject, page.Followers, shown)
+	case "app.bsky.feed.getFeed":
+		return c.checkAppFeed(request, page, shown, isFirstPage)
+	case "app.bsky.feed.searchPosts":
+		return c.checkPostSearch(request, page)
+	case "app.bsky.actor.searchActors", "app.bsky.actor.searchActorsTypeahead":
+		return c.checkActorSearch(request, page, isFirstPage)
+	case "app.bsky.notification.listNotifications":
+		return c.checkNotifications(request, page)
+	case "app.bsky.notification.getUnreadCount":
+		if request.ItemCount = page.Count; page.Count < 0 || page.Count > maxUnreadCount {
+			return fmt.Errorf("the unread count is %d, expected 0 to %d", page.Count, maxUnreadCount)
+		}
 	}
 	return nil
 }
 
 // checkPaging checks the page size, and that no item repeats. An account may rightly reappear on a later page once
-// the first of its duplicate likes or follows is deleted, so across pages only feed items are compared.
+// the first of its duplicate likes or follows is deleted, so across pages only posts and reposts are compared.
 func (r *Request) checkPaging(page *page) error {
+	if r.NSID == "app.bsky.feed.getPosts" {
+		return nil // The request may repeat a URI.
+	}
 	items := page.listItems()
-	if len(items) > r.Limit {
+	if r.ItemCount = len(items); r.Limit > 0 && len(items) > r.Limit {
 		return fmt.Errorf("the page has %d items, above the limit %d", len(items), r.Limit)
 	}
-	if r.seen == nil || len(page.Feed) == 0 {
+	if r.seen == nil || len(page.Feed) == 0 && page.Posts == nil {
 		r.seen = map[string]bool{}
 	}
 	for _, item := range items {
@@ -148,26 +180,29 @@ func (c *Checker) checkFollowers(subject population.ID, listed []profileView, sh
 	return nil
 }
 
+// isTimeline reports whether a feed has the posts of the subject's follows, and not only its own.
+func (r *Request) isTimeline() bool { return r.NSID != "app.bsky.feed.getAuthorFeed" }
+
 // checkFeed checks that the items belong in the feed and are in order, and that none is missing between them.
 func (c *Checker) checkFeed(request *Request, page *page, shown revisions, isFirstPage bool) error {
 	sources := map[population.ID]population.Presence{}
-	isTimeline := request.NSID == "app.bsky.feed.getTimeline"
+	isTimeline := request.isTimeline()
 	if isTimeline {
 		sources = c.model.GetFollows(request.Subject, shown[request.Subject])
 	}
 	sources[request.Subject] = population.Present
 
-	for index, item := range page.Feed {
+	for _, item := range page.Feed {
 		source, key, valid := c.model.ParseURI(item.getURI())
 		if !valid || c.model.GetPresence(source, key, shown[source]) == population.Absent {
 			return fmt.Errorf("%q is in the feed, but not in its repository at revision %v", item.getURI(), shown[source])
 		}
-		if sources[source] == population.Absent && !(isTimeline && c.model.Reused) {
+		if sources[source] == population.Absent && (!isTimeline || c.model.IsComplete(request.Subject)) {
 			return fmt.Errorf("%s does not belong in the feed of %s", item.getURI(), c.model.DID(request.Subject))
 		}
-		if index > 0 && key.Time().Add(-getTolerance(key.Time())).After(page.Feed[index-1].GetTime()) {
-			return fmt.Errorf("%s is newer than the preceding %s", item.getURI(), page.Feed[index-1].getURI())
-		}
+	}
+	if err := checkNewestFirst(page.listItems()); err != nil {
+		return err
 	}
 	if len(page.Feed) == 0 && (!isFirstPage || page.Cursor != "") {
 		return nil
@@ -197,7 +232,7 @@ func getTolerance(createdAt time.Time) time.Duration {
 // its bulk-loaded posts, which are never deleted.
 func (c *Checker) checkCompleteness(request *Request, shown revisions, after, before time.Time) error {
 	sources := []population.ID{request.Subject}
-	if request.NSID == "app.bsky.feed.getTimeline" {
+	if request.isTimeline() {
 		sources = append(sources, c.model.ListFollows(request.Subject)...)
 	} else if !request.Public && len(request.seen) == 0 {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -13,21 +14,47 @@ import (
 	"mumble.social/mumble/internal/testing/loadgen/population"
 )
 
+// Model is what is known about the accounts. The methods are those of population.Population. A revision of 0 is unknown.
+type Model interface {
+	DID(population.ID) string
+	FindDID(did string) (population.ID, bool)
+	URI(population.ID, population.Key) string
+	ParseURI(uri string) (population.ID, population.Key, bool)
+	PostText(population.ID, population.Key) string
+	IsVolatile(population.ID) bool
+	IsComplete(population.ID) bool
+	GetLoadedRev(population.ID) ids.TID
+	GetPresence(population.ID, population.Key, ids.TID) population.Presence
+	ListPresent(id population.ID, kind population.Kind, rev ids.TID, after, before time.Time) []population.Key
+	CountPosts(population.ID, ids.TID) (lowest, highest int)
+	ListFollows(population.ID) []population.ID
+	GetFollows(population.ID, ids.TID) map[population.ID]population.Presence
+}
+
+// ContentModel is a Model that also determines the fields of each profile and post.
+type ContentModel interface {
+	// CheckContent checks the decoded view of a post, or of a profile if key is population.ProfileKey.
+	CheckContent(id population.ID, key population.Key, object map[string]any) error
+}
+
 // Checker checks decoded responses.
 type Checker struct {
-	model *population.Population
+	model Model
 }
 
 // NewChecker returns a Checker of responses about model.
-func NewChecker(model *population.Population) *Checker { return &Checker{model: model} }
+func NewChecker(model Model) *Checker { return &Checker{model: model} }
 
 // Request is what was asked. The same Request is passed for each page of a list, in order.
 type Request struct {
 	NSID    string
 	Subject population.ID  // The viewer of a timeline, else the actor or the author of the post.
 	Post    population.Key // For an endpoint that takes URIs: the first of them.
-	Limit   int
-	Public  bool // No token was sent, so no block hides anything.
+	Term    string         // The name of the feed, or the search term.
+	Limit   int            // 0 if the request has none.
+	Public  bool           // No token was sent, so no block hides anything.
+
+	ItemCount int // CheckResponse sets it to the length of the page, or to the unread count.
 
 	seen map[string]bool // The items of the earlier pages.
 }
@@ -76,7 +103,7 @@ func (c *Checker) checkValue(value any, shown revisions) error {
 			return c.checkProfile(value, shown)
 		}
 		if value["author"] != nil && value["cid"] != nil {
-			return c.checkPost(value, shown)
+			return c.checkRecord(value, shown)
 		}
 	}
 	return nil
@@ -97,7 +124,7 @@ func (c *Checker) checkRevision(id population.ID, object map[string]any, shown r
 	if other, found := shown[id]; found && other != rev {
 		return 0, fmt.Errorf("%s is shown at both revisions %v and %v", c.model.DID(id), other, rev)
 	}
-	if loaded := c.model.Account(id).LoadedRev; rev < loaded {
+	if loaded := c.model.GetLoadedRev(id); rev < loaded {
 		return 0, fmt.Errorf("%s is shown at revision %v, after the view had %v", c.model.DID(id), rev, loaded)
 	}
 	shown[id] = rev
@@ -122,18 +149,29 @@ func (c *Checker) checkProfile(profile map[string]any, shown revisions) error {
 			return fmt.Errorf("postsCount of %s at revision %v is %v, expected %d to %d", c.model.DID(id), rev, number, lowest, highest)
 		}
 	}
+	return c.checkContent(id, population.ProfileKey, profile)
+}
+
+func (c *Checker) checkContent(id population.ID, key population.Key, object map[string]any) error {
+	if model, hasContent := c.model.(ContentModel); hasContent {
+		return model.CheckContent(id, key, object)
+	}
 	return nil
 }
 
-func (c *Checker) checkPost(post map[string]any, shown revisions) error {
+// checkRecord checks a post, or a notification, whose record may be of any kind.
+func (c *Checker) checkRecord(post map[string]any, shown revisions) error {
 	uri := getString(post, "uri")
 	id, key, valid := c.model.ParseURI(uri)
-	if !valid || !key.Kind().IsPost() || getString(post["author"], "did") != c.model.DID(id) {
+	_, isNotification := post["isRead"]
+	if !valid || !key.Kind().IsPost() && !isNotification || getString(post["author"], "did") != c.model.DID(id) {
 		return fmt.Errorf("post %q by %q was never written", uri, getString(post["author"], "did"))
 	}
 	record, isQuoted := post["value"]
 	if !isQuoted {
 		record = post["record"]
+	}
+	if !isQuoted && !isNotification {
 		if _, err := c.checkRevision(id, post, shown); err != nil {
 			return err
 		}
@@ -141,8 +179,13 @@ func (c *Checker) checkPost(post map[string]any, shown revisions) error {
 	if c.model.GetPresence(id, key, shown[id]) == population.Absent {
 		return fmt.Errorf("%s is shown at revision %v, which does not contain it", uri, shown[id])
 	}
-	if text, expected := getString(record, "text"), c.model.PostText(id, key); text != expected {
-		return fmt.Errorf("%s has the text %q, expected %q", uri, text, expected)
+	if key.Kind().IsPost() {
+		if text, expected := getString(record, "text"), c.model.PostText(id, key); text != expected {
+			return fmt.Errorf("%s has the text %q, expected %q", uri, text, expected)
+		}
+		if err := c.checkContent(id, key, post); err != nil {
+			return err
+		}
 	}
 	block, err := dagcbor.Marshal(record)
 	if err != nil || cid.SumCBOR(block).String() != getString(post, "cid") {

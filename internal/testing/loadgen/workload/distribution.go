@@ -33,7 +33,8 @@ func (d *Distribution) UnmarshalYAML(unmarshal func(any) error) error {
 	return unmarshal((*distribution)(d))
 }
 
-func (d Distribution) validate() error {
+// Validate returns an error if the type is unknown, or lacks a parameter.
+func (d Distribution) Validate() error {
 	for _, parameter := range []float64{d.Mean, d.Sigma, d.Alpha, d.Min, d.Max} {
 		if !isNonNegative(parameter) {
 			return fmt.Errorf("%v is not a finite, non-negative number", parameter)
@@ -106,7 +107,8 @@ func (r *Rate) UnmarshalYAML(unmarshal func(any) error) error {
 	return unmarshal((*[]RatePoint)(r))
 }
 
-func (r Rate) validate() error {
+// Validate returns an error if a rate is out of range, or the points are out of order.
+func (r Rate) Validate() error {
 	for index, point := range r {
 		if err := checkRate(point.Rate); err != nil {
 			return err

@@ -83,7 +83,7 @@ func (v *validator) checkPopulation(p Population) {
 	v.check("population.p256Fraction", checkFraction(p.P256Fraction))
 	v.check("population.linkFraction", checkFraction(p.LinkFraction))
 	v.check("population.loadTimeLimit", checkRange(p.LoadTimeLimit, 0, 24*time.Hour))
-	v.check("population.postLength", p.PostLength.validate())
+	v.check("population.postLength", p.PostLength.Validate())
 	v.check("population.classes (number of classes)", checkRange(len(p.Classes), 1, 256))
 	v.check("population.classes (number of accounts)", checkRange(p.AccountCount(), 2, MaxAccounts))
 	for index, class := range p.Classes {
@@ -97,36 +97,50 @@ func (v *validator) checkPopulation(p Population) {
 		if class.Host != nil {
 			v.check(field+"host", require(*class.Host >= 0, "negative"))
 		}
-		v.check(field+"follows", class.Follows.validate())
-		v.check(field+"popularity", class.Popularity.validate())
-		v.check(field+"posts", class.Posts.validate())
-		v.check(field+"replies", class.Replies.validate())
-		v.check(field+"likes", class.Likes.validate())
-		v.check(field+"reposts", class.Reposts.validate())
-		v.check(field+"writeActivity", class.WriteActivity.validate())
-		v.check(field+"readActivity", class.ReadActivity.validate())
+		v.check(field+"follows", class.Follows.Validate())
+		v.check(field+"popularity", class.Popularity.Validate())
+		v.check(field+"posts", class.Posts.Validate())
+		v.check(field+"replies", class.Replies.Validate())
+		v.check(field+"likes", class.Likes.Validate())
+		v.check(field+"reposts", class.Reposts.Validate())
+		v.check(field+"writeActivity", class.WriteActivity.Validate())
+		v.check(field+"readActivity", class.ReadActivity.Validate())
 	}
 }
 
 func (v *validator) checkTraffic(w *Workload) {
-	v.check("writes.rate", w.Writes.Rate.validate())
+	v.check("writes.rate", w.Writes.Rate.Validate())
 	v.check("writes.mix", w.Writes.Mix.validate(WriteNames))
-	v.check("writes.operationsPerCommit", w.Writes.OperationsPerCommit.validate())
+	v.check("writes.operationsPerCommit", w.Writes.OperationsPerCommit.Validate())
 	v.check("writes.hostReadFraction", checkFraction(w.Writes.HostReadFraction))
-	v.check("reads.rate", w.Reads.Rate.validate())
-	v.check("reads.mix", w.Reads.Mix.validate(ReadNames))
+	v.check("reads.rate", w.Reads.Rate.Validate())
 	v.check("reads.viewSkew", checkRange(w.Reads.ViewSkew, 0, 10))
 	v.check("reads.readers", checkRange(w.Reads.Readers, 1, MaxAccounts))
-	v.check("reads.authenticatedFraction", checkFraction(w.Reads.AuthenticatedFraction))
-	v.check("reads.pageSize", w.Reads.PageSize.validate())
-	v.check("reads.pageDepth", w.Reads.PageDepth.validate())
-	v.check("reads.minRevFraction", checkFraction(w.Reads.MinRevFraction))
-	v.check("reads.recentFraction", checkFraction(w.Reads.RecentFraction))
+	v.checkReaderBehavior(&w.Reads.ReaderBehavior)
 	v.check("subscribers.perView", checkRange(w.Subscribers.PerView, 0, 1000))
 	v.check("subscribers.offlineTime", checkRange(w.Subscribers.OfflineTime, 0, MaxDuration))
 	v.check("freshness.rate", checkRate(w.Freshness.Rate))
 	v.check("freshness.authors", checkRange(w.Freshness.Authors, 1, 100_000))
 	v.check("freshness.timeout", checkRange(w.Freshness.Timeout, time.Second, 9*time.Minute))
+}
+
+func (v *validator) checkReaderBehavior(reads *ReaderBehavior) {
+	v.check("reads.mix", reads.Mix.validate(ReadNames))
+	v.check("reads.feeds", require(len(reads.Feeds) > 0 || reads.Mix["getFeed"] == 0, "missing, but reads.mix has getFeed"))
+	v.check("reads.feeds", require(!slices.Contains(reads.Feeds, ""), "a name is empty"))
+	v.check("reads.authenticatedFraction", checkFraction(reads.AuthenticatedFraction))
+	v.check("reads.pageSize", reads.PageSize.Validate())
+	v.check("reads.pageDepth", reads.PageDepth.Validate())
+	v.check("reads.minRevFraction", checkFraction(reads.MinRevFraction))
+	v.check("reads.recentFraction", checkFraction(reads.RecentFraction))
+}
+
+// ValidateReadsAndReport checks only Reads.ReaderBehavior, Windows and Thresholds, for a caller that sets few other fields.
+func (w *Workload) ValidateReadsAndReport() error {
+	var v validator
+	v.checkReaderBehavior(&w.Reads.ReaderBehavior)
+	v.checkWindows(w)
+	return errors.Join(v.problems...)
 }
 
 func checkClass(name string, p Population) error {
@@ -171,6 +185,10 @@ func (v *validator) checkReporting(w *Workload) {
 	for index, note := range w.Notes {
 		v.check(fmt.Sprintf("notes[%d].at", index), checkRange(note.At, 0, w.Duration))
 	}
+	v.checkWindows(w)
+}
+
+func (v *validator) checkWindows(w *Workload) {
 	windows := map[string]bool{}
 	for index, window := range w.Windows {
 		field := fmt.Sprintf("windows[%d]", index)
@@ -179,6 +197,10 @@ func (v *validator) checkReporting(w *Workload) {
 		v.check(field+".to", checkRange(window.To, window.From+time.Second, w.Duration))
 		v.check(field, require(window.From%time.Second == 0 && window.To%time.Second == 0, "from and to must be whole seconds"))
 		windows[window.Name] = true
+	}
+	for index, window := range w.Windows {
+		isValid := window.BaselineWindow == "" || windows[window.BaselineWindow] && window.BaselineWindow != window.Name
+		v.check(fmt.Sprintf("windows[%d].baselineWindow", index), require(isValid, "not the name of another window"))
 	}
 	for index, threshold := range w.Thresholds {
 		v.check(fmt.Sprintf("thresholds[%d]", index), threshold.validate(windows))

@@ -101,6 +101,7 @@ var (
 	ReadNames  = []string{
 		"getTimeline", "getAuthorFeed", "getPostThread", "getPosts", "getLikes", "getRepostedBy",
 		"getProfile", "getProfiles", "getFollows", "getFollowers",
+		"getFeed", "searchPosts", "searchActors", "searchActorsTypeahead", "listNotifications", "getUnreadCount",
 	}
 )
 
@@ -117,11 +118,18 @@ type Writes struct {
 // Reads describes the requests that accounts send to views.
 type Reads struct {
 	Rate     Rate    `yaml:"rate"`
-	Mix      Mix     `yaml:"mix"`
 	ViewSkew float64 `yaml:"viewSkew"` // The Zipf exponent of readers over views; 0 is uniform.
 	// Readers is the number of concurrent sessions, drawn from the accounts by read activity.
-	Readers int `yaml:"readers"`
-	// AuthenticatedFraction is the fraction of readers that send a token on every read, not only on getTimeline.
+	Readers        int `yaml:"readers"`
+	ReaderBehavior `yaml:",inline"`
+}
+
+// ReaderBehavior describes what each reader asks for.
+type ReaderBehavior struct {
+	Mix Mix `yaml:"mix"`
+	// Feeds are the names of the apps' feeds from which getFeed draws uniformly.
+	Feeds []string `yaml:"feeds"`
+	// AuthenticatedFraction is the fraction of readers that send a token on every read, not only where one is required.
 	AuthenticatedFraction float64      `yaml:"authenticatedFraction"`
 	PageSize              Distribution `yaml:"pageSize"`
 	PageDepth             Distribution `yaml:"pageDepth"` // Pages read in sequence.
@@ -220,6 +228,8 @@ type Window struct {
 	Healthy bool `yaml:"healthy"`
 	// Affected names the hosts and views that a fault stops or cuts off. The metric freshness_unaffected omits them.
 	Affected []string `yaml:"affected"`
+	// BaselineWindow names a window with the same writes and fewer reads, whose CPU time read.net_cpu_us subtracts.
+	BaselineWindow string `yaml:"baselineWindow" json:",omitempty"`
 }
 
 func defaults() Workload {
@@ -238,18 +248,17 @@ func defaults() Workload {
 			OperationsPerCommit: Constant(1),
 			HostReadFraction:    0.001,
 		},
-		Reads: Reads{
+		Reads: Reads{Readers: 10_000, ReaderBehavior: ReaderBehavior{
 			Mix: Mix{
 				"getTimeline": 40, "getAuthorFeed": 12, "getPostThread": 18, "getPosts": 6, "getLikes": 2,
 				"getRepostedBy": 1, "getProfile": 15, "getProfiles": 2, "getFollows": 2, "getFollowers": 2,
 			},
-			Readers:               10_000,
 			AuthenticatedFraction: 0.5,
 			PageSize:              Constant(30),
 			PageDepth:             Constant(1),
 			MinRevFraction:        0.01,
 			RecentFraction:        0.7,
-		},
+		}},
 		Freshness: Freshness{Rate: 50, Authors: 200, Timeout: 30 * time.Second},
 		Checks:    Checks{DeepFraction: 0.005, ListingFraction: 1, ConvergenceTimeout: 2 * time.Minute},
 		History:   History{AccountFraction: 0.01, ReadFraction: 0.05},
