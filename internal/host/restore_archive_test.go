@@ -749,3 +749,31 @@ func TestOldDiskWithAnArchiveDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
 	f.cluster.Start()
 	f.expectHead(f.alice, last)
 }
+
+// The copy has the archive's last entry, so only the relay can show that it is old.
+func TestRelayThatWasDownAtARebootReturnsCommitsThatTheArchiveLacks(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	oldDirectory := t.TempDir()
+	f.resetPasswords(f.alice)
+	f.waitUntilArchived()
+	f.cutArchive()
+	f.restartWith(func() { f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir))) })
+	last := f.post(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
+	f.loseMachines()
+	f.host.Config.DataDir = oldDirectory
+	f.intercept.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	}))
+	f.cluster.Start()
+	f.signInAgain(f.alice)
+	f.intercept.Store(nil)
+	daemontest.WaitUntil(t, "the host has the commit", func() error {
+		if _, records := f.verifyExport(f.alice); len(records) == 0 {
+			return errors.New("the repository is empty")
+		}
+		return nil
+	})
+	f.expectPassword(testPassword)
+}

@@ -2,13 +2,15 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/host/state"
 )
 
-// A single host without an archive cannot know that it has run on another machine since its last stop, so it asks its relays.
+// Without an archive, a single host cannot know that it has run on another machine since its last stop. With one, it cannot
+// know that it has lost commits which the archive lacks too. So it asks its relays.
 
 // diskCheck holds the relays that have not reported their cursor since the start at startedAt, when the state had lastSeq.
 type diskCheck struct {
@@ -19,18 +21,19 @@ type diskCheck struct {
 
 // hasLaterRelay reports whether a relay has received an event that this state has not issued.
 func (s *Service) hasLaterRelay(ctx context.Context) bool {
-	return s.runDiskCheck(ctx, diskCheck{startedAt: s.Committer.Clock.Now(), lastSeq: s.Store.Group.Events().LastSeq(), pendingURLs: s.relayURLs})
+	return s.runDiskCheck(ctx, diskCheck{startedAt: s.Committer.Clock.Now(), lastSeq: s.Store.Group.Events().LastSeq(), pendingURLs: s.relayURLs}, false)
 }
 
 // runDiskCheck is hasLaterRelay for check.pendingURLs. If the result is false, it keeps those that have not responded.
-func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
+// With isRepeated, the start may have skipped the seqs that show a relay to be ahead.
+func (s *Service) runDiskCheck(ctx context.Context, check diskCheck, isRepeated bool) bool {
 	statuses := relays.FetchStatuses(ctx, s.Node, check.pendingURLs, nil)
 	issuedSeq := max(s.Store.Group.GetNextSeq()-1, s.Store.Group.Events().LastSeq()) // An event is published before GetNextSeq passes it.
 	check.pendingURLs = nil
 	for _, status := range statuses {
 		if status.Error != "" {
 			check.pendingURLs = append(check.pendingURLs, status.URL)
-		} else if status.GetReceivedSeq() > issuedSeq {
+		} else if status.GetReceivedSeq() > issuedSeq || isRepeated && slices.ContainsFunc(status.ListReceivedSeqs(), s.Store.Group.IsSkippedSeq) {
 			return true
 		}
 	}
@@ -43,13 +46,16 @@ func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
 // repeatDiskCheck has every relay compared in the background if one that hasLaterRelay did not reach is ahead.
 func (s *Service) repeatDiskCheck(ctx context.Context) error {
 	check := s.diskCheck.Load()
-	if check == nil || !s.runDiskCheck(ctx, *check) {
+	if check == nil || !s.runDiskCheck(ctx, *check, true) {
 		return nil
 	}
 	s.Logger.Error("a relay that did not respond at the start has later events than this disk, and will be compared with it")
 	command := state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}
 	_, err := s.updateRecord(ctx, &command, func(r record) record {
 		r = r.beginComparison(check.startedAt, check.lastSeq)
+		if s.Archive != nil && s.IsMigrated() && !r.Cause.isAtLeast(CauseArchive) {
+			r.Cause = CauseArchive
+		}
 		r.Unreturned.After, r.Unreturned.Before = s.Store.Group.GetNextSeq()-1, command.MinSeq
 		return r
 	})
