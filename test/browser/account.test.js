@@ -85,7 +85,7 @@ test('a response that this tab did not ask for, or a failing host, leads to no s
   await findLink(page, 'Sign in').click()
   await enterHandle(page, 'alice')
   await findButton(page, 'Continue to the host').click()
-  await waitForText(page, `${hostUrls[0]} returned status 503`)
+  await waitForText(page, `${hostUrls[0]} could not do this now`)
   assert.equal(await page.getByLabel('Password').count(), 0)
   assert.equal(await readSession(page), null)
 })

@@ -3,6 +3,7 @@ package pages
 
 import (
 	"bytes"
+	"cmp"
 	"embed"
 	"errors"
 	"html/template"
@@ -42,13 +43,31 @@ func DescribeFailure(w http.ResponseWriter, failure error, message *string) (sta
 		return http.StatusOK, nil
 	}
 	response := xrpc.ToError(failure)
-	if *message = response.Message; response.Status == http.StatusInternalServerError || errors.Is(failure, replication.ErrNotLeader) {
+	if *message = explainError(response); response.Status == http.StatusInternalServerError || errors.Is(failure, replication.ErrNotLeader) {
 		return 0, failure
 	}
 	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
 		w.Header().Set("Retry-After", retryAfter)
 	}
 	return response.Status, nil
+}
+
+// explanations replace the messages that are written for programmers, by the error's name.
+var explanations = map[string]string{
+	"AccountExists":     "This host already has your account. Sign in instead.",
+	"AccountMigrated":   "The account has moved or is moving to another host, so nothing was changed.",
+	"AccountTakedown":   "The account has been taken down, so nothing was changed.",
+	"EmailUnavailable":  "This host sends no email.",
+	"InvalidHandle":     "That is not a valid handle. A name has only the letters a to z, digits and hyphens.",
+	"InvalidInviteCode": "The invite code is wrong or has been used. Ask the operator of this host for one.",
+	"RateLimitExceeded": "There have been too many attempts. Wait a while, and try again.",
+}
+
+func explainError(response *xrpc.Error) string {
+	if response.Status > http.StatusInternalServerError {
+		return "This host could not confirm that now. Try again in a moment."
+	}
+	return cmp.Or(explanations[response.Name], response.Message)
 }
 
 // Identifier is the account that a form signs in to.

@@ -1,7 +1,7 @@
 // The entry point: connects the pages, the router and the shell.
 
 import { clearStoredAnswers } from './api/outage.js';
-import { refreshHandle, watchAccount } from './api/session.js';
+import { currentHost, getSession, refreshHandle, watchAccount } from './api/session.js';
 import { posts, profiles } from './api/store.js';
 import { unindexedRelations } from './api/unindexed.js';
 import { prefetchHostAnswers } from './api/view.js';
@@ -15,19 +15,22 @@ import { loadSignInPage, resumeAuthorization } from './pages/sign-in.js';
 import { loadSignUpPage } from './pages/sign-up.js';
 import { loadReactionsPage, loadThreadPage } from './pages/thread.js';
 import { showToast } from './ui/feedback.js';
-import { reloadAllPages, startRouter } from './ui/router.js';
+import { discardCachedPages, reloadAllPages, startRouter } from './ui/router.js';
 import { createShell } from './ui/shell.js';
+import { resumeForms, suspendForms } from './ui/suspended-forms.js';
 
 await resumeAuthorization();
 const shell = createShell();
-watchAccount(() => {
-  for (const dialog of document.querySelectorAll('dialog')) dialog.close(); // It belongs to the previous account.
+watchAccount((lastDid) => {
   clearStoredAnswers();
   prefetchHostAnswers();
   posts.clear();
   profiles.clear();
   unindexedRelations.clear();
   shell.renderAccount();
+  if (currentHost.hasExpired ? suspendForms() : getSession()?.did === lastDid && resumeForms()) return discardCachedPages();
+  if (currentHost.hasExpired) showToast('Your session has ended. Sign in again.');
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close(); // It belongs to the previous account.
   reloadAllPages();
 });
 addEventListener('staleread', () => showToast('Your last change is saved at your host, but this view does not show it yet.'));

@@ -38,7 +38,7 @@ export async function fetchBlob(cid) {
     return formatCid(Uint8Array.of(...BLOB_CID_PREFIX, ...digest)) === cid ? blob : undefined;
   } catch (error) {
     // The reference host has no error code for the case.
-    if (!hasErrorCode(error, 'BlobNotFound', 'BlobTakendown') && !(error instanceof XrpcError && error.message === 'Blob not found')) throw error;
+    if (!hasErrorCode(error, 'BlobNotFound', 'BlobTakendown') && !(error instanceof XrpcError && error.serverMessage === 'Blob not found')) throw error;
   }
 }
 

@@ -35,7 +35,7 @@ export class HostClient {
 
   requireSession() {
     const session = this.getSession();
-    if (!session) throw new Error('Sign in to do this.');
+    if (!session) throw new Error(this.hasExpired ? 'Your session has ended. Sign in again.' : 'Sign in to do this.');
     return session;
   }
 
@@ -43,7 +43,19 @@ export class HostClient {
   storeSession(session) {
     if (session) localStorage.setItem(this.#storageKey, JSON.stringify(session));
     else localStorage.removeItem(this.#storageKey);
+    if (session) localStorage.removeItem(`${this.#storageKey}.expired`);
     dispatchEvent(new Event('sessionchange'));
+  }
+
+  /** Removes a session that the user has not ended. */
+  expireSession() {
+    localStorage.setItem(`${this.#storageKey}.expired`, 'true');
+    this.storeSession(undefined);
+  }
+
+  /** Whether the last session has ended without a sign-out, in any tab. */
+  get hasExpired() {
+    return !this.getSession() && localStorage.getItem(`${this.#storageKey}.expired`) !== null;
   }
 
   /** @param {Partial<Session>} fields */
@@ -67,7 +79,7 @@ export class HostClient {
       if (isCurrent()) this.updateSession({ accessJwt, refreshJwt });
     } catch (error) {
       if (!isTokenRejection(error)) throw error;
-      if (isCurrent()) this.storeSession(undefined);
+      if (isCurrent()) this.expireSession();
     }
   }
 

@@ -3,7 +3,7 @@
 import { verifyOperations } from '../proof/operations.js';
 import { config } from './config.js';
 import { normalizeServerUrl, parseWebUrl } from './syntax.js';
-import { callXrpc, sendRequest } from './xrpc.js';
+import { callXrpc, readJson, sendRequest } from './xrpc.js';
 
 /** @param {string} did */
 function locateDocument(did) {
@@ -23,7 +23,7 @@ function listHandles({ alsoKnownAs = [] }) {
 /** @param {string} did @returns {Promise<Identity>} */
 export async function resolveDid(did) {
   const documentUrl = locateDocument(did);
-  const didDocument = await (await sendRequest(documentUrl)).json();
+  const didDocument = await readJson(await sendRequest(documentUrl));
   if (didDocument.id !== did) throw new Error(`${documentUrl} describes ${didDocument.id}, expected ${did}.`);
   /** @param {Record<string, string>[] | undefined} entries @param {string} fragment */
   const findEntry = (entries, fragment) => entries?.find(({ id }) => id === fragment || id === did + fragment);
@@ -40,7 +40,7 @@ export async function resolveDid(did) {
 export async function resolveVerifiedDid(did) {
   if (!did.startsWith('did:plc:')) return { ...(await resolveDid(did)), formerHandles: [], formerHostUrls: [] };
   const documentUrl = locateDocument(did);
-  const history = await verifyOperations(did, await (await sendRequest(`${documentUrl}/log`)).json());
+  const history = await verifyOperations(did, await readJson(await sendRequest(`${documentUrl}/log`)));
   const head = history[history.length - 1];
   if (!head.endpoint || !head.signingKey) throw new Error(`${did} lacks a host or a signing key.`);
   const [hostUrl, signingKey] = [normalizeServerUrl(head.endpoint), head.signingKey.replace('did:key:', '')];

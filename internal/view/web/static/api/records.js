@@ -137,10 +137,10 @@ export async function getProfileRecord() {
   return (await findRecord(PROFILE_KEY)) ?? { cid: null, value: {} };
 }
 
-/** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob} [avatar] */
+/** Keeps every other field, also one that another device has just changed. @param {Partial<Profile>} texts @param {Blob | null} [avatar] Null removes it. */
 export async function updateProfile(texts, avatar) {
   const repo = requireSession().did;
-  const changes = { ...texts, ...(avatar && { avatar: await uploadBlob(avatar) }) };
+  const changes = { ...texts, ...(avatar !== undefined && { avatar: avatar ? await uploadBlob(avatar) : undefined }) };
   const storageKey = `mumble.profileRequestId ${repo}`; // The ID must outlive a reload.
   unconfirmedProfileRequestId ??= localStorage.getItem(storageKey) ?? undefined;
   for (let attemptCount = 0; attemptCount < MAX_PROFILE_ATTEMPTS; attemptCount++) {

@@ -19,14 +19,15 @@ export function requireAccount(did) {
   if (requireSession().did !== did) throw new Error('Another account has signed in, so this change was not saved.');
 }
 
-/** Calls listener when any tab signs in or out, or completes a move. @param {() => void} listener */
+/** Calls listener when any tab signs in or out, or completes a move. @param {(lastDid: string | undefined) => void} listener It receives the last account that was signed in. */
 export function watchAccount(listener) {
   const identifyAccount = () => `${getSession()?.did} ${getSession()?.hostUrl}`;
-  let account = identifyAccount();
+  let [account, lastDid] = [identifyAccount(), getSession()?.did];
   const compareAccount = () => {
     if (account === identifyAccount()) return;
     account = identifyAccount();
-    listener();
+    listener(lastDid);
+    lastDid = getSession()?.did ?? lastDid;
   };
   addEventListener('sessionchange', compareAccount);
   addEventListener('storage', compareAccount);
@@ -81,7 +82,7 @@ export async function signOut() {
 /** Ends the session, and emits "accountmoved", if another device has moved the account. @param {Session} session @param {string} hostUrl The host that the directory names. */
 function endSessionIfElsewhere(session, hostUrl) {
   if ([session.hostUrl, destinationHost.getSession()?.hostUrl].includes(hostUrl) || getSession()?.hostUrl !== session.hostUrl) return;
-  currentHost.storeSession(undefined);
+  currentHost.expireSession();
   dispatchEvent(new Event('accountmoved'));
 }
 

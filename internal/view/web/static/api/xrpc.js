@@ -1,5 +1,7 @@
 // HTTP and XRPC requests, with timeouts and errors that name the server.
 
+import { explainError } from './explanations.js';
+
 const REQUEST_TIMEOUT_MS = 30_000;
 
 /**
@@ -14,15 +16,16 @@ const REQUEST_TIMEOUT_MS = 30_000;
  */
 
 export class XrpcError extends Error {
-  /** @param {number} status @param {string} code @param {string} message */
-  constructor(status, code, message) {
-    super(message);
+  /** Its message is for the user. @param {string} origin @param {number} status @param {string} code @param {string} serverMessage */
+  constructor(origin, status, code, serverMessage) {
+    super(explainError(origin, status, code, serverMessage));
+    this.serverMessage = serverMessage;
     this.status = status;
     this.code = code;
   }
 }
 
-class ConnectionError extends Error {}
+export class ConnectionError extends Error {}
 
 /** Whether a service failed or was silent, which says nothing about the request's result. @param {unknown} error */
 export function isServiceFailure(error) {
@@ -47,12 +50,12 @@ export async function sendRequest(url, { input, method, token, headers, observeH
     redirect: 'error',
     signal: AbortSignal.timeout(timeoutMs),
   }).catch((cause) => {
-    throw new ConnectionError(`${origin} did not respond. Check the address and your connection.`, { cause });
+    throw new ConnectionError(`${origin} did not respond. Check your connection, or try again later.`, { cause });
   });
   observeHeaders?.(response.headers);
   if (!response.ok) {
     const details = await response.json().catch(() => ({}));
-    throw new XrpcError(response.status, details.error, details.message ?? details.error_description ?? `${origin} returned status ${response.status}.`);
+    throw new XrpcError(origin, response.status, details.error, String(details.message ?? details.error_description ?? `HTTP status: ${response.status}`));
   }
   return response;
 }
@@ -76,7 +79,11 @@ export async function readJson(response) {
   const text = await response.text().catch((cause) => {
     throw new ConnectionError(`The response of ${new URL(response.url).origin} is incomplete. Check your connection.`, { cause });
   });
-  return JSON.parse(text || '{}');
+  try {
+    return JSON.parse(text || '{}');
+  } catch (cause) {
+    throw new Error(`${new URL(response.url).origin} did not answer as an AT Protocol server.`, { cause });
+  }
 }
 
 /** @param {string} serviceUrl @param {string} nsid @param {RequestOptions} [options] */

@@ -3,11 +3,10 @@
 import { describeCredentials } from '../account/move-credentials.js';
 import { readMoveRecord } from '../account/move-record.js';
 import { FORMER_HOST_TIMEOUT_MS, abortMove, completeMove, getDestination, hasUnfinishedMove, prepareMove, startMove } from '../account/move.js';
-import { normalizeServerUrl } from '../api/syntax.js';
 import { describeMissingFiles, renderCodeFields, renderProgress } from '../ui/account-forms.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
-import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton } from '../ui/forms.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderSubmitButton, submitAddress } from '../ui/forms.js';
 import { reloadPage } from '../ui/router.js';
 import { returnToAccount } from './account-settings.js';
 
@@ -22,7 +21,7 @@ function renderHostStep(isUnfinished) {
   const explanation = isUnfinished
     ? 'You have begun a move. To finish it, sign in at the new host again.'
     : 'Your posts, followers and links stay. First you choose a handle and a password at the new host. Nothing changes until the last step.';
-  return renderForm(() => startMove(normalizeServerUrl(hostInput.value)),
+  return renderForm(() => submitAddress(hostInput, startMove),
     createElement('p', {}, explanation),
     renderField('Address of the new host', hostInput),
     renderSubmitButton('Continue'),

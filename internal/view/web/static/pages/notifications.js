@@ -1,5 +1,6 @@
 // The user's notifications. Opening the page marks them as read.
 
+import { getSession } from '../api/session.js';
 import { callNotifications, queryView } from '../api/view.js';
 import { mergeProfile, renderActorLink, renderAvatar } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
@@ -34,7 +35,8 @@ function renderNotification(notification, posts) {
   const author = mergeProfile(notification.author);
   const { reason, isRead, indexedAt } = notification;
   const post = posts.find(({ uri }) => uri === getPostUri(notification));
-  const description = `${isRead ? '' : 'New · '}${DESCRIPTIONS[reason] ?? reason}`;
+  const isIndirectReply = reason === 'reply' && post?.record.reply?.parent.uri.startsWith(`at://${getSession()?.did}/`) === false;
+  const description = `${isRead ? '' : 'New · '}${isIndirectReply ? 'Replied in your thread' : (DESCRIPTIONS[reason] ?? reason)}`;
   const className = isRead ? '' : 'unread';
   if (post && isPostNotification(notification)) return renderPost(post, { context: description, className });
   return createElement('div', { class: `row ${className}` },

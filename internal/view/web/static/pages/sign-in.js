@@ -4,11 +4,11 @@ import { storeDestination } from '../account/move.js';
 import { resolveHost } from '../api/identity.js';
 import { OAuthUnavailableError, completeAuthorization, startAuthorization } from '../api/oauth.js';
 import { adoptAuthorizedSession, getSession, signIn } from '../api/session.js';
-import { normalizeIdentifier, normalizeServerUrl } from '../api/syntax.js';
+import { normalizeIdentifier } from '../api/syntax.js';
 import { listKnownHosts } from '../api/view.js';
 import { createElement } from '../ui/dom.js';
 import { describeError, showToast } from '../ui/feedback.js';
-import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton } from '../ui/forms.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton, submitAddress } from '../ui/forms.js';
 import { loadFeedPage } from './feed.js';
 
 /** Shows the home page instead of a form to a user who is signed in. */
@@ -56,11 +56,11 @@ async function suggestHost(identifier) {
 async function showHostStep(container, identifier) {
   const { hostUrl, hint } = await suggestHost(identifier);
   const hostInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, value: hostUrl, inputmode: 'url' });
-  const continueAtHost = () => startAuthorization(normalizeServerUrl(hostInput.value), 'sign-in', { login_hint: identifier }).catch((error) => {
+  const continueAtHost = (/** @type {string} */ typedUrl) => startAuthorization(typedUrl, 'sign-in', { login_hint: identifier }).catch((error) => {
     if (!(error instanceof OAuthUnavailableError)) throw error;
-    showPasswordStep(container, normalizeServerUrl(hostInput.value), identifier, error.message);
+    showPasswordStep(container, typedUrl, identifier, error.message);
   });
-  container.replaceChildren(renderForm(continueAtHost,
+  container.replaceChildren(renderForm(() => submitAddress(hostInput, continueAtHost),
     renderField('Host', hostInput, hint),
     createElement('p', { class: 'notice' }, "You enter your password on that host's own page. Continue only if it is your host."),
     renderSubmitButton('Continue to the host'),

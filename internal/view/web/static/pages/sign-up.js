@@ -7,7 +7,7 @@ import { listKnownHosts } from '../api/view.js';
 import { callXrpc } from '../api/xrpc.js';
 import { createElement } from '../ui/dom.js';
 import { renderButton } from '../ui/feedback.js';
-import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton } from '../ui/forms.js';
+import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton, submitAddress } from '../ui/forms.js';
 import { redirectHome } from './sign-in.js';
 
 /** @param {HTMLElement} container @param {string} hostUrl */
@@ -52,7 +52,7 @@ export async function loadSignUpPage() {
   const hostUrls = (await listKnownHosts().catch(() => [])).map(normalizeServerUrl);
   const hostInput = createElement('input', { ...IDENTIFIER_ATTRIBUTES, inputmode: 'url', placeholder: 'https://host.example' });
   const step = createElement('div');
-  step.append(renderForm(() => continueAtHost(step, normalizeServerUrl(hostInput.value)),
+  step.append(renderForm(() => submitAddress(hostInput, (hostUrl) => continueAtHost(step, hostUrl)),
     createElement('p', {}, 'Choose a host. It stores and signs your posts, and you can move to another one later.'),
     hostUrls.length > 0 && createElement('div', { class: 'host-choices', role: 'group', 'aria-label': 'Known hosts' },
       ...hostUrls.map((hostUrl) => renderButton(new URL(hostUrl).host, () => continueAtHost(step, hostUrl), 'tinted'))),

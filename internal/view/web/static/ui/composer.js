@@ -8,7 +8,7 @@ import { AttachmentList } from './attachments.js';
 import { createElement } from './dom.js';
 import { renderExcerpt } from './embed.js';
 import { openDialog, renderButton, requestConfirmation, showToast } from './feedback.js';
-import { renderField, renderForm, renderSubmitButton } from './forms.js';
+import { checkLength, countGraphemes, renderField, renderForm, renderSubmitButton } from './forms.js';
 import { createIcon } from './icons.js';
 import { formatPostRoute, invalidatePages, updateCurrentPage } from './router.js';
 /** @import { DraftSummary } from '../api/drafts.js' */
@@ -19,15 +19,9 @@ const MAX_POLL_OPTION_BYTES = 200;
 const SLOW_SUBMISSION_MS = 5000;
 const [MIN_POLL_OPTIONS, MAX_POLL_OPTIONS] = [2, 10];
 
-/** @param {string} text */
-function countGraphemes(text) {
-  return [...new Intl.Segmenter().segment(text.trim())].length;
-}
-
 /** @param {Draft} draft */
 function validateDraft({ text, attachments, quoted, pollOptions }) {
-  const graphemeCount = countGraphemes(text);
-  if (graphemeCount > MAX_GRAPHEMES) throw new Error(`The text has ${graphemeCount} characters, and the limit is ${MAX_GRAPHEMES}.`);
+  checkLength('text', text, MAX_GRAPHEMES);
   if (!text && attachments.length === 0 && !quoted) throw new Error('Write some text or add an image.');
   if (pollOptions && (pollOptions.length < MIN_POLL_OPTIONS || pollOptions.length > MAX_POLL_OPTIONS)) {
     throw new Error(`A poll needs from ${MIN_POLL_OPTIONS} to ${MAX_POLL_OPTIONS} options, one on each line.`);

@@ -8,21 +8,8 @@ const TOAST_MS_PER_CHARACTER = 80;
 
 export const toastRegion = createElement('div', { class: 'toasts', role: 'status' });
 
-/** What happened and what to do, for the errors whose own messages are written for programmers. */
-const EXPLANATIONS = new Map(Object.entries({
-  AccountDeactivated: 'The account is deactivated. If it is yours, you can reactivate it on the Account page.',
-  AccountMigrated: 'Your account is being moved, so it cannot change now. Finish or abandon the move where you started it.',
-  AccountTakedown: 'The account has been taken down. If it is yours, you can still download a backup and move it on the Account page.',
-  InvalidSwap: 'Another device changed this at the same moment. Try again.',
-  InvalidToken: 'The code is wrong, has expired or has been used. Get a new one.',
-  PayloadTooLarge: 'That is larger than the host accepts.',
-  RateLimitExceeded: 'You have reached a limit of this server. Wait a while, and try again.',
-  ServiceUnavailable: 'The server is busy or still catching up. Try again in a moment.',
-}));
-
 /** @param {unknown} error */
 export function describeError(error) {
-  if (error instanceof XrpcError) return EXPLANATIONS.get(error.code) ?? error.message;
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -33,9 +20,9 @@ export function showToast(...content) {
   setTimeout(() => toast.remove(), Math.max(MIN_TOAST_DURATION_MS, toast.textContent.length * TOAST_MS_PER_CHARACTER));
 }
 
-/** @param {unknown} error */
+/** The server's own words are in the tooltip. @param {unknown} error */
 export function renderError(error) {
-  return createElement('p', { class: 'notice failure', role: 'alert' }, describeError(error));
+  return createElement('p', { class: 'notice failure', role: 'alert', title: error instanceof XrpcError && error.serverMessage }, describeError(error));
 }
 
 /**

@@ -1,6 +1,7 @@
 // Labeled fields, and forms that report their errors.
 
-import { isLoopback } from '../api/syntax.js';
+import { isLoopback, normalizeServerUrl } from '../api/syntax.js';
+import { ConnectionError } from '../api/xrpc.js';
 import { createElement } from './dom.js';
 import { renderError, runAction } from './feedback.js';
 
@@ -37,6 +38,29 @@ export function renderForm(submit, ...children) {
     });
   });
   return form;
+}
+
+/** @param {string} text */
+export function countGraphemes(text) {
+  return [...new Intl.Segmenter().segment(text.trim())].length;
+}
+
+/** The lexicons allow this many bytes for each grapheme of a limit. */
+const BYTES_PER_GRAPHEME = 10;
+
+/** @param {string} name @param {string} text @param {number} maxGraphemes */
+export function checkLength(name, text, maxGraphemes) {
+  const graphemeCount = countGraphemes(text);
+  if (graphemeCount > maxGraphemes) throw new Error(`The ${name} has ${graphemeCount} characters, and the limit is ${maxGraphemes}.`);
+  if (new TextEncoder().encode(text.trim()).length > maxGraphemes * BYTES_PER_GRAPHEME) throw new Error(`The ${name} has too many emoji or combined characters. Shorten it.`);
+}
+
+/** Calls action with the server address that the user has typed. @param {HTMLInputElement} input @param {(url: string) => Promise<unknown>} action */
+export function submitAddress(input, action) {
+  const url = normalizeServerUrl(input.value);
+  return action(url).catch((cause) => {
+    throw cause instanceof ConnectionError && cause.message.startsWith(`${url} `) ? new Error(`${url} did not respond. Check the address and your connection.`, { cause }) : cause;
+  });
 }
 
 /** Names the origin that will receive a password. @param {string} hostUrl @param {string} reason Why this page must ask for it. */
