@@ -1,6 +1,9 @@
 package state
 
-import "mumble.social/mumble/internal/platform/daemon"
+import (
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+)
 
 // Format versions of the host's group. See replication.Migration.
 const (
@@ -14,3 +17,11 @@ const (
 
 // HasFormat reports whether every member supports version.
 func (s *Store) HasFormat(version int) bool { return s.Group.FormatVersion() >= version }
+
+// RequireFormat refuses a feature whose state a member of an earlier format would ignore or erase.
+func (s *Store) RequireFormat(version int, feature string) error {
+	if s.HasFormat(version) {
+		return nil
+	}
+	return xrpc.Unavailable("%s is available once every member of this host has been upgraded; the request had no effect", feature)
+}
