@@ -4,7 +4,7 @@ import "net/http"
 
 // The subjects of operators' policies do not exist, so that the policies change no other response.
 const (
-	bannedHostname = "localhost:9999"
+	bannedHostname = "banned.test"
 	takenDownPath  = "app.bsky.feed.post/3jzfcijpj2z2a"
 )
 

@@ -21,7 +21,10 @@ var (
 	traceDirectory = flag.String("trace-directory", filepath.Join(os.TempDir(), "mumble-simulation"), "receives the trace of each failed seed, and that of a single seed")
 )
 
-const maxPrintedViolations = 3
+const (
+	maxPrintedViolations = 3
+	minRefusalCount      = 30
+)
 
 func TestSeeds(t *testing.T) {
 	if os.Getenv(seedVariable) != "" {
@@ -47,6 +50,12 @@ func TestSeeds(t *testing.T) {
 	var summary strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(&summary, "%9d %s\n", counts[name], name)
+	}
+	// A request that the product has begun to refuse would leave its checks without effect.
+	for name, count := range counts {
+		if request, isRefusal := strings.CutSuffix(name, " failed"); isRefusal && count >= minRefusalCount && counts[request+" acknowledged"] == 0 {
+			t.Errorf("%s was refused %d times, and never acknowledged", request, count)
+		}
 	}
 	slices.Sort(failedSeeds)
 	t.Logf("\n%s%d seeds from %d, %.2f s of CPU time each, %d failed: %v", &summary, finishedCount, *firstSeed, totalCPUTime.Seconds()/float64(finishedCount), len(failedSeeds), failedSeeds)
