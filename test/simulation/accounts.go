@@ -32,6 +32,7 @@ type account struct {
 	writtenPaths []string
 	rev          string // Of the last acknowledged write.
 	hasProfile   bool
+	finalExport  *history.FinalExport
 	privateState
 	// identityChanges are the periods in which a change may have waited for the directory.
 	identityChanges []*period

@@ -74,8 +74,9 @@ func (w *world) recordAccount(a *account) {
 	for _, read := range w.listAccountReads() {
 		read(a)
 	}
-	w.waitUntil("the views have converged on the last write of "+a.name, converge)
-	w.events = append(w.events, events...)
+	if w.waitUntil("the views have converged on the last write of "+a.name, converge) {
+		w.events, a.finalExport = append(w.events, events...), events[0].FinalExport
+	}
 }
 
 // readConvergedState returns the FinalExport first. It fails unless every view and subscriber agrees with the host.

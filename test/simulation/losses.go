@@ -117,7 +117,8 @@ func (w *world) saveEmptyCommit(frame []byte, event firehose.Summary) {
 func (w *world) recordRepeatedSignatures() {
 	for _, a := range w.accounts {
 		for _, write := range w.emptyCommits {
-			if write.DID == a.did && a.moveCount == 0 && hasOverlap(w.diskLosses, a.host, 0, write.Received) {
+			followsExport := write.Received > a.finalExport.Time && write.Receipt.Rev > a.finalExport.Head.Rev
+			if write.DID == a.did && a.moveCount == 0 && !followsExport && hasOverlap(w.diskLosses, a.host, 0, write.Received) {
 				w.record(history.Event{Write: write})
 				w.commits = append(w.commits, acknowledgedCommit{write, a.host})
 			}
