@@ -50,7 +50,26 @@ A private change no longer emits an event, and so no longer advances the stream.
 | A relay held commits that it had not verified or published yet, and the restore missed them. | `listHeldCommits` returns them, and the host verifies them. |
 | A relay kept a takedown that the restore had lost. | The host announces each status that differs. |
 | An empty disk registered in a new archive before it refused to start. The backup that the refusal advises then met another service there. | The check precedes the registration. |
-| A relay that was down at a reboot returned a commit that the archive lacked, which counted as proof of an old disk and disabled every password. | With an archive, that cause is `archive`. |
+| A relay that was down at a reboot returned a commit that the archive lacked, which counted as proof of an old disk and disabled every password. | With an archive, proof gives the cause `archive`. |
+| After a power loss on an old disk, only the view had the last commit, and stayed ahead of the host. | Every start that skips sequence numbers compares the relays and the view in the background. |
+
+## Asynchronous or synchronous commits
+
+`BenchmarkLatency` in `test/hostcost`: one host, 5,000 accounts, 2,000 commits/s for 15 s, and a mock S3 server with the given latency. The configurations alternated, three runs each, on a
+32-core machine with a load of 28 to 49 from other work. No write failed, and no run was long enough for a snapshot.
+
+| Store | Commits | Host CPU, µs per commit | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| None | | 344, 336, 420 | 6.2, 14.3, 5.4 | 17, 141, 10 |
+| 1 ms | `async` | 412, 439, 434 | 7.0, 5.5, 6.1 | 26, 13, 17 |
+| 1 ms | `sync` | 503, 526, 507 | 8.1, 7.7, 9.5 | 18, 14, 21 |
+| 30 ms | `async` | 415, 442, 436 | 6.4, 6.5, 5.7 | 18, 18, 15 |
+| 30 ms | `sync` | 401, 459, 465 | 215, 55, 56 | 722, 75, 81 |
+
+`async` is the default: its latency does not depend on the store, writes continue during an outage, and a relay or the view returns the last second. `sync` is for a host that has neither.
+
+The targets are 5% of the host's CPU time and 10% of the write p99, and **these runs show neither to be met**. Two runs without an archive took a fifth less CPU time, and the third 3% less. A profile is
+steadier: the uploads took 3.5% at 4,000 commits/s, and snapshots 3.8% until [they were made rarer](log-archive.md). It omits the collector's work for them, and the host's resident memory was about 90 MiB higher.
 
 ## Upgrade
 

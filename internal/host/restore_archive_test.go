@@ -777,3 +777,24 @@ func TestRelayThatWasDownAtARebootReturnsCommitsThatTheArchiveLacks(t *testing.T
 	})
 	f.expectPassword(testPassword)
 }
+
+func TestViewReturnsACommitThatARebootedDiskAndTheArchiveLack(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	viewClient, oldDirectory := f.startView(), t.TempDir()
+	f.resetPasswords(f.alice)
+	f.waitUntilArchived()
+	f.cutArchive()
+	f.restartWith(func() { f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir))) })
+	f.waitForView(viewClient, f.alice, f.post(f.alice))
+	f.loseMachines()
+	f.host.Config.DataDir = oldDirectory
+	f.check(f.relayInstance.Stop())
+	f.cluster.Start()
+	daemontest.WaitUntil(t, "the host has the commit", func() error {
+		if _, records := f.parseExport(bytes.NewReader(f.export(f.alice))); len(records) == 0 {
+			return errors.New("the repository is empty")
+		}
+		return nil
+	})
+	f.expectPassword(testPassword)
+}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/host/relays"
@@ -21,19 +20,18 @@ type diskCheck struct {
 
 // hasLaterRelay reports whether a relay has received an event that this state has not issued.
 func (s *Service) hasLaterRelay(ctx context.Context) bool {
-	return s.runDiskCheck(ctx, diskCheck{startedAt: s.Committer.Clock.Now(), lastSeq: s.Store.Group.Events().LastSeq(), pendingURLs: s.relayURLs}, false)
+	return s.runDiskCheck(ctx, diskCheck{startedAt: s.Committer.Clock.Now(), lastSeq: s.Store.Group.Events().LastSeq(), pendingURLs: s.relayURLs})
 }
 
 // runDiskCheck is hasLaterRelay for check.pendingURLs. If the result is false, it keeps those that have not responded.
-// With isRepeated, the start may have skipped the seqs that show a relay to be ahead.
-func (s *Service) runDiskCheck(ctx context.Context, check diskCheck, isRepeated bool) bool {
+func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
 	statuses := relays.FetchStatuses(ctx, s.Node, check.pendingURLs, nil)
 	issuedSeq := max(s.Store.Group.GetNextSeq()-1, s.Store.Group.Events().LastSeq()) // An event is published before GetNextSeq passes it.
 	check.pendingURLs = nil
 	for _, status := range statuses {
 		if status.Error != "" {
 			check.pendingURLs = append(check.pendingURLs, status.URL)
-		} else if status.GetReceivedSeq() > issuedSeq || isRepeated && slices.ContainsFunc(status.ListReceivedSeqs(), s.Store.Group.IsSkippedSeq) {
+		} else if status.GetReceivedSeq() > issuedSeq {
 			return true
 		}
 	}
@@ -46,16 +44,14 @@ func (s *Service) runDiskCheck(ctx context.Context, check diskCheck, isRepeated 
 // repeatDiskCheck has every relay compared in the background if one that hasLaterRelay did not reach is ahead.
 func (s *Service) repeatDiskCheck(ctx context.Context) error {
 	check := s.diskCheck.Load()
-	if check == nil || !s.runDiskCheck(ctx, *check, true) {
+	if check == nil || !s.runDiskCheck(ctx, *check) {
 		return nil
 	}
 	s.Logger.Error("a relay that did not respond at the start has later events than this disk, and will be compared with it")
 	command := state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}
 	_, err := s.updateRecord(ctx, &command, func(r record) record {
 		r = r.beginComparison(check.startedAt, check.lastSeq)
-		if s.Archive != nil && s.IsMigrated() && !r.Cause.isAtLeast(CauseArchive) {
-			r.Cause = CauseArchive
-		}
+		r.IsArchived = s.Archive != nil && s.IsMigrated()
 		r.Unreturned.After, r.Unreturned.Before = s.Store.Group.GetNextSeq()-1, command.MinSeq
 		return r
 	})

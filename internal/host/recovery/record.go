@@ -31,7 +31,7 @@ type Cause string
 
 // The causes.
 const (
-	// CauseReboot is a disk that is probably current, on a host that has no archive to prove that.
+	// CauseReboot is a disk that is probably current, but that nothing proves to be.
 	CauseReboot Cause = "reboot"
 	// CauseUpgrade is a recovery that 68e91c97 has left unfinished. The relays' seals have what the state lacks besides commits.
 	CauseUpgrade Cause = "upgrade"
@@ -72,6 +72,10 @@ type record struct {
 	IsPointInTime bool `json:"isPointInTime,omitempty"`
 	// MergesSeals is set if the state is that of an earlier release.
 	MergesSeals bool `json:"mergesSeals,omitempty"`
+	// IsArchived is set with CauseReboot if the archive shows that the state can lack only what CauseArchive can.
+	IsArchived bool `json:"isArchived,omitempty"`
+	// SkippedSeq is termStart.skipped.After of the last term.
+	SkippedSeq int64 `json:"skippedSeq,omitempty"`
 	// RevokedCause is the Cause for which sessions and credentials have been revoked.
 	RevokedCause Cause `json:"revokedCause,omitempty"`
 	// Unreturned holds the seqs of a lost history that no relay has accounted for.
@@ -93,6 +97,8 @@ type termStart struct {
 	lastSeq     int64
 	continuity  replication.Continuity
 	restoration replication.Restoration
+	// skipped holds the seqs that the last start after a power loss has skipped.
+	skipped seqRange
 	// isMergePending is the result of seals.IsMergePending.
 	isMergePending bool
 }
@@ -114,9 +120,14 @@ func (t termStart) getCause() Cause {
 // beginTerm returns r in PhaseRecovering if the state may be old, or if an earlier leader has not finished a recovery.
 func (r record) beginTerm(start termStart) record {
 	cause, mergesSeals := start.getCause(), r.isAbsent || start.isMergePending
+	hasSkipped := start.skipped.After != r.SkippedSeq
+	r.SkippedSeq = start.skipped.After
 	switch {
 	case r.Phase != PhaseRecovering && cause == "":
-		r.Phase = PhaseServing
+		if r.Phase = PhaseServing; hasSkipped && start.skipped.Before > 0 { // A silent relay or the view may have later commits.
+			r = r.beginComparison(start.now, start.skipped.After)
+			r.IsArchived, r.Unreturned.Before = true, start.skipped.Before
+		}
 		return r
 	case r.Phase != PhaseRecovering:
 		r = r.beginComparison(start.now, start.lastSeq)
@@ -135,7 +146,7 @@ func (r record) beginTerm(start termStart) record {
 // beginComparison forgets the last recovery, except for what that has yet to do.
 func (r record) beginComparison(now time.Time, lastSeq int64) record {
 	next := record{
-		Phase: r.Phase, Cause: CauseReboot, StartedAt: now, LastSeq: lastSeq, RelayURLs: r.RelayURLs,
+		Phase: r.Phase, Cause: CauseReboot, StartedAt: now, LastSeq: lastSeq, SkippedSeq: r.SkippedSeq, RelayURLs: r.RelayURLs,
 		FormerRelayURLs: joinURLs(r.listUncompared(r.FormerRelayURLs), r.RelayURLs),
 		Unreturned:      seqRange{After: lastSeq, IsSeen: r.Unreturned.IsSeen || r.Unreturned.contains(r.Unreturned.Cursor)},
 	}
@@ -150,7 +161,9 @@ func (r record) beginComparison(now time.Time, lastSeq int64) record {
 
 // noteProof takes something that only this host can have signed, and that the state lacks.
 func (r record) noteProof() record {
-	if r.Cause == CauseReboot {
+	if r.Cause == CauseReboot && r.IsArchived {
+		r.Cause = CauseArchive
+	} else if r.Cause == CauseReboot {
 		r.Cause = CauseOldDisk
 	}
 	return r

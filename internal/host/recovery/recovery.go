@@ -108,6 +108,9 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 		return s.createService(ctx)
 	}
 	start := termStart{now: s.Committer.Clock.Now(), lastSeq: group.Events().LastSeq(), continuity: group.Continuity(), restoration: group.GetRestoration()}
+	if first, end := group.GetSkippedSeqs(); first < end {
+		start.skipped = seqRange{After: first - 1, Before: end}
+	}
 	stored, err := s.readRecord()
 	if err == nil {
 		start.isMergePending, err = seals.IsMergePending(s.Store, s.relayURLs)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"sync"
 
@@ -43,14 +42,11 @@ type Status struct {
 const StatusUnknown = "unknown"
 
 // GetReceivedSeq returns the highest seq that the relay is known to have received. FutureCursor lowers Seq.
-func (s Status) GetReceivedSeq() int64 { return slices.Max(s.ListReceivedSeqs()) }
-
-// ListReceivedSeqs returns the relay's cursor, and those with which it has subscribed.
-func (s Status) ListReceivedSeqs() []int64 {
+func (s Status) GetReceivedSeq() int64 {
 	if s.InitialSeq != nil {
-		return []int64{s.Seq, s.SubscribedSeq, *s.InitialSeq}
+		return max(s.Seq, s.SubscribedSeq, *s.InitialSeq)
 	}
-	return []int64{s.Seq, s.SubscribedSeq}
+	return max(s.Seq, s.SubscribedSeq)
 }
 
 // FetchStatuses asks every relay at once about the host at node. drainCounts is nil, or has an element for each relay,

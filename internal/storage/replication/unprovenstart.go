@@ -27,6 +27,14 @@ func (g *Group) IsSkippedSeq(seq int64) bool {
 	return service.Check.Rollback > 0 && seq >= service.Check.SkippedSeq && seq < service.FirstSeq
 }
 
+// GetSkippedSeqs returns the half-open range for which IsSkippedSeq is true.
+func (g *Group) GetSkippedSeqs() (first, end int64) {
+	if service := g.archiver.service.Load(); service.Check.Rollback > 0 {
+		return service.Check.SkippedSeq, service.FirstSeq
+	}
+	return 0, 0
+}
+
 // suspectRollback starts a rollback. With isUnproven, it is one that checkUnprovenStart resolves. It requires mutex.
 func (g *Group) suspectRollback(isUnproven bool) {
 	suspicion := rollbackRecord{LastSuspected: max(g.rollbacks.LastSuspected, g.archiver.service.Load().Check.Rollback) + 1}
