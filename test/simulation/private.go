@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -310,17 +311,23 @@ func (w *world) setStatusBriefly(a *account, status string, send func(isSet bool
 		return
 	}
 	if w.sleepUnlessStopping(w.drawDuration(6 * time.Second)) {
+		// Without this read, the next change would hide that a restore has lost the status.
+		w.waitUntil("the status of "+a.name+" is read", func() error { return w.checkStatus(a) })
 		w.waitUntil(a.name+" is no longer "+status, func() error { return change(false, "active").decode(nil) })
 	}
 }
 
-func (w *world) readStatus(a *account) {
+func (w *world) readStatus(a *account) { _ = w.checkStatus(a) } // A host may be unavailable.
+
+func (w *world) checkStatus(a *account) error {
 	var output struct{ Takedown, Deactivated struct{ Applied bool } }
 	r := w.readOwnState(a, &output, func() *response {
 		return w.send(w.newQuery(a.host, "com.atproto.admin.getSubjectStatus", "did", a.did).withToken(adminToken))
 	})
-	if r != nil {
-		w.addRead(a.getKey("takendown"), r, formatFlag(output.Takedown.Applied), false)
-		w.addRead(a.getKey("deactivated"), r, formatFlag(output.Deactivated.Applied), false)
+	if r == nil {
+		return errors.New("getSubjectStatus has failed")
 	}
+	w.addRead(a.getKey("takendown"), r, formatFlag(output.Takedown.Applied), false)
+	w.addRead(a.getKey("deactivated"), r, formatFlag(output.Deactivated.Applied), false)
+	return nil
 }
