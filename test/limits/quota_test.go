@@ -27,7 +27,7 @@ func startSyntheticHost(t *testing.T, accountCount int) (hostURL, directoryURL s
 		if err := data.ComputeTableShard(population.WholeShare); err != nil {
 			return nil, err
 		}
-		data.IndexSlots()
+		data.IndexTable()
 		node.Router.Query("com.atproto.server.describeServer", func(w http.ResponseWriter, _ *http.Request) error {
 			return xrpc.WriteJSON(w, object{"did": node.DID, "availableUserDomains": []string{".test"}})
 		})

@@ -9,9 +9,13 @@ import (
 	"mumble.social/mumble/internal/testing/synthetic"
 )
 
-func TestSyntheticWorkload(t *testing.T) {
+func TestSyntheticWorkload(t *testing.T) { runSyntheticWorkload(t, "quick.yaml") }
+
+func TestSyntheticReaders(t *testing.T) { runSyntheticWorkload(t, "readers-quick.yaml") }
+
+func runSyntheticWorkload(t *testing.T, fileName string) {
 	t.Parallel()
-	definition, err := synthetic.ReadWorkload(filepath.Join(workloadDirectory, "synthetic", "quick.yaml"))
+	definition, err := synthetic.ReadWorkload(filepath.Join(workloadDirectory, "synthetic", fileName))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,7 @@ func newBenchSyntheticCommand() *cli.Command {
 		Flags: append(newNetworkArchiveFlags(),
 			&cli.StringFlag{Name: "workload", Required: true, Usage: "workload `FILE`, such as workloads/synthetic/quick.yaml"},
 			&cli.StringFlag{Name: "data-dir", Required: true, Usage: "new or empty `DIR` for the nodes' data and logs"},
+			&cli.StringFlag{Name: "binary", Usage: "start the view's nodes from the program at `PATH` (default: this one)"},
 			&cli.StringFlag{Name: "history", Usage: "record a sample of accounts in `FILE`, for mumble check"},
 			&cli.StringSliceFlag{Name: "machines", Usage: "`ADDRESSES` of all machines, in the order of the topology's placement"},
 			&cli.StringFlag{Name: "machine", Usage: "this machine's `ADDRESS` in --machines"},
@@ -43,7 +44,7 @@ func runBenchSynthetic(ctx context.Context, command *cli.Command) error {
 		return newUsageError("--data-dir %q is not empty, and a backfill must start from nothing", options.DataDir)
 	}
 	result, err := synthetic.Run(ctx, synthetic.Config{
-		Workload: definition, Cluster: options, Machine: command.String("machine"),
+		Workload: definition, Cluster: options, Machine: command.String("machine"), Binary: command.String("binary"),
 		HistoryPath: command.String("history"), Progress: command.Root().ErrWriter,
 	})
 	if result == nil {

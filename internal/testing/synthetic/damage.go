@@ -75,7 +75,7 @@ func (g *generator) observeFetch(method string, account dataset.Account) {
 	}
 	state.fetched[account] = isDamaged
 	state.mutex.Unlock()
-	if account == dataset.MostFollowed {
+	if g.isMigrating(account) {
 		g.Recorder.Add("migration_fetches", 1)
 	} else if !isDamaged {
 		g.Recorder.Add("fetches_of_undamaged_repositories", 1)
@@ -88,6 +88,9 @@ func (g *generator) observeFetch(method string, account dataset.Account) {
 // damageRepositories withholds one commit of each target, evenly over the damage period, and times a sample of the repairs.
 func (g *generator) damageRepositories(ctx context.Context) {
 	settings, state := g.definition.Damage, &g.damage
+	if settings.Repositories == 0 {
+		return
+	}
 	start := g.start.Add(settings.At)
 	transport.Sleep(ctx, time.Until(start))
 	// The interval is odd, so that the sample has every pattern.
@@ -163,7 +166,9 @@ func (g *generator) recordDamage() {
 			fetchedCount++
 		}
 	}
-	g.History.Record(history.Event{Damage: damage})
+	if g.definition.Damage.Repositories > 0 {
+		g.History.Record(history.Event{Damage: damage})
+	}
 	g.Recorder.Add("repositories_damaged", float64(len(state.damaged)))
 	g.Recorder.Add("repositories_fetched_damaged", float64(fetchedCount))
 	g.Recorder.Add("fetches_of_undamaged_repositories", 0)

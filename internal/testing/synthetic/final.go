@@ -125,7 +125,7 @@ func (g *generator) recordIdentity(account dataset.Account) error {
 		return err
 	}
 	entries := []plc.Entry{genesis}
-	if account == dataset.MostFollowed {
+	if g.isMigrating(account) {
 		operation, err := g.signMigration()
 		if err != nil {
 			return err

@@ -18,13 +18,18 @@ import (
 // maxObservingFollowers bounds the timelines in which the first post after the migration is timed.
 const maxObservingFollowers = 100
 
+// isMigrating reports whether the run moves account to another host.
+func (g *generator) isMigrating(account dataset.Account) bool {
+	return account == dataset.MostFollowed && g.definition.MigrationAt != nil
+}
+
 // migrate moves MostFollowed to the next host, if this generator has that host, and times its first post there in
 // the timelines of the readers that follow it. The former host keeps serving the old head.
 func (g *generator) migrate(ctx context.Context) {
-	if g.getHost(dataset.MostFollowed) == nil || !transport.Sleep(ctx, time.Until(g.start.Add(g.definition.MigrationAt))) {
+	if g.definition.MigrationAt == nil || g.getHost(dataset.MostFollowed) == nil || !transport.Sleep(ctx, time.Until(g.start.Add(*g.definition.MigrationAt))) {
 		return
 	}
-	g.checkFollowerCount(ctx, "before")
+	g.checkFollowerCount(ctx, "followers_before_migration")
 	started := time.Now()
 	if err := g.moveIdentity(ctx); err != nil {
 		g.Recorder.RecordProblem("migrate the most followed account: %v", err)
@@ -36,8 +41,8 @@ func (g *generator) migrate(ctx context.Context) {
 		return
 	}
 	var observers sync.WaitGroup
-	for index, followerCount := 0, 0; index < len(g.readers) && followerCount < maxObservingFollowers; index++ {
-		if follower := &g.readers[index]; g.data.IsFollower(follower.account) {
+	for index, followerCount := 0, 0; index < len(g.readers.ordinary) && followerCount < maxObservingFollowers; index++ {
+		if follower := &g.readers.ordinary[index]; g.data.IsFollower(follower.account) {
 			followerCount++
 			observers.Go(func() { g.observeChange(ctx, "migration.first_post", scheduled, follower, posted) })
 		}
@@ -45,7 +50,7 @@ func (g *generator) migrate(ctx context.Context) {
 	observers.Wait()
 	g.Recorder.Raise("migration_all_ms", report.Milliseconds(time.Since(started)))
 	g.Printf("the migration and the timed reads of its first post took %v", time.Since(started))
-	g.checkFollowerCount(ctx, "after")
+	g.checkFollowerCount(ctx, "followers_after_migration")
 }
 
 func (g *generator) signMigration() (*plc.Operation, error) {
@@ -79,7 +84,7 @@ func (g *generator) moveIdentity(ctx context.Context) error {
 }
 
 // checkFollowerCount compares the sum over all partitions with the dataset. The traffic never changes it.
-func (g *generator) checkFollowerCount(ctx context.Context, phase string) {
+func (g *generator) checkFollowerCount(ctx context.Context, figure string) {
 	var profile struct{ FollowersCount int }
 	err := session.Poll(ctx, func() error {
 		return g.view.Call(ctx, transport.Query("app.bsky.actor.getProfile").Param("actor", string(g.data.GetDID(dataset.MostFollowed))), &profile)
@@ -88,7 +93,7 @@ func (g *generator) checkFollowerCount(ctx context.Context, phase string) {
 		err = fmt.Errorf("followersCount is %d, expected %d", profile.FollowersCount, g.data.Followers)
 	}
 	if err != nil {
-		g.Recorder.RecordWrongAnswer("the most followed account %s its migration: %v", phase, err)
+		g.Recorder.RecordWrongAnswer("%s of the most followed account: %v", figure, err)
 	}
-	g.Recorder.Raise("followers_"+phase+"_migration", float64(profile.FollowersCount))
+	g.Recorder.Raise(figure, float64(profile.FollowersCount))
 }

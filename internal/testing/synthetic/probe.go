@@ -8,26 +8,31 @@ import (
 
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/testing/history"
+	"mumble.social/mumble/internal/testing/loadgen/reading"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
+	"mumble.social/mumble/internal/testing/synthetic/dataset"
 	"mumble.social/mumble/internal/testing/synthetic/server"
 )
 
 const (
-	probeTimeout = 60 * time.Second
+	probeTimeout  = 60 * time.Second
+	probePageSize = "30"
 	// One in deletedProbeInterval probe posts is deleted again.
 	deletedProbeInterval = 3
 )
 
 // sendProbe posts as an author that a reader follows, and measures the time until that reader's timeline has the post.
 func (g *generator) sendProbe(ctx context.Context, next schedule.Arrival) {
-	follower := &g.readers[next.Random.IntN(len(g.readers))]
-	for len(follower.authors) == 0 {
-		follower = &g.readers[next.Random.IntN(len(g.readers))]
+	var follower *reader
+	var authors []dataset.Account
+	for len(authors) == 0 {
+		follower = g.readers.pick(next.Random)
+		authors = g.listWritableAuthors(follower)
 	}
-	author := follower.authors[next.Random.IntN(len(follower.authors))]
+	author := authors[next.Random.IntN(len(authors))]
 	posted, err := g.commit(author, false, g.createPost)
 	if err != nil || !g.observeChange(ctx, report.Freshness+".post", next.Scheduled, follower, posted) || next.Index%deletedProbeInterval != 0 {
 		return
@@ -70,8 +75,10 @@ func (g *generator) observeChange(ctx context.Context, metric string, scheduled 
 func (g *generator) readTimelineAt(follower *reader, changed *server.Repository) (firstPageAt time.Time, err error) {
 	commit, change := &changed.Head.Commit, changed.GetLastChange()
 	uri := fmt.Appendf(nil, "at://%s/%s", commit.DID, change.Path)
+	g.markTimelineRead(follower)
 	for cursor := ""; ; {
-		exchange := follower.newTimelineExchange()
+		exchange := transport.Query(reading.Timeline.NSID).Authorize(g.getToken(follower, reading.Timeline)).Param("limit", probePageSize)
+		exchange.Affinity = follower.getAffinity()
 		if cursor != "" {
 			exchange.Param("cursor", cursor)
 		}

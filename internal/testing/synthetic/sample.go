@@ -31,7 +31,7 @@ func (g *generator) prepareTraffic(context.Context) error {
 	random := population.NewRandom(g.definition.Seed, saltRecorded, uint64(g.share.Index))
 	g.recorded = map[dataset.Account]bool{}
 	for index := range count {
-		g.recorded[g.readers[index%len(g.readers)].account] = true
+		g.recorded[g.readers.ordinary[index%len(g.readers.ordinary)].account] = true
 		g.recorded[g.pickOwned(random, g.data.PickPopular)] = true
 		g.recorded[g.pickOwned(random, g.data.PickUniform)] = true
 		if index < len(g.damage.targets) {

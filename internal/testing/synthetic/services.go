@@ -86,7 +86,7 @@ func (g *generator) completeTable(ctx context.Context) error {
 			return fmt.Errorf("generator %v sent %d bytes of DIDs, expected %d; it must have the same workload", other, len(body), len(shard))
 		}
 	}
-	g.data.IndexSlots()
+	g.data.IndexTable()
 	g.Printf("the DID table is complete after %.1f s", time.Since(started).Seconds())
 	g.Recorder.Raise("did_table_ms", report.Milliseconds(time.Since(started)))
 	return nil

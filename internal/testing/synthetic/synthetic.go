@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
+	"mumble.social/mumble/internal/testing/loadgen/reading"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/resources"
 	"mumble.social/mumble/internal/testing/loadgen/schedule"
@@ -29,7 +32,11 @@ import (
 	"mumble.social/mumble/internal/testing/synthetic/server"
 )
 
-const requestTimeout = 10 * time.Second
+const (
+	requestTimeout = 10 * time.Second
+	// localMemoryFraction bounds the heap of a generator that shares its machine with the view, unless GOMEMLIMIT is set.
+	localMemoryFraction = 0.2
+)
 
 // Config configures one machine's part of a run.
 type Config struct {
@@ -54,7 +61,9 @@ type generator struct {
 	hosts      []*server.Host // By index; nil for those of other generators.
 	view       *transport.Service
 	viewNodes  []cluster.Node
-	readers    []reader
+	readers    readerSet
+	readMix    population.Sampler // Of mixNames.
+	sender     *reading.Sender
 	recorded   map[dataset.Account]bool // The accounts in this generator's history; not modified during traffic.
 	damage     damageState
 	start      time.Time // Of the measured window.
@@ -127,7 +136,8 @@ func (g *generator) run(ctx context.Context) (err error) {
 	if g.Network, err = transport.NewNetwork(g.plan.ListNodes(), requestTimeout); err != nil {
 		return err
 	}
-	g.view = g.Network.Views[0]
+	g.view, g.sender = g.Network.Views[0], reading.NewSender(g.Session, model{g})
+	g.readMix = population.NewSampler(len(mixNames), func(index int) float64 { return g.definition.Reads.Mix[mixNames[index]] })
 	if err := g.CreateHistory(g.config.HistoryPath, g.share, g.plan.ListNodes(), false); err != nil {
 		return err
 	}
@@ -174,6 +184,9 @@ func (g *generator) runWindow(ctx context.Context) error {
 	g.Recorder.SetWindow(g.start, definition.Duration)
 	g.Printf("warming up for %v, then measuring for %v", definition.Warmup, definition.Duration)
 	g.damage.isCounting.Store(true)
+	if hasMemoryLimit := debug.SetMemoryLimit(-1) < math.MaxInt64; !hasMemoryLimit && g.config.Machine == cluster.LocalMachine {
+		defer resources.ReduceCollections(localMemoryFraction)()
+	}
 	checkCtx, cancel := context.WithDeadline(ctx, end.Add(definition.ConvergenceTimeout))
 	defer cancel()
 	var tasks sync.WaitGroup
@@ -190,6 +203,9 @@ func (g *generator) runWindow(ctx context.Context) error {
 		tasks.Go(func() { monitor.RecordUsage(ctx, g.Session, g.start, end) })
 	}
 	tasks.Wait()
+	if g.share.Index == 0 && definition.MigrationAt == nil {
+		g.checkFollowerCount(checkCtx, "followers")
+	}
 	err := g.checkFinalState(checkCtx)
 	g.recordDamage()
 	g.RecordHealthyWindows(g.start)

@@ -34,6 +34,11 @@ func TestInvalidWorkloadNamesTheField(t *testing.T) {
 		{"accounts: 12000", "accounts: 999", "accounts is 999"},
 		{"repositories: 240", "repositories: 12000", "damage.repositories is 12000"},
 		{"migrationAt: 4s", "migrationAt: 6s", "migrationAt"},
+		{"readers: 40", "readers: 40\nreads: {mix: {getFeed: 1}}", "reads.feeds"},
+		{"readers: 40", "readers: 40\nreads: {writerFraction: 2}", "reads.writerFraction"},
+		{"readers: 40", "readers: 40\nreads: {massFollowerFraction: 0.1}", "dataset.readers.massFollowers"},
+		{"readers: 40", "readers: 40\nwindows: [{name: a, to: 1s, baselineWindow: b}]", "baselineWindow"},
+		{"followers: 3200", "followers: 3200, readers: {count: 5, follows: 9}", "exactly one"},
 		{"warmup: 1s", "warmup: 1h", "warmup=1h"},
 	} {
 		path := filepath.Join(t.TempDir(), "workload.yaml")

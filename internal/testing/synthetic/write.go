@@ -16,6 +16,9 @@ import (
 	"mumble.social/mumble/internal/testing/synthetic/server"
 )
 
+// One in mostFollowedWriteInterval writes is by MostFollowed, unless it migrates.
+const mostFollowedWriteInterval = 1000
+
 func (g *generator) listStreams() []schedule.Stream {
 	definition := g.definition
 	from, to := -definition.Warmup, definition.Duration
@@ -23,13 +26,14 @@ func (g *generator) listStreams() []schedule.Stream {
 		{Metric: report.Write, Rate: definition.WriteRate, From: from, To: to, Execute: g.sendWrite},
 		{Metric: report.Read, Rate: definition.ReadRate, From: from, To: to, Execute: g.sendRead},
 		{Metric: report.Freshness, Rate: definition.ProbeRate, From: from, To: to, Execute: g.sendProbe},
+		{Metric: report.Read, Rate: definition.Reads.ArrivalRate, From: from, To: to, Execute: g.sendArrival},
 	}
 }
 
-// getHost returns the host at which an account is written, or nil if another generator has it. MostFollowed is
-// written only after it has migrated to the next host.
+// getHost returns the host at which an account is written, or nil if another generator has it. An account that
+// migrates is written only afterwards, at the next host.
 func (g *generator) getHost(account dataset.Account) *server.Host {
-	if account == dataset.MostFollowed {
+	if g.isMigrating(account) {
 		return g.hosts[1]
 	}
 	return g.hosts[g.data.GetHostIndex(account)]
@@ -44,13 +48,22 @@ func (g *generator) pickOwned(random *rand.Rand, pick func(*rand.Rand) dataset.A
 	}
 }
 
-// sendWrite draws half of the authors by popularity, and half uniformly, which misses every cache.
-func (g *generator) sendWrite(_ context.Context, next schedule.Arrival) {
-	pick := g.data.PickUniform
-	if next.Random.IntN(2) == 0 {
-		pick = g.data.PickPopular
+// pickWriter draws MostFollowed rarely, and readers by Reads.WriterFraction. Of the other authors it draws half by
+// popularity, and half uniformly, which misses every cache.
+func (g *generator) pickWriter(random *rand.Rand) dataset.Account {
+	switch {
+	case !g.isMigrating(dataset.MostFollowed) && g.getHost(dataset.MostFollowed) != nil && random.IntN(mostFollowedWriteInterval) < g.share.Count:
+		return dataset.MostFollowed
+	case drawChance(random, g.definition.Reads.WriterFraction):
+		return g.readers.pick(random).account
+	case random.IntN(2) == 0:
+		return g.pickOwned(random, g.data.PickPopular)
 	}
-	account := g.pickOwned(next.Random, pick)
+	return g.pickOwned(random, g.data.PickUniform)
+}
+
+func (g *generator) sendWrite(_ context.Context, next schedule.Arrival) {
+	account := g.pickWriter(next.Random)
 	if _, err := g.commit(account, false, g.drawWrite(next.Random, account)); err == nil {
 		g.Recorder.Record(report.Write, next.Scheduled, time.Since(next.Scheduled), 0)
 	}
@@ -59,6 +72,7 @@ func (g *generator) sendWrite(_ context.Context, next schedule.Arrival) {
 // drawWrite draws from about the default mix of `mumble bench`, with posts in place of replies and quotes.
 func (g *generator) drawWrite(random *rand.Rand, account dataset.Account) server.WriteFunc {
 	subject := g.data.PickPopular(random)
+	kind := population.Like
 	switch percentile := random.IntN(100); {
 	case percentile < 3:
 		return g.deleteOldestPost
@@ -69,14 +83,14 @@ func (g *generator) drawWrite(random *rand.Rand, account dataset.Account) server
 			return g.data.BuildFollow(dataset.NewKey(population.Follow, commitTime), subject)
 		}
 	case percentile < 28:
-		return g.newReactionWrite(population.Repost, subject)
+		kind = population.Repost
 	}
-	return g.newReactionWrite(population.Like, subject)
-}
-
-func (g *generator) newReactionWrite(kind population.Kind, author dataset.Account) server.WriteFunc {
+	if !g.isMigrating(dataset.MostFollowed) && random.IntN(mostFollowedInterval) == 0 {
+		subject = dataset.MostFollowed
+	}
+	post := g.pickPost(random, subject)
 	return func(_ *server.Repository, commitTime time.Time) repo.Write {
-		return g.data.BuildReaction(dataset.NewKey(kind, commitTime), author)
+		return g.data.BuildReaction(dataset.NewKey(kind, commitTime), subject, post)
 	}
 }
 

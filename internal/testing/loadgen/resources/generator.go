@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
@@ -14,6 +17,24 @@ import (
 // DescribeMachine returns the platform and processor count of this process.
 func DescribeMachine() string {
 	return fmt.Sprintf("%s/%s, %d CPUs", runtime.GOOS, runtime.GOARCH, runtime.GOMAXPROCS(0))
+}
+
+// gcPercent makes collections so rare that they stay out of a p99.
+const gcPercent = 1000
+
+// ReduceCollections makes garbage collection rare, because it delays requests, which would be reported as their
+// latency. The limit of memoryFraction of the machine's memory is only a safeguard: a collection that it triggers
+// blocks every goroutine that allocates until the marking ends. See journal/load-generator-model.md.
+func ReduceCollections(memoryFraction float64) (restore func()) {
+	previousLimit := debug.SetMemoryLimit(-1)
+	if memoryBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		debug.SetMemoryLimit(min(previousLimit, int64(float64(memoryBytes)*memoryFraction)))
+	}
+	previousPercent := debug.SetGCPercent(gcPercent)
+	return func() {
+		debug.SetGCPercent(previousPercent)
+		debug.SetMemoryLimit(previousLimit)
+	}
 }
 
 func readCPUTime() time.Duration {

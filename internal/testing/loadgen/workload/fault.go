@@ -151,7 +151,7 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 	} else {
 		v.check(field+".age", checkRange(fault.Age, 0, w.Warmup+fault.At))
 	}
-	v.check(field+".fraction", checkFraction(fault.Fraction))
+	v.check(field+".fraction", CheckFraction(fault.Fraction))
 	if fault.Member != "" {
 		v.check(field+".member", checkChoice(fault.Member, "leader", "follower"))
 	}

@@ -35,7 +35,8 @@ func checkRange[T int | float64 | time.Duration](value, lowest, highest T) error
 	return fmt.Errorf("%v is outside [%v, %v]", value, lowest, highest)
 }
 
-func checkFraction(value float64) error { return checkRange(value, 0, 1) }
+// CheckFraction returns an error unless value is from 0 to 1.
+func CheckFraction(value float64) error { return checkRange(value, 0, 1) }
 
 func checkRate(value float64) error { return checkRange(value, 0, MaxRate) }
 
@@ -80,8 +81,8 @@ func (w *Workload) validate() error {
 
 func (v *validator) checkPopulation(p Population) {
 	v.check("population.hostSkew", checkRange(p.HostSkew, 0, 10))
-	v.check("population.p256Fraction", checkFraction(p.P256Fraction))
-	v.check("population.linkFraction", checkFraction(p.LinkFraction))
+	v.check("population.p256Fraction", CheckFraction(p.P256Fraction))
+	v.check("population.linkFraction", CheckFraction(p.LinkFraction))
 	v.check("population.loadTimeLimit", checkRange(p.LoadTimeLimit, 0, 24*time.Hour))
 	v.check("population.postLength", p.PostLength.Validate())
 	v.check("population.classes (number of classes)", checkRange(len(p.Classes), 1, 256))
@@ -112,7 +113,7 @@ func (v *validator) checkTraffic(w *Workload) {
 	v.check("writes.rate", w.Writes.Rate.Validate())
 	v.check("writes.mix", w.Writes.Mix.validate(WriteNames))
 	v.check("writes.operationsPerCommit", w.Writes.OperationsPerCommit.Validate())
-	v.check("writes.hostReadFraction", checkFraction(w.Writes.HostReadFraction))
+	v.check("writes.hostReadFraction", CheckFraction(w.Writes.HostReadFraction))
 	v.check("reads.rate", w.Reads.Rate.Validate())
 	v.check("reads.viewSkew", checkRange(w.Reads.ViewSkew, 0, 10))
 	v.check("reads.readers", checkRange(w.Reads.Readers, 1, MaxAccounts))
@@ -128,11 +129,11 @@ func (v *validator) checkReaderBehavior(reads *ReaderBehavior) {
 	v.check("reads.mix", reads.Mix.validate(ReadNames))
 	v.check("reads.feeds", require(len(reads.Feeds) > 0 || reads.Mix["getFeed"] == 0, "missing, but reads.mix has getFeed"))
 	v.check("reads.feeds", require(!slices.Contains(reads.Feeds, ""), "a name is empty"))
-	v.check("reads.authenticatedFraction", checkFraction(reads.AuthenticatedFraction))
+	v.check("reads.authenticatedFraction", CheckFraction(reads.AuthenticatedFraction))
 	v.check("reads.pageSize", reads.PageSize.Validate())
 	v.check("reads.pageDepth", reads.PageDepth.Validate())
-	v.check("reads.minRevFraction", checkFraction(reads.MinRevFraction))
-	v.check("reads.recentFraction", checkFraction(reads.RecentFraction))
+	v.check("reads.minRevFraction", CheckFraction(reads.MinRevFraction))
+	v.check("reads.recentFraction", CheckFraction(reads.RecentFraction))
 }
 
 // ValidateReadsAndReport checks only Reads.ReaderBehavior, Windows and Thresholds, for a caller that sets few other fields.
@@ -175,13 +176,13 @@ func (v *validator) checkEvent(field string, event Event, w *Workload) {
 }
 
 func (v *validator) checkReporting(w *Workload) {
-	v.check("checks.deepFraction", checkFraction(w.Checks.DeepFraction))
-	v.check("checks.listingFraction", checkFraction(w.Checks.ListingFraction))
+	v.check("checks.deepFraction", CheckFraction(w.Checks.DeepFraction))
+	v.check("checks.listingFraction", CheckFraction(w.Checks.ListingFraction))
 	v.check("checks.convergenceTimeout", checkRange(w.Checks.ConvergenceTimeout, time.Second, 24*time.Hour))
 	v.check("checks.viewsPerAccount", require(w.Checks.ViewsPerAccount >= 0, "negative"))
 	v.check("checks.allViewsTime", checkRange(w.Checks.AllViewsTime, 0, 24*time.Hour))
-	v.check("history.accountFraction", checkFraction(w.History.AccountFraction))
-	v.check("history.readFraction", checkFraction(w.History.ReadFraction))
+	v.check("history.accountFraction", CheckFraction(w.History.AccountFraction))
+	v.check("history.readFraction", CheckFraction(w.History.ReadFraction))
 	for index, note := range w.Notes {
 		v.check(fmt.Sprintf("notes[%d].at", index), checkRange(note.At, 0, w.Duration))
 	}

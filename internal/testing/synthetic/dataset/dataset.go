@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -26,9 +25,10 @@ const MostFollowed Account = 0
 
 // Limits of Config.
 const (
-	MinAccounts    = 1000
-	MaxAccounts    = 100_000_000
-	MaxMeanFollows = 100
+	MinAccounts     = 1000
+	MaxAccounts     = 100_000_000
+	MaxMeanFollows  = 100
+	MaxPopularPosts = 10_000
 )
 
 const (
@@ -46,13 +46,18 @@ const (
 	saltText
 	saltSigningKey
 	saltRotationKey
+	saltAvatar
 )
 
 // Config is the size of a Dataset.
 type Config struct {
 	Accounts    int `yaml:"accounts"`
-	MeanFollows int `yaml:"meanFollows"`
-	Followers   int `yaml:"followers"` // Of MostFollowed.
+	MeanFollows int `yaml:"meanFollows"` // Of the accounts that are not Readers.
+	Followers   int `yaml:"followers"`   // Of MostFollowed.
+	// PopularPosts is the number of additional initial posts of MostFollowed. It falls with popularity.
+	PopularPosts   int     `yaml:"popularPosts"`
+	AvatarFraction float64 `yaml:"avatarFraction"`
+	Readers        Readers `yaml:"readers"`
 }
 
 // Validate returns an error that names the first field that is out of range.
@@ -64,8 +69,12 @@ func (c Config) Validate() error {
 		return fmt.Errorf("meanFollows is %d, expected 1 to %d", c.MeanFollows, MaxMeanFollows)
 	case c.Followers < 1 || c.Followers >= c.Accounts:
 		return fmt.Errorf("followers is %d, expected 1 to %d", c.Followers, c.Accounts-1)
+	case c.PopularPosts < 0 || c.PopularPosts > MaxPopularPosts:
+		return fmt.Errorf("popularPosts is %d, expected 0 to %d", c.PopularPosts, MaxPopularPosts)
+	case !(c.AvatarFraction >= 0 && c.AvatarFraction <= 1):
+		return fmt.Errorf("avatarFraction is %v, expected 0 to 1", c.AvatarFraction)
 	}
-	return nil
+	return c.Readers.validate(c.Accounts)
 }
 
 // Dataset is the initial state of a network.
@@ -77,7 +86,8 @@ type Dataset struct {
 	corpus    string
 	templates []plc.Data // By host: the fields that all of its identities share.
 	table     []byte     // The plc.DIDHash of each account.
-	slots     []uint16   // By account; set by IndexSlots.
+	slots     []uint16   // By account; set by IndexTable.
+	buckets   []Account  // A hash table by DID with linear probing, of account+1 or 0; set by IndexTable.
 }
 
 // New returns a Dataset whose DID table is empty. config must be valid.
@@ -142,14 +152,14 @@ func (d *Dataset) IsFollower(account Account) bool {
 // ListFollows returns the distinct accounts that an account follows, at least one of them.
 func (d *Dataset) ListFollows(account Account) []Account {
 	random := population.NewRandom(d.seed, saltFollows, uint64(account))
-	count := min(1+int(random.ExpFloat64()*(float64(d.MeanFollows)-0.5)), maxFollows)
-	follows := make([]Account, 0, count)
+	count := d.drawFollowCount(account, random)
+	follows, isFollowed := make([]Account, 0, count), make(map[Account]bool, count)
 	if d.IsFollower(account) {
 		follows = append(follows, MostFollowed)
 	}
 	for len(follows) < count {
-		if subject := d.PickPopular(random); subject != account && !slices.Contains(follows, subject) {
-			follows = append(follows, subject)
+		if subject := d.PickPopular(random); subject != account && !isFollowed[subject] {
+			follows, isFollowed[subject] = append(follows, subject), true
 		}
 	}
 	return follows

@@ -2,6 +2,8 @@ package dataset
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"strings"
 	"testing"
@@ -62,7 +64,7 @@ func TestFollowGraphHasTheConfiguredSize(t *testing.T) {
 func TestRecordsAreCanonicalAndOrderedAfterChanges(t *testing.T) {
 	data := newTestDataset(t, 1)
 	const account = 5
-	like := data.BuildReaction(NewKey(population.Like, InitialRev.Time()), 9)
+	like := data.BuildReaction(NewKey(population.Like, InitialRev.Time()), 9, data.ListPosts(9)[0])
 	deletion := repo.Write{Action: repo.ActionDelete, Path: data.ListPosts(account)[0].String()}
 	var paths []string
 	for _, record := range data.ListRecords(account, []repo.Write{like, deletion}) {
@@ -89,13 +91,13 @@ func TestParseHandleAcceptsOnlyHandlesOfTheDataset(t *testing.T) {
 
 func TestValidateNamesTheFieldBeyondEachLimit(t *testing.T) {
 	for config, expectedField := range map[Config]string{
-		{MinAccounts, 1, MinAccounts - 1}:    "",
-		{MaxAccounts, MaxMeanFollows, 1}:     "",
-		{MinAccounts - 1, 1, 1}:              "accounts",
-		{MaxAccounts + 1, 1, 1}:              "accounts",
-		{MinAccounts, 0, 1}:                  "meanFollows",
-		{MinAccounts, MaxMeanFollows + 1, 1}: "meanFollows",
-		{MinAccounts, 1, MinAccounts}:        "followers",
+		{Accounts: MinAccounts, MeanFollows: 1, Followers: MinAccounts - 1}:    "",
+		{Accounts: MaxAccounts, MeanFollows: MaxMeanFollows, Followers: 1}:     "",
+		{Accounts: MinAccounts - 1, MeanFollows: 1, Followers: 1}:              "accounts",
+		{Accounts: MaxAccounts + 1, MeanFollows: 1, Followers: 1}:              "accounts",
+		{Accounts: MinAccounts, MeanFollows: 0, Followers: 1}:                  "meanFollows",
+		{Accounts: MinAccounts, MeanFollows: MaxMeanFollows + 1, Followers: 1}: "meanFollows",
+		{Accounts: MinAccounts, MeanFollows: 1, Followers: MinAccounts}:        "followers",
 	} {
 		if err := config.Validate(); (err == nil) != (expectedField == "") || err != nil && !strings.HasPrefix(err.Error(), expectedField) {
 			t.Errorf("%+v: error = %v, expected one about %q", config, err, expectedField)
@@ -118,5 +120,19 @@ func BenchmarkRepository(b *testing.B) {
 		if _, _, err := BuildTree(data.ListRecords(Account(index%data.Accounts), nil)); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+// The digest is that of the datasets with which the published figures were measured.
+func TestDefaultsKeepTheRepositoriesOfEarlierVersions(t *testing.T) {
+	data, digest := newTestDataset(t, 1), sha256.New()
+	for account := range Account(data.Accounts) {
+		for _, record := range data.ListRecords(account, nil) {
+			digest.Write(append([]byte(record.Path), record.Record...))
+		}
+	}
+	const expected = "6e1fbc7f8e4f9adb"
+	if actual := hex.EncodeToString(digest.Sum(nil)[:8]); actual != expected {
+		t.Errorf("the digest of all records is %s, expected %s", actual, expected)
 	}
 }

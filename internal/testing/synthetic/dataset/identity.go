@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"encoding/binary"
 	"fmt"
 	"runtime"
 	"strconv"
@@ -91,13 +92,34 @@ func (d *Dataset) ComputeTableShard(shard population.Share) error {
 	})
 }
 
-// IndexSlots prepares GetSlot, once the DID table is complete.
-func (d *Dataset) IndexSlots() {
-	d.slots = make([]uint16, d.Accounts)
+// IndexTable prepares GetSlot and FindDID, once the DID table is complete.
+func (d *Dataset) IndexTable() {
+	d.slots, d.buckets = make([]uint16, d.Accounts), make([]Account, 2*d.Accounts)
 	_ = ForEachIndex(d.Accounts, func(index int) error { // The function returns no error.
 		d.slots[index] = uint16(d.GetDID(Account(index)).Slot())
 		return nil
 	})
+	for account := range Account(d.Accounts) {
+		*d.findBucket(d.GetDIDHash(account)) = account + 1
+	}
+}
+
+// findBucket returns the bucket of hash, or the empty one in which it belongs.
+func (d *Dataset) findBucket(hash plc.DIDHash) *Account {
+	for index := binary.BigEndian.Uint64(hash[:]); ; index++ {
+		if bucket := &d.buckets[index%uint64(len(d.buckets))]; *bucket == 0 || d.GetDIDHash(*bucket-1) == hash {
+			return bucket
+		}
+	}
+}
+
+// FindDID is the inverse of GetDID. It returns false for any other DID.
+func (d *Dataset) FindDID(did ids.DID) (Account, bool) {
+	hash, isPLC := plc.ParseDIDHash(did)
+	if bucket := *d.findBucket(hash); isPLC && bucket != 0 {
+		return bucket - 1, true
+	}
+	return 0, false
 }
 
 // ForEachIndex calls work for each index below count, in one contiguous range per processor.

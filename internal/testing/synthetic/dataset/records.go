@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,11 +20,12 @@ const (
 	minPosts       = 2
 	maxPosts       = 3
 	meanPostLength = 120
+	avatarBytes    = 60_000
 	historyPeriod  = 365 * 24 * time.Hour
 )
 
-// DisplayNamePrefix precedes the index of an account in its display name.
-const DisplayNamePrefix = "Account "
+// FormatDisplayName returns the display name of an account.
+func FormatDisplayName(account Account) string { return "Account " + strconv.Itoa(int(account)) }
 
 // Initial records are dated within historyPeriod after historyStart.
 var historyStart = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -50,7 +52,18 @@ func (d *Dataset) drawKeys(account Account, kind population.Kind, count int) []p
 // ListPosts returns the keys of an account's initial posts, at least two of them, oldest first.
 func (d *Dataset) ListPosts(account Account) []population.Key {
 	count := minPosts + population.NewRandom(d.seed, saltPosts, uint64(account)).IntN(maxPosts-minPosts+1)
-	return d.drawKeys(account, population.Post, count)
+	return d.drawKeys(account, population.Post, count+d.PopularPosts*popularityOffset/(popularityOffset+int(account)))
+}
+
+// ListInitialKeys returns the keys of an account's initial records of one kind, oldest first.
+func (d *Dataset) ListInitialKeys(account Account, kind population.Kind) []population.Key {
+	switch kind {
+	case population.Post:
+		return d.ListPosts(account)
+	case population.Follow:
+		return d.drawKeys(account, kind, len(d.ListFollows(account)))
+	}
+	return nil
 }
 
 // FormatURI returns the AT URI of a record.
@@ -58,7 +71,8 @@ func (d *Dataset) FormatURI(account Account, key population.Key) string {
 	return "at://" + string(d.GetDID(account)) + "/" + key.String()
 }
 
-func (d *Dataset) drawText(account Account, key population.Key) string {
+// DrawText returns the text of a post, or the description of the profile.
+func (d *Dataset) DrawText(account Account, key population.Key) string {
 	random := population.NewRandom(d.seed, saltText, uint64(account), uint64(key))
 	length := 1 + random.IntN(2*meanPostLength)
 	return d.corpus[random.IntN(len(d.corpus)-length):][:length]
@@ -80,7 +94,7 @@ func finishRecord(record []byte, key population.Key) repo.Write {
 
 // BuildPost returns a post, which its author and key determine.
 func (d *Dataset) BuildPost(author Account, key population.Key) repo.Write {
-	record := appendField(startRecord(), "text", d.drawText(author, key))
+	record := appendField(startRecord(), "text", d.DrawText(author, key))
 	return finishRecord(appendField(record, "$type", key.Collection()), key)
 }
 
@@ -90,19 +104,36 @@ func (d *Dataset) BuildFollow(key population.Key, subject Account) repo.Write {
 	return finishRecord(appendField(record, "subject", string(d.GetDID(subject))), key)
 }
 
-// BuildReaction returns a like or a repost, by the kind of key, of the newest initial post of author.
-func (d *Dataset) BuildReaction(key population.Key, author Account) repo.Write {
-	post := slices.Max(d.ListPosts(author))
+// BuildReaction returns a like or a repost, by the kind of key, of a post of author.
+func (d *Dataset) BuildReaction(key population.Key, author Account, post population.Key) repo.Write {
 	record := appendField(startRecord(), "$type", key.Collection())
 	record = dagcbor.AppendMapHeader(dagcbor.AppendText(record, "subject"), 2)
 	record = appendField(record, "cid", cid.SumCBOR(d.BuildPost(author, post).Record).String())
 	return finishRecord(appendField(record, "uri", d.FormatURI(author, post)), key)
 }
 
+// GetAvatar returns the CID of an account's avatar, which is undefined if it has none. No host serves the blob.
+func (d *Dataset) GetAvatar(account Account) cid.CID {
+	if population.NewRandom(d.seed, saltAvatar, uint64(account)).Float64() >= d.AvatarFraction {
+		return cid.CID{}
+	}
+	return cid.SumRaw(binary.BigEndian.AppendUint32(nil, uint32(account)))
+}
+
 func (d *Dataset) buildProfile(account Account) repo.Write {
-	record := appendField(startRecord(), "$type", population.ProfileKey.Collection())
-	record = appendField(record, "description", d.drawText(account, population.ProfileKey))
-	record = appendField(record, "displayName", DisplayNamePrefix+strconv.Itoa(int(account)))
+	avatar, record := d.GetAvatar(account), startRecord()
+	if avatar.Defined() {
+		record = dagcbor.AppendMapHeader(record[:0], 4)
+	}
+	record = appendField(record, "$type", population.ProfileKey.Collection())
+	if avatar.Defined() {
+		record = dagcbor.AppendMapHeader(dagcbor.AppendText(record, "avatar"), 4)
+		record = dagcbor.AppendLink(dagcbor.AppendText(record, "ref"), avatar)
+		record = dagcbor.AppendInt(dagcbor.AppendText(record, "size"), avatarBytes)
+		record = appendField(appendField(record, "$type", "blob"), "mimeType", "image/jpeg")
+	}
+	record = appendField(record, "description", d.DrawText(account, population.ProfileKey))
+	record = appendField(record, "displayName", FormatDisplayName(account))
 	return repo.Write{Action: repo.ActionCreate, Path: population.ProfileKey.String(), Record: record}
 }
 

@@ -2,12 +2,12 @@ package server
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -51,22 +51,17 @@ type Host struct {
 	initialHeads []initialHead                // Immutable after OpenHost.
 
 	mutex     sync.RWMutex // Protects the fields below.
-	accounts  map[plc.DIDHash]dataset.Account
 	changed   map[dataset.Account]*Repository
 	changeLog []dataset.Account // One element per commit; only appended to.
 }
 
-// OpenHost signs the first commit of each account, and registers the routes. The DID table of data must be complete.
+// OpenHost signs the first commit of each account, and registers the routes. The DID table of data must be indexed.
 func OpenHost(node *daemon.Node, data *dataset.Dataset, index int, onFetch func(method string, account dataset.Account)) (*Host, error) {
 	accountCount := (data.Accounts - index + len(data.HostURLs) - 1) / len(data.HostURLs)
 	h := &Host{
 		Index: index, data: data, onFetch: onFetch, initialHeads: make([]initialHead, accountCount),
-		accounts: make(map[plc.DIDHash]dataset.Account, accountCount), changed: make(map[dataset.Account]*Repository),
+		changed:     make(map[dataset.Account]*Repository),
 		exportSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
-	}
-	for position := range accountCount {
-		account := h.getInitialAccount(position)
-		h.accounts[data.GetDIDHash(account)] = account
 	}
 	err := dataset.ForEachIndex(accountCount, func(position int) error {
 		head, err := SignInitialHead(data, h.getInitialAccount(position))
@@ -87,11 +82,10 @@ func (h *Host) getInitialAccount(position int) dataset.Account {
 }
 
 func (h *Host) findAccount(did ids.DID) (dataset.Account, bool) {
-	hash, isPLC := plc.ParseDIDHash(did)
+	account, isFound := h.data.FindDID(did)
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	account, found := h.accounts[hash]
-	return account, isPLC && found
+	return account, isFound && (h.data.GetHostIndex(account) == h.Index || h.changed[account] != nil)
 }
 
 // GetRepository returns the current state of one of the host's accounts.
@@ -106,6 +100,24 @@ func (h *Host) GetRepository(account dataset.Account) *Repository {
 	commit := repo.Commit{DID: h.data.GetDID(account), Rev: dataset.InitialRev, Data: cid.FromCBORDigest(initial.root), Signature: initial.signature[:]}
 	block := commit.Encode()
 	return &Repository{Account: account, Head: repo.Head{Commit: commit, CID: cid.SumCBOR(block), Block: block}}
+}
+
+func (h *Host) getAccountLock(account dataset.Account) *sync.Mutex {
+	return &h.accountLocks[int(account)/len(h.data.HostURLs)%accountLockCount]
+}
+
+// ListChanges returns the Changes of an account up to and including rev. It waits for a commit in progress, which a
+// view can have before GetRepository does.
+func (h *Host) ListChanges(account dataset.Account, rev ids.TID) []repo.Write {
+	lock := h.getAccountLock(account)
+	lock.Lock()
+	defer lock.Unlock()
+	repository := h.GetRepository(account)
+	count, isFound := slices.BinarySearch(repository.revs, rev)
+	if isFound {
+		count++
+	}
+	return repository.Changes[:count]
 }
 
 // SignInitialHead returns the first commit of an account, which has all of its initial records.
@@ -123,7 +135,7 @@ type WriteFunc func(current *Repository, commitTime time.Time) repo.Write
 
 // Commit makes one commit and returns the new state. A withheld commit is missing from the stream only.
 func (h *Host) Commit(account dataset.Account, isWithheld bool, buildWrite WriteFunc) (*Repository, error) {
-	lock := &h.accountLocks[int(account)/len(h.data.HostURLs)%accountLockCount]
+	lock := h.getAccountLock(account)
 	lock.Lock()
 	defer lock.Unlock()
 	current := h.GetRepository(account)
@@ -177,5 +189,5 @@ func (h *Host) storeRepository(repository *Repository) {
 	defer h.mutex.Unlock()
 	repository.changeIndex = len(h.changeLog)
 	h.changeLog = append(h.changeLog, repository.Account)
-	h.changed[repository.Account], h.accounts[h.data.GetDIDHash(repository.Account)] = repository, repository.Account
+	h.changed[repository.Account] = repository
 }

@@ -22,7 +22,7 @@ func newTestDataset(t *testing.T) *dataset.Dataset {
 	if err := data.ComputeTableShard(population.WholeShare); err != nil {
 		t.Fatal(err)
 	}
-	data.IndexSlots()
+	data.IndexTable()
 	return data
 }
 
