@@ -3,6 +3,7 @@ package relay_test
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -124,6 +125,24 @@ func TestRelayWithoutItsArchiveStartsOnlyFromACurrentDisk(t *testing.T) {
 	})
 	store.SetFault(objectstoretest.Fault{})
 	n.relay.WaitUntilReady()
+}
+
+func TestEmptyRelayReportsNoPolicyBeforeItHasReadItsArchive(t *testing.T) {
+	n, store := startArchivedNetwork(t)
+	n.updateHost(relay.HostUpdate{Banned: new(true)})
+	store.SetFault(objectstoretest.Fault{IsRefused: true})
+	n.startRelayOnEmptyDisk(func() {})
+	for method, err := range map[string]error{
+		"getHostStatus": n.relay.Client().Query(t.Context(), "com.atproto.sync.getHostStatus", url.Values{"hostname": {n.host.URL}}, nil),
+		"listHosts":     n.relay.Client().Query(t.Context(), "com.atproto.sync.listHosts", nil, nil),
+		"requestCrawl":  n.requestCrawl(n.host.URL),
+	} {
+		if err == nil || xrpc.ToError(err).Status != 503 {
+			t.Errorf("%s returned %v, expected 503", method, err)
+		}
+	}
+	store.SetFault(objectstoretest.Fault{})
+	n.waitForHostStatus("banned")
 }
 
 func TestRelayRefusesAnotherRelaysCursor(t *testing.T) {

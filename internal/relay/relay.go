@@ -144,9 +144,9 @@ func (r *Relay) Close() error {
 func (r *Relay) registerEndpoints() {
 	router := r.node.Router
 	router.Query(stream.NSID, r.stream.Serve)
-	router.Procedure("com.atproto.sync.requestCrawl", r.handleRequestCrawl)
-	router.Query("com.atproto.sync.listHosts", r.handleListHosts)
-	router.Query("com.atproto.sync.getHostStatus", r.handleGetHostStatus)
+	router.Procedure("com.atproto.sync.requestCrawl", r.requirePolicies(r.handleRequestCrawl))
+	router.Query("com.atproto.sync.listHosts", r.requirePolicies(r.handleListHosts))
+	router.Query("com.atproto.sync.getHostStatus", r.requirePolicies(r.handleGetHostStatus))
 	router.Query("com.atproto.sync.listRepos", r.requireReady(r.handleListRepos))
 	router.Query("com.atproto.sync.getRepoStatus", r.requireReady(r.handleGetRepoStatus))
 	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
@@ -155,6 +155,6 @@ func (r *Relay) registerEndpoints() {
 	router.Query(hostapi.MethodListHeldCommits, r.handleListHeldCommits)
 	router.Query(hostapi.MethodListSeals, r.handleListSeals)
 	inspection.RegisterEndpoints(r.node, r)
-	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.handleUpdateHost))
+	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.requirePolicies(r.handleUpdateHost)))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))
 }

@@ -28,6 +28,16 @@ func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	}
 }
 
+// requirePolicies keeps a relay with an old or empty disk from reporting or changing policies that the archive has replaced.
+func (r *Relay) requirePolicies(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) error {
+		if err := r.record.checkStarted(); err != nil {
+			return xrpc.Unavailable("%v", err)
+		}
+		return handler(w, request)
+	}
+}
+
 func newRepoNotFoundError(did ids.DID) error {
 	return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this relay has no repository for %s", did)
 }
