@@ -75,14 +75,14 @@ func TestCompareHosts(t *testing.T) {
 	const userCount, commitCount = 16, 1000
 	n := startNetwork(t)
 	reference := startReferenceHost(t, n)
-	referenceUsers, ourUsers := n.createUsers(userCount, reference.url), n.createUsers(userCount, n.hosts[0].URL)
-	n.requestCrawl(reference.url) // Each host now has one subscriber.
+	referenceUsers, ourUsers := n.createUsers(userCount, reference.URL), n.createUsers(userCount, n.hosts[0].URL)
+	n.requestCrawl(reference.URL) // Each host now has one subscriber.
 	for _, user := range slices.Concat(referenceUsers, ourUsers) {
 		n.waitForHead(user)
 	}
 	for round := range comparisonRounds {
 		ours := measureCPU(t, n.hosts[0].PID, func() { writeCommits(t, ourUsers, commitCount) })
-		theirs := measureCPU(t, reference.command.Process.Pid, func() { writeCommits(t, referenceUsers, commitCount) })
+		theirs := measureCPU(t, reference.Command.Process.Pid, func() { writeCommits(t, referenceUsers, commitCount) })
 		t.Logf("round %d, CPU per createRecord: Mumble host %v, reference PDS %v", round, ours/commitCount, theirs/commitCount)
 	}
 }
@@ -125,14 +125,14 @@ func TestCompareConsumers(t *testing.T) {
 	startIndigoRelay(indigoRelay, n.directory.URL, n.hosts)
 	users := n.createUsers(userCount, n.hosts[0].URL, n.hosts[1].URL)
 	tap := startTap(t, n)
-	ourOutput, indigoOutput, tapOutput := consumeRelay(t, n.relay.URL), consumeRelay(t, indigoRelay.url), consumeTap(t, tap.url)
+	ourOutput, indigoOutput, tapOutput := consumeRelay(t, n.relay.URL), consumeRelay(t, indigoRelay.URL), consumeTap(t, tap.URL)
 	for _, user := range users {
 		_, records := fetchRecords(t, user)
 		daemontest.WaitUntil(t, "tap's backfill", func() error { return tapOutput.checkRecords(user.Session().DID, records) })
 	}
 	processes := []measuredProcess{
-		{"Mumble relay", n.relay.PID, ourOutput.checkRevision}, {"indigo relay", indigoRelay.command.Process.Pid, indigoOutput.checkRevision},
-		{"Mumble view", n.view.PID, n.checkViewRevision}, {"tap", tap.command.Process.Pid, tapOutput.checkRevision},
+		{"Mumble relay", n.relay.PID, ourOutput.checkRevision}, {"indigo relay", indigoRelay.Command.Process.Pid, indigoOutput.checkRevision},
+		{"Mumble view", n.view.PID, n.checkViewRevision}, {"tap", tap.Command.Process.Pid, tapOutput.checkRevision},
 	}
 	writeCommits(t, users, userCount) // Fills the identity caches.
 	for round := range comparisonRounds {

@@ -42,7 +42,7 @@ func TestMoveToReferenceHostKeepsASharedBlockAndReportsAForeignPreference(t *tes
 			}
 			return nil
 		},
-	}, migration.NewState(reference.url))
+	}, migration.NewState(reference.URL))
 	requireNoError(t, err)
 	moved, err := client.Resume(state.Destination, client.Options{})
 	requireNoError(t, err)
@@ -72,7 +72,7 @@ func TestMoveToReferenceHostUploadsABlobThatItHoldsOnlyTemporarily(t *testing.T)
 			_, err = destination.UploadBlob(t.Context(), "text/plain", backup.NewBody([]byte(content)))
 			return err
 		},
-	}, migration.NewState(reference.url))
+	}, migration.NewState(reference.URL))
 	requireNoError(t, err)
 	moved, err := client.Resume(state.Destination, client.Options{})
 	requireNoError(t, err)

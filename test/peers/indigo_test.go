@@ -16,11 +16,11 @@ import (
 // checkLogLacks fails the test if the program has logged one of the texts.
 func (p *program) checkLogLacks(texts ...string) {
 	p.t.Helper()
-	log, err := os.ReadFile(p.locateFile("log"))
+	log, err := os.ReadFile(p.LocateFile("log"))
 	requireNoError(p.t, err)
 	for line := range strings.Lines(string(log)) {
 		if slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(line, text) }) {
-			p.t.Errorf("%s logged: %s", p.name, line)
+			p.t.Errorf("%s logged: %s", p.Name, line)
 		}
 	}
 }
@@ -30,12 +30,12 @@ func TestIndigoRelayBetweenHostsAndView(t *testing.T) {
 	n := startNetwork(t, func(plan *cluster.Plan) {
 		for _, node := range plan.Nodes {
 			if node.Role == cluster.RoleView {
-				node.Args[slices.Index(node.Args, "--relay")+1] = relay.url
+				node.Args[slices.Index(node.Args, "--relay")+1] = relay.URL
 			}
 		}
 	})
 	startIndigoRelay(relay, n.directory.URL, n.hosts)
-	output := consumeRelay(t, relay.url)
+	output := consumeRelay(t, relay.URL)
 	users := []*client.Client{n.signUp(n.hosts[0].URL, "alice"), n.signUp(n.hosts[1].URL, "bob")}
 	waitForMetric(t, n.view.URL, "sync_source_connected", 1)
 	for _, user := range users {
@@ -56,7 +56,7 @@ func TestTapOnRelay(t *testing.T) {
 	writeEveryKind(t, user)
 	n.waitForConvergence(user)
 	tap := startTap(t, n)
-	output := consumeTap(t, tap.url)
+	output := consumeTap(t, tap.URL)
 	waitForCopy := func() {
 		t.Helper()
 		_, expected := fetchRecords(t, user)

@@ -47,9 +47,9 @@ func waitForNewestPost(t *testing.T, reader *client.Client, uri string) {
 func TestReferenceHostBehindRelayAndView(t *testing.T) {
 	n := startNetwork(t)
 	reference := startReferenceHost(t, n)
-	author, reader := n.signUp(reference.url, "author"), n.signUp(n.hosts[0].URL, "reader")
+	author, reader := n.signUp(reference.URL, "author"), n.signUp(n.hosts[0].URL, "reader")
 	writeEveryKind(t, author) // Before the relay subscribes.
-	n.requestCrawl(reference.url)
+	n.requestCrawl(reference.URL)
 	n.checkStreamIsApplied(author, n.relay, n.view)
 
 	daemontest.WaitUntil(t, "the view to verify the handle", func() error {
@@ -63,7 +63,7 @@ func TestReferenceHostBehindRelayAndView(t *testing.T) {
 	proxied, err := client.Resume(author.Session(), client.Options{AllowStaleReads: true})
 	requireNoError(t, err)
 	waitForNewestPost(t, proxied, post.URI)
-	n.checkFeedsThroughHost(reference.url, author, post.URI)
+	n.checkFeedsThroughHost(reference.URL, author, post.URI)
 
 	requireNoError(t, author.Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
 	waitForNewestPost(t, reader, "")
@@ -130,8 +130,8 @@ func TestMigrationFromReferenceHostAndBack(t *testing.T) {
 	const blobContent, preference = "content of a blob", "app.bsky.actor.defs#adultContentPref"
 	n := startNetwork(t)
 	reference := startReferenceHost(t, n)
-	mover, reader := n.signUp(reference.url, "mover"), n.signUp(n.hosts[0].URL, "reader")
-	n.requestCrawl(reference.url)
+	mover, reader := n.signUp(reference.URL, "mover"), n.signUp(n.hosts[0].URL, "reader")
+	n.requestCrawl(reference.URL)
 	writeEveryKind(t, mover)
 	blob, uploadErr := mover.UploadBlob(t.Context(), "text/plain", io.NewSectionReader(strings.NewReader(blobContent), 0, int64(len(blobContent))))
 	_, writeErr := mover.CreateRecord(t.Context(), "com.example.note", map[string]any{"$type": "com.example.note", "attachment": blob})
@@ -147,7 +147,7 @@ func TestMigrationFromReferenceHostAndBack(t *testing.T) {
 		return reference.runSQL("account.sqlite", "SELECT token FROM email_token WHERE purpose = 'plc_operation'")
 	}
 	rotationKey := signing.DerivePrivateKey(signing.K256, []byte("mover"))
-	for _, hostURL := range []string{n.hosts[0].URL, reference.url, n.hosts[1].URL} {
+	for _, hostURL := range []string{n.hosts[0].URL, reference.URL, n.hosts[1].URL} {
 		mover = n.migrateUnderLoad(mover, hostURL, rotationKey, readToken)
 		n.waitForConvergence(mover)
 		post, err := mover.Post(t.Context(), "now on "+hostURL)

@@ -3,7 +3,6 @@ package peers
 import (
 	"errors"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -17,14 +16,15 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/test/peers/peertest"
 )
 
 // lockRepository holds the write lock of the reference PDS's only repository, as a slow transaction would.
 func (p *program) lockRepository() (unlock func()) {
-	paths, err := filepath.Glob(p.locateFile("actors/*/*/store.sqlite"))
+	paths, err := filepath.Glob(p.LocateFile("actors/*/*/store.sqlite"))
 	requireNoError(p.t, err)
 	const script = `globalThis.database = new (require('better-sqlite3'))(process.argv[1]).exec('BEGIN IMMEDIATE'); console.log(); process.stdin.resume()`
-	command := exec.Command(os.Getenv(nodeVariable), "--input-type=commonjs", "-e", script, paths[0])
+	command := exec.Command(peertest.GetNodePath(), "--input-type=commonjs", "-e", script, paths[0])
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	requireNoError(p.t, errors.Join(inputErr, outputErr, command.Start()))
@@ -37,7 +37,7 @@ func TestWriteThatAStandardHostCommitsAfterAMoveIsNotMoved(t *testing.T) {
 	n := startNetwork(t)
 	reference, rotationKey := startReferenceHost(t, n), signing.GenerateK256()
 	input := client.SignUpInput{Handle: "mover.reference.test", Password: password, Email: "mover@mumble.test", RecoveryKey: rotationKey.Public().DIDKey()}
-	mover, err := client.SignUp(t.Context(), reference.url, input, client.Options{})
+	mover, err := client.SignUp(t.Context(), reference.URL, input, client.Options{})
 	requireNoError(t, err)
 	unlock := reference.lockRepository()
 	var writer errgroup.Group
@@ -67,7 +67,7 @@ func TestDelayedImportAtAStandardHostUndoesLaterWrites(t *testing.T) {
 		DID: ids.DID(mover.Session().DID), Directory: plc.Client{HTTP: http.DefaultClient, BaseURL: n.directory.URL}, HTTP: http.DefaultClient,
 		Source: mover, BackupDirectory: data.Directory, RotationKey: signing.GenerateK256(), PLCToken: password,
 		Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
-	}, migration.NewState(reference.url))
+	}, migration.NewState(reference.URL))
 	requireNoError(t, err)
 	moved, err := client.Resume(state.Destination, client.Options{})
 	requireNoError(t, err)
@@ -75,7 +75,7 @@ func TestDelayedImportAtAStandardHostUndoesLaterWrites(t *testing.T) {
 	_, expected := fetchRecords(t, moved)
 	requireNoError(t, errors.Join(err, data.ImportRepository(t.Context(), moved))) // The same request as in the move.
 	if _, actual := fetchRecords(t, moved); len(actual) != len(expected)-1 {
-		t.Errorf("%s has %d records, expected the %d of the import", reference.url, len(actual), len(expected)-1)
+		t.Errorf("%s has %d records, expected the %d of the import", reference.URL, len(actual), len(expected)-1)
 	}
 }
 
@@ -88,7 +88,7 @@ func TestReactivatedAccountIsUnsignedAfterAMoveToAStandardHost(t *testing.T) {
 		Source: mover, BackupDirectory: t.TempDir(), RotationKey: signing.GenerateK256(), PLCToken: password,
 		Account: client.SignUpInput{Password: password, Email: "mover@mumble.test"},
 	}
-	state, err := migration.Run(t.Context(), config, migration.NewState(reference.url))
+	state, err := migration.Run(t.Context(), config, migration.NewState(reference.URL))
 	requireNoError(t, err)
 	moved, err := client.Resume(state.Destination, client.Options{})
 	requireNoError(t, err)
