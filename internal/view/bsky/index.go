@@ -56,7 +56,7 @@ func Indexes() []viewstate.Index {
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
 
-		IndexNotifications: {Name: "notifications", Collections: []string{PostCollection, LikeCollection, RepostCollection}, Uncounted: true, Extract: extractRecipients},
+		IndexNotifications: {Name: "notifications", Version: 1, Collections: []string{PostCollection, LikeCollection, RepostCollection, ProfileCollection}, Uncounted: true, Extract: extractRecipients},
 
 		IndexListItems:   {Name: "listItems", Collections: []string{ListItemCollection}, Distinct: true, DistinctByValue: true, Local: true, Extract: extractListItem},
 		IndexListMembers: {Name: "listMembers", Collections: []string{ListItemCollection}, Distinct: true, IncludesHidden: true, Local: true, Uncounted: true, Extract: extractListMember},

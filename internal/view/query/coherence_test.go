@@ -102,10 +102,18 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 	if m.findVisiblePost(viewer, uri) != nil {
 		var actual, expected []string
 		for _, reply := range client.ListAll(getPostThread, "thread.replies", limit, "uri", uri) {
-			actual = append(actual, describePostView(reply.At("post")))
+			if reply.Text("blocked") == "true" {
+				actual = append(actual, "blocked "+reply.Text("uri"))
+			} else {
+				actual = append(actual, describePostView(reply.At("post")))
+			}
 		}
 		for _, reply := range m.listPagedReplies(viewer, m.findVisiblePost(viewer, uri), limit) {
-			expected = append(expected, m.describePost(viewer, reply))
+			if m.isVisibleBeside(viewer, uri, reply.author) {
+				expected = append(expected, m.describePost(viewer, reply))
+			} else {
+				expected = append(expected, "blocked "+reply.uri)
+			}
 		}
 		expectEqual(t, "replies", actual, expected)
 	}

@@ -184,6 +184,12 @@ func (m *model) findVisiblePost(viewer *querytest.Account, uri string) *modelRec
 	return nil
 }
 
+// isVisibleBeside reports whether viewer sees the post at uri together with its reply or quote by author.
+func (m *model) isVisibleBeside(viewer *querytest.Account, uri string, author *querytest.Account) bool {
+	post := m.findVisiblePost(viewer, uri)
+	return post != nil && (post.author == author || m.canSee(author, post.author))
+}
+
 // listPagedReplies returns the visible replies to post newest first, except that up to half of the first page is reserved for its author's.
 func (m *model) listPagedReplies(viewer *querytest.Account, post *modelRecord, limit int) []*modelRecord {
 	replies := m.listNewestFirst(func(r *modelRecord) bool { return r.parent == post.uri && m.canSee(viewer, r.author) })
@@ -210,7 +216,7 @@ func (m *model) describePost(viewer *querytest.Account, post *modelRecord) strin
 	if slices.ContainsFunc(m.accounts, func(a *querytest.Account) bool { return a.Withheld && strings.HasPrefix(quotedURI, a.FormatURI("")) }) {
 		quotedURI = ""
 	}
-	isQuoteVisible := post.subject != "" && m.findVisiblePost(viewer, post.subject) != nil
+	isQuoteVisible := post.subject != "" && m.isVisibleBeside(viewer, post.subject, author)
 	return fmt.Sprint([]any{
 		post.uri, author.Rev, author.Rev,
 		len(m.listEdges(bsky.LikeCollection, post.uri)), len(m.listEdges(bsky.RepostCollection, post.uri)),
@@ -243,7 +249,7 @@ func (m *model) describeFeed(viewer *querytest.Account, isAuthor func(*querytest
 			continue
 		}
 		if post := m.findVisiblePost(viewer, postURI); post != nil && m.canSee(viewer, record.author) {
-			isParentVisible := m.findVisiblePost(viewer, post.parent) != nil
+			isParentVisible := m.isVisibleBeside(viewer, post.parent, post.author)
 			items = append(items, fmt.Sprintln(m.describePost(viewer, post), repostURI, post.parent, isParentVisible))
 		}
 	}

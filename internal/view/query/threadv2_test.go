@@ -66,8 +66,10 @@ func TestFlatThread(t *testing.T) {
 		map[string]string{"thread.0.uri": last, "thread.0.value.hiddenByThreadgate": "true", "thread.1": ""})
 	expectEqual(t, "notifications", querytest.CollectTexts(client.As(alice).Get(listNotifications).Items("notifications"), "uri"), []string{laterNested, nested, liked, first})
 
-	carol.Create(bsky.BlockCollection, object{"subject": string(bob.DID)})
+	block := carol.Create(bsky.BlockCollection, object{"subject": string(bob.DID)})
 	expectThread(client.As(carol), nested, "-1:Blocked 0:a")
+	expectThread(client, nested, "-1:Blocked 0:a")
+	carol.Delete(block)
 	putProfile(bob, object{"labels": object{"$type": "com.atproto.label.defs#selfLabels", "values": []any{object{"val": "!no-unauthenticated"}}}})
 	alice.Delete(root)
 	expectThread(client, nested, "-2:NotFound -1:NoUnauthenticated 0:a")

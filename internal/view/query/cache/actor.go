@@ -26,8 +26,8 @@ type Actor struct {
 	Found   bool
 	// IsUnconfirmed means that the view does not know yet whether the account exists, or what it holds.
 	IsUnconfirmed bool
-	// GateCount and ListBlockCount spare the reads of those records for the many accounts without any.
-	GateCount, ListBlockCount int32
+	// GateCount, BlockCount and ListBlockCount spare the reads of those records for the many accounts without any.
+	GateCount, BlockCount, ListBlockCount int32
 
 	Account       viewstate.Account
 	profileRecord []byte
@@ -101,6 +101,7 @@ func (a *Actor) planQueries(plan *planner) {
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryAccount, DID: did})
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QueryRecord, DID: did, Path: bsky.ProfilePath})
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QuerySourceCount, DID: did, Index: bsky.IndexGates})
+	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QuerySourceCount, DID: did, Index: bsky.IndexBlocks})
 	plan.queryOwner(did, viewstate.Query{Kind: viewstate.QuerySourceCount, DID: did, Index: bsky.IndexListBlocks})
 }
 
@@ -131,6 +132,8 @@ func (a *Actor) addToCount(index viewstate.IndexID, delta int64) {
 	switch index {
 	case bsky.IndexGates:
 		a.GateCount += int32(delta)
+	case bsky.IndexBlocks:
+		a.BlockCount += int32(delta)
 	case bsky.IndexListBlocks:
 		a.ListBlockCount += int32(delta)
 	}

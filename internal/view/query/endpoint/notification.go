@@ -23,9 +23,9 @@ func (c *Call) addNotificationLists(merger *cache.Merger) {
 func getNotificationReason(item *cache.Item) string {
 	switch bsky.GetCollection(item.URI()) {
 	case bsky.LikeCollection:
-		return bsky.ReasonLike
+		return cmp.Or(item.Value(), bsky.ReasonLike)
 	case bsky.RepostCollection:
-		return bsky.ReasonRepost
+		return cmp.Or(item.Value(), bsky.ReasonRepost)
 	case bsky.FollowCollection:
 		return bsky.ReasonFollow
 	}
@@ -39,17 +39,19 @@ func (c *Call) isNotifying(item *cache.Item) bool {
 		return false
 	}
 	switch reason := getNotificationReason(item); reason {
-	case bsky.ReasonLike:
+	case bsky.ReasonLike, bsky.ReasonLikeViaRepost:
 		return c.isListedReaction(item, bsky.IndexLikes)
-	case bsky.ReasonRepost:
+	case bsky.ReasonRepost, bsky.ReasonRepostViaRepost:
 		return c.isListedReaction(item, bsky.IndexReposts)
 	case bsky.ReasonReply, bsky.ReasonQuote, bsky.ReasonMention:
 		return !c.isGated(item, reason)
+	case bsky.ReasonStarterPackJoined:
+		return author == nil || c.FindRecordOf(bsky.StarterPackCollection, bsky.ParseJoinedPackURI(author.ProfileRecord())) != nil || c.Reader.HasMissed()
 	}
 	return true
 }
 
-// isListedReaction reports whether a like or a repost is of a post that exists, and is no duplicate in index. A miss counts as true.
+// isListedReaction reports whether a like or a repost is of a record that exists, and is no duplicate in index. A miss counts as true.
 func (c *Call) isListedReaction(item *cache.Item, index viewstate.IndexID) bool {
 	record := c.Reader.Record(item.URI())
 	if record == nil {
@@ -59,8 +61,23 @@ func (c *Call) isListedReaction(item *cache.Item, index viewstate.IndexID) bool 
 	if uri == "" {
 		return false
 	}
-	state, listedPath := c.ResolveURI(uri).State, c.Reader.Lookup(index, uri, item.Source())
-	return c.Reader.HasMissed() || state == hydrate.PostVisible && listedPath == record.Path
+	var hasSubject bool
+	if collection := bsky.GetCollection(uri); collection == bsky.PostCollection {
+		hasSubject = c.ResolveURI(uri).State == hydrate.PostVisible
+	} else {
+		hasSubject = c.FindRecordOf(collection, uri) != nil
+	}
+	isListed, isViaValid := c.Reader.Lookup(index, uri, item.Source()) == record.Path, item.Value() == "" || c.isRepostOf(bsky.ParseViaURI(record.Record), uri)
+	return c.Reader.HasMissed() || hasSubject && isListed && isViaValid
+}
+
+// isRepostOf reports whether the record at repostURI, which may be empty, exists and has the subject postURI.
+func (c *Call) isRepostOf(repostURI, postURI string) bool {
+	if repostURI == "" {
+		return false
+	}
+	repost := c.Reader.Record(repostURI)
+	return repost != nil && repost.Found && bsky.ParseSubjectURI(repost.Record) == postURI
 }
 
 // isGated reports whether item is a post that a gate refuses, or that the viewer has hidden.
@@ -143,8 +160,8 @@ func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) 
 	c.AppendIdentifier(`,"reason":`, reason)
 	if subject := c.getReasonSubject(record.Record, reason); subject != "" {
 		c.AppendIdentifier(`,"reasonSubject":`, subject)
-		if record.Collection() != bsky.PostCollection {
-			c.appendThreadRoot(subject)
+		if uri := bsky.ParseSubjectURI(record.Record); record.Collection() != bsky.PostCollection && bsky.IsPostURI(uri) {
+			c.appendThreadRoot(uri)
 		}
 	}
 	c.AppendBool(`,"isRead":`, isRead)
@@ -178,6 +195,10 @@ func (c *Call) getReasonSubject(record viewstate.Record, reason string) string {
 		return post.Quote
 	case bsky.ReasonMention:
 		return ""
+	case bsky.ReasonLikeViaRepost, bsky.ReasonRepostViaRepost:
+		return bsky.ParseViaURI(record)
+	case bsky.ReasonStarterPackJoined:
+		return bsky.ParseJoinedPackURI(record.Value)
 	}
 	return bsky.ParseSubjectURI(record)
 }

@@ -18,8 +18,8 @@ import (
 type groupKey struct {
 	// kind names a definition in the method's lexicon.
 	kind string
-	// post and parent are URIs, or empty if the kind has none.
-	post, parent string
+	// These are URIs, or empty if the kind has none.
+	post, parent, viaRepost, generator, starterPack string
 	// record is the URI of a notification that is never grouped.
 	record string
 	isRead bool
@@ -35,13 +35,24 @@ type notificationGroup struct {
 func (c *Call) classifyNotification(item *cache.Item, author *cache.Actor, record *cache.Record) (key groupKey, isListed bool) {
 	reason, feed := getNotificationReason(item), c.Params.Get("feed")
 	post, isPost := bsky.ParsePost(record.Record)
+	subject := bsky.ParseSubjectURI(record.Record)
 	switch {
 	case isPost:
 		key = groupKey{kind: reason + "Notification", post: item.URI(), parent: post.Parent}
 	case feed == "followers":
 		key = groupKey{kind: reason + "Group", record: item.URI()}
+	case reason == bsky.ReasonStarterPackJoined:
+		key = groupKey{kind: "starterPackJoinedNotification", starterPack: bsky.ParseJoinedPackURI(record.Value), record: item.URI()}
+	case reason == bsky.ReasonLikeViaRepost:
+		key = groupKey{kind: "likeViaRepostGroup", post: subject, viaRepost: bsky.ParseViaURI(record.Record)}
+	case reason == bsky.ReasonRepostViaRepost:
+		key = groupKey{kind: "repostViaRepostGroup", post: subject, viaRepost: bsky.ParseViaURI(record.Record)}
+	case bsky.GetCollection(subject) == bsky.GeneratorCollection:
+		key = groupKey{kind: "generatorLikeGroup", generator: subject}
+	case bsky.GetCollection(subject) == bsky.LabelerCollection: // The lexicon has no kind for it.
+		return key, false
 	default:
-		key = groupKey{kind: reason + "Group", post: bsky.ParseSubjectURI(record.Record)}
+		key = groupKey{kind: reason + "Group", post: subject}
 	}
 	switch feed {
 	case "people-i-follow":
@@ -102,13 +113,15 @@ func (c *Call) appendGroup(group *notificationGroup) {
 	c.AppendBool(`,"isRead":`, group.isRead)
 	c.Body = render.AppendDatetime(append(c.Body, `,"indexedAt":`...), group.newest.SortTime)
 	c.AppendIdentifier(`,"kind":{"$type":`, "app.bsky.notification.getGroupedNotifications#"+group.kind)
-	if group.post != "" {
-		c.AppendIdentifier(`,"post":`, group.post)
+	for _, member := range [...][2]string{{`,"post":`, group.post}, {`,"parent":`, group.parent}, {`,"viaRepost":`, group.viaRepost}, {`,"generator":`, group.generator}} {
+		if prefix, uri := member[0], member[1]; uri != "" {
+			c.AppendIdentifier(prefix, uri)
+		}
 	}
-	if group.parent != "" {
-		c.AppendIdentifier(`,"parent":`, group.parent)
-	}
-	if group.post != group.newest.URI() {
+	if group.starterPack != "" {
+		c.AppendIdentifier(`,"starterPack":`, group.starterPack)
+		c.AppendIdentifier(`,"actor":`, string(group.newest.Source()))
+	} else if group.post != group.newest.URI() {
 		c.Append(`,"items":[`)
 		for _, actor := range group.actors {
 			c.AppendSeparator()
@@ -130,6 +143,10 @@ func (c *Call) appendRelatedViews(groups []notificationGroup) {
 				c.AppendProfileBasic(actor)
 				c.Body = append(c.Body[:len(c.Body)-1], `,"$type":"app.bsky.actor.defs#profileViewBasic"}`...)
 			}
+		}
+		if uri := cmp.Or(group.generator, group.starterPack); !isAppended[uri] {
+			isAppended[uri] = true
+			c.AppendRecordViewOf(bsky.GetCollection(uri), uri)
 		}
 		for _, uri := range [...]string{group.post, group.parent} {
 			if isAppended[uri] || c.isPageFull() {

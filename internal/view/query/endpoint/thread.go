@@ -43,6 +43,7 @@ func getPostThread(c *Call) error {
 			lastNested = thread.appendDetached(&anchor, depth)
 		}
 		c.Append("}")
+		c.AppendThreadgate(thread.gate)
 		replyPage = thread.replyPage
 	}
 	c.closeThread(&replyPage, last, lastNested)
@@ -83,7 +84,10 @@ func (t *threadWriter) appendReplies(post *hydrate.Post, depth int) (last *cache
 	t.Append(`,"replies":[`)
 	last, isListed := t.visitReplies(post, func(reply hydrate.Post) bool {
 		t.AppendSeparator()
-		t.separateReply(post, &reply)
+		if t.separateReply(post, &reply); reply.State == hydrate.PostBlocked { // The placeholder keeps the length of replyCount.
+			t.AppendHiddenPost(&reply)
+			return true
+		}
 		t.openPost(&reply)
 		t.appendReplies(&reply, depth-1)
 		t.Append("}")

@@ -33,6 +33,9 @@ type flatItem struct {
 	depth int
 	// shownReplyCount is negative for an item whose omitted replies are not reported.
 	shownReplyCount int
+	// readableReplyCount is the number of replies that a request for this post would list, if hasReadableCount.
+	readableReplyCount int
+	hasReadableCount   bool
 	// isAuthorThread means that the root's author wrote this post and all of its ancestors.
 	isAuthorThread           bool
 	hasMoreParents, isHidden bool
@@ -162,10 +165,14 @@ func (t *flatThreadWriter) appendSubtree(item flatItem) (last *cache.Item) {
 
 // selectReplies returns a page of the newest replies to item, in display order.
 func (t *flatThreadWriter) selectReplies(item *flatItem) (replies []hydrate.Post, last *cache.Item) {
+	item.hasReadableCount = item.depth > 0 && !t.isPageFull() && int(item.Content.Counts[bsky.IndexReplies]) <= min(maxRepliesPerPost, t.nestedReplyBudget)
 	last, _ = t.visitReplies(&item.Post, func(reply hydrate.Post) bool {
-		if t.isHidden(&reply) {
+		if !t.isShown(&reply) {
+			return true
+		}
+		if item.readableReplyCount++; t.isHidden(&reply) {
 			t.hasHiddenReplies = t.hasHiddenReplies || item.depth == 0
-		} else if t.isShown(&reply) {
+		} else {
 			replies = append(replies, reply)
 		}
 		return true
@@ -213,6 +220,8 @@ func (t *flatThreadWriter) appendItem(item *flatItem) {
 		omittedCount := int64(0)
 		if replyCount, _ := t.CountReplies(&item.Post); item.Content.LacksCounts {
 			t.Reader.FailForPartialCell() // The lexicon requires moreReplies.
+		} else if item.hasReadableCount {
+			omittedCount = int64(item.readableReplyCount - item.shownReplyCount)
 		} else if item.shownReplyCount >= 0 {
 			omittedCount = max(replyCount-int64(item.shownReplyCount), 0)
 		}

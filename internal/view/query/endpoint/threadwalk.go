@@ -86,7 +86,7 @@ func (t *threadWalker) mustStop() bool {
 // It stops before an unavailable post, and at a cycle, which updating a post can create.
 func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors []hydrate.Post) {
 	for len(ancestors) < height && post.State == hydrate.PostVisible && post.ParentLink() != nil {
-		post = t.HideIfRefused(t.ResolveLink(post.ParentLink()))
+		post = t.HideIfBlockedFrom(t.HideIfRefused(t.ResolveLink(post.ParentLink())), &post)
 		if post.State == hydrate.PostUnavailable || post.Content == t.anchor || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.Content == post.Content }) {
 			break
 		}
@@ -99,7 +99,8 @@ func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors [
 }
 
 // visitReplies passes one page of the replies to post that the viewer may see, newest first, to visit,
-// which reports whether the reply counts toward the page. last is the last item examined if more follow.
+// which reports whether the reply counts toward the page. A reply across a block by either author is passed as blocked.
+// last is the last item examined if more follow.
 // isListed is false if the response has no room for them.
 func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post) bool) (last *cache.Item, isListed bool) {
 	replyPage, replyCount, isNested := t.replyPage.page, int(post.Content.Counts[bsky.IndexReplies]), post.Content != t.anchor
@@ -131,7 +132,7 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 			return true
 		}
 		reply := t.ResolvePost(item.Post())
-		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.isRefused(&reply) && visit(reply)
+		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.isRefused(&reply) && visit(t.HideIfBlockedFrom(reply, post))
 		// Hidden replies count toward a nested page, which bounds the work of the whole thread.
 		return isShown || reply.State == hydrate.PostMissed || isNested
 	}

@@ -17,6 +17,9 @@ const (
 	longReadBlockedLists = 100
 	// minMemoizedListBlocks is the number of list blocks from which a scan costs more than an entry of a map.
 	minMemoizedListBlocks = 4
+	// maxThirdPartyBlockedLists is the number of an account's newest list blocks that apply to other viewers.
+	// A thread checks them for each reply.
+	maxThirdPartyBlockedLists = 20
 )
 
 type listBlockKey struct {
@@ -64,6 +67,31 @@ func (b *Builder) checkBlocks(actor *cache.Actor) (isBlocked, isKnown bool) {
 		return true, true
 	}
 	return b.IsBlockedBy(actor)
+}
+
+// HideIfBlockedFrom returns post, as a blocked one if it is visible and a block separates its author from that of
+// neighbor, which is its reply, its parent or the post that quotes it. No viewer sees those two together.
+func (b *Builder) HideIfBlockedFrom(post Post, neighbor *Post) Post {
+	if post.State == PostVisible && neighbor.Author != nil && post.Author != neighbor.Author &&
+		(b.isKnownToBlock(post.Author, neighbor.Author) || b.isKnownToBlock(neighbor.Author, post.Author)) {
+		post.State = PostBlocked
+	}
+	return post
+}
+
+// isKnownToBlock ignores the list of an unconfirmed owner, which would otherwise hide every conversation of blocker.
+func (b *Builder) isKnownToBlock(blocker, subject *cache.Actor) bool {
+	if blocker.BlockCount > 0 && b.findOutbound(b.Reader.Outbound(bsky.IndexBlocks, blocker.Account.DID, blocker.Key), subject) != "" {
+		return true
+	}
+	if blocker.ListBlockCount == 0 {
+		return false
+	}
+	lists := b.takeItems(b.Reader.SourceList(bsky.IndexListBlocks, blocker.Account.DID), min(int64(blocker.ListBlockCount), maxThirdPartyBlockedLists))
+	return slices.ContainsFunc(lists, func(item *cache.Item) bool {
+		hasMember, _ := b.checkModerationList(item.Value(), subject.Account.DID)
+		return hasMember && !b.Labels.IsRedacted(item.URI())
+	})
 }
 
 // findBlockingList returns the URI of a list through which the viewer blocks another account, or "".

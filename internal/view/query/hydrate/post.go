@@ -192,7 +192,7 @@ func (b *Builder) appendQuote(post *Post, depth int) {
 		b.appendEmbeddedRecord(link.URI)
 		return
 	}
-	quoted := b.ResolveLink(link)
+	quoted := b.HideIfBlockedFrom(b.ResolveLink(link), post)
 	if quoted.State != PostVisible {
 		b.appendHiddenEmbed(&quoted)
 		return
@@ -288,10 +288,10 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	if parentLink == nil || b.ViolatesThreadgate(post) {
 		return
 	}
-	parent, rootLink := b.ResolveLink(parentLink), &post.Content.Links.Root
+	parent, rootLink := b.HideIfBlockedFrom(b.ResolveLink(parentLink), post), &post.Content.Links.Root
 	root := parent
 	if rootLink.Key != parentLink.Key {
-		root = b.ResolveLink(rootLink)
+		root = b.HideIfBlockedFrom(b.HideIfBlockedFrom(b.ResolveLink(rootLink), post), &parent)
 	}
 	if parent.State == PostUnavailable || root.State == PostUnavailable {
 		return

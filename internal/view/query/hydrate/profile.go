@@ -1,7 +1,6 @@
 package hydrate
 
 import (
-	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
@@ -48,7 +47,7 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
 	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
 	b.appendAssociated(did)
-	if uri := dagcbor.Value(actor.ProfileRecord()).Get("joinedViaStarterPack").Get("uri").Text(); bsky.IsURIIn(bsky.StarterPackCollection, uri) {
+	if uri := bsky.ParseJoinedPackURI(actor.ProfileRecord()); uri != "" {
 		if pack, hasView := b.resolveRecord(uri); hasView {
 			b.Append(`,"joinedViaStarterPack":`)
 			b.AppendRecordView(&pack)
