@@ -146,7 +146,9 @@ test('mutes and list blocks', async () => {
   assert.deepEqual(await getNotifiers(), [carol.did, carol.did, carol.did])
   assert.equal((await getViewerState()).mutedByList.uri, moderated)
   assert.deepEqual((await graph.getListMutes()).data.lists.map(({ uri, viewer }) => [uri, viewer.muted]), [[moderated, true]])
-  const { value } = (await unspecced.getPostThreadV2({ anchor: root.uri })).data.thread[1]
+  const { thread, hasOtherReplies } = (await unspecced.getPostThreadV2({ anchor: root.uri })).data
+  assert.ok(hasOtherReplies && thread.every(({ value }) => value.post.author.did !== bob.did))
+  const { value } = (await unspecced.getPostThreadOtherV2({ anchor: root.uri })).data.thread[0]
   assert.ok(value.mutedByViewer && value.post.author.viewer.muted)
   await graph.unmuteActorList({ list: moderated })
   assert.deepEqual((await graph.getListMutes()).data.lists, [])

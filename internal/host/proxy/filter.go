@@ -47,10 +47,21 @@ func (x exchange) forwardWithMutes(ctx context.Context, method string) error {
 	switch method {
 	case "app.bsky.feed.getTimeline", "app.bsky.feed.getFeed", "app.bsky.feed.getListFeed":
 		removeItems(output, "feed", x.isFeedItemMuted)
+	case "app.bsky.feed.getAuthorFeed": // The viewer has asked for this account, but not for those that it reposts.
+		removeItems(output, "feed", func(item any) bool {
+			reposter := getField(item, "reason", "by")
+			return reposter != nil && !x.isMuted(reposter) && x.isMuted(getField(item, "post", "author"))
+		})
 	case listNotificationsMethod:
 		removeItems(output, "notifications", x.isListedNotificationMuted)
 	case groupedNotificationsMethod:
 		x.filterGroups(output)
+	case threadMethod:
+		x.removeMutedReplies(output)
+	case otherRepliesMethod:
+		if err := x.addMutedReplies(ctx, output); err != nil {
+			return err
+		}
 	}
 	return x.writeMarked(output)
 }
@@ -62,7 +73,8 @@ func (x exchange) isMuted(profile any) bool {
 
 func (x exchange) isFeedItemMuted(item any) bool {
 	author, reposter := getField(item, "post", "author"), getField(item, "reason", "by")
-	isQuote := getField(item, "post", "record", "embed", "record") != nil
+	embedded := getField(item, "post", "record", "embed", "record")
+	isQuote := strings.Contains(cmp.Or(getText(embedded, "uri"), getText(embedded, "record", "uri")), "/"+postCollection+"/")
 	return x.isMuted(author) || x.isMuted(reposter) || containsSorted(x.mutes.RepostDIDs, getText(reposter, "did")) ||
 		(isQuote && containsSorted(x.mutes.QuoteDIDs, getText(author, "did")))
 }
@@ -72,8 +84,14 @@ func getRootURI(post any) string {
 	return cmp.Or(getText(post, "record", "reply", "root", "uri"), getText(post, "uri"))
 }
 
+// preferenceNamesByReason has the reasons, and the kinds of groups, that differ from the name of their preference.
+var preferenceNamesByReason = map[string]string{
+	"like-via-repost": "likeViaRepost", "repost-via-repost": "repostViaRepost", "generatorLike": "like",
+	"starterpack-joined": "starterpackJoined", "starterPackJoined": "starterpackJoined",
+}
+
 func (x exchange) isNotificationMuted(reason string, author any, rootURI string) bool {
-	preference, isSet := x.mutes.Notifications[reason]
+	preference, isSet := x.mutes.Notifications[cmp.Or(preferenceNamesByReason[reason], reason)]
 	isUnwanted := isSet && (!preference.List || (preference.Include == "follows" && getField(author, "viewer", "following") == nil))
 	return isUnwanted || x.isMuted(author) || containsSorted(x.mutes.Threads, rootURI)
 }
@@ -96,7 +114,11 @@ func (x exchange) filterGroups(output object) {
 		post := views[getText(kind, "post")]
 		reason, isGroup := strings.CutSuffix(name, "Group")
 		if !isGroup {
-			return x.isNotificationMuted(strings.TrimSuffix(name, "Notification"), getField(post, "author"), getRootURI(post))
+			author := getField(post, "author")
+			if did := getText(kind, "actor"); did != "" {
+				author = views[did]
+			}
+			return x.isNotificationMuted(strings.TrimSuffix(name, "Notification"), author, getRootURI(post))
 		}
 		group["count"] = removeItems(kind, "items", func(member any) bool {
 			return x.isNotificationMuted(reason, views[getText(member, "actor")], getRootURI(post))
@@ -144,7 +166,7 @@ func (x exchange) markView(view object) {
 		setViewerFlag("mutedOnlyQuoteposts", !isMuted && containsSorted(x.mutes.QuoteDIDs, did))
 	case view["mutedByViewer"] == false:
 		view["mutedByViewer"] = x.isMuted(getField(view, "post", "author"))
-	case view["author"] != nil && view["record"] != nil:
+	case view["author"] != nil && view["record"] != nil && view["reason"] == nil: // A notification has no viewer state.
 		setViewerFlag("threadMuted", containsSorted(x.mutes.Threads, getRootURI(view)))
 		setViewerFlag("bookmarked", containsSorted(x.bookmarks, getText(view, "uri")))
 	}

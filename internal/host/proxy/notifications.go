@@ -193,7 +193,15 @@ func (x exchange) countUnread(ctx context.Context) error {
 func (x exchange) getNotificationPreferences(context.Context) error {
 	preferences := object{}
 	for _, name := range preferenceNames {
-		preferences[name] = cmp.Or(x.mutes.Notifications[name], defaultPreference)
+		preference := cmp.Or(x.mutes.Notifications[name], defaultPreference)
+		switch name {
+		case "chat":
+			preferences[name] = object{"include": preference.Include, "push": preference.Push}
+		case "starterpackJoined", "subscribedPost", "unverified", "verified":
+			preferences[name] = object{"list": preference.List, "push": preference.Push}
+		default:
+			preferences[name] = preference
+		}
 	}
 	return xrpc.WriteJSON(x.w, object{"preferences": preferences})
 }
