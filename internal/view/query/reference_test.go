@@ -96,3 +96,17 @@ func TestProfileNotifiesTheCreatorOfItsStarterPack(t *testing.T) {
 	client.Synchronize()
 	expectEqual(t, "unread count without the pack", client.As(alice).Get(getUnreadCount).Text("count"), "0")
 }
+
+func TestDeletingItsParentDoesNotShowABlockedReply(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	root := createPost(alice, "root")
+	parent := bob.Create(bsky.PostCollection, newReply(root, root))
+	bob.Create(bsky.PostCollection, newReply(parent, root))
+	bob.Delete(parent)
+	expectEqual(t, "detached replies", len(client.Get(getPostThread, "uri", root).Items("thread.detachedReplies")), 1)
+	alice.Create(bsky.BlockCollection, object{"subject": string(bob.DID)})
+	client.Synchronize()
+	expectEqual(t, "detached replies after the block", len(client.Get(getPostThread, "uri", root).Items("thread.detachedReplies")), 0)
+}

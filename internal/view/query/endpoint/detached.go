@@ -27,7 +27,7 @@ func (t *threadWalker) visitDetached(anchor *hydrate.Post, depth int, visit func
 	merger.AddList(t.Reader.List(bsky.IndexNestedReplies, anchor.URI))
 	return t.VisitItems(&merger, t.replyPage.nested.limit, func(item *cache.Item) bool {
 		if parent := t.ResolveURI(item.Value()); parent.State == hydrate.PostNotFound || parent.State == hydrate.PostUnavailable {
-			if reply := t.ResolvePost(item.Post()); reply.State == hydrate.PostVisible && !t.isRefused(&reply) && !t.IsHiddenReply(&reply) {
+			if reply := t.HideIfBlockedFrom(t.ResolvePost(item.Post()), anchor); reply.State == hydrate.PostVisible && !t.isRefused(&reply) && !t.IsHiddenReply(&reply) {
 				visit(parent, reply)
 			}
 		}
