@@ -114,10 +114,15 @@ func (s *Supervisor) PublishManifest() error {
 }
 
 func (s *Supervisor) waitForNode(ctx context.Context, node *NodeSpec) error {
-	for {
+	const reportInterval = 15 * time.Second
+	for reportedAt := time.Now(); ; {
 		_, err := ProbeReadiness(ctx, s.network.DirectHTTP(), node.URL)
 		if err == nil {
 			return nil
+		}
+		if time.Since(reportedAt) > reportInterval { // The reason can name a command that the operator must run.
+			reportedAt = time.Now()
+			s.config.Logger.Warn("node is not ready yet", "node", node.Name, "reason", err)
 		}
 		// Any node that cannot start may be the reason why this one is not ready.
 		for _, process := range s.processes {
