@@ -6,13 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/platform/archive"
-	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/objectstore"
+	"mumble.social/mumble/internal/platform/textfile"
 )
 
 // newArchiveFlags returns the flags that openArchive reads.
@@ -59,11 +60,11 @@ func openDaemonArchive(ctx context.Context, command *cli.Command) (*archive.Loca
 }
 
 func readKeyFile(path string) (*archive.Key, error) {
-	secret, err := daemon.ReadSecretFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	key, err := archive.NewKey(secret)
+	key, err := archive.NewKey(strings.TrimSpace(string(content)))
 	if err == nil {
 		key.Path, err = filepath.Abs(path)
 	}
