@@ -47,6 +47,7 @@ func (w *world) checkDeleted(a *account) {
 }
 
 func (w *world) recordAccount(a *account) {
+	w.waitUntil(a.name+" is not desynchronized", func() error { return w.activateIfDesynchronized(a) })
 	var events []history.Event
 	converge := func() (err error) {
 		events, err = w.readConvergedState(a)

@@ -126,6 +126,32 @@ func (w *world) recordRepeatedSignatures() {
 	}
 }
 
+// activateIfDesynchronized does what the owner must after a restore has listed commits that it cannot recover (A7).
+func (w *world) activateIfDesynchronized(a *account) error {
+	var output struct{ Status string }
+	if err := w.send(w.newQuery(a.host, "com.atproto.sync.getRepoStatus", "did", a.did)).decode(&output); err != nil || output.Status != "desynchronized" {
+		return err
+	}
+	index := slices.IndexFunc(w.diskLosses, func(loss *period) bool {
+		return loss.service == a.host && slices.ContainsFunc(w.events, func(event history.Event) bool {
+			write := event.Write
+			return write != nil && write.DID == a.did && write.Outcome != history.Failed && write.Sent <= loss.start &&
+				!w.hasHadTimeToArchive(a.host, write.Received, loss.start)
+		})
+	})
+	if index < 0 {
+		w.reportViolation("A7", "%s reports %s as desynchronized, although it has had time to archive every commit", a.host.name, a.name)
+		return nil
+	}
+	w.count("desynchronized accounts")
+	interval := history.Interval{Sent: w.diskLosses[index].start, Received: history.Now()}
+	w.record(history.Event{StatusChange: &history.StatusChange{Interval: interval, DID: a.did, Status: output.Status, Outcome: history.Acknowledged}})
+	r := w.sendAs(a, w.newProcedure(a.host, "com.atproto.server.activateAccount", nil))
+	w.addResponse(a.getKey("deactivated"), flagUnset, r)
+	w.record(history.Event{StatusChange: &history.StatusChange{Interval: r.Interval, DID: a.did, Status: "active", Outcome: r.getOutcome()}})
+	return r.decode(nil)
+}
+
 // applyViewLossLimit attributes to another node the reads from which a view may go back on an old disk.
 func (w *world) applyViewLossLimit(s *service) {
 	for index, loss := range w.diskLosses {

@@ -96,7 +96,7 @@ func (w *world) startProcess(m *machine) {
 	}
 	group := w.groupConfig
 	if len(m.service.members) > 1 {
-		group.Members, group.MemberURL, group.Secret = m.service.listMemberURLs(), formatURL(m.port), groupSecret
+		group.Members, group.MemberURL, group.Secret = m.service.listMemberURLs(), formatURL(m.port), m.service.getSecret()
 	}
 	go func() {
 		defer close(p.exited)

@@ -26,9 +26,8 @@ import (
 )
 
 const (
-	groupSecret = "secret of every simulated group"
-	adminToken  = "token of every simulated operator"
-	cacheBytes  = 8 << 20
+	adminToken = "token of every simulated operator"
+	cacheBytes = 8 << 20
 )
 
 // service is one role at one public URL. That of a group leads to any of its running members.
@@ -167,7 +166,7 @@ func (w *world) addView(index int, relayURLs []string) {
 				DirectoryURL: w.plcDirectory.url, Relays: relayURLs, Slots: ids.AllSlots, Indexes: bsky.Indexes(), CacheBytes: 2 * cacheBytes, Replication: group,
 			})
 		}
-		config = view.Config{IndexerURLs: partition.listMemberURLs(), Secret: groupSecret, CacheBytes: cacheBytes}
+		config = view.Config{IndexerURLs: partition.listMemberURLs(), Secret: partition.getSecret(), CacheBytes: cacheBytes}
 	}
 	s := w.addService(fmt.Sprint("view", index), "view", 4000+100*index, 1)
 	s.open = func(node *daemon.Node, _ replication.Config) (daemon.Service, error) { return view.Open(node, config) }
@@ -176,6 +175,9 @@ func (w *world) addView(index int, relayURLs []string) {
 
 // getStorage returns the service that has the disks of s.
 func (s *service) getStorage() *service { return cmp.Or(s.partition, s) }
+
+// getSecret differs between services, because partitions with one secret and one archive share their policies.
+func (s *service) getSecret() string { return "the secret of the group " + s.name }
 
 func (s *service) listMemberURLs() (urls []string) {
 	for _, m := range s.members {
