@@ -1,0 +1,88 @@
+# A simulation of the whole system
+
+## Problem
+
+The archive replaced the code that restores a host, and restores had caused a third of the known issues. Each of those needed two or
+three faults at once, such as an old disk while a relay is behind. The tests that join real roles use sockets and real time. They take
+seconds to minutes for one schedule, and cannot repeat a failure. The models that can repeat one each cover a single component.
+
+## Design
+
+[test/simulation](../test/simulation) runs every real role in one `testing/synctest` bubble, on Pebble's crashable `MemFS`, an in-memory
+network and an in-memory object store. [Testing](../docs/testing.md#simulation) lists its faults and checks.
+
+- **One process per seed.** Goroutines cannot be killed. A "killed" node loses its sockets, and each of its goroutines blocks forever at
+  its next use of the disk or the archive. So it runs no shutdown code against the disk, and a crash keeps the unsynced writes, as a kernel
+  does. The leftovers end with the process. That also made three planned changes unnecessary: a zstd encoder per node, stopping the
+  caches' goroutines, and a callback instead of `os.Exit`.
+- **The product has three hooks:** `daemon.Config.IsSimulated`, a file system for the witness token and the list of known members, and a cheap password hash.
+- **The network fails as TCP does.** A partition delays data and delivers it later, and a machine without power is silent. The prototype reset
+  connections instead. Two of the bugs below need a connection that survives.
+- **Private state is a set of registers.** A write is certain from its acknowledgement, or from the first read that shows it. That one rule checks
+  "acknowledged changes survive", "a replaced password never works", and "nothing is served before it is archived".
+- **The allowed losses are computed, not assumed.** For each acknowledged commit, `losses.go` asks whether the host had an undisturbed second, and whether a
+  relay's process read its bytes. Only if neither holds does its outcome become unknown for the history checker.
+
+## Exact replay
+
+The prototype repeated a seed's faults but not its timing: 4 different histories in 10 runs. Its study concluded that exact replay means
+rewriting the concurrency of every role. That was wrong. `go build -overlay` can replace files of the runtime for one build, and
+[13 edits](../test/simulation/overlay/runtime.go) suffice, with `GOMAXPROCS=1` and no garbage collection.
+
+| Step | Seeds whose two traces differed |
+|---|---|
+| One seeded generator for maps, `select` and timers; no preemption by real time | 2 of 30, then 9 of 50 |
+| Also no random allocation in type assertions, and no locked thread during initialization | 0 of 30, with heap addresses in the trace |
+
+My first guess for the remainder was `crypto/rand`, since tokens differed while times did not. The cause was heap addresses: `net/http` and others iterate
+over maps with pointer keys, and an extra thread at the start shifted every later allocation.
+
+One edit lets virtual time advance while a goroutine waits for a mutex. Without it, a sync or a request under a lock could not take time.
+The alternative, channels instead of those mutexes, would have changed the product for its test.
+
+The costs: the first build recompiles everything (about 8 minutes of CPU time), and a new Go release may need new edits. The build then fails and names the text that is missing.
+A seed repeats only on the same source, because any change shifts the schedule. So a seed is no regression test, and each bug needs an ordinary one.
+Goroutines switch only when they block, so the simulation finds no bug that needs preemption. The race detector covers part of that.
+
+## Cost
+
+A seed covers about 30 virtual seconds and takes 0.8 to 1.3 s of CPU time on a loaded 32-core machine, or about 10 s with the race detector. The profile is flat: TLS
+handshakes between members take 6%, stack growth 6%, signatures 4% and the checker 5%. I optimized none of it.
+
+## What it found
+
+On the code before the archive, 1,700 seeds of crashes, partitions and single lost disks found no violation. Every bug below was in the new code, whose own tests passed.
+
+| Bug | Needs |
+|---|---|
+| A restored host forked over commits that both relays had. It compared their position with its last sequence number, which the restore had already raised. | A pending private change at the loss, and relays that wait for the directory |
+| The same, for commits that a relay held until the host confirmed a reactivation | A reactivation just before the loss |
+| Followers of a replaced group answered reads after a restart. Only the leader checked the stored verdict. | A former group that cannot reach the archive |
+| A former host never stopped. The relay asked for the new incarnation on a pooled connection to the former machine. | Connections that outlive the change of address |
+| A repeated `mumble restore` did not wait for the former service, because the killed attempt had cleared its record of running members. | A kill during that wait |
+| Views kept an account taken down for good, after a restore had lost the unacknowledged takedown. | An outage of the archive, then an old disk |
+| A group whose disks were all copies from the archive's end reused sequence numbers and forked. So did a single host whose relay was down. | A copy from the last second, or from an outage |
+
+It also found a bug of the history checker: indigo's tree keeps its height when its last key is removed, so an emptied repository got a wrong root.
+
+A relay's copy first counted only once the relay had published it. That would have excused the second bug, which showed only because the former host came back. The
+simulation now looks for revisions in the bytes that a relay reads.
+
+## Planted bugs
+
+`scripts/simulate-bugs` applies each patch through the overlay. A seed counts if it fails with the patch and passes without it.
+
+The first attempt showed two weaknesses. Uploads that came after four seconds instead of one were not found in 300 seeds, and a directory that did not wait for the archive not in 990.
+Both "finds" after that were other failures, which the changed timing had exposed, so read the message and not only the verdict. The reason is redundancy: a relay nearly always had the
+commit, and each private change flushed the log. Faults at independent times rarely remove all of that at once. A loss of disks now often follows an
+acknowledgement, an outage of the archive, or a partition from the relays during which clients only commit. Each seed also makes a few kinds of fault and request eight times as frequent.
+
+PLANTED
+
+## The long run
+
+LONG
+
+## The race detector
+
+RACE
