@@ -1,7 +1,7 @@
 package reposync
 
 import (
-	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -19,19 +19,26 @@ func TestHangingDocumentsDelayNoCheckOfTheirHostsOtherAccounts(t *testing.T) {
 		n, account := startWithAccount(t, hostKind, withoutAudit)
 		e := n.engine()
 		healthy, _ := n.createWebAccount(t, account.host)
-		hanging, web := n.createWebAccount(t, account.host)
-		n.publish(healthy.log[0], hanging.log[0])
-		n.waitUntilSynchronized(healthy, hanging)
-		web.current.Store(nil)
-		n.waitUntil("the check that waits for its document has freed its slot", func() error {
-			err := errors.New("no such request is in progress")
-			_ = e.repos.Update([]ids.DID{hanging.DID}, func(_ int, entry *repotable.Entry, now time.Time) {
+		n.publish(healthy.log[0])
+		const slotCount = 16 // Of KindWebHeads, and of KindUnresolvedHeads.
+		var hangingDIDs []ids.DID
+		for range slotCount {
+			hanging, web := n.createWebAccount(t, account.host)
+			n.publish(hanging.log[0])
+			n.waitUntilSynchronized(healthy, hanging)
+			web.current.Store(nil)
+			hangingDIDs = append(hangingDIDs, hanging.DID)
+		}
+		n.waitUntil("the checks that wait for their documents have freed their slots, and hold all of KindUnresolvedHeads", func() (err error) {
+			_ = e.repos.Update(hangingDIDs, func(_ int, entry *repotable.Entry, now time.Time) {
 				entry.IsDocumentMissing = false // Each attempt is like the first.
 				entry.RequestCheck(now, true)
+			})
+			e.env.WithLock(func() {
 				h := e.peers.ByURL[account.host.url]
-				hasMoved := e.repairs.CountRequests(h, repair.KindWebHeads) == 0 && e.repairs.CountRequests(h, repair.KindUnresolvedHeads) > 0
-				if hasMoved && e.repairs.GetTaskStatus(entry).Kind == repair.KindWebHeads && entry.GetStepInFlight() == repostate.StepHead {
-					err = nil
+				webCount, unresolvedCount := e.repairs.CountRequests(h, repair.KindWebHeads), e.repairs.CountRequests(h, repair.KindUnresolvedHeads)
+				if webCount > 0 || unresolvedCount < slotCount {
+					err = fmt.Errorf("webCount=%d and unresolvedCount=%d, expected 0 and %d", webCount, unresolvedCount, slotCount)
 				}
 			})
 			return err

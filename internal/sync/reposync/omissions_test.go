@@ -159,6 +159,22 @@ func TestNewAccountIsAppliedFromTheStreamsOnceItsHostReportsIt(t *testing.T) {
 	})
 }
 
+func TestNewAccountThatNoListingHasReportedIsNotFetchedAfterARestart(t *testing.T) {
+	n, stored := startWithAccount(t, withDeliveryTimeout(time.Hour))
+	h := stored.host
+	n.waitUntilAudited(h)
+	h.update(func() { h.refuseRequest = refuseListings })
+	hosted := n.createAccount(h)
+	n.publish(hosted.log[0])
+	n.waitUntilConsumed()
+	n.stop()
+	h.update(func() { h.refuseRequest = nil })
+	n.start()
+	n.waitUntilAudited(h)
+	n.waitUntilSynchronized(hosted)
+	n.expectFetches(hosted, 0, 0)
+}
+
 func TestNewAccountOfAFailingHostIsUnconfirmedAndHoldsNoCursor(t *testing.T) {
 	n, stored := startWithAccount(t, withoutAudit)
 	stored.host.setDown(true)

@@ -121,6 +121,13 @@ func TestViewsCarryTheLabelsOfAcceptedLabelers(t *testing.T) {
 
 func TestRedactionHidesWhatALabelerHasTakenDown(t *testing.T) {
 	t.Parallel()
+	t.Run("default labeler", func(t *testing.T) { checkRedaction(t, true) })
+	t.Run("chosen labeler", func(t *testing.T) { checkRedaction(t, false) })
+}
+
+// checkRedaction runs a query node alone. Without indexers that apply a default labeler's takedowns, it can still read unredacted.
+func checkRedaction(t *testing.T, isDefault bool) {
+	t.Parallel()
 	network, labeler := querytest.NewNetwork(t, 2, bsky.Indexes()), labeltest.Start(t)
 	alice, bob, carol := network.CreateAccount("alice"), network.CreateAccount("bob"), network.CreateAccount("carol")
 	putSelfRecord(bob, bsky.ProfileCollection, object{"displayName": "Bob"})
@@ -135,8 +142,14 @@ func TestRedactionHidesWhatALabelerHasTakenDown(t *testing.T) {
 	createFollow(alice, bob)
 	createFollow(alice, carol)
 	labeler.Publish(labeler.SignLabel(string(bob.DID), "!suspend"), labeler.SignLabel(reply, "!takedown"), labeler.SignLabel(profile, "!takedown"))
-	_, client := startLabelingNode(t, network, &labels.Config{Labelers: []ids.DID{labeler.DID}})
-	client = client.As(alice).WithHeader(labels.AcceptHeader, string(labeler.DID)+";redact")
+	config := &labels.Config{Labelers: []ids.DID{labeler.DID}}
+	if isDefault {
+		config = &labels.Config{DefaultLabelers: config.Labelers}
+	}
+	_, client := startLabelingNode(t, network, config)
+	if client = client.As(alice); !isDefault {
+		client = client.WithHeader(labels.AcceptHeader, string(labeler.DID)+";redact")
+	}
 	unredacted := client.WithHeader(labels.AcceptHeader, string(labeler.DID))
 
 	for _, read := range []struct {
