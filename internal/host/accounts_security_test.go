@@ -143,8 +143,10 @@ func TestFormerHostErasesAMovedAccount(t *testing.T) {
 		t.Error("the former host did not report that the new host has no active copy")
 	}
 	f.check(f.call(destination.Client, activateAccount, nil))
+	// The former host would otherwise record the departure at its next poll of the directory.
+	f.check(f.call(bob.Client, "com.atproto.identity.refreshIdentity", object{"identifier": bob.DID}))
 	f.check(f.host.Service.EraseDepartedAccounts(t.Context(), time.Now()))
-	f.expectStatus(bob.DID, "")
+	f.expectStatus(bob.DID, hostapi.StatusDeactivated)
 	f.check(f.host.Service.EraseDepartedAccounts(t.Context(), afterWindow))
 	f.expectStatus(bob.DID, hostapi.StatusDeleted)
 	f.expectStatus(f.alice.DID, "")

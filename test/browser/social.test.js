@@ -121,9 +121,14 @@ test('two buttons for one subject share their record, and a failed write changes
   await waitForText(page, 'did not respond')
   await page.unrouteAll()
   assert.equal(await findButton(page, 'Like').count(), 2)
+  // The buttons change before the host confirms the write.
+  const waitForWrite = () => page.locator('button[aria-busy]').waitFor({ state: 'detached' })
   await findButton(page, 'Like').first().click()
+  await waitForWrite()
+  assert.equal((await listRecords(account, 'app.bsky.feed.like')).length, 1)
   await findButton(page, 'Like (1)').nth(1).click()
-  await findButton(page, 'Like').nth(1).waitFor()
+  await waitForWrite()
+  assert.equal(await findButton(page, 'Like').count(), 2)
   assert.deepEqual(await listRecords(account, 'app.bsky.feed.like'), [])
 })
 
