@@ -281,6 +281,7 @@ test('links and mentions are found next to Chinese, Japanese and Korean text, an
     ['詳しくはwww.a.testへ https://a.test/pageを見て（https://a.test/x）です', ['www.a.test', 'https://a.test/page', 'https://a.test/x']],
     ['https://a.test:8080에서 https://a.test/wiki/2024年 https://a.test/wiki/佐々木 https://例え.test/', ['https://a.test:8080', 'https://a.test/wiki/2024年', 'https://a.test/wiki/佐々木', 'https://例え.test/']],
     [`こんにちは@${account.handle}さん、见https://a.test/x。@${account.handle}`, [`@${account.handle}`, 'https://a.test/x', `@${account.handle}`]],
+    ['https://a.test/x……然后 https://a.test/y——然后 ‘https://a.test/z’然后', ['https://a.test/x', 'https://a.test/y', 'https://a.test/z']],
     [`xhttps://a.test é@${account.handle}`, []],
   ]
   for (const [text, expected] of cases) {
@@ -289,4 +290,37 @@ test('links and mentions are found next to Chinese, Japanese and Korean text, an
     const [{ facets = [] }] = await listRecords(account, POSTS)
     assert.deepEqual(facets.map(({ index }) => Buffer.from(text).subarray(index.byteStart, index.byteEnd).toString()), expected)
   }
+})
+
+test('discarding another text in a second tab does not delete the post that the first tab has published', async (t) => {
+  const account = await createAccount('editeddiscarder')
+  const first = await openClient(t, { account })
+  const { arrival, release } = await holdRequests(first, /repo\.createRecord/)
+  await beginSubmission(first, 'Confirmed')
+  await arrival
+  const second = await openSecondTab(first)
+  await findButton(second, 'New post').click()
+  await findText(second).fill('Another text')
+  await waitUntil(async () => assert.match(await first.evaluate(() => JSON.stringify(localStorage)), /Another text/))
+  release()
+  await waitForText(first, 'Posted.')
+  await discardDraft(second)
+  await waitForWithdrawal(second)
+  assert.deepEqual(await listTexts(account), ['Confirmed'])
+})
+
+test('canceling an emptied draft does not delete the post whose response a reload has lost', async (t) => {
+  const account = await createAccount('emptieddiscarder')
+  const page = await openClient(t, { account })
+  await page.route(/repo\.createRecord/, (route) => route.fetch())
+  await beginSubmission(page, 'Published')
+  await waitUntil(async () => assert.deepEqual(await listTexts(account), ['Published']))
+  await openSecondTab(page).then(async (tab) => {
+    await page.close()
+    await findButton(tab, 'New post').click()
+    await findText(tab).fill('')
+    await findButton(tab, 'Cancel').click()
+    await waitForWithdrawal(tab)
+  })
+  assert.deepEqual(await listTexts(account), ['Published'])
 })

@@ -12,10 +12,12 @@ import { cancelWithdrawal, checkNotWithdrawn, storeWithdrawal } from './withdraw
 const REPETITION_TIMEOUT_MS = 60 * 60_000;
 /** The timeout of an upload. */
 const SUBMISSION_TIMEOUT_MS = 10 * 60_000;
+/** @type {(keyof DraftFields)[]} */
+const CONTENT_FIELDS = ['text', 'pollText', 'mediaSummary'];
 
 /**
  * The last four fields are set once a request may have reached the host. formerKeys are the record keys of its other unconfirmed versions.
- * isFirstAttempt is set while the first submission with rkey runs.
+ * isFirstAttempt is set while the first submission with rkey runs, until the draft is edited.
  * @typedef {{text: string, pollText?: string, mediaSummary?: string, rkey?: string, createdAt?: string, sentContent?: string, formerKeys?: string[], isFirstAttempt?: boolean}} DraftFields
  */
 
@@ -119,6 +121,8 @@ export class StoredDraft {
     this.#separateIfReplaced();
     // Another tab has posted or discarded the draft, and deletes the attachments under its key.
     if (this.#storedText !== null && localStorage.getItem(this.#storageKey) === null) this.#saveUnderNewKey();
+    // The discard of an edited draft must not delete the post of the content that was sent.
+    if (CONTENT_FIELDS.some((name) => name in fields && fields[name] !== this.fields[name])) this.fields.isFirstAttempt = undefined;
     Object.assign(this.fields, fields).rkey ??= generateTid();
     localStorage.setItem(this.#storageKey, (this.#storedText = JSON.stringify(this.fields)));
   }

@@ -13,7 +13,7 @@ const WORD_START = String.raw`(?<![\p{L}\p{N}_/.&#@])`;
 const ORIGIN = String.raw`(?:https?://|www\.)(?:(?!(?=${CJK})(?<=[.:][a-z0-9-]+))[^\s<>"/?#,\u2012-\u2027\p{Extended_Pictographic}\p{Regional_Indicator}\u3000-\u303f\uff00-\uff65])+`;
 
 /** A path can have CJK letters, as in /wiki/東京. It ends where a letter of endPattern follows an ASCII one or a digit. @param {string} endPattern */
-const formatLinkPattern = (endPattern) => String.raw`${ORIGIN}(?:[/?#](?:(?!(?<=[a-z0-9])${endPattern})[^\s<>"“”${CJK_PUNCTUATION}])*)?`;
+const formatLinkPattern = (endPattern) => String.raw`${ORIGIN}(?:[/?#](?:(?!(?<=[a-z0-9])${endPattern}|……|——|’${CJK})[^\s<>"“”${CJK_PUNCTUATION}])*)?`;
 
 const FACET_PATTERN = new RegExp([
   `(?<=${CJK}|[${CJK_PUNCTUATION}])${formatLinkPattern(CJK)}`,
