@@ -6,7 +6,7 @@ The reviewer is a model that wrote none of those changes. It compared 68e91c97 w
 
 It read the diffs of the modified tests, and the replacements in `restore_archive_test.go` and `restore_backup_test.go`. Of the deleted files it read
 `restore_{gaps,departed,placeholder,inactive,rebuiltrelay,skipped}_test.go` and `issuedseq_test.go`. The other deleted files, mostly about seals and merges, were judged
-by their tests' names and comments, and so were nine seal tests deleted from `recovery_test.go` and `recovery_wait_test.go`.
+by their tests' names and comments, and so were eight seal tests deleted from `recovery_test.go` and `recovery_wait_test.go`.
 It did not compare the programs' set-up that moved to `test/peers/peertest`, or the generator of the upgrade fixtures.
 
 It then ported eleven deleted tests to today's code. **Eight of them failed**, each in its one run. Reading had suggested only gaps in coverage.
