@@ -27,7 +27,7 @@ network and an in-memory object store. [Testing](../docs/testing.md#simulation) 
 
 The prototype repeated a seed's faults but not its timing: 4 different histories in 10 runs. Its study concluded that exact replay means
 rewriting the concurrency of every role. That was wrong. `go build -overlay` can replace files of the runtime for one build, and
-[13 edits](../test/simulation/overlay/runtime.go) suffice, with `GOMAXPROCS=1` and no garbage collection.
+[14 edits](../test/simulation/overlay/runtime.go) suffice, with `GOMAXPROCS=1` and no garbage collection.
 
 | Step | Seeds whose two traces differed |
 |---|---|
@@ -51,7 +51,7 @@ handshakes between members take 6%, stack growth 6%, signatures 4% and the check
 
 ## What it found
 
-On the code before the archive, 1,700 seeds of crashes, partitions and single lost disks found no violation. Every bug below was in the new code, whose own tests passed.
+Before hosts and the directory had an archive, 1,500 seeds of crashes, partitions and lost disks of members and views found no violation. These bugs came later, and are fixed.
 
 | Bug | Needs |
 |---|---|
@@ -62,6 +62,8 @@ On the code before the archive, 1,700 seeds of crashes, partitions and single lo
 | A repeated `mumble restore` did not wait for the former service, because the killed attempt had cleared its record of running members. | A kill during that wait |
 | Views kept an account taken down for good, after a restore had lost the unacknowledged takedown. | An outage of the archive, then an old disk |
 | A group whose disks were all copies from the archive's end reused sequence numbers and forked. So did a single host whose relay was down. | A copy from the last second, or from an outage |
+| A view stayed ahead of a host that had resumed from such a copy, until the account wrote again. | The relay loses the commit too |
+| A relay on an old or empty disk reported a banned host as unknown, before it had read its archive. | A request during its start |
 
 It also found a bug of the history checker: indigo's tree keeps its height when its last key is removed, so an emptied repository got a wrong root.
 
@@ -77,12 +79,35 @@ Both "finds" after that were other failures, which the changed timing had expose
 commit, and each private change flushed the log. Faults at independent times rarely remove all of that at once. A loss of disks now often follows an
 acknowledgement, an outage of the archive, or a partition from the relays during which clients only commit. Each seed also makes a few kinds of fault and request eight times as frequent.
 
-PLANTED
+| Patch | First seed that found it |
+|---|---|
+| `former-group-ignores-record`, `minimum-revision-ignored` | 1 |
+| `log-not-synced`, `host-read-without-barrier`, `release-before-archived` | 3, 4, 5 |
+| `commits-archived-late`, `host-change-not-archived`, `sync-commit-not-archived` | 6, 8, 12 |
+| `restore-ignores-relays`, `restore-reuses-seqs` | 13 |
+| `relay-forgets-bans`, `former-host-ignores-peers`, `signature-not-checked` | 21, 31, 62 |
+| `blob-upload-error-ignored`, `takedown-not-archived`, `view-trusts-old-disk` | 152, 165, 341 |
+
+Two of those first survived 1,000 seeds. The relay had begun to refuse the simulation's ban, which left that check without effect, so a request that
+is never acknowledged now fails the run. And a reinstatement nearly always preceded the next read of a takedown. The repaired check of bans found the last bug above.
+
+A seventeenth patch, `Propose` instead of `ProposeArchived` in the directory, is **not found** in 1,000 seeds, and is not kept. The probable reason is that relays keep
+copies of the directory's log and hosts submit lost operations again. A fault that removes those too is missing.
 
 ## The long run
 
-LONG
+Seeds 1 to 10,000 ran on 3b9bebfc, at 1.19 s of CPU time each. They covered 84 virtual hours, 60,000 faults, 5,956 restores, 2,479 former groups, 10,087 moves and
+433,665 acknowledged commits. **Seven failed.** Two earlier runs were stopped after about 2,500 and 1,000 seeds, each for a bug above.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 3603 | A view on an old disk reported an earlier revision of an account that had become inactive. A host serves no commit of such an account. | Open: `TestKnownIssueOldDiskReportsAnEarlierRevisionOfAnInactiveAccount` |
+| 6333, 8316, 8838 | A host's old disks were at the archive's end, and it could not reach its relay when it started. It counted as current, wrote, and so lost a commit that the relay had. I traced 8838 only in part. | Open. A reboot is meant to wait for no relay, but the stated limit covers only commits that no relay has received. One of the two must change, so the check still reports it. |
+| 6408 | A restore of the old host lost, within the limit, a commit that a move had already copied. The move then refuses to continue, and its advice to use another directory does not fit `migrate`. | Open. Nothing more is lost. The simulated owner does not abort the move. |
+| 3832 | Two views had one secret, and so shared takedowns, as documented. | The simulation was wrong, and is fixed. |
+| 4514 | A restore listed an unacknowledged commit as unrecoverable, and the simulated owner did not activate the account. | The same |
 
 ## The race detector
 
-RACE
+Its first run, on the core packages before they had the log archive, found no race. Neither did 20 seeds with the directory's archive. With four processors on a
+loaded machine, six tests of large volumes took from 2 to 6 minutes each, and two of them timed out. `scripts/test-race` omits those six, and `.ci/run` runs it beside the other tests.
