@@ -81,6 +81,20 @@ func TestCursorOfALateRelayIsNoEvidenceOfLostCommits(t *testing.T) {
 	}
 }
 
+func TestCursorDoesNotSupersedeTheCommitsOfABrieflyUnreachableRelay(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	last := f.post(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, last.Commit.CID)
+	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
+	f.replaceDisks()
+	f.startWithLateRelay(func() {
+		f.listChanges(cursor, 0, ids.AllSlots)
+		f.check(f.host.Service.CompleteRecovery(t.Context()))
+	})
+	f.expectHead(f.alice, last)
+}
+
 func TestCursorAboveThatOfALateRelayIsEvidenceOfLostCommits(t *testing.T) {
 	f := newRestoreFixture(t, 1)
 	f.saveBackup()

@@ -32,7 +32,10 @@ const (
 	// lateComparisonPeriod is how long after a recovery its missing peers are asked. It exceeds a relay's default retention.
 	lateComparisonPeriod = 7 * 24 * time.Hour
 	maxLateRetryDelay    = time.Minute
-	lostCursorPath       = "/_host/lost-cursor"
+	// cursorGracePeriod is how long an unreachable relay has to respond after a cursor from the lost history has arrived.
+	// The cursor may be that relay's own, and a new signature makes its commits unrecoverable.
+	cursorGracePeriod = 15 * time.Second
+	lostCursorPath    = "/_host/lost-cursor"
 )
 
 // CompleteRecovery is the leader's periodic task for what a recovery has left to the time when the host serves.
@@ -65,10 +68,15 @@ func (s *Service) CompleteRecovery(ctx context.Context) error {
 	return errors.Join(lateErr, err)
 }
 
-// compareLatePeers also reports whether a relay that responds has not been compared yet.
+// compareLatePeers also reports whether a relay that responds, or is within cursorGracePeriod, has not been compared yet.
 func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayReturnCommits bool, err error) {
 	age := s.Committer.Clock.Now().Sub(stored.StartedAt)
 	isUrgent := stored.Unreturned.contains(stored.Unreturned.Cursor)
+	if !isUrgent {
+		s.cursorSeenAt = time.Time{}
+	} else if s.cursorSeenAt.IsZero() {
+		s.cursorSeenAt = time.Now()
+	}
 	if age > lateComparisonPeriod || !isUrgent && time.Since(s.lateAttemptedAt) < min(age/60, maxLateRetryDelay) {
 		return false, nil
 	}
@@ -77,6 +85,7 @@ func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayRetur
 	s.Network.Trust(relayURLs...) // The operator has configured each of them.
 	for _, status := range relays.FetchStatuses(ctx, s.Node, relayURLs, nil) {
 		if status.Error != "" {
+			mayReturnCommits = mayReturnCommits || !stored.Unreturned.IsSeen && time.Since(s.cursorSeenAt) < cursorGracePeriod
 			continue
 		}
 		if s.lateWaiter.checkServed(status, stored.Unreturned.Before) != nil {

@@ -53,6 +53,8 @@ type Service struct {
 	lateMutex       sync.Mutex // Held by CompleteRecovery, and guards the remaining fields.
 	lateWaiter      relayWaiter
 	lateAttemptedAt time.Time
+	// cursorSeenAt is when this member first read a cursor from the lost history in the record, or zero.
+	cursorSeenAt time.Time
 }
 
 // Register adds the package's routes. viewURL may be empty.
