@@ -207,8 +207,17 @@ func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Po
 // Flush uploads the remaining entries after Run has returned. That is valid until a restore has fenced the log.
 func (u *Uploader) Flush(ctx context.Context) error {
 	manifest, _ := u.getPosition()
-	if manifest == nil {
-		return nil
+	if manifest == nil { // The leadership has ended before its first upload.
+		stored, err := u.ReadManifest(ctx)
+		if err != nil || len(stored.ListSnapshots(time.Time{})) == 0 {
+			return err
+		}
+		member := u.source.Describe()
+		member.IsLeader = true // Only a disk that could lead may extend the log. The changes of Reconcile are not stored.
+		if err := stored.Reconcile(&member); err != nil {
+			return err
+		}
+		manifest = &stored
 	}
 	end, err := u.FindEnd(ctx, manifest)
 	for err == nil && !end.IsFenced && end.ID.Index < u.source.Describe().AppliedIndex {
