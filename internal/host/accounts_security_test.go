@@ -233,5 +233,7 @@ func TestPlaceholderRepositoryIsNotTakenForTheCopy(t *testing.T) {
 	if err := f.host.Service.EraseDepartedAccounts(t.Context(), time.Now().Add(2*plc.RecoveryWindow)); err == nil {
 		t.Error("the former host did not report that the new host's repository is empty")
 	}
-	f.expectStatus(f.alice.DID, "")
+	// The former host would otherwise record the departure at its next poll of the directory.
+	f.check(f.call(f.alice.Client, "com.atproto.identity.refreshIdentity", object{"identifier": f.alice.DID}))
+	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
 }

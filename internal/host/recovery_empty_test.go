@@ -23,6 +23,7 @@ func TestHostOnAnEmptyDiskRefusesToStartIfAPeerKnowsIt(t *testing.T) {
 			f.host.Config.DataDir = t.TempDir()
 			f.host.Start()
 			f.waitForRecoveryError("mumble restore")
+			<-f.host.Exited() // Ready reports the error first, and an earlier Stop would replace it.
 			if err := f.host.Stop(); !strings.Contains(fmt.Sprint(err), peer+" ") {
 				t.Errorf("the host ended with the error %v, expected one that names the %s", err, peer)
 			}
@@ -44,6 +45,7 @@ func TestRefusedEmptyDiskLeavesItsArchiveUsableForABackup(t *testing.T) {
 	f.host.Config.DataDir = t.TempDir()
 	f.host.Start()
 	f.waitForRecoveryError("mumble restore")
+	<-f.host.Exited()
 	if err := f.host.Stop(); err == nil {
 		t.Fatal("the host on the empty disk ended without an error")
 	}
