@@ -26,6 +26,10 @@ func (s Signal) Notify() {
 
 // Sleep waits for duration, or for wake, which may be nil. It fails only if ctx is canceled.
 func Sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
+	// Go 1.26's race detector can crash if several threads of a synctest bubble select on expired timers.
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {
