@@ -120,7 +120,8 @@ func (t termStart) getCause() Cause {
 // beginTerm returns r in PhaseRecovering if the state may be old, or if an earlier leader has not finished a recovery.
 func (r record) beginTerm(start termStart) record {
 	cause, mergesSeals := start.getCause(), r.isAbsent || start.isMergePending
-	hasSkipped := start.skipped.After != r.SkippedSeq
+	// Until every head is signed again, a commit that a point-in-time restore has given up still extends its head.
+	hasSkipped := start.skipped.After != r.SkippedSeq && !(r.IsPointInTime && r.Unreturned.IsSeen)
 	r.SkippedSeq = start.skipped.After
 	switch {
 	case r.Phase != PhaseRecovering && cause == "":

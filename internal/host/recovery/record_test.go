@@ -86,3 +86,16 @@ func TestInterruptionsLoseNoRevocationAndNoComparison(t *testing.T) {
 		}
 	}
 }
+
+func TestPowerLossAfterAPointInTimeRestoreComparesNoPeerUntilEveryHeadIsSigned(t *testing.T) {
+	relayURLs := []string{"https://a.test"}
+	restored := record{Phase: PhaseServing, Cause: CauseArchive, RevokedCause: CauseArchive, IsPointInTime: true, Unreturned: seqRange{IsSeen: true}}
+	start := termStart{continuity: replication.StateCurrent, skipped: seqRange{After: 10, Before: 20}}
+	if next := restored.beginTerm(start); len(next.listUncompared(relayURLs)) > 0 || !next.Unreturned.IsSeen {
+		t.Errorf("record = %+v, expected no comparison, and the signing to continue", next)
+	}
+	restored.Unreturned = seqRange{}
+	if next := restored.beginTerm(start); len(next.listUncompared(relayURLs)) == 0 {
+		t.Errorf("record = %+v, expected a comparison once every head is signed", next)
+	}
+}
