@@ -36,6 +36,9 @@ type appliedBatch struct {
 
 // applyTasks applies the committed entries of tasks, and then any snapshot, which is valid in either order.
 func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
+	if g.waitForPauseCheck(ctx) != nil { // The member has stopped, and must acknowledge nothing more.
+		return nil
+	}
 	var entries []*raftpb.Entry
 	var responses []*raftpb.Message
 	var snapshotTask applyTask

@@ -242,6 +242,8 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 	if err == nil {
 		run.skipsDiskCheck = true
 		run.isProven.Store(true)
+	} else if g.witness.IsDiskCurrent() && errors.Is(err, archive.ErrUnavailable) {
+		return nil // As in an outage: watchRecord takes the lease once the archive accepts writes.
 	}
 	return err
 }

@@ -40,6 +40,8 @@ type archiver struct {
 	hasLaterCopy func(context.Context) bool // From SetDiskCheck; may be nil.
 	// recordFailure is set while the last request for the record has failed.
 	recordFailure atomic.Pointer[recordFailure]
+	// pauseDeadline passes only if the process is paused; see watchPauses. It is nil without an archive.
+	pauseDeadline atomic.Pointer[time.Time]
 
 	// Protected by Group.mutex.
 	serviceIndex   uint64 // The log index that service reflects.

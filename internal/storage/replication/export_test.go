@@ -1,6 +1,9 @@
 package replication
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // CompareMemberIDs orders URLs as Raft orders their members.
 func CompareMemberIDs(firstURL, secondURL string) int {
@@ -13,3 +16,6 @@ func (g *Group) GetTerm() uint64 {
 	defer g.mutex.Unlock()
 	return g.status.GetTerm()
 }
+
+// SimulatePause leaves the member as a long pause of its process would.
+func (g *Group) SimulatePause() { g.archiver.pauseDeadline.Store(new(time.Now())) }

@@ -244,6 +244,7 @@ func (g *Group) Run(ctx context.Context) error {
 	if g.archiver.log != nil {
 		g.startTask(g.runArchiver)
 		g.startTask(g.watchRecord)
+		g.startTask(g.watchPauses)
 	}
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.Run)

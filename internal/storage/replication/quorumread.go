@@ -33,6 +33,9 @@ func (g *Group) WaitForElectorate(ctx context.Context) (Electorate, error) {
 }
 
 func (g *Group) waitForElectorate(ctx context.Context, condition func() bool) (electorate Electorate, err error) {
+	if err := g.waitForPauseCheck(ctx); err != nil {
+		return electorate, err
+	}
 	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
 	err = g.waitUntil(ctx, func() bool {

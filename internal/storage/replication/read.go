@@ -126,8 +126,8 @@ func (g *Group) maintainReads() {
 // following read of its state linearizable. Concurrent calls share one round trip, and a group of one needs none.
 // It waits through an election, and returns ErrNoLeader after a few seconds without one.
 func (g *Group) ReadBarrier(ctx context.Context) error {
-	if g.isSoleLeader.Load() {
-		return nil
+	if err := g.waitForPauseCheck(ctx); err != nil || g.isSoleLeader.Load() {
+		return err
 	}
 	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
@@ -152,11 +152,17 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 	}
 }
 
+// ErrRegistering is the result of Ready for a new service whose registration has neither finished nor failed.
+var ErrRegistering = errors.New("this new service is registering in its archive")
+
 // Ready returns nil while this member has a leader and is at most a few seconds behind it, and otherwise the reason.
 // It stays nil through a handover of leadership. Requests should call ReadBarrier, which waits, instead of Ready.
 func (g *Group) Ready() error {
 	if g.archiver.service.Load().IsNew && g.lifetime.Err() == nil && g.Continuity() == StateCurrent {
-		return errors.Join(errors.New("this new service is registering in its archive"), g.archiver.progress.GetFailure())
+		if failure := g.archiver.progress.GetFailure(); failure != nil {
+			return fmt.Errorf("%v: %w", ErrRegistering, failure)
+		}
+		return ErrRegistering
 	}
 	if g.isSoleLeader.Load() {
 		return nil
