@@ -1,14 +1,17 @@
 package directory_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
@@ -95,4 +98,42 @@ func TestDirectoryWithoutItsArchiveServesReadsAndRefusesOperations(t *testing.T)
 		}
 		return nil
 	})
+}
+
+func TestEmptyDirectoryRegistersOnlyOnceItsRelayConfirmsThatItIsNew(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
+			t.Parallel()
+			group := startGroup(t, memberCount)
+			group.CreateAccount("alice.test", hostURL)
+			relay := group.startCopy()
+			requireNoError(t, relay.Stop())
+			group.eraseDisks()
+			location, _ := archivetest.NewFaultyLocation()
+			for _, member := range group.members {
+				member.Config.Archive = location
+			}
+			group.config.RelayURLs = []string{relay.URL}
+			group.startMembers()
+			group.waitUntilReady()
+			relay.Start()
+			daemontest.WaitUntil(t, "the directory reports the relay's log", func() error {
+				if err := group.Service.Ready(); !strings.Contains(fmt.Sprint(err), "has a signed log") {
+					return fmt.Errorf("Ready() = %v", err)
+				}
+				return nil
+			})
+			log := logarchive.New(location.OpenService("directory", group.URL, ""), logarchive.Options{}, time.Now)
+			if _, err := log.ReadManifest(t.Context()); !errors.Is(err, archive.ErrNotFound) {
+				t.Fatalf("ReadManifest: error = %v, expected archive.ErrNotFound", err)
+			}
+			requireNoError(t, relay.Stop())
+			relay.Config.DataDir = t.TempDir() // As in a new network.
+			relay.Start()
+			requireEpoch(t, group.CreateAccount("bob.test", hostURL), relay)
+			_, err := log.ReadManifest(t.Context())
+			requireNoError(t, err)
+		})
+	}
 }

@@ -84,6 +84,9 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 		recovery: recoveryProgress{awaited: make(map[string]string)},
 	}
 	config.Replication.GetBackupOrigin = d.getBackupOrigin
+	if config.RebuildKey == nil {
+		config.Replication.CheckIsNew = func(ctx context.Context) error { return d.waitWhileRelayHasKey(ctx, true) }
+	}
 	node.Network.Trust(config.RelayURLs...)
 	if !config.DisableRateLimits {
 		d.submissionLimiter = ratelimit.New(submissionPolicy)
@@ -121,7 +124,11 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 
 // Ready implements daemon.Service.
 func (d *Directory) Ready() error {
-	if err := d.Group.Ready(); err != nil || d.mayBeNew() || d.isCurrent() {
+	err := d.Group.Ready()
+	if errors.Is(err, replication.ErrRegistering) && (d.mayBeNew() || d.recovery.keyConflict.Load() != nil) {
+		err = nil // The registration waits for the relays.
+	}
+	if err != nil || d.mayBeNew() || d.isCurrent() {
 		return err
 	}
 	return d.newRecoveringError()
