@@ -64,6 +64,10 @@ func TestArchivedCommandIsAppliedOnlyOnceArchived(t *testing.T) {
 		if list, err := proposal.Wait(t.Context()); err != nil || list != "later,archived" {
 			t.Fatalf("Wait() = %v, %v", list, err)
 		}
+		// The segment that released the proposal need not contain the later command, which did not wait for the archive.
+		if err := service.getLeader().Service.WaitUntilArchived(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 		service.requireRestorable("a", "later,archived")
 	})
 }
