@@ -4,16 +4,15 @@ package nodejs
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
-	"runtime"
 	"testing"
+
+	"mumble.social/mumble/internal/testing/sourcetree"
 )
 
 // NewCommand returns a command that runs in packageDirectory, which is
 // relative to the repository's root, after installing its npm packages.
 func NewCommand(t testing.TB, packageDirectory string, args ...string) *exec.Cmd {
-	_, thisFile, _, _ := runtime.Caller(0)
-	script := filepath.Join(filepath.Dir(thisFile), "..", "..", "scripts", "with-node")
+	script := sourcetree.GetPath("scripts", "with-node")
 	command := exec.CommandContext(t.Context(), script, append([]string{packageDirectory}, args...)...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	return command

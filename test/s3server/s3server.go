@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +17,8 @@ import (
 
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/freeport"
+
+	"mumble.social/mumble/internal/testing/sourcetree"
 )
 
 // Bucket exists once Start has returned.
@@ -28,8 +29,7 @@ const accessKey, secretKey = "test-access-key", "test-secret-key"
 // Start runs a server until the test ends, sets the AWS_* variables for it, and returns its URL.
 func Start(t *testing.T) string {
 	t.Helper()
-	_, thisFile, _, _ := runtime.Caller(0)
-	install := exec.Command(filepath.Join(filepath.Dir(thisFile), "..", "..", "scripts", "require-seaweedfs"))
+	install := exec.Command(sourcetree.GetPath("scripts", "require-seaweedfs"))
 	install.Stderr = t.Output()
 	program, err := install.Output()
 	if err != nil {

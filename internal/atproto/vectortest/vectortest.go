@@ -4,16 +4,15 @@ package vectortest
 import (
 	"encoding/json"
 	"os"
-	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
+
+	"mumble.social/mumble/internal/testing/sourcetree"
 )
 
 // GetPath returns the path of a file or directory under testdata/interop.
 func GetPath(name string) string {
-	_, source, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(source), "..", "..", "..", "testdata", "interop", name)
+	return sourcetree.GetPath("testdata", "interop", name)
 }
 
 func readFile(t testing.TB, name string) []byte {
