@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -25,22 +26,30 @@ type publishedRevs struct {
 	unsaved map[repostate.HostID]ids.TID
 }
 
-// isRepeated reports whether change is history that the relay had published before it lost its disk.
+// isRepeated reports whether the commit of change is history that the relay had published before it lost its disk.
+// Subscribers have erased an account that was announced as deleted, so its commit is new to them.
 func (p *publishedRevs) isRepeated(change *repostate.Change) bool {
-	return change.IsHistory && change.Head.Active() && change.Head.Rev <= p.beforeLoss[change.Head.Host] && change.Head.Rev != 0
+	return change.IsHistory && change.Head.Active() && change.Previous.Status != repostate.StatusDeleted &&
+		change.Head.Rev <= p.beforeLoss[change.Head.Host] && change.Head.Rev != 0
 }
 
-// removeRepeated returns batch without the frames of the changes that isRepeated selects.
+// removeRepeated returns batch without the commits that isRepeated selects, and without the events that introduce their
+// accounts. The #account and #identity events of a stored account remain: they supersede what this process has published.
 func (p *publishedRevs) removeRepeated(batch *repostate.Batch) *repostate.Batch {
 	filtered := batch
 	for index := range batch.Changes {
-		if p.isRepeated(&batch.Changes[index]) {
-			if filtered == batch {
-				filtered = new(*batch)
-				filtered.Changes = slices.Clone(batch.Changes)
-			}
-			filtered.Changes[index].Frames = nil
+		change := &batch.Changes[index]
+		if !p.isRepeated(change) {
+			continue
 		}
+		if filtered == batch {
+			filtered = new(*batch)
+			filtered.Changes = slices.Clone(batch.Changes)
+		}
+		filtered.Changes[index].Frames = slices.DeleteFunc(slices.Clone(change.Frames), func(frame []byte) bool {
+			summary, _ := firehose.Peek(frame)
+			return !change.Previous.Exists() || summary.Type == firehose.TypeCommit || summary.Type == firehose.TypeSync
+		})
 	}
 	return filtered
 }

@@ -1,16 +1,21 @@
 package relay_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -93,4 +98,47 @@ func TestMirrorAcceptsACursorThatItsRelayMayHaveIssued(t *testing.T) {
 	if info, isInfo := event.(*firehose.Info); !isInfo || info.Name != "OutdatedCursor" {
 		t.Errorf("the first event is %+v, expected OutdatedCursor", event)
 	}
+}
+
+func TestMirrorOfARelayOnAnOldDiskOmitsNoCommit(t *testing.T) {
+	n := startNetwork(t, 0)
+	mirror := daemontest.Start(t, "mirror", func(node *daemon.Node) (*relay.Mirror, error) {
+		return relay.OpenMirror(node, relay.MirrorConfig{RelayURL: n.relay.URL})
+	})
+	alice := n.host.CreateAccount("alice")
+	cursor := readLastSeq(t, n.relay, n.post(alice))
+	oldDisk := t.TempDir()
+	if err := errors.Join(n.relay.Stop(), os.CopyFS(oldDisk, os.DirFS(n.relay.Config.DataDir))); err != nil {
+		t.Fatal(err)
+	}
+	n.relay.Start()
+	expected := []ids.TID{n.post(alice), n.post(alice)}
+	mirror.WaitUntilReady()
+	readUntil(t, mirror.URL, cursor, expected[1])
+	if err := n.relay.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	expected = append(expected, n.post(alice))
+	n.relay.Config.DataDir = oldDisk
+	n.relay.Start()
+	daemontest.WaitUntil(t, "the mirror has the last commit", func() error {
+		var actual []ids.TID
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := stream.Subscribe(ctx, netclient.NewUnguarded(), stream.Request{URL: mirror.URL, Cursor: &cursor}, func(frames [][]byte) error {
+			for _, frame := range frames {
+				if summary, _ := firehose.Peek(frame); summary.Type == firehose.TypeCommit && !slices.Contains(actual, summary.Rev) {
+					actual = append(actual, summary.Rev)
+				}
+			}
+			if slices.Equal(actual, expected) {
+				return errReachedRevision
+			}
+			return nil
+		})
+		if !errors.Is(err, errReachedRevision) {
+			return fmt.Errorf("commits = %v, expected %v: %w", actual, expected, err)
+		}
+		return nil
+	})
 }

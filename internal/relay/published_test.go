@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/sync/repostate"
+)
+
+func TestReplacedRelayOmitsOnlyTheEventsThatItsSubscribersHave(t *testing.T) {
+	const rev = ids.TID(5)
+	epoch, now := cid.SumCBOR(nil), time.Now()
+	frames := [][]byte{
+		(&firehose.Identity{Seq: 1, DID: testDID, Time: now}).Append(nil),
+		(&firehose.Account{Seq: 1, DID: testDID, Time: now, Active: true}).Append(nil),
+		(&firehose.Sync{Seq: 1, DID: testDID, Time: now, Rev: rev}).Append(nil),
+	}
+	for name, test := range map[string]struct {
+		previous repostate.Head
+		expected []firehose.Type
+	}{
+		"first change": {repostate.Head{}, nil},
+		"reinstatement": {
+			repostate.Head{Epoch: epoch, Status: repostate.StatusTakendown}, []firehose.Type{firehose.TypeIdentity, firehose.TypeAccount},
+		},
+		"return after a deletion": {
+			repostate.Head{Epoch: epoch, Status: repostate.StatusDeleted}, []firehose.Type{firehose.TypeIdentity, firehose.TypeAccount, firehose.TypeSync},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := openTestStorage(t, vfs.NewMem(), now)
+			s.published.beforeLoss = map[repostate.HostID]ids.TID{0: rev}
+			change := repostate.Change{DID: testDID, Previous: test.previous, Head: repostate.Head{Epoch: epoch, Rev: rev}, Frames: frames, IsHistory: true}
+			wait, err := s.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{change}})
+			if err != nil || wait(t.Context()) != nil {
+				t.Fatal("the batch was not stored:", err)
+			}
+			var published []firehose.Type
+			err = s.scanLog(t.Context(), s.log.TrimmedSeq(), func(event eventlog.Event) error {
+				summary, err := firehose.Peek(extractFrame(event.Payload))
+				published = append(published, summary.Type)
+				return err
+			})
+			if err != nil || !slices.Equal(published, test.expected) {
+				t.Errorf("published %v, error = %v; expected %v", published, err, test.expected)
+			}
+		})
+	}
+}
