@@ -256,7 +256,7 @@ var hostErrorNames = map[string][][2]string{
 	"updateHandle": {{"400 InvalidHandle", "400 InvalidRequest"}},
 	"createRecord": {{"400 InvalidRequest", "400 SyntaxError"}, {"400 InvalidRequest", "500 InternalServerError"}, {"403 Forbidden", "403 AccountNotFound"}},
 	"applyWrites":  {{"400 InvalidRequest", "500 InternalServerError"}},
-	"getRecord":    {{"400 RecordNotFound", "400 InvalidRequest"}, {"400 RepoDeactivated", "400 RecordNotFound"}},
+	"getRecord":    {{"400 RecordNotFound", "400 InvalidRequest"}},
 	"listRecords":  {{"400 RepoDeactivated", "400 InvalidRequest"}, {"400 RepoNotFound", "400 InvalidRequest"}},
 	"getBlocks":    {{"400 BlockNotFound", "400 InvalidRequest"}},
 	"echo":         {{"400 UnresolvableDid", "400 InvalidRequest"}, {"500 ExampleError", "502 ExampleError"}},
@@ -278,6 +278,10 @@ func listHostRules() []rule {
 		{"Deactivated accounts", func(d difference) bool { return d.isIn("resolveHandle") && d.hasStatuses("200", "400 HandleNotFound") }},
 		{"Deactivated accounts", func(d difference) bool {
 			return d.isIn("listRecords") && d.params.Has("reverse") && d.hasStatuses("200", "400 InvalidRequest")
+		}},
+		// The reference PDS forwards this read to its AppView, whose error depends on whether the deactivation has reached it.
+		{"Error names", func(d difference) bool {
+			return d.isIn("getRecord") && (d.hasStatuses("400 RepoDeactivated", "400 RecordNotFound") || d.hasStatuses("400 RepoDeactivated", "400 InvalidRequest"))
 		}},
 	}
 	for method, pairs := range hostErrorNames {
