@@ -282,6 +282,11 @@ test('links and mentions are found next to Chinese, Japanese and Korean text, an
     ['https://a.test:8080에서 https://a.test/wiki/2024年 https://a.test/wiki/佐々木 https://例え.test/', ['https://a.test:8080', 'https://a.test/wiki/2024年', 'https://a.test/wiki/佐々木', 'https://例え.test/']],
     [`こんにちは@${account.handle}さん、见https://a.test/x。@${account.handle}`, [`@${account.handle}`, 'https://a.test/x', `@${account.handle}`]],
     ['https://a.test/x……然后 https://a.test/y——然后 ‘https://a.test/z’然后', ['https://a.test/x', 'https://a.test/y', 'https://a.test/z']],
+    ['https://a.test/wiki/2024년 参考：https://a.test/wiki/JR東日本 见https://a.test/wiki/Mr.Childrenの作品', ['https://a.test/wiki/2024년', 'https://a.test/wiki/JR東日本', 'https://a.test/wiki/Mr.Childrenの作品']],
+    ['https://a.test/tags/K리그 参考：https://a.test/tags/JR東日本 见https://a.test/第1章 见https://a.test/v2説明.pdf 见https://a.test/2024年', ['https://a.test/tags/K리그', 'https://a.test/tags/JR東日本', 'https://a.test/第1章', 'https://a.test/v2説明.pdf', 'https://a.test/2024年']],
+    ['https://a.test/p/123에서 https://a.test/wiki/Goを見て 参考：https://a.test/p/123了解 https://a.test/xとhttps://a.test/y', ['https://a.test/p/123', 'https://a.test/wiki/Go', 'https://a.test/p/123', 'https://a.test/x', 'https://a.test/y']],
+    ['https://a.test・次 https://a.test/x・次 https://a.test/x/・https://a.test/wiki/J・K・ローリング', ['https://a.test', 'https://a.test/x', 'https://a.test/x/', 'https://a.test/wiki/J・K・ローリング']],
+    [`＠${account.handle} こんにちは＠${account.handle}さん ＃東京`, [`＠${account.handle}`, `＠${account.handle}`, '＃東京']],
     [`xhttps://a.test é@${account.handle}`, []],
   ]
   for (const [text, expected] of cases) {
