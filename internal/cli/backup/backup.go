@@ -54,6 +54,8 @@ type Backup struct {
 	// CheckUpload, if set, can refuse an upload of the repository or the preferences. It is called after the host's
 	// migrationVersion has been read, so a Mumble host refuses the upload if an import or activation follows the check.
 	CheckUpload func() error
+	// KeepsLaterRevision makes Update keep a repository whose revision is above the host's, instead of failing.
+	KeepsLaterRevision bool
 	// IncludesStatus makes Update record a deactivation. A migration does not, because it deactivates copies itself.
 	IncludesStatus bool
 	// HTTP is required with IncludesStatus, for requests without a session.
@@ -128,11 +130,12 @@ func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repo
 	if err != nil {
 		return Repository{}, err
 	}
-	if latest.Rev < stored.Commit.Rev {
+	isHostBehind := latest.Rev < stored.Commit.Rev
+	if isHostBehind && !b.KeepsLaterRevision {
 		return Repository{}, fmt.Errorf("%s is at revision %s, which is older than revision %s in %s; keep that backup, and use another directory",
 			session.Host, latest.Rev, stored.Commit.Rev, b.Directory)
 	}
-	if latest.CID == stored.CID {
+	if isHostBehind || latest.CID == stored.CID {
 		if repository, err := b.Inspect(); err == nil {
 			return repository, nil
 		}

@@ -41,7 +41,11 @@ func (m *migration) downloadData(ctx context.Context) (skippedBlobs []cid.CID, e
 				return nil, err
 			}
 		}
-		if _, err := m.openBackup().Update(ctx, m.Source); err != nil {
+		// An old host below the download's revision has lost commits in a restore, and has signed none since. So the
+		// download has every write that it has acknowledged.
+		download := m.openBackup()
+		download.KeepsLaterRevision = true
+		if _, err := download.Update(ctx, m.Source); err != nil {
 			return nil, err
 		}
 	}

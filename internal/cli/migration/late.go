@@ -24,13 +24,14 @@ var ErrLateWrites = errors.New("the old host has signed writes since the last co
 // maxFinalCopyCount bounds the copies from a deactivated host whose head keeps changing.
 const maxFinalCopyCount = 3
 
-// hasUncopiedWrites is false for a host that is fenced, because the last copy followed the fence.
+// hasUncopiedWrites is false for a host that is fenced, because the last copy followed the fence, and for one that a
+// restore has taken back to before that copy.
 func (m *migration) hasUncopiedWrites(ctx context.Context) (bool, error) {
 	if m.Source == nil || m.state.IsFenced {
 		return false, nil
 	}
 	latest, err := backup.FetchLatestCommit(ctx, m.Source)
-	return err == nil && latest.CID != m.state.ImportedCommit, err
+	return err == nil && latest.CID != m.state.ImportedCommit && latest.Rev >= m.state.ImportedRev, err
 }
 
 // copyUntilUnchanged collects, before the move is published, the writes that were in progress during the last copy.

@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/migration"
 )
 
@@ -29,6 +30,11 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 	case errors.Is(err, migration.ErrNewerCopy):
 		return fmt.Errorf("%w\nto keep it, use --from-backup %s, where it is saved now; to give it up, first run `mumble account delete %s --host %s`",
 			err, config.OtherCopyDirectory, config.DID, state.Destination.Host)
+	case errors.Is(err, migration.ErrSourceIncomplete):
+		if head, headErr := backup.ReadHead(config.BackupDirectory); headErr == nil {
+			return fmt.Errorf("%w\nthe move's download, at revision %s, may have them: add --from-backup %s", err, head.Commit.Rev, config.BackupDirectory)
+		}
+		return err
 	case errors.Is(err, migration.ErrHandleRefused), client.HasErrorName(err, "InvalidHandle", "UnsupportedDomain", "HandleNotAvailable"):
 		return fmt.Errorf("%w\nrun the same command with --handle to choose another", err)
 	case errors.Is(err, migration.ErrSuperseded):
