@@ -26,7 +26,7 @@ type benchmarkNode struct {
 }
 
 func startBenchmarkNode(b *testing.B) *benchmarkNode {
-	const cacheBytes = 6 << 30
+	cacheBytes := int64(getSetting("CACHE_MIB", 6<<10)) << 20
 	hugepage.ReserveHeap(2 * cacheBytes)
 	node := &benchmarkNode{partition: &syntheticPartition{}}
 	routing, _ := viewstate.NewRouting(node.partition) // One partition cannot overlap another.

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	syntheticAccountCount = 1_000_000
 	// heavyAccount follows 100,000 accounts, has 8 million followers and a million likes, and its
 	// first post has 100,000 replies and a million likes.
 	heavyAccount = 7
@@ -29,11 +28,13 @@ const (
 )
 
 var (
-	syntheticKey       = signing.DerivePrivateKey(signing.K256, []byte("synthetic"))
-	syntheticPublicKey = syntheticKey.Public()
+	syntheticAccountCount = getSetting("ACCOUNTS", 1_000_000)
+	syntheticMeanFollows  = getSetting("FOLLOWS", 60)
+	syntheticKey          = signing.DerivePrivateKey(signing.K256, []byte("synthetic"))
+	syntheticPublicKey    = syntheticKey.Public()
 )
 
-// syntheticPartition computes a million repositories from their numbers, so that a benchmark measures
+// syntheticPartition computes its repositories from their numbers, so that a benchmark measures
 // the query tier alone. Its fills ignore its feed, so its answers are plausible but not exact.
 type syntheticPartition struct {
 	viewstate.Partition
@@ -206,7 +207,7 @@ func listBySource(query viewstate.Query) (result viewstate.Result) {
 	case query.Path != "":
 		end = parseAccount(query.Path)
 	case query.Index == bsky.IndexFollows:
-		end = drawLength(account, query.Index, 60, 100_000)
+		end = drawLength(account, query.Index, float64(syntheticMeanFollows), 100_000)
 	case query.Index == bsky.IndexLikes:
 		end = drawLength(account, query.Index, 30, 1_000_000)
 	}
@@ -258,6 +259,9 @@ func newSyntheticCommit(random *rand.Rand, offset int64) viewstate.Change {
 		entry.Index, entry.Key, entry.Path = bsky.IndexAuthorFeed, string(account.DID), formatPath(bsky.PostCollection, int(1<<30+offset))
 	}
 	record := viewstate.RecordChange{Record: viewstate.Record{DID: account.DID, Path: entry.Path}}
+	if entry.Index == bsky.IndexAuthorFeed {
+		record.Record = *newSyntheticRecord(account.DID, entry.Path)
+	}
 	return viewstate.Change{Offset: offset, Account: account, Records: []viewstate.RecordChange{record}, Entries: []viewstate.EntryChange{{Entry: entry}}}
 }
 

@@ -1,0 +1,73 @@
+package query
+
+import (
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// getSetting returns the number in the environment variable name, or defaultValue.
+func getSetting(name string, defaultValue int) int {
+	if value, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return value
+	}
+	return defaultValue
+}
+
+func getPeakResidentMegabytes() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return usage.Maxrss * 1024 / 1e6
+}
+
+// BenchmarkScale reports the time to start, the memory and the cost of a timeline for the population that the
+// environment variables ACCOUNTS, FOLLOWS, READERS and CACHE_MIB describe.
+func BenchmarkScale(b *testing.B) {
+	const loadingWorkers, workerCount = 64, 4
+	start, readerCount := time.Now(), getSetting("READERS", 30_000)
+	defer debug.SetGCPercent(debug.SetGCPercent(getSetting("GC_PERCENT", 50)))
+	node, reads := startBenchmarkNode(b), make([]benchmarkRead, readerCount)
+	b.Logf("ready after %v, with %d MB resident", time.Since(start), getPeakResidentMegabytes())
+	var workers sync.WaitGroup
+	for worker := range loadingWorkers {
+		workers.Go(func() {
+			for index := worker; index < readerCount; index += loadingWorkers {
+				reads[index] = node.newRead(b, 8+index*(syntheticAccountCount/readerCount), "app.bsky.feed.getTimeline", "limit=30")
+			}
+		})
+	}
+	workers.Wait()
+	startCPU := getProcessCPUTime()
+	for worker := range loadingWorkers {
+		workers.Go(func() {
+			for index := worker; index < readerCount; index += loadingWorkers {
+				reads[index].handler(&responseCounter{}, &reads[index].request)
+			}
+		})
+	}
+	workers.Wait()
+	b.Logf("a first read takes %v of CPU time, %d queries and %d rows", (getProcessCPUTime()-startCPU)/time.Duration(readerCount),
+		node.partition.fillQueryCount.Load()/int64(readerCount), node.partition.fillRowCount.Load()/int64(readerCount))
+	runtime.GC()
+	startCPU = getProcessCPUTime()
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.Logf("the cache has %d MB, the live heap %d MB in %d objects, and the process up to %d MB; a collection takes %v of CPU time",
+		node.cache.UsedBytes()/1e6, memory.HeapAlloc/1e6, memory.HeapObjects, getPeakResidentMegabytes(), getProcessCPUTime()-startCPU)
+
+	drawRead := func(random *rand.Rand) *benchmarkRead { return &reads[random.IntN(readerCount)] }
+	b.Run("Quiet", func(b *testing.B) { node.measureReads(b, workerCount, drawRead) })
+	node.partition.commitsPerSecond.Store(8000)
+	b.Run("WithCommits", func(b *testing.B) { node.measureReads(b, workerCount, drawRead) })
+	for index := range reads {
+		reads[index].request.Header.Set("Accept-Encoding", "gzip")
+	}
+	b.Run("CompressedWithCommits", func(b *testing.B) { node.measureReads(b, workerCount, drawRead) })
+}
