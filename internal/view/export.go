@@ -14,18 +14,20 @@ import (
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/indexer/remote"
+	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // exportServer serves the repositories that the view has verified, so that they outlive their hosts.
 type exportServer struct {
 	routing *viewstate.Routing
+	labels  *labels.Set
 	// requests divides remote.MaxExports among the clients. One can have half.
 	requests *scheduler.Budget
 }
 
-func registerExportEndpoints(node *daemon.Node, routing *viewstate.Routing) {
-	s := &exportServer{routing: routing, requests: scheduler.NewBudget(remote.MaxExports)}
+func registerExportEndpoints(node *daemon.Node, routing *viewstate.Routing, labelSet *labels.Set) {
+	s := &exportServer{routing: routing, labels: labelSet, requests: scheduler.NewBudget(remote.MaxExports)}
 	node.Router.Query("com.atproto.sync.getRepo", s.admit(s.serveRepo))
 	node.Router.Procedure(hostapi.MethodGetHeads, s.admit(s.serveHeads))
 }
@@ -58,6 +60,11 @@ func (s *exportServer) serveRepo(w http.ResponseWriter, r *http.Request) error {
 	}
 	partition, err := s.routing.Table().FindPartition(did)
 	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), partitionCallTimeout)
+	defer cancel()
+	if err := s.labels.WaitUntilForwarded(ctx, partition.Slots()); err != nil {
 		return err
 	}
 	return remote.ServeExport(w, r, partition.(remote.Exporter), did)

@@ -1,17 +1,25 @@
 package view
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/changestream"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/labels/labeltest"
 )
@@ -162,4 +170,77 @@ func TestRebuiltPartitionsRegainTheTakedownsOfALabeler(t *testing.T) {
 	v.waitForResponse("social.mumble.view.listRecords", url.Values{"did": {string(v.accounts[0].DID)}}, `"takendown":true`)
 	v.waitForResponse("social.mumble.view.listRecords", url.Values{"did": {string(v.accounts[1].DID)}}, "RepoTakendown")
 	v.waitForLikeCount(0)
+}
+
+// readSnapshots returns the messages of subscribeChanges for did, up to the end of its first snapshot.
+func (v *labeledView) readSnapshots(did ids.DID) (messages []byte) {
+	conn, buffered, _, err := ws.Dial(v.t.Context(), strings.Replace(v.URL, "http", "ws", 1)+"/xrpc/"+changestream.NSID+"?did="+string(did))
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	defer conn.Close()
+	stream := struct {
+		io.Reader
+		io.Writer
+	}{conn, conn}
+	if buffered != nil {
+		stream.Reader = buffered
+	}
+	for !bytes.Contains(messages, []byte(`"last":true`)) {
+		message, err := wsutil.ReadServerText(stream)
+		if err != nil {
+			v.t.Fatal(err)
+		}
+		messages = append(messages, message...)
+	}
+	return messages
+}
+
+func TestExportsAndStreamsWaitForTheTakedownsOfALabeler(t *testing.T) {
+	triggers := map[string]func(*labeledView){
+		"rebuilt partitions": func(v *labeledView) {
+			v.publishTakedown(v.likes[0])
+			v.waitForLikeCount(1)
+			for _, member := range v.indexers {
+				if err := member.Stop(); err != nil {
+					v.t.Fatal(err)
+				}
+				member.Config.DataDir = v.t.TempDir()
+				member.Start()
+				member.WaitUntilReady()
+			}
+		},
+		"label during a restart": func(v *labeledView) {
+			if err := v.Stop(); err != nil {
+				v.t.Fatal(err)
+			}
+			v.publishTakedown(v.likes[0])
+			v.labeler.SetDown(true)
+			time.AfterFunc(2*time.Second, func() { v.labeler.SetDown(false) })
+			v.Start()
+			daemontest.WaitUntil(v.t, "the node knows its partitions", func() error { return v.Service.Routing().Table().CheckComplete() })
+		},
+	}
+	for name, trigger := range triggers {
+		t.Run(name+", export", func(t *testing.T) {
+			v := startLabeledView(t)
+			trigger(v)
+			daemontest.WaitUntil(t, "the view refuses the export", func() error {
+				_, err := v.downloadRepo(v.URL, v.accounts[0].DID)
+				if err == nil {
+					t.Fatal("the view exported a record that the labeler has taken down")
+				} else if !xrpc.HasErrorName(err, "RepoTakendown") {
+					return err
+				}
+				return nil
+			})
+		})
+		t.Run(name+", stream", func(t *testing.T) {
+			v := startLabeledView(t)
+			trigger(v)
+			if messages := v.readSnapshots(v.accounts[0].DID); bytes.Contains(messages, []byte(`"subject"`)) || !bytes.Contains(messages, []byte(`"text":"post"`)) {
+				t.Errorf("messages = %s, expected the post without the like", messages)
+			}
+		})
+	}
 }

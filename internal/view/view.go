@@ -113,10 +113,15 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services = append(view.services, server)
-	changestream.Register(node, view.routing, server.WaitForFeed)
+	changestream.Register(node, view.routing, func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
+		if position == (viewstate.FeedPosition{}) {
+			return view.labels.WaitUntilForwarded(ctx, partition.Slots())
+		}
+		return server.WaitForFeed(ctx, partition, position)
+	})
 	inspection.RegisterEndpoints(node, view)
 	view.registerAdminEndpoints(node)
-	registerExportEndpoints(node, view.routing)
+	registerExportEndpoints(node, view.routing, view.labels)
 	return view, nil
 }
 

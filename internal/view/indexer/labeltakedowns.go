@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -34,7 +35,7 @@ func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.
 		}
 	}
 	if len(changes) > 0 && !x.hasFormat7() {
-		return "", x.newUnavailableError("has a member of an earlier release, which knows no takedowns of labelers")
+		return "", xrpc.NewError(http.StatusNotImplemented, "MethodNotImplemented", "the partition has a member of an earlier release, which knows no takedowns of labelers")
 	} else if len(changes) > 0 {
 		// The feed's watermark must not pass the command while it may still be applied.
 		err = session.executeControl(context.WithoutCancel(ctx), repostore.Control{LabelTakedowns: changes})

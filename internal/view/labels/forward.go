@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -27,6 +29,8 @@ const (
 	maxQueuedTakedowns = 4096
 	// rowsPerScan bounds how long an iterator stays open.
 	rowsPerScan = 10_000
+	// flushPollInterval is how often WaitUntilForwarded checks its condition.
+	flushPollInterval = 2 * time.Millisecond
 )
 
 var errMustResend = errors.New("the partition may lack takedowns that were already sent")
@@ -40,7 +44,7 @@ func (s *Set) ForwardTakedowns(ctx context.Context, routing *viewstate.Routing) 
 		for _, partition := range table.Partitions() {
 			forwarders = append(forwarders, &forwarder{
 				set: s, partition: partition.(viewstate.LabelTakedownStore), slots: partition.Slots(),
-				queue: make(chan viewstate.LabelTakedown, maxQueuedTakedowns), expiring: make(map[viewstate.LabelTakedown]bool),
+				queue: make(chan viewstate.LabelTakedown, maxQueuedTakedowns), expiring: make(map[viewstate.LabelTakedown]bool), flushSignal: make(chan struct{}, 1),
 			})
 		}
 		s.forwarders.Store(&forwarders)
@@ -55,6 +59,37 @@ func (s *Set) ForwardTakedowns(ctx context.Context, routing *viewstate.Routing) 
 		cancel()
 		tasks.Wait()
 	}
+}
+
+// WaitUntilForwarded returns once the partition of slots has every takedown that a read of this node would apply. Exports and
+// streams call it, because they apply only the partition's takedowns, and a rebuilt partition starts without those of labelers.
+func (s *Set) WaitUntilForwarded(ctx context.Context, slots ids.SlotRange) error {
+	var requested *forwarder
+	var flushNumber int64
+	for len(s.defaults) > 0 {
+		if f := s.findForwarder(slots); f != nil && !slices.ContainsFunc(s.defaults, func(chosen choice) bool { return chosen.isStarting.Load() }) {
+			if f != requested {
+				requested, flushNumber = f, f.requestFlush()
+			}
+			if f.completedFlush.Load() >= flushNumber || f.isUnsupported.Load() {
+				break
+			}
+		}
+		if !sleep(ctx, flushPollInterval) {
+			return fmt.Errorf("%w: the partition of slots %s may lack takedowns of the default labelers", viewstate.ErrUnavailable, slots)
+		}
+	}
+	return nil
+}
+
+// findForwarder returns the forwarder of the partition that has the first of slots, or nil.
+func (s *Set) findForwarder(slots ids.SlotRange) *forwarder {
+	for _, f := range *cmp.Or(s.forwarders.Load(), new([]*forwarder)) {
+		if f.slots.Contains(slots.First) {
+			return f
+		}
+	}
+	return nil
 }
 
 // queueTakedowns passes the takedowns among the labels that a default labeler's table has just stored to the forwarders.
@@ -92,18 +127,32 @@ func convertTakedown(source label) viewstate.LabelTakedown {
 	return takedown
 }
 
-// forwarder supplies one partition. Other goroutines use only slots, queue and hasOverflowed.
+// forwarder supplies one partition. Other goroutines use only slots, the channels and the atomic fields.
 type forwarder struct {
 	set           *Set
 	partition     viewstate.LabelTakedownStore
 	slots         ids.SlotRange
 	queue         chan viewstate.LabelTakedown
 	hasOverflowed atomic.Bool
+	// A flush sends the queue, and confirms the partition's generation. Flushes are numbered from 1.
+	requestedFlush, completedFlush atomic.Int64
+	flushSignal                    chan struct{}
+	// isUnsupported is set while the partition has a member of an earlier release, and so cannot store takedowns.
+	isUnsupported atomic.Bool
 	// generation is the partition's at the start of the last pass over the tables, or empty.
 	generation string
 	// expiring has the applied takedowns with an expiry. nextExpiry is the earliest, or zero.
 	expiring   map[viewstate.LabelTakedown]bool
 	nextExpiry int64
+}
+
+func (f *forwarder) requestFlush() (flushNumber int64) {
+	flushNumber = f.requestedFlush.Add(1)
+	select {
+	case f.flushSignal <- struct{}{}:
+	default:
+	}
+	return flushNumber
 }
 
 func (f *forwarder) run(ctx context.Context) {
@@ -123,6 +172,7 @@ func (f *forwarder) run(ctx context.Context) {
 func (f *forwarder) retryCall(ctx context.Context, call func() error) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, generationPollInterval) {
 		err := call()
+		f.isUnsupported.Store(xrpc.HasErrorName(err, "MethodNotImplemented"))
 		if err == nil || !sleep(ctx, delay) {
 			return err
 		}
@@ -199,14 +249,19 @@ func (f *forwarder) sendChanges(ctx context.Context) error {
 		if f.nextExpiry != 0 {
 			timeout = min(timeout, time.UnixMicro(f.nextExpiry).Sub(f.set.now()))
 		}
+		if f.completedFlush.Load() < f.requestedFlush.Load() {
+			timeout = 0
+		}
 		var updates []viewstate.LabelTakedown
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case update := <-f.queue:
 			updates = append(updates, update)
+		case <-f.flushSignal:
 		case <-time.After(timeout):
 		}
+		flushNumber := f.requestedFlush.Load()
 		for range len(f.queue) {
 			updates = append(updates, <-f.queue)
 		}
@@ -216,6 +271,9 @@ func (f *forwarder) sendChanges(ctx context.Context) error {
 			}
 		} else if err := f.sendBatch(ctx, nil); err != nil {
 			return err
+		}
+		if !f.hasOverflowed.Load() {
+			f.completedFlush.Store(flushNumber)
 		}
 	}
 	return errMustResend
