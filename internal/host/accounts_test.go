@@ -275,6 +275,19 @@ func TestRateLimits(t *testing.T) {
 	})
 }
 
+func TestWaveOfSignupsIsRefusedAndHandleChangesContinue(t *testing.T) {
+	f := newFixture(t, func(h *hosttest.Host) { h.HostConfig.DisableRateLimits, h.HostConfig.SignupsPerHour = false, 3 })
+	for range 3 { // An invalid request does not count.
+		_, err := f.signUp(object{"handle": f.host.FormatHandle("invalid"), "email": "no address"})
+		f.expectError(err, "InvalidRequest")
+	}
+	f.host.CreateAccount("bob")
+	f.host.CreateAccount("carol")
+	_, err := f.signUp(object{"handle": f.host.FormatHandle("dave")})
+	f.expectError(err, "RateLimitExceeded")
+	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": f.host.FormatHandle("renamed")}))
+}
+
 func TestPreferences(t *testing.T) {
 	f := newFixture(t)
 	const put, get = "app.bsky.actor.putPreferences", "app.bsky.actor.getPreferences"

@@ -30,6 +30,8 @@ type Config struct {
 	LocalMailbox bool
 	// DisableRateLimits suits a private network, whose load comes from few addresses.
 	DisableRateLimits bool
+	// SignupsPerHour bounds the identities that the host creates. Package admission has the default.
+	SignupsPerHour int
 	// UsesWeakPasswordHash saves about 20 ms per sign-in. It is only for the simulation, and has no flag, because such a
 	// hash protects nothing. See journal/whole-system-simulation.md.
 	UsesWeakPasswordHash bool

@@ -99,7 +99,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	b.MaxBlobBytes = cmp.Or(config.MaxBlobBytes, blobs.DefaultMaxBlobBytes)
 	b.AccountStorageBytes = cmp.Or(config.AccountStorageBytes, blobs.DefaultAccountStorageBytes)
 	if !config.DisableRateLimits {
-		b.Limits = admission.NewLimits()
+		b.Limits = admission.NewLimits(cmp.Or(config.SignupsPerHour, admission.DefaultSignupsPerHour))
 	}
 	if err := registerAccountServices(b, config); err != nil {
 		return nil, errors.Join(err, store.Group.Close())

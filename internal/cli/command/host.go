@@ -8,6 +8,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/hugepage"
@@ -23,6 +24,7 @@ func newHostCommand() *cli.Command {
 		&cli.StringFlag{Name: "smtp-url", Usage: "`URL` of the mail server, as smtp://USER:PASSWORD@HOST:PORT (STARTTLS) or smtps://...; prefer the environment variable"},
 		&cli.StringFlag{Name: "email-from", Usage: "sender `ADDRESS` of the host's email"},
 		&cli.BoolFlag{Name: "no-rate-limits", Usage: "disable the limits on signups, sign-ins, writes and uploads"},
+		&cli.IntFlag{Name: "signups-per-hour", Value: admission.DefaultSignupsPerHour, Usage: "`COUNT` of new identities per hour; keep it below the directory's limit"},
 		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
 		newByteSizeFlag("max-blob-bytes", "`SIZE` of the largest blob", humanize.IBytes(blobs.DefaultMaxBlobBytes)),
 		newByteSizeFlag("account-storage-bytes", "`SIZE` of all blobs of one account", humanize.IBytes(blobs.DefaultAccountStorageBytes)),
@@ -57,8 +59,12 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		EmailSender:       command.String("email-from"),
 		LocalMailbox:      command.Bool("loopback-only"),
 		DisableRateLimits: command.Bool("no-rate-limits"),
+		SignupsPerHour:    command.Int("signups-per-hour"),
 		CacheBytes:        getByteSize(command, "cache-bytes"),
 		Replication:       replicationConfig,
+	}
+	if config.SignupsPerHour < 1 {
+		return newUsageError("--signups-per-hour=%d is less than 1", config.SignupsPerHour)
 	}
 	switch mode := command.String("archive-commits"); {
 	case mode != "async" && mode != "sync":

@@ -189,6 +189,10 @@ func (s *Service) publishIdentity(ctx context.Context, account *state.Account, r
 	if err != nil {
 		return nil, xrpc.InvalidRequest("%v", err)
 	}
+	// This follows all validation, so that an invalid request does not count against other users.
+	if err := s.Limits.NewIdentities.Take("", 1); err != nil {
+		return nil, err
+	}
 	// An identity whose account is then not stored belongs to nobody, so an outage must not create one for each attempt.
 	if err := s.Store.FlushToArchive(ctx); err != nil {
 		return nil, err

@@ -6,16 +6,23 @@ import (
 	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
+// DefaultSignupsPerHour leaves a fifth of the directory's 10,000 operations from one address for
+// changes of handles and keys, and for moves.
+const DefaultSignupsPerHour = 8000
+
 // Limits holds the limiters of a host. The zero value allows everything.
 type Limits struct {
 	SignupPerAddress, SignInPerAddress, SignInPerAccount, AuthorizationsPerAddress *ratelimit.Limiter
+	// NewIdentities has one bucket for the whole host.
+	NewIdentities *ratelimit.Limiter
 	// The remaining limits are per account.
 	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB, Codes, Reports *ratelimit.Limiter
 }
 
 // NewLimits returns the limits of a host that is open to the internet.
-func NewLimits() Limits {
+func NewLimits(signupsPerHour int) Limits {
 	return Limits{
+		NewIdentities:    newLimiter("signups on this host", signupsPerHour, time.Hour),
 		SignupPerAddress: newLimiter("signups from one address", 30, time.Hour),
 		SignInPerAddress: newLimiter("password attempts from one address", 50, 5*time.Minute),
 		SignInPerAccount: newLimiter("password attempts for one account", 300, time.Hour),
