@@ -61,6 +61,9 @@ func (e *Engine) queueTransition(entry *repotable.Entry, step *repostate.Transit
 	if e.env.Role.SubscribesToHosts() {
 		e.limiter.CountChange(entry, &step.Change)
 	}
+	if h != nil && h.Audit.NewAccounts != nil && !step.Previous.Exists() {
+		h.Audit.NewAccounts[entry.DID] = true
+	}
 	var row repostate.CheckpointEntry
 	if step.Identity != nil {
 		if e.directory.Unresolved.MarkStored(entry.DID); !entry.DID.IsPLC() {

@@ -25,6 +25,8 @@ type memorySink struct {
 	preparedCount int       // Snapshots that were neither applied nor discarded.
 	// beforeStore, if set, runs without the mutex before each batch, and may fail it.
 	beforeStore func(context.Context, *repostate.Batch) error
+	// beforeLoad, if set, runs without the mutex before each LoadHead. It does not change while the engine runs.
+	beforeLoad func(ids.DID)
 }
 
 func newMemorySink(storesRecords bool) *memorySink {
@@ -47,6 +49,9 @@ func (s *memorySink) getRepo(did ids.DID) (copied statetest.Repo) {
 }
 
 func (s *memorySink) LoadHead(did ids.DID) (head repostate.Head, err error) {
+	if s.beforeLoad != nil {
+		s.beforeLoad(did)
+	}
 	s.update(func() {
 		if stored := s.repos[did]; stored != nil {
 			head = stored.Head

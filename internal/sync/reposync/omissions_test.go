@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,37 @@ func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
 			n.waitForHead(web.did, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusDeleted })
 		}
 	})
+}
+
+func TestAccountStoredAfterACompleteListingIsNotChecked(t *testing.T) {
+	n := newNetwork(t, asRelay, withoutAudit)
+	h := n.hosts[0]
+	unhosted, later := n.directory.CreateAccount("unhosted.test", h.url), n.directory.CreateAccount("later.test", h.url)
+	scanStarted, resumeScan := make(chan struct{}), make(chan struct{})
+	delayScan := sync.OnceFunc(func() {
+		close(scanStarted)
+		select {
+		case <-resumeScan:
+		case <-t.Context().Done():
+		}
+	})
+	n.sink.beforeLoad = func(did ids.DID) {
+		if did == unhosted.DID {
+			delayScan()
+		}
+	}
+	n.node.Start()
+	<-scanStarted
+	n.waitUntil("the engine is subscribed", h.stream.checkSubscribed)
+	account := &testAccount{h.addRepo(repotest.New(later.DID, later.SigningKey)), later}
+	n.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+	close(resumeScan)
+	n.waitUntil("the engine is ready", n.engine().Ready)
+	n.waitUntilIdle()
+	if count := readCounter(n.engine().env.Metrics.FetchedRepos.WithLabelValues("head")); count > 0 {
+		t.Errorf("%d heads were fetched, expected none", count)
+	}
 }
 
 func refuseListings(r *http.Request) bool { return strings.Contains(r.URL.Path, ".list") }

@@ -65,6 +65,7 @@ func (a *auditor) finishListed(listed accountSet, isPartial bool) {
 		// The count may lack the latest sign-ups, so it spares only a listing that will be repeated.
 		if state.HasPartialSweep = isPartial; isPartial || int64(len(listed)) != a.host.AccountCount || !a.host.IsStandard || a.host.Confirmation.IsStale {
 			audit.listings[a.host], state.HasOmissions = listed, state.HasOmissions || !state.IsComplete
+			state.NewAccounts = make(map[ids.DID]bool)
 			span := state.Cursor.OpenSpan(a.storedCursor)
 			span.OpenedAt, state.RetainedSpans = state.CompletedAt, append(state.RetainedSpans, span)
 			audit.listingsWake.Notify()
@@ -98,6 +99,9 @@ func (u *Audit) runOmissionScans(ctx context.Context) error {
 		u.env.WithLock(func() {
 			for _, h := range hosts {
 				h.Audit.HasOmissions = false
+				if _, hasLaterListing := u.listings[h]; !hasLaterListing {
+					h.Audit.NewAccounts = nil
+				}
 			}
 			for _, span := range spans {
 				u.Output.FinishAfterAll(repostate.CheckpointEntry{}, checkpoint.Token{Span: span})
@@ -155,6 +159,8 @@ func (u *Audit) recordOmission(entry *repotable.Entry) bool {
 	}
 	head, h := &entry.Head, u.Peers.ByID[entry.Head.Host]
 	switch {
+	case h != nil && h.Audit.NewAccounts[entry.DID]:
+		return false
 	case !head.Exists() || head.Active():
 		return head.Exists()
 	case h == nil || !h.IsStandard || head.State == repostate.AwaitingHost:

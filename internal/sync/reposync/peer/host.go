@@ -54,6 +54,8 @@ type auditState struct {
 	HasPartialSweep bool // The last sweep ended at a failing page, so it may have omitted any account.
 	// RetainedSpans keep the cursor from passing the complete listings that wait for a scan.
 	RetainedSpans []*checkpoint.Span
+	// NewAccounts has those first stored since a complete listing ended, which it cannot have omitted. It is nil unless one waits for a scan.
+	NewAccounts map[ids.DID]bool
 	// CheckedOmissions are the inactive accounts that were checked after a sweep omitted them.
 	CheckedOmissions map[ids.DID]struct{}
 	// HasDroppedAccounts says that unresolved accounts were forgotten since the last complete listing began.
