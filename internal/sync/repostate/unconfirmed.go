@@ -78,6 +78,16 @@ func (u Unconfirmed) HasAccounts() bool {
 	return false
 }
 
+// AddsStaleHost reports whether the set has an element of KindStaleHost that previous lacks.
+func (u Unconfirmed) AddsStaleHost(previous Unconfirmed) bool {
+	for index := 1; index < len(u); index += elementBytes {
+		if element := binary.BigEndian.Uint64(u[index:]); element&kindMask == KindStaleHost && !previous.HasElement(element) {
+			return true
+		}
+	}
+	return false
+}
+
 // HasElement reports whether the set has exactly this element.
 func (u Unconfirmed) HasElement(element uint64) bool {
 	_, found := sort.Find((len(u)-1)/elementBytes, func(index int) int {

@@ -170,4 +170,41 @@ func TestViewWithoutAnArchiveServesTheAccountsOfAHostThatIsDeclaredGone(t *testi
 	daemontest.WaitUntil(t, "the account is exported", func() error { return member.Service.WriteExport(t.Context(), view.Accounts[0].DID, io.Discard) })
 	reboot()
 	requireNoError(t, view.CheckPartition(member.Service))
+
+	// The reversal must also reach the feed, or query nodes keep serving the account from their caches.
+	offset := member.Service.group.Events().LastSeq()
+	_, err = member.Service.UpdateHost(t.Context(), hostpolicy.Update{Hostname: view.Host.URL, Gone: new(false)})
+	requireNoError(t, err)
+	daemontest.WaitUntil(t, "the account is unconfirmed again", func() error {
+		if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed || member.Service.group.Events().LastSeq() == offset {
+			return fmt.Errorf("isUnconfirmed=%t, error = %v; expected true, and a change after offset %d", isUnconfirmed, err, offset)
+		}
+		return nil
+	})
+	view.Host.Start()
+	view.waitUntilMatching(member.Service)
+}
+
+func TestReversedDeclarationWithholdsTheAccountsOfAnOldDiskAfterARestart(t *testing.T) {
+	view := newTestView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.WriteCommits(3)
+	view.waitUntilMatching(member.Service)
+	requireNoError(t, view.Host.Stop(), member.Stop())
+	member.SimulateReboot()
+	for _, isGone := range []bool{true, false} {
+		member.Start()
+		member.WaitUntilReady()
+		_, err := member.Service.UpdateHost(t.Context(), hostpolicy.Update{Hostname: view.Host.URL, Gone: &isGone})
+		requireNoError(t, err)
+		daemontest.WaitUntil(t, "the declaration decides whether the account is exported", func() error {
+			if err := member.Service.WriteExport(t.Context(), view.Accounts[0].DID, io.Discard); (err == nil) != isGone {
+				return fmt.Errorf("error = %v with isGone=%t", err, isGone)
+			}
+			return nil
+		})
+		requireNoError(t, member.Stop())
+	}
 }

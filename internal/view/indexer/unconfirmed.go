@@ -55,10 +55,14 @@ func (s *session) withholdUnconfirmed(ctx context.Context) error {
 	return s.updateWithholding(ctx, unconfirmed, true)
 }
 
-// revealConfirmed reverses withholdUnconfirmed for each account that the engine confirms.
+// revealConfirmed reverses withholdUnconfirmed for each account that the engine confirms, and repeats it for a host
+// that is no longer declared gone.
 func (s *session) revealConfirmed(ctx context.Context) error {
 	for previous := repostate.Unconfirmed(nil); ; {
 		unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
+		if err == nil && unconfirmed.AddsStaleHost(previous) {
+			err = s.updateWithholding(ctx, unconfirmed, true)
+		}
 		if err == nil && !bytes.Equal(unconfirmed, previous) {
 			previous, err = unconfirmed, s.updateWithholding(ctx, unconfirmed, false)
 		}

@@ -61,17 +61,18 @@ type Tracker struct {
 
 	inherited       repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
 	queued          repostate.Unconfirmed
-	wasReady        bool      // An earlier engine became ready with this sink.
-	mayBeOld        bool      // The hosts that are added before the catch-up ends are stale.
-	needsRelayHosts bool      // No relay had listed its hosts for this sink at the start.
-	waitStart       time.Time // When readiness last waited for anything but hosts.
-	isCaughtUp      bool      // All that readiness needs is applied, but perhaps not stored.
-	reason          error     // Nil once the engine is ready.
+	staleGoneHosts  map[string]bool // By URL: the stale hosts that the set has omitted because they were declared gone.
+	wasReady        bool            // An earlier engine became ready with this sink.
+	mayBeOld        bool            // The hosts that are added before the catch-up ends are stale.
+	needsRelayHosts bool            // No relay had listed its hosts for this sink at the start.
+	waitStart       time.Time       // When readiness last waited for anything but hosts.
+	isCaughtUp      bool            // All that readiness needs is applied, but perhaps not stored.
+	reason          error           // Nil once the engine is ready.
 }
 
 // NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
 func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent bool) (*Tracker, error) {
-	r := &Tracker{Dependencies: dependencies, env: environment}
+	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool)}
 	var values [3]string
 	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, checkpoint.DirectoryCursorKey} {
 		var err error
@@ -83,8 +84,12 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
 	r.stored.Store(new(r.inherited))
 	r.needsRelayHosts = len(r.env.Relays) > 0 && (!r.wasReady || r.inherited.HasElement(repostate.ElementRelayHosts))
-	if !r.inherited.HasAccounts() {
-		return r, nil
+	err := r.env.ScanCheckpoint(checkpoint.StaleGonePrefix, func(hostURL string, _ []byte) error {
+		r.staleGoneHosts[hostURL] = true
+		return nil
+	})
+	if err != nil || !r.inherited.HasAccounts() {
+		return r, err
 	}
 	return r, r.env.ScanCheckpoint(checkpoint.MarkerPrefix, func(name string, _ []byte) error {
 		_, text, _ := strings.Cut(name, "/")
@@ -97,7 +102,7 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 
 // AddHost sets what is unconfirmed of a new host. The engine's mutex is held.
 func (r *Tracker) AddHost(h *peer.Host) {
-	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
+	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || r.staleGoneHosts[h.URL] || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
 	if r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindUnlistedHost)) {
 		h.Confirmation.BehindAt = r.env.StartedAt
 	}
@@ -131,6 +136,7 @@ func (r *Tracker) Run(ctx context.Context) error {
 func (r *Tracker) Update(now time.Time) {
 	for _, h := range r.Peers.ByURL {
 		r.confirmHost(h)
+		r.storeStaleness(h)
 		updateBehindAt(h, now)
 	}
 	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
@@ -163,6 +169,17 @@ func (r *Tracker) confirmHost(h *peer.Host) {
 	if !state.IsListed {
 		state.IsListed, r.Peers.ListedHosts[h.URL] = true, true
 		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.ListedPrefix + h.URL, Value: []byte{1}}, nil)
+	}
+}
+
+// storeStaleness keeps what a reversal of Policy.Gone needs after a restart.
+func (r *Tracker) storeStaleness(h *peer.Host) {
+	if isStored := r.staleGoneHosts[h.URL]; !isStored && h.Confirmation.IsStale && h.Policy.Gone {
+		r.staleGoneHosts[h.URL] = true
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.StaleGonePrefix + h.URL, Value: []byte{1}}, nil)
+	} else if isStored && !h.Confirmation.IsStale {
+		delete(r.staleGoneHosts, h.URL)
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.StaleGonePrefix + h.URL}, nil)
 	}
 }
 
