@@ -22,8 +22,20 @@ move without evidence, and a new view refused every earlier revision. It now nam
 **Restores.** A restored host signs an unchanged tree above what it has lost. The signed link of such a commit shows the skipped range at once. The view also asks the host for its list, which covers a loss found later.
 
 **What remains.** After another tool's move to a standard host, kept revisions that the view cannot confirm are refused. The same holds for writes that are copied after the operation.
-A `did:web` has no history, and a mirror lacks the moves that an earlier release merged, so a view that missed those can still accept a lost revision. The bounds are times, and are as good as the clocks.
+The bounds are times, and are as good as the clocks.
+
+**Moves that an earlier release merged.** Its mirror stored no moves, but it did store the former hosts and the time of the last operation. A record with another former host
+now counts as one move without evidence at that time, which is no earlier than any real one.
+
+**Three cases have no fix.** In each, two histories give the view the same inputs, and the revision R is lost in one and kept in the other.
+
+| Case | R is lost | R is kept | What refusing R would cost |
+|---|---|---|---|
+| A `did:web` moved unseen | Write R, move from an older backup, write | Write R, delete its record, write | A document has no history, so every revision below the first head that a view sees of any `did:web` would get 412 for good. That includes a new account's first write. |
+| The former host accepted R after the move | The old host signs R, then the new one signs a higher head | The new host signs both | A standard host serves only its head, so every revision that a lagging view skips after a move would get 412 for good. A view that saw every commit could tell, if it stored every revision. But a minimum revision need not be that of a commit, and the former host can go on for any time. |
+| An earlier release applied the move | As in the first row | The move was complete | The operation names no revision, and the view has discarded its head of that time. The upgrade would turn 200 into 412 for every earlier revision of every account that ever moved. |
 
 **Cost.** About 90 bytes in a move's operation and in the DID document, and one local read for the first head of an account that has had another epoch.
 
-**Tests.** `TestMovesThatTheViewMissedLoseExactlyTheWritesAfterEachBackup`, `TestRevisionBeforeAMoveIsLostWithoutEvidence`, `TestViewsLearnTheRevisionsThatARestoreHasLost`.
+**Tests.** `TestMovesThatTheViewMissedLoseExactlyTheWritesAfterEachBackup`, `TestRevisionBeforeAMoveIsLostWithoutEvidence`, `TestViewsLearnTheRevisionsThatARestoreHasLost`,
+`TestRecordOfAReleaseWithoutMovesHasOneIfItsHostChanged`, `TestRevisionThatLeavesNoEvidenceOfItsLossIsComparedByNumber`.

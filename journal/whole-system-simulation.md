@@ -101,7 +101,7 @@ Seeds 1 to 10,000 ran on 3b9bebfc, at 1.19 s of CPU time each. They covered 84 v
 
 | Seeds | Cause | State |
 |---|---|---|
-| 3603 | A view on an old disk reported an earlier revision of an account that had become inactive. A host serves no commit of such an account. | Open: `TestKnownIssueOldDiskReportsAnEarlierRevisionOfAnInactiveAccount` |
+| 3603 | A view on an old disk reported an earlier revision of an account that had become inactive. A host serves no commit of such an account. | Fixed: such an account awaits its host, and has no revision until it is active. `TestOldDiskReportsNoEarlierRevisionOfAnInactiveAccount` |
 | 6333, 8316, 8838 | A host's old disks were at the archive's end, and it could not reach its relay when it started. It counted as current, wrote, and so lost a commit that the relay had. I traced 8838 only in part. | Open. A reboot is meant to wait for no relay, but the stated limit covers only commits that no relay has received. One of the two must change, so the check still reports it. |
 | 6408 | A restore of the old host lost, within the limit, a commit that a move had already copied. The move then refuses to continue, and its advice to use another directory does not fit `migrate`. | Fixed: a host below the download's revision has signed nothing since its restore, so the download is moved, and the commit survives. Refusing with better advice would have made the owner choose between two copies of which one contains the other. `TestMoveCompletesWithACommitThatItsRestoredSourceHasLost` |
 | 3832 | Two views had one secret, and so shared takedowns, as documented. | The simulation was wrong, and is fixed. |

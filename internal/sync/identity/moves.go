@@ -20,7 +20,7 @@ type Move struct {
 	KeptRev ids.TID // The revision of that copy, or zero if the operation does not name it.
 }
 
-// ListMoves returns the moves of a did:plc, nullified ones included, oldest first. It lacks those that an earlier release has merged.
+// ListMoves returns the moves of a did:plc, nullified ones included, oldest first. Those that an earlier release has merged count as one.
 func (m *Mirror) ListMoves(did ids.DID) []Move {
 	stored, err := m.database.getRecord(did)
 	m.reportStorageError(err)
@@ -39,6 +39,13 @@ func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time) {
 	if len(r.moves) > maxMoves {
 		r.moves[1].KeptRev = min(r.moves[0].KeptRev, r.moves[1].KeptRev)
 		r.moves = r.moves[1:]
+	}
+}
+
+// inferEarlierMove completes a record of a release that stored no moves. Its last operation is no earlier than any of them.
+func (r *record) inferEarlierMove() {
+	if len(r.chain) > 0 && slices.ContainsFunc(r.formerBindings, func(former binding) bool { return former.host != r.Host }) {
+		r.moves = []Move{{Time: ids.NewTID(time.UnixMilli(r.chain[len(r.chain)-1].CreatedAtMs), 0)}}
 	}
 }
 

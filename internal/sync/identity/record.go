@@ -162,6 +162,8 @@ func (r *record) decode(encoded []byte, hosts *hostTable) (err error) {
 			return err
 		}
 	}
-	r.chain, err = plc.DecodeChain(encoded)
+	if r.chain, err = plc.DecodeChain(encoded); err == nil && !hasMoves {
+		r.inferEarlierMove()
+	}
 	return err
 }

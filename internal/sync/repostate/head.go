@@ -17,8 +17,8 @@ const (
 	Synchronized SyncState = iota
 	// Repairing means that the stored state is verified and may be shown, but is behind the host.
 	Repairing
-	// AwaitingHost means that the stored state belongs to an earlier identity epoch. It must be
-	// withheld until the current host's head is verified.
+	// AwaitingHost means that the stored state belongs to an earlier identity epoch, or is an old disk's copy of an
+	// account that has since written and become inactive. It must be withheld until the current host's head is verified.
 	AwaitingHost
 )
 

@@ -257,6 +257,11 @@ func (m *Machine) observeInactiveHead(token StepToken, answer HostHead, now time
 	}
 	m.emit(Transition{}, next)
 	m.drainBuffered()
+	// The sink may have reported the missing revisions before it lost them, and a host serves no commit of an inactive account.
+	if next = m.Head; answer.IsHeadUnconfirmed && m.storesRecords && next.Rev != 0 && (answer.Rev == 0 || answer.Rev > next.Rev) {
+		next.State = AwaitingHost
+		m.emit(Transition{}, next)
+	}
 }
 
 func (m *Machine) observeActiveHead(token StepToken, target *SignedCommit, now time.Time) {

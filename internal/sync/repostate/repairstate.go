@@ -76,6 +76,7 @@ type HostHead struct {
 	IsMigrationComplete bool          // With StatusDeactivated: the host says that no activation is pending.
 	Commit              *SignedCommit // Set if the account is active.
 	Rev                 ids.TID       // The head's revision at the time of status; 0 if the host does not say.
+	IsHeadUnconfirmed   bool          // The stored head may come from an old disk.
 	LastImport          hostapi.Import
 	LostRevs            []hostapi.RevRange
 }

@@ -120,8 +120,10 @@ type auditor struct {
 	isResumed bool
 	// isAfterReset is set until the listing that follows a restore of the host ends.
 	isAfterReset bool
-	laggingPages []laggingPage
-	hasMore      bool // The last page was not the end of its listing.
+	// isSinkUnconfirmed is set until the first listing ends, if the stored records may come from an old disk.
+	isSinkUnconfirmed bool
+	laggingPages      []laggingPage
+	hasMore           bool // The last page was not the end of its listing.
 }
 
 // RunHost audits h until ctx ends or the sink fails.
@@ -133,7 +135,10 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 	transport := &hostclient.Transport{ByteCount: u.env.Metrics.FetchedBytes.WithLabelValues("listing")}
 	a := &auditor{owner: u, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == ""}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: hostapi.NewClient(hostclient.New(u.env.Network, transport), h.URL), Slots: u.env.Slots}
-	u.env.WithLock(func() { h.Audit.ProgressAt, a.isResumed = time.Now(), h.Confirmation.IsListed })
+	u.env.WithLock(func() {
+		h.Audit.ProgressAt, a.isResumed = time.Now(), h.Confirmation.IsListed
+		a.isSinkUnconfirmed = h.Confirmation.IsStale && u.env.Role.StoresRecords()
+	})
 	maxDelay := hostclient.MaxHostRetryDelay
 	if cursor == "" {
 		maxDelay = maxUnseenHostRetryDelay
@@ -156,7 +161,7 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 			nextAt = time.Now().Add(max(syncutil.ComputeRetryDelay(a.failureCount+2, maxDelay), hostclient.GetRetryAfter(err)))
 			a.failureCount++
 		default:
-			maxDelay, a.failureCount, a.isBackfill, a.isAfterReset = hostclient.MaxHostRetryDelay, 0, false, false
+			maxDelay, a.failureCount, a.isBackfill, a.isAfterReset, a.isSinkUnconfirmed = hostclient.MaxHostRetryDelay, 0, false, false, false
 		}
 		// An overloaded host may fail a request of a long listing. Its accounts would be missing from every count.
 		isExcused := !a.isBackfill && !a.hasMore || netclient.IsDialError(err) && !errors.Is(err, context.DeadlineExceeded)

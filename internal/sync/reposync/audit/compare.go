@@ -63,8 +63,15 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 
 // differs reports whether a listed head shows that the stored one needs a check.
 func (a *auditor) differs(stored *repostate.Head, listed *hostapi.Head) bool {
-	mayHaveRolledBack := a.isAfterReset && listed.Active && listed.Rev < stored.Rev
-	return mayHaveRolledBack || repostate.DiffersFromListing(stored, repostate.ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
+	return a.needsCheck(stored, listed) || repostate.DiffersFromListing(stored, repostate.ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
+}
+
+// needsCheck reports a difference that only the first listing after a restore, of the host or of the sink, looks for.
+func (a *auditor) needsCheck(stored *repostate.Head, listed *hostapi.Head) bool {
+	if listed.Active {
+		return a.isAfterReset && listed.Rev < stored.Rev
+	}
+	return a.isSinkUnconfirmed && stored.Rev != 0 && listed.Rev > stored.Rev && stored.State != repostate.AwaitingHost
 }
 
 // compareInMemory reports whether a listed head may differ from ours, and whether ours is in memory.
@@ -221,6 +228,9 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *ch
 			}
 			if a.isAfterReset && a.differs(&entry.Head, &heads[i].Head) {
 				entry.RequestCheck(now, false) // It records a rollback.
+			}
+			if !heads[i].Active && a.needsCheck(&entry.Head, &heads[i].Head) {
+				entry.RequestCheck(now, true)
 			}
 			u.observeListing(entry, &heads[i].Head, token, now)
 		}

@@ -69,7 +69,11 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 			answer.Status, answer.IsNotFound, answer.IsStandard = repostate.StatusDeleted, true, r.isStandard
 		}
 		job.reportsInactivity = answer.Status != repostate.StatusActive
-		job.observe = func(now time.Time) { job.entry.ObserveHostHead(job.token, answer, now) }
+		job.observe = func(now time.Time) {
+			_, isUnconfirmed := r.owner.Repos.Unconfirmed[job.entry.DID]
+			answer.IsHeadUnconfirmed = isUnconfirmed || r.host.Confirmation.IsStale
+			job.entry.ObserveHostHead(job.token, answer, now)
+		}
 	}
 	r.answeredCount = len(r.jobs)
 	r.recordAnswers(0, heads, true)
