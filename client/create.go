@@ -39,7 +39,7 @@ func (c *Client) createRecord(ctx context.Context, collection string, content an
 		nsid = methodPutRecord
 	}
 	result, err := c.write(ctx, nsid, key.String(), map[string]any{"collection": collection, "rkey": key, "record": buildRecord(key.Time())})
-	if errors.Is(err, ErrOutcomeUnknown) || err != nil && isRepeated {
+	if err != nil && mustKeepKey(err, isRepeated) {
 		return result, err
 	}
 	result.WasSavedEarlier = isRepeated && result.Commit.Rev == ""

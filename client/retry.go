@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // ErrOutcomeUnknown means that the host may have saved a write whose response never arrived. Repeating the call
@@ -57,6 +58,12 @@ func (c *Client) write(ctx context.Context, nsid, requestID string, input map[st
 	}
 }
 
+// mustKeepKey reports whether the next call with the same input must reuse the key of a write that has failed with err.
+// A host that has lost its request IDs refuses that key, and does so only if the write is not in effect.
+func mustKeepKey(err error, isRepeated bool) bool {
+	return (isRepeated || errors.Is(err, ErrOutcomeUnknown)) && !xrpc.HasErrorName(err, hostapi.ErrorRequestHistoryLost)
+}
+
 // writeAtKey puts or deletes a record. It reuses the request ID of an unconfirmed call with the same input, so that
 // a delayed request of that call has no effect afterwards.
 func (c *Client) writeAtKey(ctx context.Context, nsid string, input map[string]any) (WriteResult, error) {
@@ -70,7 +77,7 @@ func (c *Client) writeAtKey(ctx context.Context, nsid string, input map[string]a
 		if err == nil {
 			result, err = c.write(ctx, nsid, requestID.String(), input)
 		}
-		if err == nil || !isRepeated && !errors.Is(err, ErrOutcomeUnknown) {
+		if err == nil || !mustKeepKey(err, isRepeated) {
 			err = errors.Join(err, c.forgetKey(requestID.String()))
 		}
 		c.keysInFlight.Delete(requestID)

@@ -15,9 +15,10 @@ disk lacks it. No relay can forge either. The host stores that fact before it ap
 
 **Cost.** After a restore, or on a disk that really is old, a lying relay can hide accounts until their owners activate them.
 
-**Open.** The host still forks if the relay has no such proof for any account. No fix is possible there: its input is that of a current disk and a lying relay
+**Limit.** The host still forks if the relay has no such proof for any account. No fix is possible there: its input is that of a current disk and a lying relay
 (`TestUnsignedClaimOfARelayFencesNoAccount`), and refusing both would let a relay hide every account at any reboot.
-`TestKnownIssueOldDiskForksBelowAnUnsignedRevision` is expected to fail.
+It is a stated limit, which `TestOldDiskWithoutAnArchiveForksBelowAnUnsignedRevision` asserts. A signed counter in the directory, raised at each start, would expose a copy
+that was made while the host was stopped. It would miss a copy of a running disk unless each commit waited for it, which is what the archive does. It was not built.
 
 **Tests.** `TestDiskThatIsProvenOldDoesNotForkBelowAnUnsignedRevision`,
 `TestRestoredHostDoesNotForkBelowAnUnsignedRevision`, `TestHostLostBeforeAnUpgradedRelayReachesItDoesNotFork`,

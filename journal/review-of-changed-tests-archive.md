@@ -24,6 +24,20 @@ The former tests are in 68e91c97, under `internal/host`. The results are those o
 | `TestRestoreReportsTheLostImportOfAnOlderExport`; two similar tests were not ported | Without an archive, an activation succeeds although an import is lost. | Only seals recorded the import. The archive keeps it. |
 | `TestBackupBeforeAnImportRecoversThePreviousHostsCommits`, `TestRestoredStreamHasNoCommitOfADesynchronizedAccount` | The head is not recovered from the relay. The account is listed and refuses writes. | The second needed a relay's export. The first did not, so it recovers less than before. |
 
+## The fixes
+
+| Result | Fix |
+|---|---|
+| Request IDs of an export | [A refusal](restore-forgets-request-ids.md) |
+| An inactive sign-up | The account is created with the relays' status. |
+| A lost rotation | While a relay is pending, the host repeats the rotation at the head's revision plus one. A late commit with the same `prev` replaces that empty commit, and the host signs the result again. Deferring the signature was rejected: if the relay is gone for good, the export would not verify for a week. |
+| A departed copy | A late comparison marks a fenced account as incomplete. |
+| A backup before an import | The replay accepts the previous host's commits of an incoming account, once a commit of this host proves that the move has ended. |
+| A desynchronized account | The replay had chosen the branch that the owner gave up. It now tries the commits after the earlier restore first. |
+| A lost import | None. An inactive account's import has no event, and an event would publish a private change. It is a stated limit. |
+
+The tests below that were weaker for these reasons have their former assertions again.
+
 ## Tests that were restored
 
 `restore_incomplete_test.go` has six. Each passed 8 of 8 runs. None was run against a deliberately broken host.

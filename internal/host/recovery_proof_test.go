@@ -17,7 +17,6 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // simulateStandardRelay hides the relay's extensions, and with them its signed heads, and the events that it has so far.
@@ -123,27 +122,6 @@ func TestDiskThatIsProvenOldDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
 			f.expectStatus(bob.DID, "")
 		})
 	}
-}
-
-// The relay's revision is true, but the host gets the same input as in TestUnsignedClaimOfARelayFencesNoAccount.
-func TestKnownIssueOldDiskForksBelowAnUnsignedRevision(t *testing.T) {
-	f := newRestoreFixture(t, 1)
-	f.check(f.host.Stop())
-	oldDirectory := f.TempDir()
-	f.check(os.CopyFS(oldDirectory, os.DirFS(f.host.Config.DataDir)))
-	f.cluster.Start()
-	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
-	f.check(f.host.Stop())
-	f.host.SimulateReboot()
-	f.host.Config.DataDir = oldDirectory
-	f.restartRelayWithoutKeys("k")
-	f.withholdCommits()
-	f.cluster.Start()
-	var violation error
-	if f.tryPost(f.alice) == nil {
-		violation = errors.New("the host accepted a write, although its relay reports a later revision than the stored head")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRebootedHostWaitsForARelayThatReportsOnlyItsStatus(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
 )
 
 // expectNoActivity fails if an event after lostSeq announces an active account or has a commit.
@@ -55,5 +56,27 @@ func TestRecoveringMemberRefusesARelaysRequest(t *testing.T) {
 		if duration := time.Since(startedAt); duration > 4*time.Second || err == nil || xrpc.ToError(err).Status != http.StatusServiceUnavailable {
 			t.Errorf("%s ended after %s with the error %v, expected an immediate 503", method, duration, err)
 		}
+	}
+}
+
+func TestRestoreDoesNotAnnounceAnInactiveSignUpAsActive(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.saveBackup()
+	accounts := []*hosttest.Account{f.host.CreateAccount("bob"), f.host.CreateAccount("carol")}
+	f.post(accounts[0])
+	for _, account := range accounts {
+		f.waitForRelay(f.relay, account.DID, f.host.Service.GetBackend().Store.GetRepo(account.DID).Commit)
+		f.check(f.call(account.Client, deactivateAccount, object{}))
+		f.waitForRelayRepoStatus(account.DID, hostapi.StatusDeactivated)
+	}
+	lostSeq := f.waitForRelayCursor()
+	f.restore(accounts...)
+	f.expectNoActivity(lostSeq)
+	for _, account := range accounts {
+		f.expectStatus(account.DID, hostapi.StatusDeactivated)
+		f.check(f.call(account.Client, activateAccount, nil))
+		f.waitForRelay(f.relay, account.DID, f.post(account).Commit.CID)
 	}
 }

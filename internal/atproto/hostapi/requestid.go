@@ -5,3 +5,6 @@ const RequestIDHeader = "Mumble-Request-Id"
 
 // MaxRequestIDBytes is the size limit of that value.
 const MaxRequestIDBytes = 128
+
+// ErrorRequestHistoryLost refuses a write of which a restored host cannot tell whether it has executed its ID.
+const ErrorRequestHistoryLost = "RequestHistoryLost"

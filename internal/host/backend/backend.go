@@ -35,6 +35,8 @@ type Backend struct {
 	Proxy xrpc.HandlerFunc
 	// ProxyIfHostedElsewhere wraps a handler, so that Proxy gets the requests whose repo parameter names another host's account.
 	ProxyIfHostedElsewhere func(xrpc.HandlerFunc) xrpc.HandlerFunc
+	// MayLackCommits reports whether a relay that has not responded yet may have commits which the state lacks.
+	MayLackCommits func() bool
 	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account.
 	MaxBlobBytes, AccountStorageBytes int64
 	// RelayURLs are the relays that the operator has chosen.

@@ -31,6 +31,8 @@ type Change struct {
 	AnnounceStatus bool
 	// SignHead adds an empty commit, signed with the changed account's key.
 	SignHead bool
+	// IsProvisional gives that commit the lowest possible revision, so that a commit which a relay returns later can replace it.
+	IsProvisional bool
 	// MinRev is a lower bound of that commit's revision.
 	MinRev ids.TID
 	// SourceStart is stored as that of hostapi.Import if SignHead continues an import.
@@ -231,6 +233,9 @@ func (c *Committer) signHead(change *Change) error {
 		change.Account.RevisionFloor = 0
 	}
 	rev := max(c.Clock.NewRevision(base.Rev), change.MinRev)
+	if change.IsProvisional {
+		rev = base.Rev + 1
+	}
 	if isFirst && change.IsRecovery {
 		base.Rev, rev = 0, max(state.PlaceholderRev, base.Rev) // The commits of a deleted account must not return.
 	}

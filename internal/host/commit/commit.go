@@ -226,6 +226,9 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 		if built, rejection = c.build(p.tree, base, request, buffers); built != nil || rejection != nil {
 			rejection = cmp.Or(c.checkOvertaken(p, parts), rejection)
 		}
+		if rejection == nil && built != nil {
+			rejection = c.checkRequestGap(p.did, parts)
+		}
 	}
 	if rejection == nil {
 		rejection = p.unpublished.loadRow(c.store, p.did)

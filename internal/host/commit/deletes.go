@@ -100,7 +100,7 @@ func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Reque
 	}
 	<-batch.done
 	// Together they can exceed a commit's limits, and a duplicate must not decide for the others.
-	if len(batch.writes) > 1 && (xrpc.HasErrorName(batch.err, "InvalidRequest", "InvalidSwap", "ExpiredToken", "invalid_token") || batch.err == ErrOvertaken) || batch.err == errExecuted {
+	if len(batch.writes) > 1 && (xrpc.HasErrorName(batch.err, "InvalidRequest", "InvalidSwap", "ExpiredToken", "invalid_token") || batch.err == ErrOvertaken || batch.err == errRequestInGap) || batch.err == errExecuted {
 		return c.commitAlone(ctx, p, request)
 	}
 	result, path := batch.result, request.Writes[0].Path

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -101,9 +102,10 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	base := p.prepare(c.store)
 	// The commits that a #sync skips leave the records as they are.
 	skipsCommit := event.IsCommit && checked.Commit.Prev.Defined() && checked.Commit.Prev != base.Commit
+	replacesHead := skipsCommit && r.IsOwn && hasPrev(base.Head, checked.Commit.Prev) // The same PrevData makes that head an empty commit.
 	isEarlier := checked.Commit.Rev <= base.Rev
 	startsHistory := !checked.Commit.Prev.Defined() && checked.CID != base.Commit && base.IsAwaitingFirstImport()
-	if checked.PrevData != cmp.Or(base.Data, mst.EmptyRoot) || isEarlier && !startsHistory || skipsCommit {
+	if checked.PrevData != cmp.Or(base.Data, mst.EmptyRoot) || isEarlier && !startsHistory || skipsCommit && !replacesHead {
 		return state.Proposal{}, fmt.Errorf("%w: commit %s of %s does not extend the head %s", ErrNotReplayable, checked.CID, base.DID, base.Commit)
 	}
 	change := &Change{Command: state.NewCommand(base), Current: base, IsRecovery: true, store: c.store}
@@ -123,7 +125,9 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 		p.tree = contents.NewTree(state.Head{Storage: change.Head.Storage})
 	}
 	change.Rows = p.tree.Advance(change.Rows, change.Head, checked.Ops, nodes, false)
-	if r.Publish {
+	if r.Publish && replacesHead {
+		change.emit(checked.Head.NewSyncEvent(0, c.Clock.Now()))
+	} else if r.Publish {
 		change.Events = append(change.Events, event)
 	} else if r.IsOwn && base.Rev <= state.PlaceholderRev {
 		change.Set(state.BuildFirstCommitKey(change.DID), []byte(checked.CID.String()))
@@ -132,6 +136,11 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 		markReplayedRequests(change.Command, event.Frame)
 	}
 	return p.propose(c.store, base, change.Command), nil
+}
+
+func hasPrev(head state.Head, prev cid.CID) bool {
+	signed, err := repo.DecodeHead(head.Block)
+	return err == nil && signed.Commit.Prev == prev
 }
 
 // computeNodeChanges applies the operations of checked to the MST of head.

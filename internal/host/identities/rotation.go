@@ -99,7 +99,7 @@ func (s *Service) completeRotation(ctx context.Context, account *state.Repo, isP
 		}
 	}
 	return s.updateUnchangedKeys(account, func(change *commit.Change) error {
-		change.AnnounceIdentity, change.SignHead = true, true
+		change.AnnounceIdentity, change.SignHead, change.IsProvisional = true, true, isPublished && s.MayLackCommits()
 		return cmp.Or(change.Account.Apply(handover.RotationCompleted{}), s.RetainRecentOperations(change.Command, account.Account, history))
 	})
 }

@@ -133,18 +133,23 @@ func (c *comparison) recreateLostAccounts(ctx context.Context, statuses []relays
 	})); err != nil {
 		return fmt.Errorf("reading the directory's latest identities: %w", err)
 	}
+	found := make(map[ids.DID]hostapi.SignedHead) // A report that the account is inactive prevails.
 	for _, status := range statuses {
 		for dids := range slices.Chunk(slices.Sorted(maps.Keys(unknown)), pageSize) {
 			heads, err := fetchRelayHeads(ctx, hostapi.NewClient(c.Network.HTTP(), status.URL), dids)
-			for index := 0; index < len(heads) && err == nil; index++ {
-				if head := heads[index]; head.Rev != 0 && head.Status != hostapi.StatusDeleted {
-					delete(unknown, dids[index])
-					err = c.recreateAccount(ctx, dids[index], head)
-				}
-			}
 			if err != nil {
 				return fmt.Errorf("relay %s: %w", status.URL, err)
 			}
+			for index, head := range heads {
+				if head.Rev != 0 && head.Status != hostapi.StatusDeleted && (found[dids[index]].Rev == 0 || isInactive(head.Head)) {
+					found[dids[index]] = head
+				}
+			}
+		}
+	}
+	for _, did := range slices.Sorted(maps.Keys(found)) {
+		if err := c.recreateAccount(ctx, did, found[did]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -175,7 +180,7 @@ func (c *comparison) recreateAccount(ctx context.Context, did ids.DID, relayHead
 		}
 		change.Head, change.IsRecovery = new(state.Head), true
 		change.Set(buildRecreatedKey(did), []byte{1})
-		return cmp.Or(err, change.Account.Apply(handover.Created{Key: signing.GenerateK256()}))
+		return cmp.Or(err, change.Account.Apply(handover.Created{Key: signing.GenerateK256()}), applyReportedStatus(change.Account, relayHead.Head))
 	})
 	return err
 }

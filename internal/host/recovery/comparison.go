@@ -36,6 +36,8 @@ type comparison struct {
 	skippedRevs map[ids.DID]ids.TID
 	// baseRevs caches the last revision before the recovery of each repository that has been written since.
 	baseRevs map[ids.DID]ids.TID
+	// minRevs holds, for some repositories, the lowest revision that the current pass of replayStreams applies.
+	minRevs map[ids.DID]ids.TID
 	// heldFrames accumulates the results of readHeldCommits.
 	heldFrames [][]byte
 	// directoryKeys caches fetchDirectoryKeys.
@@ -215,18 +217,25 @@ func (c *comparison) fenceIncompleteRepos(ctx context.Context) error {
 			if account.Commit.Defined() && incomplete[account.DID] == 0 {
 				continue
 			}
-			c.Logger.Error("no peer supplied the account's last commits; it is hidden, and refuses writes, until it is activated",
-				"did", account.DID, "rev", account.Rev, "missingRev", incomplete[account.DID])
-			_, err = c.Committer.Update(account.DID, func(change *commit.Change) error {
-				change.IsRecovery = true
-				if change.SignHead = !change.Current.Commit.Defined(); change.SignHead { // Views must not take an empty repository for the lost one.
-					return cmp.Or(change.Account.Apply(handover.Deactivated{}), change.FenceIncomplete(change.Current.Commit))
-				}
-				return change.FenceIncomplete(change.Current.Commit)
-			})
+			err = c.fenceIncompleteRepo(account, incomplete[account.DID])
 		}
 	}
 	return errors.Join(err, c.supersedeLostCommits(c.skippedRevs), c.reportRecovered(ctx))
+}
+
+func (c *comparison) fenceIncompleteRepo(account *state.Repo, missingRev ids.TID) error {
+	c.Logger.Error("no peer supplied the account's last commits; it is hidden, and refuses writes, until it is activated",
+		"did", account.DID, "rev", account.Rev, "missingRev", missingRev)
+	_, err := c.Committer.Update(account.DID, func(change *commit.Change) error {
+		if change.IsRecovery = true; missingRev != 0 {
+			c.markRequestGap(change, missingRev) // The owner's export has no request IDs either.
+		}
+		if change.SignHead = !change.Current.Commit.Defined(); change.SignHead { // Views must not take an empty repository for the lost one.
+			return cmp.Or(change.Account.Apply(handover.Deactivated{}), change.FenceIncomplete(change.Current.Commit))
+		}
+		return change.FenceIncomplete(change.Current.Commit)
+	})
+	return err
 }
 
 // reportRecovered also names the accounts whose recovered records refer to blobs that the state lacks.

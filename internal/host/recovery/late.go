@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -114,12 +113,50 @@ func (s *Service) compareLatePeer(ctx context.Context, status relays.Status, rea
 	if err != nil {
 		return err
 	}
-	maps.Copy(c.skippedRevs, incomplete)
-	if err := errors.Join(c.supersedeLostCommits(c.skippedRevs), c.reportRecovered(ctx)); err != nil {
+	for did, rev := range incomplete {
+		if account := s.Store.GetRepo(did); !account.IsFenced() {
+			c.skippedRevs[did] = rev
+		} else if err := c.fenceIncompleteRepo(account, rev); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(c.supersedeLostCommits(c.skippedRevs), c.signRecoveredHeads(status.URL), c.reportRecovered(ctx)); err != nil {
 		return err
 	}
 	_, err = s.updateRecord(ctx, nil, func(r record) record { return r.noteCompared(status.URL, status.Seq, status.SubscribedSeq) })
 	return err
+}
+
+// signRecoveredHeads signs each recovered head that precedes a key rotation, which the host has already repeated.
+func (c *comparison) signRecoveredHeads(peerURL string) error {
+	for did := range c.recoveredDIDs {
+		_, err := c.Committer.Update(did, func(change *commit.Change) error {
+			current := change.Current
+			head, err := repo.DecodeHead(current.Block)
+			change.SignHead = err == nil && current.Phase() == handover.Active && current.RevisionFloor == 0 && head.Commit.Verify(current.SigningKey().Public()) != nil
+			change.IsRecovery, change.IsProvisional = true, slices.ContainsFunc(c.listPendingRelays(), func(relayURL string) bool { return relayURL != peerURL })
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listPendingRelays returns the relays that may have commits which the host will serve without.
+func (s *Service) listPendingRelays() []string {
+	if check := s.diskCheck.Load(); check != nil {
+		return check.pendingURLs
+	}
+	stored, err := s.readRecord()
+	if err != nil || s.Committer.Clock.Now().Sub(stored.StartedAt) > lateComparisonPeriod {
+		return nil
+	}
+	if stored.Phase == PhaseRecovering { // It ends only after every configured relay.
+		stored.ComparedURLs = joinURLs(stored.ComparedURLs, s.relayURLs)
+	}
+	return stored.listUncompared(joinURLs(s.relayURLs, stored.FormerRelayURLs))
 }
 
 // findBaseRev returns the account's last revision below limit. It returns math.MaxInt64 if the retained history does not

@@ -122,16 +122,23 @@ func (c *comparison) reconcileStatuses(ctx context.Context, reports []statusRepo
 		if isHosted {
 			c.Logger.Warn("a relay reports a later status, so the account is inactive", "did", report.head.DID, "status", report.head.Status)
 			_, err = c.Committer.Update(report.head.DID, func(change *commit.Change) error {
-				if change.IsRecovery = true; report.head.Status != hostapi.StatusTakendown {
-					return change.Account.Apply(handover.Deactivated{})
-				}
-				change.Account.Takendown = true
-				return nil
+				change.IsRecovery = true
+				return applyReportedStatus(change.Account, report.head)
 			})
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// applyReportedStatus hides account if peerHead is inactive.
+func applyReportedStatus(account *state.Account, peerHead hostapi.Head) error {
+	if peerHead.Status == hostapi.StatusTakendown {
+		account.Takendown = true
+	} else if isInactive(peerHead) {
+		return account.Apply(handover.Deactivated{})
 	}
 	return nil
 }

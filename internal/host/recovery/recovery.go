@@ -64,6 +64,7 @@ func Register(b *backend.Backend, relayURLs []string, viewURL string) *Service {
 		Name: "host_forks_total", Help: "Repositories whose history has skipped commits that a relay or a view had.",
 	})
 	b.Store.IsPeer = s.isPeer
+	b.MayLackCommits = func() bool { return len(s.listPendingRelays()) > 0 }
 	b.Store.Group.SetDiskCheck(s.hasLaterRelay)
 	s.reportCursor = b.Store.ServeWrite(s.recordLostCursor)
 	b.Router.HandleFunc("GET "+lostCursorPath, s.reportCursor)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -21,8 +22,28 @@ const standardBacklogTimeout = 10 * time.Second
 
 var errEndOfBacklog = errors.New("the stream has no further missing commit")
 
-// replayStreams repeats its passes while they make progress, because one relay's commits can fill the gap before another's.
+// replayStreams applies the missing commits that the relays retain or hold.
+//
+// The owner of a fenced account may have given up the commits for which it was fenced, and then written others. So the first
+// passes leave out the former, which would make the latter a fork.
 func (c *comparison) replayStreams(ctx context.Context, statuses []relays.Status) error {
+	c.minRevs = make(map[ids.DID]ids.TID)
+	for did, revs := range c.missing {
+		if c.Store.GetRepo(did).IsDesynchronized() && revs.claimed.Time().After(c.record.LostBefore) && !c.record.LostBefore.IsZero() {
+			c.minRevs[did] = ids.NewTID(c.record.LostBefore, 0)
+		}
+	}
+	if len(c.minRevs) > 0 {
+		if err := c.repeatReplay(ctx, statuses); err != nil {
+			return err
+		}
+		clear(c.minRevs)
+	}
+	return c.repeatReplay(ctx, statuses)
+}
+
+// repeatReplay repeats its passes while they make progress, because one relay's commits can fill the gap before another's.
+func (c *comparison) repeatReplay(ctx context.Context, statuses []relays.Status) error {
 	for previousCount := -1; c.commitCount != previousCount; {
 		previousCount = c.commitCount
 		for _, status := range statuses {
@@ -59,11 +80,13 @@ func (c *comparison) replayStream(ctx context.Context, relayURL string) error {
 	return nil
 }
 
-// newReplayer returns one for commits that isOwnCommit has accepted. It publishes those of active accounts again.
+// newReplayer returns one for commits whose signature replayFrame has checked. It publishes those of active accounts again.
 func (c *comparison) newReplayer() *commit.Replayer {
-	replayer := &commit.Replayer{Committer: c.Committer, IsOwn: true}
+	replayer := &commit.Replayer{Committer: c.Committer}
 	replayer.Accept = func(change *commit.Change, checked repo.Checked) error {
-		replayer.Publish = change.Current.Status() == ""
+		if replayer.Publish = replayer.IsOwn && change.Current.Status() == ""; !replayer.IsOwn {
+			return nil
+		}
 		return acceptOwnCommit(change, checked)
 	}
 	return replayer
@@ -87,20 +110,27 @@ func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer,
 		return nil
 	}
 	account := c.Store.GetRepo(summary.DID)
-	if account == nil || account.IsDeleted() || summary.Rev <= getStoredRev(account) && !c.mayBeSkipped(account, summary.Rev) {
+	if account == nil || account.IsDeleted() || summary.Rev < c.minRevs[summary.DID] {
+		return nil
+	}
+	// This host's first commit of an account that has moved here follows those of the previous host.
+	lacksImport := account.Phase() == handover.MigratingIn && c.missing[summary.DID].proven != 0
+	if !lacksImport && summary.Rev <= getStoredRev(account) && !c.mayBeSkipped(account, summary.Rev) {
 		return nil
 	}
 	checked, _, err := commit.CheckFrame(frame)
 	if err != nil {
 		return nil
 	}
-	if summary.Rev <= getStoredRev(account) {
-		return c.noteSkipped(ctx, account, checked.Head)
+	if replayer.IsOwn = !lacksImport || !isSignedByPreviousHost(&checked.Commit, account); replayer.IsOwn {
+		if summary.Rev <= getStoredRev(account) {
+			return c.noteSkipped(ctx, account, checked.Head)
+		}
+		if isOwn, err := c.isOwnCommit(ctx, account, &checked.Commit); !isOwn || err != nil {
+			return err
+		}
+		c.noteMissing(account, checked.Commit.Rev, true) // If it follows a gap, it is the proof of that gap.
 	}
-	if isOwn, err := c.isOwnCommit(ctx, account, &checked.Commit); !isOwn || err != nil {
-		return err
-	}
-	c.noteMissing(account, checked.Commit.Rev, true) // If it follows a gap, it is the proof of that gap.
 	if err := replayer.Add(frame); errors.Is(err, commit.ErrNotReplayable) {
 		return nil
 	} else if err != nil {

@@ -41,6 +41,11 @@ func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signe
 	return isSignedByAny(signed, keys), nil
 }
 
+func isSignedByPreviousHost(signed *repo.Commit, account *state.Repo) bool {
+	key, err := signing.ParseDIDKey(account.OtherKey())
+	return err == nil && signed.DID == account.DID && signed.Verify(key) == nil
+}
+
 func listHeldKeys(account *state.Repo) (keys []signing.PublicKey) {
 	for _, key := range []signing.PrivateKey{account.SigningKey(), account.PendingSigningKey()} {
 		if key.Defined() {

@@ -94,6 +94,7 @@ func (c *comparison) importExport(ctx context.Context, view hostapi.Client, acco
 		if rev = checked.Commit.Rev; change.Current.Commit != account.Commit {
 			return fmt.Errorf("the head of %s has changed during its export", account.DID)
 		}
+		c.markRequestGap(change, rev)
 		change.PublishHead = change.Current.Status() == ""
 		return acceptOwnCommit(change, checked)
 	})
@@ -101,4 +102,9 @@ func (c *comparison) importExport(ctx context.Context, view hostapi.Client, acco
 		c.noteRecovered(account.DID, rev)
 	}
 	return err
+}
+
+// markRequestGap takes the last commit whose request IDs are lost. The time until the recovery covers a client's clock lead.
+func (c *comparison) markRequestGap(change *commit.Change, lastRev ids.TID) {
+	change.MarkRequestGap(state.RequestGap{LastRev: lastRev, End: max(lastRev, ids.NewTID(c.record.StartedAt, 0))})
 }

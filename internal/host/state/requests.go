@@ -2,11 +2,13 @@ package state
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -15,7 +17,7 @@ import (
 const RequestRetention = 2 * time.Hour
 
 // tableRequest is keyed by the period of execution, so that one range deletion removes what has expired.
-const tableRequest = 'q' // period, RequestDigest -> nothing
+const tableRequest = 'q' // period, RequestDigest -> nothing, or a RequestGap
 
 // RequestDigest identifies a request by its ID, its account and its effect. The zero value stands for no ID.
 type RequestDigest [16]byte
@@ -43,26 +45,63 @@ func (c *Command) MarkAllExecuted(digests []byte, now time.Time) {
 	}
 }
 
+// RequestGap stands for commits of one account that a restore has found without their request IDs.
+type RequestGap struct {
+	// LastRev is the last of those commits. A request that was created after End is not among them.
+	LastRev, End ids.TID
+}
+
+func computeGapDigest(did ids.DID) RequestDigest {
+	sum := sha256.Sum256([]byte(did))
+	return RequestDigest(sum[:])
+}
+
+// MarkRequestGap makes FindRequestGap return gap for RequestRetention after gap.LastRev.
+func (c *Command) MarkRequestGap(gap RequestGap) {
+	digest := computeGapDigest(c.DID)
+	c.Set(append(buildRequestPrefix(gap.LastRev.Time()), digest[:]...), appendIntegers(nil, int64(gap.LastRev), int64(gap.End)))
+}
+
+// FindRequestGap returns the account's latest gap, or the zero value.
+func (s *Store) FindRequestGap(did ids.DID, now time.Time) (RequestGap, error) {
+	row, err := findRequestRow(s.Group.Reader(), computeGapDigest(did), now)
+	if row == nil {
+		return RequestGap{}, err
+	}
+	reader := dagcbor.NewReader(row)
+	gap := RequestGap{LastRev: ids.TID(reader.ReadInt()), End: ids.TID(reader.ReadInt())}
+	if now.Sub(gap.LastRev.Time()) > RequestRetention {
+		return RequestGap{}, nil
+	}
+	return gap, reader.Finish()
+}
+
 // HasExecuted reports whether a command with MarkExecuted has been applied.
 func (s *Store) HasExecuted(digest RequestDigest, now time.Time) (bool, error) {
 	return hasExecuted(s.Group.Reader(), digest, now)
 }
 
-func hasExecuted(reader store.Iterable, digest RequestDigest, now time.Time) (isExecuted bool, _ error) {
+func hasExecuted(reader store.Iterable, digest RequestDigest, now time.Time) (bool, error) {
+	row, err := findRequestRow(reader, digest, now)
+	return row != nil, err
+}
+
+// findRequestRow returns the row of digest in the latest period that has one, or nil.
+func findRequestRow(reader store.Iterable, digest RequestDigest, now time.Time) (row []byte, _ error) {
 	const maxClockSkew = 10 * time.Minute // Of the previous leader.
 	// Nearly every digest is absent. Get ignores the bloom filters of the last level, and would read a random block for each.
 	iterator, err := reader.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	last := now.Add(maxClockSkew).Truncate(RequestRetention)
-	for period := now.Add(-RequestRetention).Truncate(RequestRetention); !period.After(last); period = period.Add(RequestRetention) {
-		// The next seek would clear an error.
-		if isExecuted = iterator.SeekPrefixGE(append(buildRequestPrefix(period), digest[:]...)); isExecuted || iterator.Error() != nil {
-			break
+	// The next seek would clear an error.
+	for period := now.Add(-RequestRetention).Truncate(RequestRetention); !period.After(last) && iterator.Error() == nil; period = period.Add(RequestRetention) {
+		if iterator.SeekPrefixGE(append(buildRequestPrefix(period), digest[:]...)) {
+			row = append([]byte{}, iterator.Value()...)
 		}
 	}
-	return isExecuted, iterator.Close()
+	return row, iterator.Close()
 }
 
 // TrimExecutedRequests must run on the leader.

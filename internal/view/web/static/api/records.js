@@ -157,7 +157,8 @@ export async function updateProfile(texts, avatar) {
       // Otherwise the host may have executed the failed save, and another device may have replaced it since.
       if (!isReused || !unchanged) return;
     } catch (error) {
-      if (!hasErrorCode(error, 'InvalidSwap')) throw error;
+      if (hasErrorCode(error, 'RequestHistoryLost')) unconfirmedProfileRequestId = undefined; // The user has just asked for this save.
+      else if (!hasErrorCode(error, 'InvalidSwap')) throw error;
     }
   }
   throw new Error('Your profile kept changing on another device. Try again.');

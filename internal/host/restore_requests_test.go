@@ -1,0 +1,58 @@
+package host_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+func TestRestoreFromAnExportRefusesARequestThatItMayHaveExecuted(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	viewClient, bob := f.startView(), f.host.CreateAccount("bob")
+	f.waitUntilArchived()
+	f.cutArchive()
+	earlierID := ids.NewTID(time.Now(), 0).String()
+	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
+	f.writeItem(withRequestID(f.alice, earlierID), "createRecord", earlierID, "text")
+	f.writeItem(withRequestID(f.alice, "kept"), "createRecord", "kept", "text")
+	f.writeItem(f.alice, "deleteRecord", "key", "")
+	f.writeItem(f.alice, "deleteRecord", earlierID, "")
+	f.waitForView(viewClient, f.alice, f.post(f.alice))
+	f.withholdCommits()
+	f.restoreLostMachines()
+	f.expectRepetitionRefused("id", "key")
+	f.expectRepetitionRefused(earlierID, earlierID)
+	f.expectRepetitionRefused("bzzzzzzzzzzzz", "key")
+	f.writeItem(withRequestID(f.alice, "kept"), "createRecord", "kept", "text")
+	f.expectRecordCount(f.alice, 2)
+
+	laterID := ids.NewTID(time.Now(), 0).String()
+	f.writeItem(withRequestID(f.alice, laterID), "createRecord", "key", "text")
+	f.writeItem(withRequestID(f.alice, "other"), "createRecord", laterID, "text")
+	f.writeItem(f.alice, "createRecord", "anonymous", "text")
+	f.expectRecordCount(f.alice, 5)
+	f.writeItem(withRequestID(bob, "id"), "createRecord", "key", "text")
+}
+
+func TestOwnersImportAfterARestoreRefusesARequestThatItMayHaveExecuted(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.writeItem(withRequestID(f.alice, "id"), "createRecord", "key", "text")
+	f.writeItem(f.alice, "deleteRecord", "key", "")
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	export := f.export(f.alice)
+	f.withholdCommits()
+	f.restore()
+	f.check(errors.Join(f.call(f.alice.Client, deactivateAccount, object{}), f.importArchive(f.alice, export), f.call(f.alice.Client, activateAccount, nil)))
+	f.expectRepetitionRefused("id", "key")
+	f.expectRecordCount(f.alice, 1)
+}
+
+func (f *fixture) expectRepetitionRefused(requestID, recordKey string) {
+	f.Helper()
+	err := f.call(withRequestID(f.alice, requestID).Client, "com.atproto.repo.createRecord", newItemWrite(f.alice, recordKey, "text"))
+	f.expectError(err, hostapi.ErrorRequestHistoryLost)
+}
