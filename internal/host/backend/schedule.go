@@ -11,10 +11,10 @@ import (
 
 type ticketKey struct{}
 
-// ScheduleRead is Store.ServeRead for a handler that reads many rows and calls no peer. It runs in its client's turn,
+// ScheduleRead is Store.ServeRepoRead for a handler that reads many rows and calls no peer. It runs in its client's turn,
 // and its response is sent afterwards.
 func (b *Backend) ScheduleRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-	return b.Store.ServeRead(BufferResponse(func(w http.ResponseWriter, r *http.Request) error {
+	return b.Store.ServeRepoRead(BufferResponse(func(w http.ResponseWriter, r *http.Request) error {
 		ticket, err := b.Scheduler.Admit(r.Context(), scheduler.Key{Class: scheduler.Read, Tenant: ratelimit.GetClientKey(r)})
 		if err != nil {
 			return xrpc.Unavailable("%v", err)

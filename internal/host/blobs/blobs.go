@@ -46,6 +46,6 @@ func Register(b *backend.Backend) {
 	limitDownloads := admission.LimitConcurrency("blob downloads", MaxConcurrentDownloads)
 	b.Router.Procedure("com.atproto.repo.uploadBlob", b.Store.ServeUpdate(limitUploads(s.authenticateUpload(uploader{s, transfers}.uploadBlob))))
 	b.Router.Query("com.atproto.repo.listMissingBlobs", b.ScheduleRead(b.Authenticate(s.listMissingBlobs)))
-	b.Router.Query("com.atproto.sync.getBlob", b.Store.ServeRead(limitDownloads(newDownloader(s, transfers).getBlob)))
+	b.Router.Query("com.atproto.sync.getBlob", b.Store.ServeRepoRead(limitDownloads(newDownloader(s, transfers).getBlob)))
 	b.Router.Query("com.atproto.sync.listBlobs", b.ScheduleRead(s.listBlobs))
 }

@@ -26,11 +26,13 @@ type Service struct {
 	viewURL string
 	// operations has one unit acquired by each request that holds or waits for an account's lock.
 	operations *semaphore.Weighted
+	pollState  pollState
 }
 
 // Register adds the package's routes. viewURL, if not empty, resolves the handles of other hosts.
 func Register(b *backend.Backend, viewURL string) *Service {
-	s, read := &Service{ownership.Verifier{Backend: b}, viewURL, semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
+	s, read := &Service{Verifier: ownership.Verifier{Backend: b}, viewURL: viewURL, operations: semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
+	b.Store.WaitForDepartures = s.newCatchUpWaiter()
 	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
 	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))

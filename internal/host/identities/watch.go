@@ -40,6 +40,9 @@ type Watcher struct {
 
 // NewWatcher returns a Watcher that resumes from the stored cursor.
 func (s *Service) NewWatcher() *Watcher {
+	s.pollState.update(func() {
+		s.pollState.awaitingSince, s.pollState.hasCheckedWebIdentities, s.pollState.checkedDIDs = time.Time{}, false, nil
+	})
 	return &Watcher{service: s, pending: make(map[ids.DID]struct{})}
 }
 
@@ -52,7 +55,12 @@ func (w *Watcher) Poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c := &w.service.pollState
+	c.update(func() { c.awaitingSince = cmp.Or(c.awaitingSince, time.Now()) })
 	reconcileErr, err := w.readUpdates(ctx, true)
+	if ctx.Err() == nil {
+		c.update(func() { c.polledAt, c.awaitingSince, c.hasBacklog = time.Now(), time.Time{}, w.backlog.isPresent })
+	}
 	if err != nil || len(w.backlog.uncheckedDIDs) > 0 {
 		return cmp.Or(err, reconcileErr)
 	}
@@ -75,10 +83,21 @@ func (w *Watcher) readUpdates(ctx context.Context, isPaced bool) (reconcileErr, 
 		if err != nil {
 			return nil, err
 		}
+		w.noteProgress()
 		if reconcileErr = w.reconcilePending(ctx); !hasMore || isPaced && w.service.HasStandardDirectory() {
 			return reconcileErr, nil
 		}
 	}
+}
+
+// noteProgress keeps reads waiting for a poll whose requests the directory answers.
+func (w *Watcher) noteProgress() {
+	c := &w.service.pollState
+	c.update(func() {
+		if !c.awaitingSince.IsZero() {
+			c.awaitingSince = time.Now()
+		}
+	})
 }
 
 // saveCursor requires that every update up to the cursor has been reconciled.
@@ -207,6 +226,7 @@ func (w *Watcher) reconcilePending(ctx context.Context) (lastError error) {
 			lastError = err
 		} else {
 			delete(w.pending, did)
+			w.noteProgress()
 		}
 	}
 	return lastError
@@ -250,6 +270,7 @@ func (s *Service) CompleteRotations(ctx context.Context) error {
 // CheckWebIdentities reconciles every did:web account, since those have no feed of updates.
 func (s *Service) CheckWebIdentities(ctx context.Context) error {
 	const prefix = "did:web:"
+	defer s.pollState.update(func() { s.pollState.hasCheckedWebIdentities = true })
 	var lastError error
 	for after := prefix; ctx.Err() == nil; {
 		next, err := s.Store.ListRepos(after, 1)

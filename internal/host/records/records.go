@@ -49,9 +49,9 @@ func Register(b *backend.Backend) {
 	} {
 		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(s.confirmRejection(b.Authenticate(s.budgets.reserveMemory(handler)))))
 	}
-	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRead(b.ProxyIfHostedElsewhere(backend.BufferResponse(s.getRecord))))
+	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRepoRead(b.ProxyIfHostedElsewhere(backend.BufferResponse(s.getRecord))))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))
-	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRead(s.describeRepo))
+	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRepoRead(s.describeRepo))
 }
 
 // JoinPath returns the path of a record, or an InvalidRequest error. It admits the path of any imported record;

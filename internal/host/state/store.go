@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"iter"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,9 @@ type Store struct {
 	Group *replication.Group
 	// IsPeer, which is set before the group runs, reports whether a result of GetSupersedingPeer keeps the host from serving.
 	IsPeer func(peerURL string) bool
+	// WaitForDepartures, which is set before the group runs, returns once the leader has fenced the accounts of a request
+	// that left while the host was not following the directory. If hasWaited, this member may lack those fences yet.
+	WaitForDepartures func(*http.Request) (hasWaited bool, _ error)
 
 	machine       *machine
 	proposer      proposer

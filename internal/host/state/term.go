@@ -120,11 +120,27 @@ func (s *Store) ServeRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	}
 }
 
-// ServeRepair is ServeRead for the methods by which a relay repairs repositories. A recovery waits for the relay's open
+// ServeRepoRead is ServeRead for a handler that shows repositories or their status.
+func (s *Store) ServeRepoRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.serveRepoRead(handler, startTimeout)
+}
+
+// ServeRepair is ServeRepoRead for the methods by which a relay repairs repositories. A recovery waits for the relay's open
 // requests, so a member whose state may be old refuses them instead of holding them.
 func (s *Store) ServeRepair(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.serveRepoRead(handler, repairStartTimeout)
+}
+
+func (s *Store) serveRepoRead(handler xrpc.HandlerFunc, recoveryTimeout time.Duration) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.waitUntilCurrent(r.Context(), repairStartTimeout); err != nil {
+		if err := s.waitUntilCurrent(r.Context(), recoveryTimeout); err != nil {
+			return err
+		}
+		hasWaited, err := s.WaitForDepartures(r)
+		if hasWaited {
+			err = s.waitUntilCurrent(r.Context(), recoveryTimeout)
+		}
+		if err != nil {
 			return err
 		}
 		return handler(w, r)

@@ -47,7 +47,7 @@ type service struct {
 
 // Register adds the package's routes. checkCursor is told the seq of each cursor that is not from this host's history.
 func Register(b *backend.Backend, disableRateLimits bool, checkCursor func(ctx context.Context, seq int64)) {
-	s, read := service{Backend: b, checkCursor: checkCursor}, b.Store.ServeRead
+	s, read := service{Backend: b, checkCursor: checkCursor}, b.Store.ServeRepoRead
 	if !disableRateLimits {
 		s.searchedRecords = ratelimit.New(ratelimit.Policy{Name: "records searched by getBlocks for one address", Count: MaxSearchedRecordsPerHour, Interval: time.Hour})
 	}
