@@ -36,3 +36,16 @@ func TestMisspelledVariableIsRefused(t *testing.T) {
 	}
 	userShell{t, t.TempDir()}.expect(exitUsage, "--log-level", "relay", "--data-dir", t.TempDir(), "--directory", "localhost:1", "--log-level", "invalid")
 }
+
+func TestVariableOfAnotherCommandIsNotIgnoredSilently(t *testing.T) {
+	shell := userShell{t, t.TempDir()}
+	host := []string{"host", "--data-dir", t.TempDir(), "--directory", "localhost:1", "--log-level", "invalid"}
+	t.Setenv("MUMBLE_RELAYS", "3")
+	shell.expect(exitUsage, "the most similar is MUMBLE_RELAY\n", host...)
+	shell.expect(exitUsage, "\"MUMBLE_RELAYS\" sets no flag of `mumble host`, and is ignored", append(host, "--relay", "localhost:1")...)
+	t.Setenv("MUMBLE_RELAY", "localhost:1")
+	t.Setenv("MUMBLE_INDEXER", "localhost:1")
+	shell.expect(exitUsage, "\"MUMBLE_INDEXER\" sets no flag of `mumble host`, and is ignored", host...)
+	t.Setenv("MUMBLE_HOSTS", "3")
+	shell.expect(exitUsage, "and is ignored; the most similar is MUMBLE_HOST\n", "account", "create")
+}

@@ -25,7 +25,7 @@ func applyConventions(command *cli.Command) {
 	command.OnUsageError = func(_ context.Context, failed *cli.Command, err error, _ bool) error {
 		return newUsageError("%w; see `%s --help`", err, failed.FullName())
 	}
-	command.Before = rejectMisspelledVariables
+	command.Before = checkVariables
 	if command.Action == nil {
 		command.Action = rejectUnknownSubcommand
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -24,38 +25,47 @@ func hasVariable(command *cli.Command, flagName string) bool {
 	return !startsNetwork || !strings.Contains(flagName, "archive")
 }
 
-// listVariables returns the variables of command and, if isRecursive, of the commands below it.
-func listVariables(command *cli.Command, isRecursive bool) (variables []string) {
-	for _, flag := range command.Flags {
-		variables = append(variables, formatVariable(flag.Names()[0]))
-	}
-	for _, subcommand := range command.Commands {
-		if isRecursive {
-			variables = append(variables, listVariables(subcommand, true)...)
-		}
-	}
-	return variables
+// hasVariableBelow reports whether variable sets a flag of command, or of a command below it.
+func hasVariableBelow(command *cli.Command, variable string) bool {
+	return slices.ContainsFunc(command.Flags, func(flag cli.Flag) bool { return formatVariable(flag.Names()[0]) == variable }) ||
+		slices.ContainsFunc(command.Commands, func(subcommand *cli.Command) bool { return hasVariableBelow(subcommand, variable) })
 }
 
-// rejectMisspelledVariables refuses a variable that no command has, and that resembles one of this command. It cannot
-// refuse every unknown one, because Kubernetes defines some, such as MUMBLE_PORT, for a service with that name.
-func rejectMisspelledVariables(ctx context.Context, command *cli.Command) (context.Context, error) {
-	known := listVariables(command.Root(), true)
+// checkVariables handles each variable that sets no flag of command. One that resembles a flag of command is refused,
+// unless it can be meant for another command. A daemon reports every other one. It cannot refuse those, because roles
+// can share an environment, and Kubernetes defines some, such as MUMBLE_PORT, for a service with that name.
+func checkVariables(ctx context.Context, command *cli.Command) (context.Context, error) {
+	isDaemon := command.String("listen") != ""
 	for _, definition := range os.Environ() {
 		variable, _, _ := strings.Cut(definition, "=")
-		if !strings.HasPrefix(variable, variablePrefix) || slices.Contains(known, variable) {
+		if !strings.HasPrefix(variable, variablePrefix) ||
+			slices.ContainsFunc(command.Lineage(), func(parent *cli.Command) bool { return hasOwnVariable(parent, variable) }) {
 			continue
 		}
-		for _, expected := range listVariables(command, false) {
-			if isMisspelling(variable[len(variablePrefix):], expected[len(variablePrefix):]) {
-				return ctx, newUsageError("the environment variable %s sets no flag; the most similar is %s", variable, expected)
+		var similarFlag string
+		for _, flag := range command.Flags {
+			if name := flag.Names()[0]; hasVariable(command, name) && isMisspelling(variable[len(variablePrefix):], formatVariable(name)[len(variablePrefix):]) {
+				similarFlag = cmp.Or(similarFlag, name)
 			}
 		}
-		if command.String("listen") != "" {
-			fmt.Fprintf(command.Root().ErrWriter, "mumble: the environment variable %q sets no flag, and is ignored\n", variable)
+		problem := fmt.Sprintf("the environment variable %q sets no flag of `%s`", variable, command.FullName())
+		isSimilarUnset := similarFlag != "" && !command.IsSet(similarFlag)
+		switch {
+		case isSimilarUnset && isDaemon || similarFlag != "" && !hasVariableBelow(command.Root(), variable):
+			return ctx, newUsageError("%s; the most similar is %s", problem, formatVariable(similarFlag))
+		case isSimilarUnset:
+			fmt.Fprintf(command.Root().ErrWriter, "mumble: %s, and is ignored; the most similar is %s\n", problem, formatVariable(similarFlag))
+		case isDaemon:
+			fmt.Fprintf(command.Root().ErrWriter, "mumble: %s, and is ignored\n", problem)
 		}
 	}
 	return ctx, nil
+}
+
+func hasOwnVariable(command *cli.Command, variable string) bool {
+	return slices.ContainsFunc(command.Flags, func(flag cli.Flag) bool {
+		return formatVariable(flag.Names()[0]) == variable && hasVariable(command, flag.Names()[0])
+	})
 }
 
 // isMisspelling reports whether name is expected with a few edits, with its letters in another order, or with a common
