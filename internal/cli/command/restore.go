@@ -12,12 +12,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/urfave/cli/v3"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/cli/terminal"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/backupfile"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
+
+const restoreRequestTimeout, retryReportInterval = 10 * time.Second, 5 * time.Second
 
 func newRestoreCommand() *cli.Command {
 	return &cli.Command{
@@ -63,7 +66,11 @@ func restoreArchive(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	log := logarchive.New(location.OpenService(role, publicURL, ""), logarchive.Options{}, time.Now)
+	progress, retryReports := command.Root().ErrWriter, rate.Sometimes{Interval: retryReportInterval}
+	fmt.Fprintf(progress, "Reading the archive at %s\n", terminal.Escape(command.String("archive")))
+	log := logarchive.New(location.OpenService(role, publicURL, ""), logarchive.Options{RequestTimeout: restoreRequestTimeout, OnRetry: func(err error) {
+		retryReports.Do(func() { fmt.Fprintf(progress, "Retrying: %s\n", terminal.Escape(err.Error())) })
+	}}, time.Now)
 	report, err := replication.RestoreArchive(ctx, vfs.Default, dataDir, role, log, at)
 	if err != nil {
 		return fmt.Errorf("restore the %s at %s: %w", role, publicURL, err)

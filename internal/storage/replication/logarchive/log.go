@@ -22,9 +22,10 @@ import (
 const (
 	segmentPrefix  = "log/"
 	snapshotPrefix = "snapshots/"
-	// A request may take requestTimeout, plus the time of its transfer at minBytesPerSecond.
-	requestTimeout    = 20 * time.Second
+	// A request may take Options.RequestTimeout, plus the time of its transfer at minBytesPerSecond.
 	minBytesPerSecond = 256 << 10
+	// maxSlowAttempts bounds the attempts of one request that fail only after Options.RequestTimeout.
+	maxSlowAttempts = 3
 
 	// DefaultRetention is that of Options.Retention.
 	DefaultRetention = 24 * time.Hour
@@ -39,11 +40,17 @@ type Options struct {
 	Retention time.Duration
 	// MinLogBytes is the size below which the log does not cause a snapshot. Default: 1 GiB.
 	MinLogBytes int64
+	// RequestTimeout bounds a request, in addition to the time of its transfer. Default: 20 s.
+	RequestTimeout time.Duration
+	// OnRetry, unless it is nil, gets the failure of each request that is about to be repeated. Calls can be concurrent.
+	OnRetry func(error)
 }
 
 // WithDefaults fills the zero fields.
 func (o Options) WithDefaults() Options {
-	return Options{cmp.Or(o.PollInterval, time.Second), cmp.Or(o.Retention, DefaultRetention), cmp.Or(o.MinLogBytes, 1<<30)}
+	o.PollInterval, o.Retention = cmp.Or(o.PollInterval, time.Second), cmp.Or(o.Retention, DefaultRetention)
+	o.MinLogBytes, o.RequestTimeout = cmp.Or(o.MinLogBytes, 1<<30), cmp.Or(o.RequestTimeout, 20*time.Second)
+	return o
 }
 
 // Log is the log archive of one service. It is safe for concurrent use.
@@ -62,7 +69,7 @@ func New(service *archive.Archive, options Options, now func() time.Time) *Log {
 func (l *Log) Archive() *archive.Archive { return l.archive }
 
 func (l *Log) withTimeout(ctx context.Context, byteCount int) (context.Context, context.CancelFunc) {
-	timeout := requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+	timeout := l.options.RequestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
 	return activetime.WithTimeoutCause(ctx, timeout, fmt.Errorf("no response within %v", timeout))
 }
 
@@ -155,11 +162,19 @@ func (l *Log) FindEnd(ctx context.Context, manifest *Manifest) (end End, err err
 	return end, nil
 }
 
-// retryRequest repeats request while the archive is unavailable, for about ten poll intervals.
+// retryRequest repeats request while the archive is unavailable, for about ten poll intervals or maxSlowAttempts.
 func (l *Log) retryRequest(ctx context.Context, request func() error) error {
-	for delay := l.options.PollInterval / 100; ; delay *= 2 {
-		if err := request(); !errors.Is(err, archive.ErrUnavailable) || delay > 8*l.options.PollInterval || !sleep(ctx, delay) {
+	for delay, slowCount := l.options.PollInterval/100, 0; ; delay *= 2 {
+		start := time.Now()
+		err := request()
+		if time.Since(start) >= l.options.RequestTimeout {
+			slowCount++
+		}
+		if !errors.Is(err, archive.ErrUnavailable) || delay > 8*l.options.PollInterval || slowCount == maxSlowAttempts || !sleep(ctx, delay) {
 			return err
+		}
+		if l.options.OnRetry != nil {
+			l.options.OnRetry(err)
 		}
 	}
 }
