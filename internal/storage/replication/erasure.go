@@ -94,7 +94,8 @@ func (g *Group) eraseMarkedRanges(ctx context.Context, pending []logErasure) (_ 
 	if err != nil || len(ranges) == 0 {
 		return pending, 0, err
 	}
-	ranges = append(ranges, pebble.KeyRange{Start: preparedPrefix, End: preparedEnd})
+	// Prepared commands and redo records are copies of the state machine's values.
+	ranges = append(ranges, pebble.KeyRange{Start: preparedPrefix, End: preparedEnd}, pebble.KeyRange{Start: redoPrefix, End: store.PrefixEnd(redoPrefix)})
 	if err := store.WaitForOpenSnapshots(ctx, g.db); err != nil {
 		return nil, 0, err
 	}

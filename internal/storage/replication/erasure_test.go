@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -68,4 +69,28 @@ func TestReclaimedValueLeavesTheStoreAndTheRaftLog(t *testing.T) {
 	for _, member := range cluster.Members {
 		requireList(t, member, "a0", "kept!")
 	}
+}
+
+func TestReclaimedValueLeavesTheRedoRecords(t *testing.T) {
+	t.Parallel()
+	member := replicationtest.Start(t, "test", 1, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		config.ErasureInterval, config.TuneStore = 10*time.Millisecond, store.DisableCompression
+		return openListService(node, config)
+	}).Members[0]
+	appendValue(t, member, "m=value")
+	db, text, redoKey := member.Service.Reader().(*pebble.DB), rand.Text(), []byte{replication.ReservedPrefix, 'r', 0}
+	compactRedoRecords := func() error { return db.Compact(t.Context(), []byte("a"), store.PrefixEnd(redoKey), false) }
+	requireNoError(t, compactRedoRecords())
+	// A flush between the branches of a transaction leaves their record in a table.
+	for index := range byte(30) {
+		requireNoError(t, db.Set(append(redoKey[:2:2], 1+index), nil, pebble.NoSync))
+	}
+	requireNoError(t, db.Set(redoKey, []byte(text), pebble.NoSync))
+	snapshot := db.NewSnapshot()
+	requireNoError(t, errors.Join(db.Delete(redoKey, pebble.NoSync), compactRedoRecords(), snapshot.Close()))
+	if checkTextIsAbsent(member, "store", text) == nil {
+		t.Fatal("the text left the files before any erasure")
+	}
+	appendValue(t, member, "erase=m")
+	daemontest.WaitUntil(t, "the text is erased", func() error { return checkTextIsAbsent(member, "store", text) })
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,12 +34,58 @@ func WaitForOpenSnapshots(ctx context.Context, db *pebble.DB) error {
 	}
 }
 
-// RewriteRanges compacts the tables that overlap ranges, which removes their deleted values from the disk.
+// RewriteRanges removes the deleted values in ranges from the disk. On return, the store uses none of the files that
+// could have such a value.
 func RewriteRanges(ctx context.Context, db *pebble.DB, ranges []pebble.KeyRange) error {
 	ranges = mergeRanges(ranges)
+	if err := db.Flush(); err != nil {
+		return err
+	}
+	tables, err := listTables(db)
+	affectedFiles := make(map[uint64]bool)
+	for _, table := range tables {
+		// The file of a virtual table, which an ingestion leaves, also has keys outside of the table's bounds.
+		if table.Virtual || overlapsAny(ranges, getTableRange(table)) {
+			affectedFiles[uint64(table.BackingSSTNum)] = true
+		}
+	}
+	// A compaction can move a table instead of rewriting it, so the result is checked.
+	for err == nil && len(ranges) > 0 {
+		if err = compactRanges(ctx, db, ranges); err != nil {
+			break
+		}
+		tables, err = listTables(db)
+		ranges = nil
+		for _, table := range tables {
+			if affectedFiles[uint64(table.BackingSSTNum)] {
+				ranges = append(ranges, getTableRange(table))
+			}
+		}
+		ranges = mergeRanges(ranges)
+	}
+	return err
+}
+
+func listTables(db *pebble.DB) ([]pebble.SSTableInfo, error) {
+	levels, err := db.SSTables()
+	return slices.Concat(levels...), err
+}
+
+// getTableRange returns a range that is slightly wider than table.
+func getTableRange(table pebble.SSTableInfo) pebble.KeyRange {
+	return pebble.KeyRange{Start: table.Smallest.UserKey, End: slices.Concat(table.Largest.UserKey, []byte{1})}
+}
+
+// overlapsAny requires a result of mergeRanges.
+func overlapsAny(ranges []pebble.KeyRange, span pebble.KeyRange) bool {
+	index := sort.Search(len(ranges), func(index int) bool { return bytes.Compare(ranges[index].End, span.Start) > 0 })
+	return index < len(ranges) && bytes.Compare(ranges[index].Start, span.End) < 0
+}
+
+func compactRanges(ctx context.Context, db *pebble.DB, ranges []pebble.KeyRange) error {
 	// A table can hold a value beside its tombstone, and Pebble rewrites a table only if a newer one overlaps it.
 	for _, span := range ranges {
-		first, last := makeUnusedKey(span.Start), makeUnusedKey(makeKeyBefore(span.End))
+		first, last := makeUnusedKey(makeKeyBefore(span.Start)), makeUnusedKey(makeKeyBefore(span.End))
 		if err := errors.Join(db.Delete(first, pebble.NoSync), db.Delete(last, pebble.NoSync)); err != nil {
 			return err
 		}

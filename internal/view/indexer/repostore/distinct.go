@@ -37,10 +37,10 @@ func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) e
 		w.account.duplicateCount++
 		duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
 		if bytes.Compare(locator, holder) > 0 {
-			w.tx.Set(append(duplicatePrefix, locator...), nil)
+			w.duplicates.insert(w.tx, append(duplicatePrefix, locator...))
 			return nil
 		}
-		w.tx.Set(append(duplicatePrefix, holder...), nil)
+		w.duplicates.insert(w.tx, append(duplicatePrefix, holder...))
 		w.holders.replace(group, locator)
 		if err := w.setMemberListed(index, group, holder, false); err != nil {
 			return err
@@ -61,26 +61,25 @@ func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry
 		return nil
 	}
 	group := entry.getGroup(record.DID, w.storedIDs[index.id])
-	if w.account.duplicateCount == 0 { // The usual case needs no read.
+	duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
+	if w.account.duplicateCount == 0 || !w.branch.filter.mayContain(duplicatePrefix) { // The usual case needs no read.
 		w.holders.replace(group, nil)
 		w.setListed(record, entry, false)
 		return nil
 	}
-	duplicatePrefix := newGroupKey(tableDuplicate, record.DID, group)
 	ownKey := index.appendLocator(slices.Clip(duplicatePrefix), record.Path)
-	firstKey, found, err := findFirstKey(w.tx, ownKey, store.PrefixEnd(duplicatePrefix))
+	firstKey, err := w.duplicates.removeFirst(w.tx, duplicatePrefix, ownKey)
 	if err != nil {
 		return err
 	}
-	if found {
-		w.tx.Delete(firstKey)
+	if firstKey != nil {
 		w.account.duplicateCount--
 		if bytes.Equal(firstKey, ownKey) {
 			return nil
 		}
 	}
 	w.setListed(record, entry, false)
-	if !found {
+	if firstKey == nil {
 		w.holders.replace(group, nil)
 		return nil
 	}

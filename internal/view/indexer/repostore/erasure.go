@@ -37,6 +37,7 @@ func EntryRange() (start, end []byte) { return []byte{tableEntry}, []byte{tableE
 // ReclaimEntries runs between commands, on one member, and emits no event.
 func (m *Machine) ReclaimEntries(tx Transaction) error {
 	tx.Reclaim(EntryRange())
+	tx.Reclaim([]byte{tableDeferred}, []byte{tableDeferred + 1})
 	tx.Reclaim([]byte{tableStaleTerms}, []byte{tableStaleTerms + 1})
 	m.metadata.ErasedEntries = ErasedEntries{}
 	return m.saveMetadata(tx)
@@ -57,7 +58,7 @@ func (m *Machine) reclaimDeletedAccounts(tx Transaction, w *repoWriter) error {
 }
 
 func reclaimAccount(tx Transaction, did ids.DID) {
-	for _, table := range []byte{tableRecord, tableStaged, tableDistinct} {
+	for _, table := range []byte{tableRecord, tableStaged, tableDistinct, tableDuplicate, tableBundle} {
 		prefix := newDIDKey(table, did)
 		tx.Reclaim(prefix, store.PrefixEnd(prefix))
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ type harness struct {
 	formatVersion     int // The default is the latest.
 	lastSeq           int64
 	reclaimedPrefixes []string
+	iteratorCount     atomic.Int64 // Of all branches.
 	onChange          func(viewstate.Change)
 }
 
@@ -117,7 +119,17 @@ func (tx *testTransaction) Reclaim(start, _ []byte) {
 
 func (tx *testTransaction) NewBranch() store.ReadWriter {
 	tx.branches = append(tx.branches, testBatch{tx.harness.db.NewIndexedBatch()})
-	return tx.branches[len(tx.branches)-1]
+	return countingBranch{tx.branches[len(tx.branches)-1], &tx.harness.iteratorCount}
+}
+
+type countingBranch struct {
+	testBatch
+	iteratorCount *atomic.Int64
+}
+
+func (b countingBranch) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	b.iteratorCount.Add(1)
+	return b.testBatch.NewIter(options)
 }
 
 // IngestTable commits a batch, after checking that a table could hold it.

@@ -9,11 +9,12 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/bloom"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // filteredTables are those whose point reads usually find nothing: the check for a duplicate of
-// each like or follow, and the reads for a new account.
-var filteredTables = [...]byte{tableAccount, tableBundle, tableHandle, tablePrefixOwner, tableDistinct}
+// each like or follow, and the reads for a new account. Of tableDuplicate the filter has the groups.
+var filteredTables = [...]byte{tableAccount, tableBundle, tableHandle, tablePrefixOwner, tableDistinct, tableDuplicate}
 
 // rowsPerFilterScan bounds how long one iterator keeps obsolete tables and memtables alive.
 const rowsPerFilterScan = 1 << 18
@@ -42,12 +43,21 @@ func isFiltered(key []byte) bool {
 	return false
 }
 
-func (f *keyFilter) addKey(key []byte) { f.addHash(xxhash.Sum64(key)) }
+// hashKey gives all keys of one group of tableDuplicate, and their prefix, the same hash.
+func hashKey(key []byte) uint64 {
+	if key[0] == tableDuplicate {
+		_, group, _ := compact.DecodeDID(key[1:])
+		key = key[:len(key)-max(0, len(group)-groupIDBytes)]
+	}
+	return xxhash.Sum64(key)
+}
+
+func (f *keyFilter) addKey(key []byte) { f.addHash(hashKey(key)) }
 
 func (f *keyFilter) addHash(hash uint64) { f.hashes.Add(hash) }
 
 // mayContain accepts a key of filteredTables, and returns false only if it is not stored.
-func (f *keyFilter) mayContain(key []byte) bool { return f.mayContainHash(xxhash.Sum64(key)) }
+func (f *keyFilter) mayContain(key []byte) bool { return f.mayContainHash(hashKey(key)) }
 
 func (f *keyFilter) mayContainHash(hash uint64) bool {
 	return f.loadedVersion.Load() != f.storeVersion.Load() || f.hashes.MayContain(hash)

@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,5 +34,23 @@ func TestKeyFilterExcludesOnlyAbsentKeys(t *testing.T) {
 	}
 	if passedCount > keyCount*3/100 {
 		t.Errorf("%d of %d absent keys passed, expected at most 3%%", passedCount, keyCount)
+	}
+}
+
+func TestRemovalsOfDuplicatesShareAnIterator(t *testing.T) {
+	const recordCount = 300
+	h := newHarness(t, indexertest.Indexes())
+	var puts, deletes []Write
+	for number := range recordCount {
+		path := fmt.Sprintf("test.mumble.vote/%04d", number)
+		puts = append(puts, h.newPut(alice, path, map[string]any{"tags": []any{fmt.Sprint("tag", number%10)}}))
+		deletes = append(deletes, NewDelete(path))
+	}
+	h.submit(h.newUpdate(alice, puts...))
+	duplicateCount := h.countRows(tableDuplicate)
+	h.iteratorCount.Store(0)
+	h.submit(h.newUpdate(alice, deletes...))
+	if count := h.iteratorCount.Load(); duplicateCount == 0 || count > 1 {
+		t.Errorf("%d removals beside %d duplicates opened %d iterators", recordCount, duplicateCount, count)
 	}
 }

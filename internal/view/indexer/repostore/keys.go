@@ -118,6 +118,8 @@ type groupID struct {
 	fingerprint uint64
 }
 
+const groupIDBytes = 1 + 8
+
 func (g groupID) append(prefix []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(prefix, byte(g.index)), g.fingerprint)
 }

@@ -52,6 +52,7 @@ type repoWriter struct {
 	change           viewstate.Change
 
 	holders      holderTable
+	duplicates   duplicateTable
 	bundle       bundleWriter
 	recordPrefix []byte // The account's key in tableRecord, with spare capacity for a path.
 
@@ -84,6 +85,7 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	account := w.account
 	w.holders.flush()
+	w.duplicates.close()
 	w.unknown.withheld.countChange(w.previous.IsUnknown(), account.isUnknown())
 	w.unknown.leaving.countChange(w.wasLeaving, account.isLeavingCounts())
 	w.buffer = account.encode(w.buffer[:0])
