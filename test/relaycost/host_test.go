@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -32,7 +33,7 @@ func startHost(b *testing.B, index int) *replayHost {
 	h, logger := &replayHost{}, slog.New(slog.DiscardHandler)
 	for phase := range phaseCount {
 		h.logs[phase] = openLog(b, index, phase)
-		h.servers[phase] = stream.NewServer(&daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry()}, stream.Config{
+		h.servers[phase] = stream.NewServer(&daemon.Node{Logger: logger, Metrics: prometheus.NewRegistry(), Memory: scheduler.NewBudget(daemon.DefaultBufferBytes)}, stream.Config{
 			Log: h.logs[phase],
 			Ready: func() error {
 				if h.phase.Load() != int64(phase) {

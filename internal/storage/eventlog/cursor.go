@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sort"
@@ -64,6 +65,24 @@ func (c *Cursor) Poll(maxBytes int) ([]Event, error) {
 		}
 	}
 	return c.events, nil
+}
+
+// RereadPayload fills buffer from the payload of the last event that Poll returned, starting distance bytes before its
+// end. Poll has verified that payload, so a caller need not keep a large one in memory.
+func (c *Cursor) RereadPayload(buffer []byte, distance int) error {
+	offset := c.offset - int64(distance)
+	if block, _ := c.log.findInTail(c.segment, offset); block != nil {
+		copy(buffer, block)
+		return nil
+	}
+	file, err := c.log.options.FS.Open(c.segment.path)
+	if err == nil {
+		_, err = file.ReadAt(buffer, offset)
+		_ = file.Close() // It was only read.
+	}
+	// A trimmed file may have been overwritten.
+	_, trimErr := c.log.findSegment(c.afterSeq - 1)
+	return cmp.Or(trimErr, err)
 }
 
 // readBlock returns one or more whole records at the cursor's offset. An event above afterSeq must be published.

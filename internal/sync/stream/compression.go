@@ -35,9 +35,6 @@ func (s *compressor) compress(frame []byte) []byte {
 	s.compressed = slices.Grow(append(s.compressed[:0], compressedPrefix...), s2.MaxEncodedLen(len(frame)))
 	block := s2.Encode(s.compressed[len(compressedPrefix):cap(s.compressed)], frame)
 	message := s.compressed[:len(compressedPrefix)+len(block)]
-	if cap(s.compressed) > 4*maxWriteBytes {
-		s.compressed = nil // As in flush.
-	}
 	if len(message) >= len(frame) || len(frame) > maxExpansion*len(block) {
 		return frame
 	}

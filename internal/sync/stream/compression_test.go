@@ -30,7 +30,7 @@ func TestOnlyLargeFramesAreCompressed(t *testing.T) {
 		"largest":                   {newRepetitiveFrame(firehose.MaxFrameSize), true},
 		"above the expansion limit": {make([]byte, minCompressedBytes), false},
 	} {
-		message := new(session).compress(test.frame)
+		message := new(compressor).compress(test.frame)
 		if actual := len(message) < len(test.frame); actual != test.expected {
 			t.Errorf("%s: sent %d bytes of %d, expected compression = %t", name, len(message), len(test.frame), test.expected)
 		}

@@ -1,7 +1,7 @@
 // Package stream carries com.atproto.sync.subscribeRepos over WebSocket: a
 // server that publishes an event log, and a client that reads frames in batches.
 //
-// Each subscriber is a cursor into the log with one write buffer, so a slow
+// Each subscriber is a cursor into the log with a small write buffer, so a slow
 // one costs constant memory and delays no other. A Server is safe for concurrent use.
 package stream
 
@@ -18,6 +18,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -51,7 +52,7 @@ type Config struct {
 	GetMaxIssuedSeq func() int64
 	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
-	// ExtractFrame returns the frame within an event's payload. Default: the whole payload.
+	// ExtractFrame returns the frame, with which an event's payload ends. Default: the whole payload.
 	ExtractFrame func(payload []byte) []byte
 }
 
@@ -69,6 +70,8 @@ type Server struct {
 	config     Config
 	node       *daemon.Node
 	shares     *scheduler.Budget
+	memory     *scheduler.Budget   // For the batches that exceed a session's own buffer.
+	diskReads  *semaphore.Weighted // Of the sessions that are behind and have none of memory.
 	sentFrames prometheus.Counter
 	sentBytes  prometheus.Counter
 
@@ -87,6 +90,7 @@ func NewServer(node *daemon.Node, config Config) *Server {
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
 		config: config, node: node, shares: scheduler.NewBudget(2 * MaxSubscribers), sessions: make(map[*session]struct{}),
+		memory: node.Memory.NewShare(), diskReads: semaphore.NewWeighted(maxUnreservedReads),
 		sentFrames: metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_frames_total", Help: "Frames written to subscribers."}),
 		sentBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_bytes_total", Help: "Bytes of those frames."}),
 	}
@@ -171,7 +175,7 @@ func (s *Server) parseRequest(r *http.Request) (*session, error) {
 		return nil, xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", NSID)
 	}
 	query := r.URL.Query()
-	result := &session{server: s, address: r.RemoteAddr, userAgent: r.UserAgent(), slots: ids.AllSlots}
+	result := &session{server: s, address: r.RemoteAddr, client: ratelimit.GetClientKey(r), userAgent: r.UserAgent(), slots: ids.AllSlots}
 	result.isCompressed = query.Get(compressionParameter) == compressionS2
 	var err error
 	if result.requestedSeq, err = xrpc.ParseInteger("cursor", query.Get("cursor"), noCursor, 0, firehose.MaxSeq); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -45,7 +46,7 @@ func TestSubscriptionStallTimeout(t *testing.T) {
 			if err := log.Commit(); err != nil {
 				t.Fatal(err)
 			}
-			subscription := &session{server: NewServer(&daemon.Node{Metrics: prometheus.NewRegistry()}, Config{Log: log}), slots: ids.AllSlots}
+			subscription := &session{server: NewServer(&daemon.Node{Metrics: prometheus.NewRegistry(), Memory: scheduler.NewBudget(0)}, Config{Log: log}), slots: ids.AllSlots}
 			client, server := net.Pipe()
 			exited := make(chan struct{})
 			defer func() { _ = client.Close(); <-exited }()

@@ -1,0 +1,188 @@
+package stream
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+// While a write blocks, a session holds unreservedBytes and what it has reserved of Server.memory. It never waits for
+// that budget, which slow subscribers can exhaust: without it, batches are small and large frames are fragmented.
+const (
+	// maxWriteBytes is the size at which a batch ends, and minWriteBytes the same without a reservation.
+	maxWriteBytes   = 256 << 10
+	minWriteBytes   = 8 << 10
+	unreservedBytes = 3 * minWriteBytes
+	// maxUnreservedReads bounds the memory of the records that are read whole only to be verified.
+	maxUnreservedReads = 8
+
+	maxWebSocketHeaderBytes = 10
+)
+
+var errWriteFailed = errors.New("the connection has ended")
+
+// sendBatch waits for events, and writes the next ones.
+func (s *session) sendBatch(ctx context.Context) error {
+	log, memory := s.server.config.Log, s.server.memory
+	isBehind := s.cursor.Seq() < log.LastSeq()
+	if err := log.WaitForEvent(ctx, s.cursor.Seq()); err != nil {
+		return err
+	}
+	limit, reservedBytes := minWriteBytes, 0
+	defer func() { memory.Release(s.client, int64(reservedBytes)) }()
+	if memory.TryAcquire(s.client, maxWriteBytes) {
+		limit, reservedBytes = maxWriteBytes, maxWriteBytes
+	}
+	if err := s.readMessages(ctx, limit, isBehind && reservedBytes == 0); err != nil {
+		return err
+	}
+	sizeBytes := measureMessages(s.messages)
+	if sizeBytes <= reservedBytes+unreservedBytes {
+		return s.sendMessages(s.messages)
+	}
+	if memory.TryAcquire(s.client, int64(sizeBytes-reservedBytes)) {
+		reservedBytes = sizeBytes
+		return s.sendMessages(s.messages)
+	}
+	// Only the whole frame of the last event can take a batch this far beyond its limit.
+	last := len(s.messages) - 1
+	frameBytes := len(s.messages[last])
+	s.messages[last] = nil
+	if err := s.sendMessages(s.messages[:last]); err != nil {
+		return err
+	}
+	return s.sendFragments(frameBytes)
+}
+
+// readMessages sets messages to those of the next events, up to the first one that reaches limit.
+func (s *session) readMessages(ctx context.Context, limit int, isQueued bool) error {
+	if isQueued {
+		if err := s.server.diskReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.server.diskReads.Release(1)
+	}
+	events, err := s.cursor.Poll(limit)
+	defer clear(events)
+	s.messages = s.messages[:0]
+	for _, event := range events {
+		if message := s.selectMessage(event); message != nil {
+			s.messages = append(s.messages, message)
+		}
+	}
+	return err
+}
+
+// selectMessage returns nil if the subscriber does not get the event. No message is larger than its event.
+func (s *session) selectMessage(event eventlog.Event) []byte {
+	if !s.slots.Contains(int(event.Tag)) {
+		return nil
+	}
+	frame := s.server.config.ExtractFrame(event.Payload)
+	switch {
+	case len(frame) > firehose.MaxFrameSize:
+		return nil // No subscriber accepts it, and some would reconnect before it without end.
+	case s.isAnnouncing:
+		return Announce(frame, s.server.node.Now())
+	default:
+		return frame
+	}
+}
+
+func measureMessages(messages [][]byte) (sizeBytes int) {
+	for _, message := range messages {
+		sizeBytes += maxWebSocketHeaderBytes + len(message)
+	}
+	return sizeBytes
+}
+
+// sendMessages clears messages before the write, so that a blocked session retains no block of the log.
+func (s *session) sendMessages(messages [][]byte) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	var output []byte
+	if sizeBytes := measureMessages(messages); sizeBytes <= unreservedBytes {
+		s.buffer = slices.Grow(s.buffer[:0], sizeBytes)
+		output = s.buffer
+	} else {
+		output = AllocateFrame(sizeBytes)[:0]
+		defer RecycleFrame(output)
+	}
+	var encoder compressor
+	var byteCount int
+	for _, message := range messages {
+		if s.isCompressed {
+			message = encoder.compress(message)
+		}
+		output, byteCount = appendWebSocketFrame(output, ws.OpBinary, true, message), byteCount+len(message)
+	}
+	s.server.sentFrames.Add(float64(len(messages)))
+	s.server.sentBytes.Add(float64(byteCount))
+	clear(messages)
+	return s.flush(output)
+}
+
+// sendFragments sends the frame of frameBytes that ends the cursor's last event. A failure closes the connection,
+// because no other message can follow a part of one.
+func (s *session) sendFragments(frameBytes int) (err error) {
+	s.buffer = slices.Grow(s.buffer[:0], unreservedBytes)
+	for opCode, remainingBytes := ws.OpBinary, frameBytes; remainingBytes > 0 && err == nil; opCode = ws.OpContinuation {
+		length := min(remainingBytes, unreservedBytes-maxWebSocketHeaderBytes)
+		output := appendWebSocketHeader(s.buffer, opCode, length == remainingBytes, length)
+		if err = s.cursor.RereadPayload(output[len(output):len(output)+length], remainingBytes); err == nil {
+			remainingBytes, err = remainingBytes-length, s.flush(output[:len(output)+length])
+		}
+	}
+	if err != nil {
+		return errors.Join(errWriteFailed, err)
+	}
+	s.server.sentFrames.Inc()
+	s.server.sentBytes.Add(float64(frameBytes))
+	return nil
+}
+
+func appendWebSocketFrame(dst []byte, opCode ws.OpCode, isFinal bool, payload []byte) []byte {
+	return append(appendWebSocketHeader(dst, opCode, isFinal, len(payload)), payload...)
+}
+
+// appendWebSocketHeader is ws.WriteHeader for a server, without its allocation.
+func appendWebSocketHeader(dst []byte, opCode ws.OpCode, isFinal bool, length int) []byte {
+	const finalBit, twoByteLength, eightByteLength = 0x80, 126, 127
+	first := byte(opCode)
+	if isFinal {
+		first |= finalBit
+	}
+	switch {
+	case length < twoByteLength:
+		return append(dst, first, byte(length))
+	case length <= math.MaxUint16:
+		return binary.BigEndian.AppendUint16(append(dst, first, twoByteLength), uint16(length))
+	default:
+		return binary.BigEndian.AppendUint64(append(dst, first, eightByteLength), uint64(length))
+	}
+}
+
+// flush writes whole WebSocket frames, and suspends the keepalives meanwhile.
+func (s *session) flush(frames []byte) error {
+	s.hasWritten.Store(true)
+	s.isFlushing.Store(true)
+	defer s.isFlushing.Store(false)
+	return s.write(frames)
+}
+
+func (s *session) write(frames []byte) error {
+	_ = s.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	if _, err := s.conn.Write(frames); err != nil {
+		return errWriteFailed
+	}
+	return nil
+}
