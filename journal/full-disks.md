@@ -23,4 +23,8 @@ No process exited, and reads and deletions succeeded, also after two kills of ev
 discards the body for up to two seconds first.
 
 **Limits.** The Raft log that a member keeps for a restart, up to 256 MiB, is not trimmed early: two uploads of 50 MB without an archive left 113 MB of
-400 free. Relays and views do not use the guard. They would have to pause their ingestion, not refuse a request.
+400 free. 
+
+**Relays and views** have no request to refuse, so their engine submits no change below the first floor, and the memory budget then stops its streams.
+Pausing only the streams would have let identity changes through, but repairs and the audit would each have needed a pause of their own. Deletions wait too,
+because commits are applied in order. A relay first trims its log, which is most of its disk and can be recomputed, so the size of the disk is one more bound of its retention.

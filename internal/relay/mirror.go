@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ type Mirror struct {
 
 // OpenMirror opens the mirror's log and registers its endpoints.
 func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
+	node.GuardDiskSpace()
 	node.Network.Trust(config.RelayURL)
 	log, err := openLog(node, config.Retention)
 	if err != nil {
@@ -71,7 +73,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 func (m *Mirror) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	// A failed write to the log also fails the next Sync in expireEvents, which ends Run.
-	tasks.Go(func() error { return expireEvents(ctx, m.log) })
+	tasks.Go(func() error { return expireEvents(ctx, m.node, m.log, func() error { return nil }) })
 	tasks.Go(func() error { return m.probeLag(ctx) })
 	tasks.Go(func() error {
 		for {
@@ -115,8 +117,8 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 	}}
 	request.AcceptsCompression = !netclient.IsLoopbackURL(m.relayURL)
 	return stream.Subscribe(ctx, m.node.Network, request, func(frames [][]byte) error {
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err := cmp.Or(ctx.Err(), m.node.Disk.CheckWrite()); err != nil {
+			return err
 		}
 		defer func() { m.log.Publish(m.log.AppendedSeq()) }()
 		for _, frame := range frames {

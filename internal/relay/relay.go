@@ -58,6 +58,7 @@ type Relay struct {
 
 // Open opens the relay's storage and registers its endpoints.
 func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
+	node.GuardDiskSpace()
 	node.Network.Trust(config.DirectoryURL)
 	node.Network.Trust(config.HostURLs...)
 	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), heldListings: rate.NewLimiter(heldListingsPerSecond, heldListingsPerSecond), config: config}
@@ -115,7 +116,7 @@ func (r *Relay) Run(ctx context.Context) error {
 		})
 	})
 	tasks.Go(func() error { return r.expireSeals(ctx) })
-	tasks.Go(func() error { return expireEvents(ctx, r.storage.log) })
+	tasks.Go(func() error { return expireEvents(ctx, r.node, r.storage.log, r.storage.syncUpdates) })
 	tasks.Go(func() error {
 		select {
 		case <-ctx.Done():

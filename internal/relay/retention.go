@@ -1,16 +1,29 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
-// tailBytes holds about a third of a second of the peak stream, so that live
-// subscribers do not read the disk.
-const tailBytes = 16 << 20
+const (
+	// tailBytes holds about a third of a second of the peak stream, so that live subscribers do not read the disk.
+	tailBytes = 16 << 20
+
+	// DefaultRetentionBytes holds minReplayDuration of the peak stream.
+	DefaultRetentionBytes = 32 << 30
+	minReplayDuration     = 20 * time.Minute
+	peakCommitsPerSecond  = 8000
+	loggedCommitBytes     = 3400 // A mean frame, and its part of the store's update.
+
+	expiryInterval = time.Second
+	trimInterval   = 20 * time.Millisecond
+)
 
 // Retention bounds a log. Events leave it when either bound is passed; zero is unlimited.
 type Retention struct {
@@ -19,24 +32,52 @@ type Retention struct {
 }
 
 func openLog(node *daemon.Node, retention Retention) (*eventlog.Log, error) {
-	return eventlog.Open(eventlog.Options{
+	log, err := eventlog.Open(eventlog.Options{
 		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "events"),
 		RetentionBytes: retention.Bytes, RetentionAge: retention.Age, TailBytes: tailBytes,
 	})
+	if err != nil {
+		return nil, err
+	}
+	capacityBytes := cmp.Or(retention.Bytes, math.MaxInt64)
+	if node.Disk != nil {
+		capacityBytes = min(capacityBytes, log.SizeBytes()+node.Disk.GetAvailableBytes())
+	}
+	if duration := computeReplayDuration(capacityBytes, retention.Age); duration < minReplayDuration {
+		node.Logger.Warn("at peak load, --retention-bytes, --retention-age or the disk lets subscribers replay less than the recommended duration",
+			"duration", duration, "recommended", minReplayDuration, "commitsPerSecond", peakCommitsPerSecond, "capacityBytes", capacityBytes)
+	}
+	return log, nil
 }
 
-// expireEvents applies the age bound while no event arrives.
-func expireEvents(ctx context.Context, log *eventlog.Log) error {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			if err := log.Sync(); err != nil {
+// computeReplayDuration returns how much of the peak stream a log retains, up to minReplayDuration. A maxAge of zero is unlimited.
+func computeReplayDuration(capacityBytes int64, maxAge time.Duration) time.Duration {
+	seconds := min(capacityBytes/(peakCommitsPerSecond*loggedCommitBytes), int64(minReplayDuration/time.Second))
+	return min(time.Duration(seconds)*time.Second, cmp.Or(maxAge, minReplayDuration))
+}
+
+// expireEvents applies the age bound while no event arrives, and gives up the oldest events while the disk is full.
+// prepareTrim is called before that.
+func expireEvents(ctx context.Context, node *daemon.Node, log *eventlog.Log, prepareTrim func() error) error {
+	for syncutil.Sleep(ctx, expiryInterval, nil) == nil {
+		if err := log.Sync(); err != nil {
+			return err
+		}
+		if node.Disk.CheckGrowth() == nil {
+			continue
+		}
+		if err := prepareTrim(); err != nil {
+			return err
+		}
+		for isTrimmed := true; isTrimmed && node.Disk.CheckGrowth() != nil; {
+			var err error
+			if isTrimmed, err = log.TrimOldest(); err != nil {
 				return err
+			}
+			if syncutil.Sleep(ctx, trimInterval, nil) != nil { // The next measurement of the disk must follow the trim.
+				return nil
 			}
 		}
 	}
+	return nil
 }

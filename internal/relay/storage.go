@@ -185,6 +185,9 @@ func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventl
 	return nil
 }
 
+// syncUpdates makes the store durable, so that it no longer needs the updates in the log.
+func (s *storage) syncUpdates() error { return s.db.LogData(nil, pebble.Sync) }
+
 func (s *storage) close() error {
 	return errors.Join(s.log.Close(), s.db.Close(), s.witness.Close())
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -13,7 +14,7 @@ import (
 
 func newRetentionFlags() []cli.Flag {
 	return []cli.Flag{
-		newByteSizeFlag("retention-bytes", "`SIZE` of the stream that subscribers can replay", "16GiB"),
+		newByteSizeFlag("retention-bytes", "`SIZE` of the stream that subscribers can replay", fmt.Sprint(relay.DefaultRetentionBytes>>30, "GiB")),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "age at which events leave the stream"},
 	}
 }

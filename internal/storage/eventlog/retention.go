@@ -28,6 +28,18 @@ func (l *Log) TrimThrough(seq int64) error {
 	return l.removeFiles(obsolete)
 }
 
+// TrimOldest removes the spares and the oldest segment, unless that is unsealed or unpublished. It reports whether it removed a segment.
+func (l *Log) TrimOldest() (isTrimmed bool, err error) {
+	l.mutex.Lock()
+	seq := l.segments[0].lastSeq
+	isTrimmed = len(l.segments) > 1 && seq <= min(l.publishedSeq, l.sealedSeq)
+	l.mutex.Unlock()
+	if isTrimmed {
+		err = l.TrimThrough(seq)
+	}
+	return isTrimmed, errors.Join(err, l.RemoveSpares())
+}
+
 func (l *Log) applyRetention() error {
 	if seq := l.findExpiredSeq(l.options.RetentionBytes, l.options.RetentionAge); seq > 0 {
 		return l.TrimThrough(seq)

@@ -61,6 +61,8 @@ type Config struct {
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
+	// CheckGrowth fails while a disk of the sink is full. No change is submitted then. Default: that of the node's disk.
+	CheckGrowth func() error
 	// RetainsSpool leaves the spool's files for the node's next engine. If none will follow, the caller calls RemoveSpool.
 	RetainsSpool bool
 	// MaxHosts bounds the hosts that a view follows, apart from established ones. Default: 10,000.
@@ -109,10 +111,13 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
 	config.MaxHosts = cmp.Or(config.MaxHosts, defaultMaxHosts)
+	if config.CheckGrowth == nil {
+		config.CheckGrowth = node.Disk.CheckGrowth
+	}
 	e := &Engine{config: config, monitor: env.NewMonitor()}
 	e.env = &env.Env{
 		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Relays: config.Relays, AuditInterval: config.AuditInterval,
-		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread,
+		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth,
 		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
 		WallClock: node.Now, StartedAt: time.Now(),

@@ -35,6 +35,7 @@ type Env struct {
 	Logger         *slog.Logger
 	Scheduler      *scheduler.Scheduler
 	Memory         *scheduler.Budget
+	CheckGrowth    func() error // Fails while the sink's disk is full.
 	ProcessorCount int
 	DataDirectory  string
 	WallClock      func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.

@@ -111,6 +111,11 @@ func (out *Writer) Run(ctx context.Context, group *errgroup.Group) error {
 			}
 			continue
 		}
+		for len(pending.batch.Changes) > 0 && out.env.CheckGrowth() != nil { // The memory budget then stops the streams.
+			if err := syncutil.Sleep(ctx, env.TickInterval, nil); err != nil {
+				return err
+			}
+		}
 		if len(pending.batch.Changes) > 0 || len(pending.batch.Checkpoint) > 0 {
 			var err error
 			if pending.wait, err = out.env.Sink.Submit(ctx, &pending.batch); err != nil {

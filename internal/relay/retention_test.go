@@ -1,0 +1,27 @@
+package relay
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/platform/daemon"
+)
+
+func TestShortRetentionIsReportedAtTheStart(t *testing.T) {
+	for retention, expected := range map[Retention]string{
+		{}: "", {Bytes: DefaultRetentionBytes, Age: 72 * time.Hour}: "", {Bytes: 16 << 30}: "duration=10m31s", {Age: time.Minute}: "duration=1m0s",
+	} {
+		var output bytes.Buffer
+		log, err := openLog(&daemon.Node{FS: vfs.NewMem(), Logger: slog.New(slog.NewTextHandler(&output, nil))}, retention)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if (output.Len() == 0) != (expected == "") || !bytes.Contains(output.Bytes(), []byte(expected)) || log.Close() != nil {
+			t.Errorf("%+v: logged %q, expected %q", retention, &output, expected)
+		}
+	}
+}
