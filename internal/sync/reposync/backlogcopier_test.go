@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -114,9 +115,9 @@ func TestTrimmedBulkFramesCostNoOtherAccountItsCommits(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
+// Only the hosts still have those commits.
+func TestBacklogBeyondTheSpoolAndTheRetentionIsFetchedFromItsHosts(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		s := newOverloadSimulation(t, 1)
 		s.hasFullDisk.Store(true)
@@ -124,11 +125,12 @@ func TestKnownIssueBacklogBeyondTheSpoolAndTheRetentionIsFetched(t *testing.T) {
 		s.expireFrames(3 * delivery.FreshnessTarget)
 		s.write(2 * drainTime)
 		s.expectStored(s.subjects...)
-		if commitCount, exportCount := s.subjects[0].getFetchCounts(); commitCount+exportCount > 0 {
-			violation = fmt.Errorf("%d fetches of commits and %d of exports for an undamaged repository", commitCount, exportCount)
+		for index, account := range slices.Concat(s.subjects, s.users) {
+			if commitCount, exportCount := account.getFetchCounts(); (commitCount+exportCount > 0) != (index < 4) {
+				t.Errorf("account %d: %d fetches of commits and %d of exports, expected some only for the first 4", index, commitCount, exportCount)
+			}
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // findBacklogFetch queues a backlog, calls trimBacklog, and returns an error if a repository is then fetched from its host.

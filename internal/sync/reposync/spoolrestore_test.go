@@ -18,7 +18,6 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func (s *overloadSimulation) restartEngine() {
@@ -120,14 +119,11 @@ func findFetchAfterDelayedSubscription(t *testing.T, delay time.Duration) error 
 
 func TestRestoredFramesWaitForADelayedSubscription(t *testing.T) {
 	t.Parallel()
-	if err := findFetchAfterDelayedSubscription(t, 2*time.Second); err != nil {
-		t.Error(err)
+	for _, delay := range []time.Duration{2 * time.Second, 15 * time.Second} {
+		if err := findFetchAfterDelayedSubscription(t, delay); err != nil {
+			t.Errorf("delay=%s: %v", delay, err)
+		}
 	}
-}
-
-func TestKnownIssueRestartDuringARelayOutageFetchesASpooledBacklog(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, findFetchAfterDelayedSubscription(t, 3*backlog.ReplayTimeout))
 }
 
 // measureDelayAfterRestart returns the longest delay of one account's commits after a restart. With hasForgedFrame,
@@ -152,24 +148,21 @@ func measureDelayAfterRestart(t *testing.T, hasForgedFrame bool) (maxDelay time.
 		s.startEngine(true)
 		s.write(delivery.FreshnessTarget)
 		s.ignoreDelays()
-		s.write(3 * backlog.ReplayTimeout)
-		time.Sleep(backlog.ReplayTimeout)
+		s.write(15 * time.Second)
+		time.Sleep(5 * time.Second)
 		s.expectStored(s.users...)
 		s.sink.update(func() { maxDelay = s.maxDelay })
 	})
 	return maxDelay
 }
 
-func TestKnownIssueForgedFrameInARestoredSpoolDelaysValidCommits(t *testing.T) {
+func TestForgedFrameInARestoredSpoolDelaysNoValidCommit(t *testing.T) {
 	t.Parallel()
-	if delay := measureDelayAfterRestart(t, false); delay > delivery.FreshnessTarget {
-		t.Fatalf("commits took %s without a forged frame, expected at most %s", delay, delivery.FreshnessTarget)
+	for _, hasForgedFrame := range []bool{false, true} {
+		if delay := measureDelayAfterRestart(t, hasForgedFrame); delay > delivery.FreshnessTarget {
+			t.Errorf("hasForgedFrame=%t: commits took %s, expected at most %s", hasForgedFrame, delay, delivery.FreshnessTarget)
+		}
 	}
-	var violation error
-	if delay := measureDelayAfterRestart(t, true); delay > delivery.FreshnessTarget {
-		violation = fmt.Errorf("commits took %s, expected at most %s", delay, delivery.FreshnessTarget)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRestartKeepsValidCopiesBesideCorruptOnes(t *testing.T) {

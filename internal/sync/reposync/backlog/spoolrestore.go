@@ -30,8 +30,6 @@ const (
 	HeaderLengthBytes = 2
 	maxHeaderBytes    = 256
 
-	// ReplayTimeout bounds how long restored frames wait for their relay to repeat the frames that precede them.
-	ReplayTimeout      = 5 * time.Second
 	replayPollInterval = 20 * time.Millisecond
 )
 
@@ -205,13 +203,13 @@ func (d *Backlog) queueRetainedFrames(frames []retainedFrame, barrier env.Barrie
 	}
 }
 
-// waitForReplay returns once relay has delivered lastSeq or lost the cursor, or after ReplayTimeout. The spool may have
-// only the newest frames of a queue, which would open a gap before that. The engine's mutex is not held.
+// waitForReplay returns once the frames that precede the restored ones of relay have arrived or are lost, or after
+// Timing.FrameFetchTimeout. The spool may have only the newest frames of a queue, which would open a gap before that.
+// The engine's mutex is not held.
 func (d *Backlog) waitForReplay(ctx context.Context, relay *sourceBacklog, lastSeq int64) error {
-	for deadline := time.Now().Add(ReplayTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(d.env.Timing.FrameFetchTimeout); time.Now().Before(deadline); {
 		var isDone bool
-		d.env.WithLock(func() { isDone = relay.Seq != nil && *relay.Seq >= lastSeq || !relay.Health.EventsLostAt.IsZero() })
-		if isDone {
+		if d.env.WithLock(func() { isDone = d.isReplayed(relay, lastSeq) }); isDone {
 			break
 		}
 		if err := syncutil.Sleep(ctx, replayPollInterval, nil); err != nil {
@@ -219,6 +217,16 @@ func (d *Backlog) waitForReplay(ctx context.Context, relay *sourceBacklog, lastS
 		}
 	}
 	return nil
+}
+
+// isReplayed accepts the whole backlog of any relay too, because a lying one need never reach lastSeq.
+func (d *Backlog) isReplayed(relay *sourceBacklog, lastSeq int64) bool {
+	for _, src := range d.sources {
+		if src.ResumedSeq != nil && src.InitialEndSeq != nil && src.Seq != nil && *src.Seq >= *src.InitialEndSeq {
+			return true
+		}
+	}
+	return relay.Seq != nil && *relay.Seq >= lastSeq || !relay.Health.EventsLostAt.IsZero()
 }
 
 // readFrame returns nil, which is rejected as malformed, if a restored file lacks the frame that its header describes.
