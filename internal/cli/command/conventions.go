@@ -25,7 +25,12 @@ func applyConventions(command *cli.Command) {
 	command.OnUsageError = func(_ context.Context, failed *cli.Command, err error, _ bool) error {
 		return newUsageError("%w; see `%s --help`", err, failed.FullName())
 	}
-	command.Before = checkVariables
+	command.Before = func(ctx context.Context, command *cli.Command) (context.Context, error) {
+		if err := applyConfigFile(command); err != nil {
+			return ctx, err
+		}
+		return checkVariables(ctx, command)
+	}
 	if command.Action == nil {
 		command.Action = rejectUnknownSubcommand
 	}

@@ -21,6 +21,7 @@ const shutdownDelay = 600 * time.Millisecond
 // newDaemonFlags returns the flags that every role takes, followed by roleFlags.
 func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 	return slices.Concat([]cli.Flag{
+		newConfigFlag(),
 		&cli.StringFlag{Name: "listen", Value: defaultListen, Usage: "TCP `ADDRESS` to listen on; a port alone means loopback"},
 		&cli.StringFlag{Name: "data-dir", Required: true, Usage: "`DIRECTORY` that holds this node's state"},
 		newURLFlag("public-url", "`URL` at which others reach this service (default: http://localhost:PORT)", false),
@@ -32,6 +33,7 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 			Usage: "`DIRECTORY` in memory, with which a restarted process proves that its disk is not an old copy",
 		},
 		&cli.StringFlag{Name: "log-level", Value: "info", Usage: "debug, info, warn or error"},
+		&cli.StringFlag{Name: "log-format", Value: "text", Usage: "text or json"},
 		&cli.BoolFlag{Name: "no-archive", Usage: "run without --archive, although losing this machine then loses its data"},
 		&cli.BoolFlag{Name: "new-service", Usage: "without an archive, start on an empty disk although other nodes know a service at this URL"},
 	}, newArchiveFlags(), roleFlags)
@@ -59,6 +61,10 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 	if err := logLevel.UnmarshalText([]byte(command.String("log-level"))); err != nil {
 		return newUsageError("--log-level: %w", err)
 	}
+	logFormat := command.String("log-format")
+	if logFormat != "text" && logFormat != "json" {
+		return newUsageError("--log-format=%q is neither text nor json", logFormat)
+	}
 	groupSecret, err := readGroupSecret(command)
 	if err != nil {
 		return err
@@ -73,6 +79,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		GroupSecret:         groupSecret,
 		WitnessDir:          command.String("witness-dir"),
 		LogLevel:            logLevel,
+		LogsJSON:            logFormat == "json",
 		BufferBytes:         getByteSize(command, "buffer-bytes"),
 		ShutdownDelay:       shutdownDelay,
 		IsNewService:        command.Bool("new-service"),

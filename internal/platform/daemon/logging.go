@@ -16,9 +16,13 @@ const (
 	logFlushTimeout     = time.Second
 )
 
-func newLogger(output io.Writer, level slog.Level) *slog.Logger {
-	text := slog.NewTextHandler(output, &slog.HandlerOptions{Level: level})
-	return slog.New(rateLimitedHandler{text, &repeatCounter{counts: make(map[string]int)}})
+func newLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler = slog.NewTextHandler(output, options)
+	if isJSON {
+		handler = slog.NewJSONHandler(output, options)
+	}
+	return slog.New(rateLimitedHandler{handler, &repeatCounter{counts: make(map[string]int)}})
 }
 
 type repeatCounter struct {

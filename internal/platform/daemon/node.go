@@ -46,6 +46,8 @@ type Config struct {
 	// If it is empty, or FS is set without IsSimulated, every start is like one after a reboot.
 	WitnessDir string
 	LogLevel   slog.Level
+	// LogsJSON selects one JSON object per line, instead of key=value pairs.
+	LogsJSON bool
 	// BufferBytes is the capacity of Node.Memory, and also limits the accepted connections. Default: DefaultBufferBytes.
 	BufferBytes int64
 	// Archive is nil for a service without one.

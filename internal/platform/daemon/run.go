@@ -50,7 +50,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 	logWriter := startLogWriter(cmp.Or[io.Writer](config.LogOutput, os.Stderr))
 	defer logWriter.Close()
 	traffic := new(trafficCounters)
-	node, err := newNode(config, address, newLogger(logWriter, config.LogLevel), traffic, sockets)
+	node, err := newNode(config, address, newLogger(logWriter, config.LogLevel, config.LogsJSON), traffic, sockets)
 	if err != nil {
 		return err
 	}
