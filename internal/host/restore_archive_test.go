@@ -713,8 +713,12 @@ func TestRestoreRecoversTheCommitsThatARelayHolds(t *testing.T) {
 			f.createItems(f.alice, 0, 200)
 			last := f.post(f.alice)
 			f.waitForRelayCursor()
-			_, err := f.relay.ListHeldCommits(t.Context(), f.cluster.URL, "")
-			f.expectError(err, "AuthMissing")
+			daemontest.WaitUntil(t, "the relay holds commits, and refuses them to anyone but the host", func() error {
+				if _, err := f.relay.ListHeldCommits(t.Context(), f.cluster.URL, ""); !xrpc.HasErrorName(err, "AuthMissing") {
+					return fmt.Errorf("error = %v, expected AuthMissing", err)
+				}
+				return nil
+			})
 			f.restoreLostMachines()
 			f.expectHead(f.alice, last)
 		})
