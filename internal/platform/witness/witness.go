@@ -29,8 +29,9 @@ import (
 // A witness file holds a big-endian position, followed by a subject as JSON.
 const (
 	positionBytes = 8
-	// unknownPosition is above every position of a disk.
+	// unknownPosition and lostPosition are above every position of a disk. The second keeps the result of IsDiskOld.
 	unknownPosition = 1<<64 - 1
+	lostPosition    = 1<<64 - 2
 	fileSuffix      = ".witness"
 	bootIDPath      = "/proc/sys/kernel/random/boot_id"
 )
@@ -54,6 +55,7 @@ type subject struct {
 type Witness struct {
 	file          *os.File
 	isDiskCurrent atomic.Bool
+	isDiskOld     bool
 }
 
 // GetDefaultDirectory returns this user's directory in Linux's shared memory.
@@ -73,9 +75,13 @@ func Open(options Options, position uint64) (*Witness, error) {
 	own := subject{TokenPath: tokenPath, Identity: options.Identity, BootID: string(bytes.TrimSpace(bootID))}
 	recordedPosition, recorded, err := readWitness(findWitnessPath(options, tokenPath))
 	opened := new(Witness)
-	opened.isDiskCurrent.Store(err == nil && recorded.BootID == own.BootID && position >= recordedPosition)
-	if !opened.IsDiskCurrent() {
+	switch {
+	case err != nil || recorded.BootID != own.BootID || recordedPosition == unknownPosition:
 		position = unknownPosition
+	case position < recordedPosition:
+		position, opened.isDiskOld = lostPosition, true
+	default:
+		opened.isDiskCurrent.Store(true)
 	}
 	token := rand.Text()
 	if err := durable.WriteFile(options.DiskFS, tokenPath, []byte(token)); err != nil {
@@ -100,6 +106,10 @@ func Open(options Options, position uint64) (*Witness, error) {
 func (w *Witness) IsDiskCurrent() bool {
 	return w.isDiskCurrent.Load()
 }
+
+// IsDiskOld reports whether the disk lacked, at Open, a position that a process had recorded for it. After a reboot, or
+// for a copy from an earlier start, neither this nor IsDiskCurrent is true.
+func (w *Witness) IsDiskOld() bool { return w.isDiskOld }
 
 // Revoke withdraws the proof, for this start and the next, because the caller knows of a later run with another disk.
 func (w *Witness) Revoke() error {

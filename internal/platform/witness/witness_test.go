@@ -42,6 +42,24 @@ func TestRestartProvesOnlyTheRecordedPosition(t *testing.T) {
 	runProcess(t, options, 20, false) // The previous process never caught up.
 }
 
+func TestDiskBelowItsRecordedPositionIsOldUntilItHasCaughtUp(t *testing.T) {
+	options := newOptions(t)
+	for index, start := range []struct {
+		position, recordedPosition uint64
+		isOld                      bool
+	}{{0, 0, false}, {0, 5, false}, {4, 0, true}, {9, 9, true}, {9, 0, false}} {
+		opened, err := witness.Open(options, start.position)
+		requireNoError(t, err)
+		if opened.IsDiskOld() != start.isOld {
+			t.Fatalf("IsDiskOld() = %t at start %d, expected %t", !start.isOld, index, start.isOld)
+		}
+		if start.recordedPosition > 0 {
+			requireNoError(t, opened.Record(start.recordedPosition))
+		}
+		requireNoError(t, opened.Close())
+	}
+}
+
 func TestCopyFromAnEarlierStartIsNotCurrent(t *testing.T) {
 	options := newOptions(t)
 	runProcess(t, options, 0, false, 5)

@@ -36,9 +36,6 @@ type appliedBatch struct {
 
 // applyTasks applies the committed entries of tasks, and then any snapshot, which is valid in either order.
 func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
-	if g.waitForPauseCheck(ctx) != nil { // The member has stopped, and must acknowledge nothing more.
-		return nil
-	}
 	var entries []*raftpb.Entry
 	var responses []*raftpb.Message
 	var snapshotTask applyTask
@@ -135,11 +132,11 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 	for len(entries) > 0 && ctx.Err() == nil {
 		startedAt := time.Now()
 		batch, err := g.applyBatch(state, entries, proposals)
-		if err != nil {
+		duration := time.Since(startedAt)
+		if err != nil || g.waitForPauseCheck(ctx) != nil { // A member that was replaced meanwhile publishes nothing more.
 			g.proposals.resolve(append(batch.released, batch.canceled...), ErrOutcomeUnknown)
 			return err
 		}
-		duration := time.Since(startedAt)
 		g.unflushedApplyTime.Add(int64(duration))
 		g.metrics.applySeconds.Add(duration.Seconds())
 		g.publishBatch(batch, entries[:batch.entryCount], proposals[:batch.entryCount])

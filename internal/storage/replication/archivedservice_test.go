@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -219,14 +222,49 @@ func (m *archivedMember) loseDisk() { m.mountDisk(vfs.NewCrashableMem()) }
 
 func (m *archivedMember) copyDisk() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashCloneCfg{}) }
 
-// crash ends the process without a shutdown that its disk or the archive would see. The machine keeps its witness.
+// crash ends the process without a shutdown that its disk or the archive would see. The machine keeps its witness, unless
+// the member has written, and so may have acknowledged, an entry between the copy of its disk and its end.
 func (m *archivedMember) crash(unsyncedPercent int) {
 	m.t.Helper()
 	m.store.SetFault(outage)
+	witness := m.readWitness()
 	disk := m.disk.CrashClone(newCrashConfig(unsyncedPercent))
 	requireNoError(m.t, m.Stop())
+	if !maps.Equal(witness, m.readWitness()) {
+		m.SimulateReboot()
+	}
 	m.mountDisk(disk)
 	m.store.SetFault(objectstoretest.Fault{})
+}
+
+// readWitness returns the content of each file by its path.
+func (m *archivedMember) readWitness() map[string]string {
+	files := make(map[string]string)
+	paths, _ := filepath.Glob(filepath.Join(m.Config.WitnessDir, "*.witness")) // The pattern is valid.
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // A starting process may have removed it.
+		files[path] = string(content)
+	}
+	return files
+}
+
+// crash ends all processes of an idle service at one moment, so that every witness proves its disk.
+func (s *archivedService) crash() {
+	s.t.Helper()
+	s.setFault(outage)
+	witnesses, disks := make(map[string]string), make([]*vfs.MemFS, len(s.members))
+	for index, member := range s.members {
+		maps.Copy(witnesses, member.readWitness())
+		disks[index] = member.disk.CrashClone(newCrashConfig(100))
+	}
+	for index, member := range s.members {
+		requireNoError(s.t, member.Stop())
+		member.mountDisk(disks[index])
+	}
+	for path, content := range witnesses {
+		requireNoError(s.t, os.WriteFile(path, []byte(content), 0o600))
+	}
+	s.setFault(objectstoretest.Fault{})
 }
 
 func (m *archivedMember) cutPower() {

@@ -137,7 +137,7 @@ func (g *Group) buildStartInput(state *startup.Archive, poll pollResult, newest 
 		Disk: startup.Disk{
 			Member: startup.Member{
 				URL: g.config.MemberURL, GroupID: own.GroupID, LastID: g.log.GetDurableID(), IsProven: g.IsDiskCurrent() || g.isRecovered(),
-				ServiceID: service.ID, IsRegistered: service.IsRegistered, Incarnation: service.Incarnation,
+				IsOld: g.isDiskOld(), ServiceID: service.ID, IsRegistered: service.IsRegistered, Incarnation: service.Incarnation,
 			},
 			MembershipIndex: own.Index, Origin: origin, IsBackup: file.IsBackup, IsDownload: file.IsDownload, RunIDs: file.IDs,
 			Contains: func(id entryID) bool { return g.containsEntry(id, own.Boundaries) },
@@ -148,7 +148,7 @@ func (g *Group) buildStartInput(state *startup.Archive, poll pollResult, newest 
 		input.Peers = append(input.Peers, startup.Member{
 			URL: url, GroupID: status.Membership.GroupID, LastID: status.LastID, IsProven: status.IsDiskCurrent || status.IsRecovered,
 			ServiceID: status.Service.ID, IsRegistered: status.Service.IsRegistered, Incarnation: status.Service.Incarnation,
-			IsLeader: status.IsLeader && status.Term == highestTerm,
+			IsOld: status.IsDiskOld, IsLeader: status.IsLeader && status.Term == highestTerm,
 		})
 	}
 	return input

@@ -200,6 +200,33 @@ func TestOldDisksAtTheArchivesEndReuseNoSequenceNumber(t *testing.T) {
 	}
 }
 
+func TestOldDisksAtTheArchivesEndAreRestoredIfTheirWitnessesSurvive(t *testing.T) {
+	forEachSize(t, []int{0, 3}, func(t *testing.T, memberCount int) {
+		service := startArchivedService(t, memberCount)
+		service.commitArchived("a=1")
+		service.waitUntilArchived()
+		requireSameEvents(t, service.Members)
+		service.setFault(outage)
+		var oldDisks []*vfs.MemFS
+		for _, member := range service.members {
+			oldDisks = append(oldDisks, member.copyDisk())
+		}
+		service.commit("a=lost")
+		requireSameEvents(t, service.Members)
+		for index, member := range service.members {
+			requireNoError(t, member.Stop())
+			member.mountDisk(oldDisks[index])
+		}
+		service.setFault(objectstoretest.Fault{})
+		service.start(service.members...)
+		service.commit("a=2")
+		requireList(t, service.Members[0], "a", "12")
+		if service.restoreCount.Load() == 0 {
+			t.Error("the role was not told of a restore")
+		}
+	})
+}
+
 func TestOnlyProvenDisksStartWithoutTheArchive(t *testing.T) {
 	for _, fault := range []objectstoretest.Fault{outage, {Delay: time.Hour}} {
 		t.Run(fmt.Sprintf("%+v", fault), func(t *testing.T) {

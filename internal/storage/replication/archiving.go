@@ -41,7 +41,8 @@ type archiver struct {
 	// recordFailure is set while the last request for the record has failed.
 	recordFailure atomic.Pointer[recordFailure]
 	// pauseDeadline passes only if the process is paused; see watchPauses. It is nil without an archive.
-	pauseDeadline atomic.Pointer[time.Time]
+	pauseDeadline atomic.Pointer[instant]
+	pauseSignal   signal // A request has found that deadline to have passed.
 
 	// Protected by Group.mutex.
 	serviceIndex   uint64 // The log index that service reflects.
@@ -56,7 +57,7 @@ type recordFailure struct {
 
 func (g *Group) openArchiver() {
 	g.archiver = &archiver{
-		progress: logarchive.NewProgress(), run: runState{id: rand.Text()},
+		progress: logarchive.NewProgress(), run: runState{id: rand.Text()}, pauseSignal: newSignal(),
 		prepared: preparedQueue{proposals: make(map[uint64]*Proposal), added: newSignal()},
 	}
 	g.archiver.service.Store(new(serviceState))

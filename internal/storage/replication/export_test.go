@@ -18,4 +18,9 @@ func (g *Group) GetTerm() uint64 {
 }
 
 // SimulatePause leaves the member as a long pause of its process would.
-func (g *Group) SimulatePause() { g.archiver.pauseDeadline.Store(new(time.Now())) }
+func (g *Group) SimulatePause() { g.archiver.pauseDeadline.Store(new(readClocks())) }
+
+// SimulateSuspension is SimulatePause for a machine whose monotonic clock has stopped meanwhile.
+func (g *Group) SimulateSuspension() {
+	g.archiver.pauseDeadline.Store(&instant{monotonic: time.Now().Add(time.Hour), wall: readClocks().wall})
+}

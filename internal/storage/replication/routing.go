@@ -31,7 +31,7 @@ const (
 // The returned handler must be registered on the node's router, under the same route on every member.
 func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	window := new(forward.Window)
-	return func(w http.ResponseWriter, r *http.Request) error {
+	return g.guardResponse(func(w http.ResponseWriter, r *http.Request) error {
 		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
 		}
@@ -72,7 +72,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 				return err
 			}
 		}
-	}
+	})
 }
 
 // runOnLeader makes one attempt. It returns ErrNotLeader if the request may be repeated.

@@ -23,8 +23,9 @@ import (
 type listService struct {
 	*replication.Group
 	// These are optional.
-	lead        func(context.Context) error
-	beforeApply func()
+	lead           func(context.Context) error
+	beforeApply    func()
+	beforeResponse func()
 }
 
 func (s *listService) Run(ctx context.Context) error {
@@ -69,6 +70,9 @@ func (s *listService) serveAppend(w http.ResponseWriter, r *http.Request) error 
 	list, err := s.Propose([]byte(command), nil).Wait(r.Context())
 	if err != nil {
 		return err
+	}
+	if s.beforeResponse != nil {
+		s.beforeResponse()
 	}
 	return xrpc.WriteJSON(w, list)
 }

@@ -34,6 +34,7 @@ type memberStatus struct {
 	// IsRecovered is true once its own log has reached its vote floor.
 	IsRecovered   bool              `json:"recovered"`
 	IsDiskCurrent bool              `json:"diskCurrent,omitempty"`
+	IsDiskOld     bool              `json:"diskOld,omitempty"`
 	CommittedID   entryID           `json:"committedId,omitzero"` // Membership is as of this entry.
 	Generations   map[string]uint64 `json:"generations,omitempty"`
 	Service       serviceState      `json:"service,omitzero"` // As of its last entry.
@@ -74,6 +75,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 		announcement:  g.buildAnnouncement(),
 		MemberURL:     g.config.MemberURL,
 		IsDiskCurrent: g.IsDiskCurrent(),
+		IsDiskOld:     g.isDiskOld(),
 		Service:       *g.archiver.service.Load(),
 		Generations:   g.generations.getAll(),
 		Membership:    committed.membership,
@@ -95,6 +97,11 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 
 // isRecovered requires mutex.
 func (g *Group) isRecovered() bool { return g.raft != nil && g.voteFloor == entryID{} }
+
+// isDiskOld reports whether the witness has refuted the disk, and the member has not caught up since. It requires mutex.
+func (g *Group) isDiskOld() bool {
+	return g.witness.IsDiskOld() && !g.IsDiskCurrent() && !g.isRecovered()
+}
 
 // fenceMember discards the undelivered messages from and to the previous process of a restarted member. If that
 // process acknowledged entries which the member no longer has, the leader starts a new term, because Raft cannot take

@@ -55,6 +55,8 @@ type Member struct {
 	LastID       logarchive.EntryID // Zero for an empty disk.
 	// IsProven means that the disk has everything that the member has acknowledged.
 	IsProven bool
+	// IsOld means that the disk is known to lack some of that, although it may have the archive's end.
+	IsOld    bool
 	IsLeader bool // In the highest term that any member reports.
 }
 
@@ -210,6 +212,8 @@ func (in Input) decideForSoleVoter() Decision {
 		return decide(Restore, "the service has run on another disk since this one")
 	case !disk.Contains(in.Archive.End.ID):
 		return decide(Restore, "the disk ends at entry %d, and the archive at entry %d", disk.LastID.Index, in.Archive.End.ID.Index)
+	case disk.IsOld:
+		return decide(Restore, "the witness shows that the last process wrote more than the disk has")
 	}
 	return Decision{Action: Resume}
 }
@@ -222,7 +226,7 @@ func (in Input) decideForGroup() Decision {
 	}
 	holderCount := in.countVoters(hasEnd)
 	trustedCount := in.countVoters(func(voter Member) bool {
-		return hasEnd(voter) || voter.IsProven || voter.URL == in.Disk.URL && in.Flags.TrustDisk
+		return hasEnd(voter) && !voter.IsOld || voter.IsProven || voter.URL == in.Disk.URL && in.Flags.TrustDisk
 	})
 	// One disk suffices for a group that has acknowledged nothing since it was formed or restored.
 	isUnstarted := end.IsRestorePoint || manifest.GroupID == ""

@@ -53,6 +53,7 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		reboot       change = func(in *Input) { in.Disk.IsProven = false }
 		empty        change = func(in *Input) { in.Disk.Member, in.Disk.RunIDs = Member{URL: "a"}, nil }
 		old          change = func(in *Input) { in.Disk.LastID, in.Disk.IsProven = oldID, false }
+		refuted      change = func(in *Input) { in.Disk.IsOld, in.Disk.IsProven = true, false }
 		backup       change = func(in *Input) { in.Disk.IsBackup, in.Disk.IsProven, in.Disk.RunIDs = true, false, nil }
 		unregistered change = func(in *Input) { in.Disk.ServiceID, in.Disk.IsRegistered, in.Disk.Incarnation = "", false, 0 }
 		sameOrigin   change = func(in *Input) { in.Disk.Origin = "origin" }
@@ -86,6 +87,8 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		"old disk":                            {ChallengeLease, []change{old}},
 		"old disk, lease expired":             {Restore, []change{old, expired}},
 		"old disk of an earlier incarnation":  {Restore, []change{old, selfRestored, released}},
+		"refuted disk":                        {ChallengeLease, []change{refuted}},
+		"refuted disk, lease expired":         {Restore, []change{refuted, expired}},
 		"unfinished restore":                  {Restore, []change{old, download, replaced, released}},
 		"empty disk":                          {ChallengeLease, []change{empty}},
 		"empty disk, lease released":          {Restore, []change{empty, released}},
@@ -133,12 +136,14 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 type memberState struct {
 	lastID         logarchive.EntryID
 	isProven       bool
+	isOld          bool
 	isDown         bool
 	hasLostEntries bool // Its disk lacks entries that it has acknowledged.
 }
 
 var memberStates = []memberState{
 	{hasLostEntries: true}, {lastID: oldID, hasLostEntries: true},
+	{lastID: endID, hasLostEntries: true, isOld: true},
 	{lastID: oldID}, {lastID: endID}, {lastID: tailID},
 	{lastID: oldID, isProven: true}, {lastID: endID, isProven: true}, {lastID: tailID, isProven: true},
 	{isDown: true},
@@ -153,7 +158,7 @@ func TestDecisionsOfAGroupAreSafeAndMakeProgress(t *testing.T) {
 		for index, rest := 0, combination; index < len(groupURLs); index, rest = index+1, rest/stateCount {
 			if state := memberStates[rest%stateCount]; !state.isDown {
 				states, members = append(states, state), append(members, newMember(groupURLs[index], "group", state.lastID))
-				members[len(members)-1].IsProven = state.isProven
+				members[len(members)-1].IsProven, members[len(members)-1].IsOld = state.isProven, state.isOld
 			}
 		}
 		count := func(isCounted func(memberState) bool) int {
@@ -161,6 +166,7 @@ func TestDecisionsOfAGroupAreSafeAndMakeProgress(t *testing.T) {
 		}
 		intactCount := count(func(state memberState) bool { return !state.hasLostEntries })
 		holderCount := count(func(state memberState) bool { return !state.lastID.IsBefore(endID) })
+		intactHolderCount := count(func(state memberState) bool { return !state.lastID.IsBefore(endID) && !state.isOld })
 		emptyCount := count(func(state memberState) bool { return state.lastID.Index == 0 })
 		actionCounts := map[Action]int{}
 		check := func(isValid bool, rule string) {
@@ -185,7 +191,7 @@ func TestDecisionsOfAGroupAreSafeAndMakeProgress(t *testing.T) {
 		check(actionCounts[Join] == 0 || actionCounts[Join] == len(states), "the members must agree")
 		check(actionCounts[Join] == 0 || holderCount > 0 && intactCount >= 2, "a group that may lack entries must not continue its incarnation")
 		check(actionCounts[Restore] == 0 || actionCounts[Restore] == 1 && len(states) == len(groupURLs), "a restore needs every voter, and one restorer")
-		check(holderCount < 2 || actionCounts[Join] > 0, "a majority with the archive's end is current")
+		check(intactHolderCount < 2 || actionCounts[Join] > 0, "a majority with the archive's end is current")
 		check(len(states) < len(groupURLs) || (actionCounts[Wait] == len(states)) == (emptyCount == len(states)), "a complete group must wait exactly if it is empty")
 	}
 }
