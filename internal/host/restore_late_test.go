@@ -49,8 +49,10 @@ func (f *fixture) waitForLostCommits(did ids.DID, lost hosttest.WriteResult) {
 	daemontest.WaitUntil(f, "the host lists the lost commit", func() error {
 		report := f.getRecoveryReport()
 		for _, listed := range report.LostCommits {
-			if last := listed.Revs[len(listed.Revs)-1]; listed.DID == did && last.First <= lost.Commit.Rev && lost.Commit.Rev <= last.Last {
-				return nil
+			for _, revs := range listed.Revs {
+				if listed.DID == did && revs.First <= lost.Commit.Rev && lost.Commit.Rev <= revs.Last {
+					return nil
+				}
 			}
 		}
 		return fmt.Errorf("report = %+v, expected revision %s", report, lost.Commit.Rev)

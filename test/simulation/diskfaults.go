@@ -16,6 +16,7 @@ import (
 type oldDisk struct {
 	files    *vfs.MemFS
 	copiedAt history.Time
+	process  *process // Nil if none ran.
 }
 
 // asksForEmptyDisk matches the errors with which a member may refuse a disk whose history its service has abandoned.
@@ -30,6 +31,7 @@ func (w *world) listDiskFaultKinds() []weighted[faultKind] {
 	return []weighted[faultKind]{
 		{8, faultKind{"loss of one disk", isGroup, true, w.injectMemberDiskLoss}},
 		{12, faultKind{"loss of most disks", canLoseDisks, true, w.injectDiskLoss}},
+		{3, faultKind{"rollback by a moment", func(s *service) bool { return canLoseDisks(s) && s.role == "host" }, true, w.injectShortRollback}},
 		{8, faultKind{"restore", canBeRestored, true, w.injectRestore}},
 		{6, faultKind{"restore beside a former group", canBeRestored, true, w.injectFormerGroup}},
 	}
@@ -41,28 +43,36 @@ func (s *service) archivesLog() bool { return s.role == "host" || s.role == "dir
 func (w *world) saveOldDisks() {
 	for _, s := range w.services {
 		if len(s.members[0].oldDisks) == 0 || w.drawChance(25) {
-			for _, m := range s.members {
-				m.oldDisks = append(m.oldDisks, oldDisk{m.disk.CrashClone(vfs.CrashCloneCfg{}), history.Now()})
-			}
+			s.saveOldDisks()
 		}
 	}
 }
 
+func (s *service) saveOldDisks() {
+	for _, m := range s.members {
+		m.oldDisks = append(m.oldDisks, oldDisk{m.disk.CrashClone(vfs.CrashCloneCfg{}), history.Now(), m.process})
+	}
+}
+
 // replaceDisk stops m, and gives it an earlier state of its disk or, if oldDiskIndex is negative, an empty one.
-func (w *world) replaceDisk(m *machine, oldDiskIndex int) {
+// It reports whether that is an old disk whose witness cannot show it.
+func (w *world) replaceDisk(m *machine, oldDiskIndex int) (isUnmarked bool) {
+	witnessed := m.process
 	if w.drawChance(70) {
 		w.cutPower(m)
+		witnessed = nil
 	} else {
 		w.killProcess(m) // The witness survives.
 	}
 	if m.service.mayHaveOldDisk = true; oldDiskIndex < 0 {
 		m.disk = vfs.NewCrashableMem()
 		w.reportFault("%s gets an empty disk", m.name)
-		return
+		return false
 	}
 	old := m.oldDisks[oldDiskIndex]
 	m.disk = old.files.CrashClone(vfs.CrashCloneCfg{})
 	w.reportFault("%s gets its disk of %s", m.name, w.formatTime(old.copiedAt))
+	return witnessed == nil || old.process != witnessed
 }
 
 func (w *world) drawOldDiskIndex(m *machine) int {
@@ -119,12 +129,32 @@ func (w *world) injectDiskLoss(s *service) {
 		if isMixed {
 			oldDiskIndex = w.drawOldDiskIndex(m)
 		}
-		w.replaceDisk(m, oldDiskIndex)
+		loss.hasUnmarkedDisk = w.replaceDisk(m, oldDiskIndex) || loss.hasUnmarkedDisk
 		loss.hasOldDisk = loss.hasOldDisk || oldDiskIndex >= 0
 	}
 	restoreLinks()
 	w.sleep(w.drawFaultDuration())
 	w.recoverService(s)
+}
+
+// injectShortRollback gives a host disks that probably have the archive's end, and starts it without its relays.
+func (w *world) injectShortRollback(s *service) {
+	s.getsOnlyCommits = true
+	w.sleep(time.Second)
+	s.saveOldDisks()
+	w.waitForCallback(&s.onAcknowledgement, 4*time.Second)
+	w.sleep(w.drawDuration(100 * time.Millisecond))
+	s.getsOnlyCommits = false
+	defer w.startDiskLoss(s)()
+	loss := w.diskLosses[len(w.diskLosses)-1]
+	for _, m := range s.members {
+		loss.hasOldDisk, loss.hasUnmarkedDisk = true, w.replaceDisk(m, len(m.oldDisks)-1) || loss.hasUnmarkedDisk
+	}
+	heal := w.separate(s.members, listMembers(w.relays...), false)
+	var partition taskGroup
+	w.spawn(&partition, func() { w.sleep(w.drawDuration(15 * time.Second)); heal() })
+	w.recoverService(s)
+	w.join(&partition)
 }
 
 // exposeToDiskLoss returns at a moment when the disks of s are likely to have the only copy of something.

@@ -202,14 +202,20 @@ func (w *world) injectRollingRestart(s *service) {
 // separate blocks the traffic from left to right and, unless isOneWay, back.
 func (w *world) separate(left, right []*machine, isOneWay bool) (heal func()) {
 	sides := make(map[*simnet.Machine]int)
+	var ends []func()
 	for side, machines := range [][]*machine{right, left} {
 		for _, m := range machines {
-			sides[m.link] = 2*side - 1
+			sides[m.link], ends = 2*side-1, append(ends, startPeriod(&w.partitions, m.service))
 		}
 	}
-	return w.network.Partition(func(from, to *simnet.Machine) bool {
+	ends = append(ends, w.network.Partition(func(from, to *simnet.Machine) bool {
 		return sides[from]*sides[to] < 0 && (!isOneWay || sides[from] > 0)
-	})
+	}))
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
 }
 
 func listMembers(services ...*service) (machines []*machine) {

@@ -77,6 +77,7 @@ func (w *world) recordAccount(a *account) {
 	}
 	if w.waitUntil("the views have converged on the last write of "+a.name, converge) {
 		w.events, a.finalExport = append(w.events, events...), events[0].FinalExport
+		w.checkLateCommits(a)
 	}
 }
 

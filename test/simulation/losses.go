@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/car"
@@ -14,14 +16,16 @@ import (
 // archiveDelayLimit is the time within which a commit is in the archive (A3).
 const archiveDelayLimit = history.Time(time.Second / time.Microsecond)
 
-// lossRecord decides which acknowledged commits a host may have lost. The only stated limit is that a host which loses
-// its disks loses the commits that it has not had a second to archive, unless a relay has received them.
+// lossRecord decides which acknowledged commits a host may have lost. The stated limit is that a host which loses its
+// disks loses the commits that it has not had a second to archive, unless a relay has received them. If it cannot tell
+// its old disks from a reboot, it may lose those too, but must list them (A3a).
 type lossRecord struct {
 	commits []acknowledgedCommit
 	// diskLosses last from the loss of a service's current disks until it is ready again.
 	diskLosses []*period
 	// outages are the periods in which a service may be unable to write to the archive.
 	outages                 []*period
+	partitions              []*period // In which a service may be unable to reach another.
 	sightings               []sighting
 	emptyCommits            []*history.Write // As a host or a relay has published them.
 	unacknowledgedTakedowns []takedown
@@ -41,7 +45,8 @@ type takedown struct {
 type period struct {
 	service    *service
 	start, end history.Time // end is 0 while the period lasts.
-	hasOldDisk bool         // Only for a loss of disks.
+	// These are only for a loss of disks. hasUnmarkedDisk means an old one whose witness does not show that.
+	hasOldDisk, hasUnmarkedDisk bool
 }
 
 func (p *period) overlaps(start, end history.Time) bool {
@@ -84,17 +89,62 @@ func (r *lossRecord) hasHadTimeToArchive(host *service, start, end history.Time)
 	return isUndisturbed(start) || slices.ContainsFunc(r.outages, func(outage *period) bool { return isUndisturbed(outage.end) })
 }
 
-func (r *lossRecord) mayBeLost(commit acknowledgedCommit) bool {
-	return !commit.host.archivesInSync && slices.ContainsFunc(r.diskLosses, func(loss *period) bool {
-		isOnRelayDisk := func(s sighting) bool {
-			return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.relay, s.at, loss.end)
-		}
-		isInRelayMemory := func(received receipt) bool {
-			return received.rev == commit.Receipt.Rev && received.at < loss.start && (received.relay.diedAt == 0 || received.relay.diedAt > loss.end)
-		}
-		return loss.service == commit.host && commit.Sent <= loss.start && !r.hasHadTimeToArchive(commit.host, commit.Received, loss.start) &&
-			!slices.ContainsFunc(r.sightings, isOnRelayDisk) && !slices.ContainsFunc(r.receipts, isInRelayMemory)
+// isExposed reports whether loss may have taken the host's and the archive's only copies of commit.
+func (r *lossRecord) isExposed(commit acknowledgedCommit, loss *period) bool {
+	return !commit.host.archivesInSync && loss.service == commit.host && commit.Sent <= loss.start && !r.hasHadTimeToArchive(commit.host, commit.Received, loss.start)
+}
+
+// isAtRelay reports whether a relay has received commit before loss ended, and has kept it until end.
+func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end history.Time) bool {
+	return slices.ContainsFunc(r.sightings, func(s sighting) bool {
+		return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.relay, s.at, end)
+	}) || slices.ContainsFunc(r.receipts, func(received receipt) bool {
+		return received.rev == commit.Receipt.Rev && received.at < loss.start && (received.relay.diedAt == 0 || received.relay.diedAt > end)
 	})
+}
+
+// mayPassForReboot reports whether the host may have had neither a witness nor a relay that shows its disks to be old.
+func (w *world) mayPassForReboot(loss *period) bool {
+	return loss.hasUnmarkedDisk && (hasOverlap(w.partitions, loss.service, loss.start, loss.end) || slices.ContainsFunc(w.relays, func(relay *service) bool {
+		return hasOverlap(w.outages, relay, loss.start, loss.end)
+	}))
+}
+
+func (w *world) mayBeLost(commit acknowledgedCommit) bool {
+	return slices.ContainsFunc(w.diskLosses, func(loss *period) bool {
+		return w.isExposed(commit, loss) && (!w.isAtRelay(commit, loss, loss.end) || w.mayPassForReboot(loss))
+	})
+}
+
+// checkLateCommits requires that each commit which a relay has kept is replayed, or else is listed and gets NotYet (A3a).
+func (w *world) checkLateCommits(a *account) {
+	for _, commit := range w.commits {
+		if commit.DID != a.did || a.moveCount > 0 || !a.finalExport.Active || !slices.Contains(a.paths, commit.Operations[0].Path) {
+			continue
+		}
+		isLate := func(loss *period) bool { return w.isExposed(commit, loss) && w.mayPassForReboot(loss) }
+		isLost := func(loss *period) bool { return w.isExposed(commit, loss) && !w.isAtRelay(commit, loss, history.Now()) }
+		if slices.ContainsFunc(w.diskLosses, isLate) && !slices.ContainsFunc(w.diskLosses, isLost) {
+			w.waitUntil(fmt.Sprintf("revision %s of %s is replayed or listed", commit.Receipt.Rev, a.name), func() error { return w.checkLateCommit(commit) })
+		}
+	}
+}
+
+func (w *world) checkLateCommit(commit acknowledgedCommit) error {
+	collection, key, _ := strings.Cut(commit.Operations[0].Path, "/")
+	r := w.send(w.newQuery(commit.host, "com.atproto.repo.getRecord", "repo", commit.DID, "collection", collection, "rkey", key))
+	if r.failure.Error != "RecordNotFound" {
+		return r.decode(nil)
+	}
+	for _, s := range w.views {
+		read := w.newQuery(s, "app.bsky.feed.getAuthorFeed", "actor", commit.DID)
+		read.headers = map[string]string{"Mumble-Min-Rev": commit.DID + "=" + commit.Receipt.Rev}
+		if r := w.send(read); r.status == http.StatusOK {
+			return fmt.Errorf("%s meets that minimum revision, which the host lacks", s.name)
+		}
+	}
+	w.count("commits that are listed as lost")
+	return nil
 }
 
 func (w *world) saveEmptyCommit(frame []byte, event firehose.Summary) {

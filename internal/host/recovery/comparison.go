@@ -34,8 +34,8 @@ type comparison struct {
 	missing map[ids.DID]missingRevs
 	// skippedRevs holds each repository's highest revision that its history has skipped.
 	skippedRevs map[ids.DID]ids.TID
-	// baseRevs caches the last revision before the recovery of each repository that has been written since.
-	baseRevs map[ids.DID]ids.TID
+	// baseRevs caches the last revision before a recovery of each repository that has been written since.
+	baseRevs map[historyStart]ids.TID
 	// minRevs holds, for some repositories, the lowest revision that the current pass of replayStreams applies.
 	minRevs map[ids.DID]ids.TID
 	// heldFrames accumulates the results of readHeldCommits.
@@ -44,6 +44,12 @@ type comparison struct {
 	directoryKeys map[ids.DID][]signing.PublicKey
 	recoveredDIDs map[ids.DID]struct{}
 	commitCount   int
+}
+
+// historyStart is the lowest revision that a repository can have received after a recovery.
+type historyStart struct {
+	did ids.DID
+	rev ids.TID
 }
 
 type missingRevs struct {
@@ -55,7 +61,7 @@ type missingRevs struct {
 func (s *Service) newComparison(stored record) *comparison {
 	return &comparison{
 		Service: s, record: stored, missing: make(map[ids.DID]missingRevs), skippedRevs: make(map[ids.DID]ids.TID),
-		directoryKeys: make(map[ids.DID][]signing.PublicKey), baseRevs: make(map[ids.DID]ids.TID), recoveredDIDs: make(map[ids.DID]struct{}),
+		directoryKeys: make(map[ids.DID][]signing.PublicKey), baseRevs: make(map[historyStart]ids.TID), recoveredDIDs: make(map[ids.DID]struct{}),
 	}
 }
 

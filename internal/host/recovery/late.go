@@ -70,7 +70,7 @@ func (s *Service) CompleteRecovery(ctx context.Context) error {
 // compareLatePeers also reports whether a relay that responds, or is within cursorGracePeriod, has not been compared yet.
 func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayReturnCommits bool, err error) {
 	age := s.Committer.Clock.Now().Sub(stored.StartedAt)
-	isUrgent := stored.Unreturned.contains(stored.Unreturned.Cursor)
+	isUrgent := stored.Unreturned.IsSeen || stored.Unreturned.contains(stored.Unreturned.Cursor)
 	if !isUrgent {
 		s.cursorSeenAt = time.Time{}
 	} else if s.cursorSeenAt.IsZero() {
@@ -84,7 +84,7 @@ func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayRetur
 	s.Network.Trust(relayURLs...) // The operator has configured each of them.
 	for _, status := range relays.FetchStatuses(ctx, s.Node, relayURLs, nil) {
 		if status.Error != "" {
-			mayReturnCommits = mayReturnCommits || !stored.Unreturned.IsSeen && time.Since(s.cursorSeenAt) < cursorGracePeriod
+			mayReturnCommits = mayReturnCommits || time.Since(s.cursorSeenAt) < cursorGracePeriod
 			continue
 		}
 		if s.lateWaiter.checkServed(status, stored.Unreturned.Before) != nil {
@@ -175,15 +175,16 @@ func (c *comparison) hasSkipped(account *state.Repo, rev ids.TID) bool {
 	return rev < account.Rev && c.findBaseRev(account, rev+1) < rev
 }
 
-// mayBeSkipped is hasSkipped for the commits that precede the recovery and follow its result. It reads a history only once.
+// mayBeSkipped is hasSkipped for the commits that precede a recovery and follow its result. It reads a history once for each recovery.
 func (c *comparison) mayBeSkipped(account *state.Repo, rev ids.TID) bool {
-	if !c.isCurrentHistory(account.Rev) || c.isCurrentHistory(rev) {
+	start := historyStart{account.DID, c.record.findStartAfter(rev)}
+	if !c.isLate() || account.Rev < start.rev || rev >= start.rev {
 		return false
 	}
-	if _, isKnown := c.baseRevs[account.DID]; !isKnown {
-		c.baseRevs[account.DID] = c.findBaseRev(account, ids.NewTID(c.record.StartedAt, 0))
+	if _, isKnown := c.baseRevs[start]; !isKnown {
+		c.baseRevs[start] = c.findBaseRev(account, start.rev)
 	}
-	return rev > c.baseRevs[account.DID]
+	return rev > c.baseRevs[start]
 }
 
 // noteSkipped takes a peer's commit whose revision the account's history has skipped.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/storage/replication"
 )
@@ -63,6 +64,8 @@ type record struct {
 	Cause Cause `json:"cause,omitempty"`
 	// StartedAt separates the revisions of a lost history from those that the host has issued since.
 	StartedAt time.Time `json:"startedAt,omitzero"`
+	// EarlierStarts holds StartedAt of the earlier recoveries that have not reached every peer, in ascending order.
+	EarlierStarts []time.Time `json:"earlierStarts,omitempty"`
 	// LostBefore is StartedAt of the last earlier recovery whose state was old. A commit before it proves nothing new.
 	LostBefore time.Time `json:"lostBefore,omitzero"`
 	// LastSeq is the last seq that the state had before the recovery.
@@ -157,7 +160,24 @@ func (r record) beginComparison(now time.Time, lastSeq int64) record {
 	if r.needsRevocation() {
 		next.Cause = r.Cause
 	}
+	if len(r.listUncompared(next.FormerRelayURLs)) > 0 {
+		starts := slices.Concat(r.EarlierStarts, []time.Time{r.StartedAt})
+		next.EarlierStarts = starts[max(0, len(starts)-maxEarlierStarts):]
+	}
 	return next
+}
+
+// maxEarlierStarts bounds the record of a host that reboots again and again while a relay is gone.
+const maxEarlierStarts = 64
+
+// findStartAfter returns the first revision of the history that may have skipped rev.
+func (r record) findStartAfter(rev ids.TID) ids.TID {
+	for _, startedAt := range r.EarlierStarts {
+		if start := ids.NewTID(startedAt, 0); start > rev {
+			return start
+		}
+	}
+	return ids.NewTID(r.StartedAt, 0)
 }
 
 // noteProof takes something that only this host can have signed, and that the state lacks.

@@ -187,11 +187,9 @@ func (m *Machine) ObserveCommit(commit *ProvenCommit, mayBuffer bool, now time.T
 		return
 	}
 	commit.stepID = m.repair.stepID
+	m.checkForLostRevs(&commit.SignedCommit, commit.Data == commit.PrevData, now)
 	switch {
 	case m.canApply(commit):
-		if m.storesRecords && commit.Data == m.Head.Data && commit.Prev.Defined() {
-			m.RequestCheck(now, false) // A restored host signs its head again when it lists lost revisions.
-		}
 		m.applyCommit(commit)
 		m.repair.extendGap(now)
 	case m.hasWrongRoot(commit):
@@ -207,6 +205,14 @@ func (m *Machine) ObserveCommit(commit *ProvenCommit, mayBuffer bool, now time.T
 		m.RequestCheck(now, false) // An account that writes has probably been reactivated.
 	}
 	m.Settle(now)
+}
+
+// checkForLostRevs asks the host again if commit may be, or may follow, the empty commit with which a restored host
+// announces that it lists lost revisions. The answer that set the target has the list up to that revision.
+func (m *Machine) checkForLostRevs(commit *SignedCommit, mayAnnounce bool, now time.Time) {
+	if mayAnnounce && m.storesRecords && commit.Prev.Defined() && (m.repair.target == nil || commit.Rev > m.repair.target.Rev) {
+		m.RequestCheck(now, false)
+	}
 }
 
 // observeGap schedules the repair that a commit which cannot be applied calls for.

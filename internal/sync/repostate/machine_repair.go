@@ -351,6 +351,7 @@ func (m *Machine) ObserveFetchedCommits(token StepToken, commits []*ProvenCommit
 	for _, commit := range commits {
 		commit.IsFromHost = true
 		if m.canApply(commit) {
+			m.checkForLostRevs(&commit.SignedCommit, commit.Data == commit.PrevData, now)
 			m.applyCommit(commit)
 		} else if commit.Rev > m.Head.Rev {
 			if m.Head.State != AwaitingHost && commit.Prev.Defined() && commit.Since < m.Head.Rev {
@@ -406,6 +407,7 @@ func (m *Machine) ObserveSnapshot(token StepToken, commit *SignedCommit, prepare
 		m.emit(Transition{Change: Change{Snapshot: prepared}, Cause: CausePurge}, next)
 	} else {
 		change := Change{Snapshot: prepared, IsDescendant: m.repair.linkedTarget == token.Target}
+		m.checkForLostRevs(commit, true, now)
 		m.repair.target = commit // The export is the host's latest word.
 		m.advance(Transition{Change: change, Cause: CauseSnapshot, Block: commit.Block}, commit)
 	}

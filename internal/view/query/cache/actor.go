@@ -91,7 +91,7 @@ func (a *Actor) IsUnknown() bool {
 // IsInChain reports whether rev is known to be a revision of the current epoch, at or before the
 // stored one. A false result proves nothing.
 func (a *Actor) IsInChain(rev ids.TID) bool {
-	return a.HasRev && rev != 0 && (rev == a.Account.Rev || slices.Contains(a.earlierRevs[:], rev))
+	return a.HasRev && rev != 0 && (rev == a.Account.Rev || slices.Contains(a.earlierRevs[:], rev) && !a.Account.LostRevs.Contains(rev))
 }
 
 func (a *Actor) kind() kind { return kindActor }
