@@ -32,6 +32,9 @@ const (
 // ElementRelayHosts stands for the did:web accounts on hosts that only a relay could name.
 var ElementRelayHosts = NewHostElement(NewHostID("relay hosts"), KindUnlistedHost)
 
+// ElementNoLostAccounts is in a set for which HasLostAccounts is false. It stands for no account.
+var ElementNoLostAccounts = NewHostElement(NewHostID("no lost accounts"), KindUnlistedHost)
+
 // NewHostElement returns the element for the accounts of a host that kind selects.
 func NewHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
 
@@ -55,6 +58,12 @@ func EncodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
 
 // IsEmpty reports whether every account is confirmed.
 func (u Unconfirmed) IsEmpty() bool { return len(u) <= 1 }
+
+// HasLostAccounts reports whether the sink may lack records that it once had, or that its first backfill has yet to fetch.
+// Otherwise it only lags behind the accounts of the set, as it does behind any account whose host is down.
+func (u Unconfirmed) HasLostAccounts() bool {
+	return !u.IsEmpty() && !u.HasElement(ElementNoLostAccounts)
+}
 
 // HasUnfetched reports whether some host may have accounts that are not stored. One unreachable host
 // that the directory names keeps it true.

@@ -242,6 +242,9 @@ func TestNewAccountOfAnUnreachableHostIsUnconfirmed(t *testing.T) {
 	created := n.createAccount(stored.host)
 	n.waitUntilUnconfirmed(created)
 	n.expectUnconfirmed(stored, false)
+	if n.engine().GetUnconfirmed().HasLostAccounts() {
+		t.Error("HasLostAccounts() = true, although the sink has only missed a sign-up")
+	}
 	stored.host.setDown(false)
 	n.waitUntilConfirmed(created)
 }

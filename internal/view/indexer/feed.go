@@ -71,6 +71,9 @@ type feedReader struct {
 	// checkIndexes reports whether storedIDs hold for a state. They do for checkedMetadata.
 	checkIndexes    func(*repostore.Metadata) bool
 	checkedMetadata *repostore.Metadata
+	// withheldKeys is the last set that was delivered. A query node of release 68e91c97 cannot decode one.
+	withheldKeys        *viewstate.KeySet
+	ignoresWithheldKeys bool
 }
 
 // mapIndexesFunc returns the StoredID of each index of a reader that starts after an offset.
@@ -155,6 +158,7 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 	if metadata != r.checkedMetadata && !r.checkIndexes(metadata) {
 		return remote.FeedBatch{}, x.newUnavailableError("has changed its indexes")
 	}
+	withheldKeys, areKeysComplete := x.machine.GetWithheldKeys(r.position.Offset)
 	r.position, r.checkedMetadata = viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: r.cursor.Seq()}, metadata
 	if metadata.Phase == repostore.PhaseRetired && len(events) == 0 && r.position.Offset >= metadata.FinalOffset {
 		return remote.FeedBatch{}, x.newUnavailableError("is retired")
@@ -165,10 +169,16 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 		r.confirmPending()
 	}
 	buildTime := time.Now()
-	return remote.FeedBatch{
+	batch := remote.FeedBatch{
 		Position: r.position, BuildTime: buildTime, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events,
-		HasUnknownAccounts: x.machine.HasUnknownAccounts(r.position.Offset), HasPartialCounts: x.machine.HasPartialCounts(r.position.Offset),
-	}, nil
+		HasUnknownAccounts: x.machine.HasUnknownAccounts(r.position.Offset) || !areKeysComplete, HasPartialCounts: x.machine.HasPartialCounts(r.position.Offset),
+	}
+	if r.ignoresWithheldKeys {
+		batch.HasUnknownAccounts = batch.HasUnknownAccounts || !withheldKeys.IsEmpty()
+	} else if withheldKeys != r.withheldKeys {
+		batch.WithheldKeys, r.withheldKeys = withheldKeys, withheldKeys
+	}
+	return batch, nil
 }
 
 func (r *feedReader) confirmPending() {

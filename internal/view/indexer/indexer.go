@@ -102,6 +102,7 @@ type Indexer struct {
 
 // Open opens the member's data directory and registers its routes.
 func Open(node *daemon.Node, config Config) (*Indexer, error) {
+	node.GuardDiskSpace()
 	metrics := newMetrics(node)
 	schema, err := repostore.NewSchema(config.Indexes, metrics.reportExtractFailure)
 	if err != nil {
@@ -204,6 +205,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
 	tasks.Go(func() error { return x.correctWebIdentities(ctx) })
 	tasks.Go(func() error { return x.trackUnfetchedClaims(ctx) })
+	tasks.Go(func() error { return x.maintainWithheldKeys(ctx) })
 	tasks.Go(func() error { return x.learnDirectoryMembers(ctx) })
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {

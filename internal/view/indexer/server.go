@@ -197,6 +197,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(remote.StoredIDsHeader, remote.FormatStoredIDs(reader.storedIDs))
 	controller := http.NewResponseController(w)
 	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
+	reader.ignoresWithheldKeys = r.URL.Query().Get(remote.WithheldKeysParam) != "true"
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {

@@ -147,6 +147,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent = s.diskAge == diskCurrent
+	config.CheckGrowth = x.group.CheckGrowth
 	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
 	sink := newSink(s)
 	engine, err := reposync.NewEngine(x.node, config, pausableSink{sink, &s.submitMutex})
@@ -168,6 +169,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 		if x.archive != nil {
 			tasks.Go(func() error { return s.maintainRecord(ctx) })
 		}
+		tasks.Go(func() error { return s.unlistOverdueAccounts(ctx) })
 		return s.revealConfirmed(ctx)
 	})
 	return tasks.Wait()

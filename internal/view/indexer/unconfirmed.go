@@ -85,6 +85,32 @@ func (s *session) updateWithholding(ctx context.Context, unconfirmed repostate.U
 	}
 }
 
+// unlistOverdueAccounts removes the entries of each account whose new host does not answer in time.
+func (s *session) unlistOverdueAccounts(ctx context.Context) error {
+	for sleep(ctx, unconfirmedPollInterval) == nil {
+		if dids := s.indexer.machine.ListOverdueAccounts(time.Now()); len(dids) > 0 && s.indexer.hasFormat7() {
+			if err := s.executeControl(ctx, repostore.Control{Superseded: dids}); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// maintainWithheldKeys runs on every member.
+func (x *Indexer) maintainWithheldKeys(ctx context.Context) error {
+	for sleep(ctx, unconfirmedPollInterval) == nil {
+		metadata, err := x.loadMetadata(x.group.Reader())
+		if err == nil && metadata.IsPublished {
+			err = x.machine.UpdateWithheldKeys(x.group.Reader(), time.Now())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // unfetchedClaims has the handles that the directory names for accounts that are not stored.
 type unfetchedClaims struct {
 	unknownAccounts reposync.UnknownAccounts // Those that the directory does not name.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,4 +73,41 @@ func TestAccountsOfAnUnreachableHostAreUnconfirmedAfterALostDisk(t *testing.T) {
 			waitForUnconfirmed(false, false, false, false, false)
 		})
 	}
+}
+
+func TestFeedNamesTheListsOfAnAccountWhoseHostDoesNotAnswerAfterARotation(t *testing.T) {
+	view := newTestView(t)
+	group := view.startGroup(ids.AllSlots, 1, false)
+	member := group.Members[0]
+	view.CreateAccounts(1)
+	view.WriteCommits(10)
+	view.waitUntilMatching(member.Service)
+	requireNoError(t, member.Stop())
+	view.RotateKey(view.Accounts[0])
+	requireNoError(t, view.Host.Stop())
+	group.Start()
+	member.WaitUntilReady()
+	waitForKeys := func(isEmpty bool) {
+		for _, partition := range []viewstate.Partition{member.Service, view.discover(group).Table().Partitions()[0]} {
+			daemontest.WaitUntil(t, "the feed names the lists that lack the account", func() (err error) {
+				_ = partition.Follow(t.Context(), viewstate.FeedPosition{}, func(batch viewstate.ChangeBatch) error {
+					if err = nil; batch.HasUnknownAccounts || batch.WithheldKeys == nil || batch.WithheldKeys.IsEmpty() != isEmpty {
+						err = fmt.Errorf("batch = %+v", batch)
+					}
+					return io.EOF
+				})
+				return err
+			})
+		}
+	}
+	waitForKeys(false)
+	daemontest.WaitUntil(t, "the account has left its lists", func() error {
+		if overdue := member.Service.machine.ListOverdueAccounts(time.Now().Add(time.Hour)); overdue != nil {
+			return fmt.Errorf("%v are still listed", overdue)
+		}
+		return nil
+	})
+	view.Host.Start()
+	view.waitUntilMatching(member.Service)
+	waitForKeys(true)
 }

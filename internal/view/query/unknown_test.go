@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +63,7 @@ func TestUnconfirmedAccountLiftsNoBlockOrGateAndIsNotAbsent(t *testing.T) {
 	client.As(subscriber).Get("app.bsky.graph.getListBlocks")
 	expectEqual(t, "posts of a possible blocker", len(client.As(member).Get(getPosts, "uris", subscriberPost).Items("posts")), 0)
 	expectEqual(t, "blockedBy", client.As(member).Get(getProfile, "actor", subscriber.Handle).Text("viewer.blockedBy"), "")
-	client.ExpectError(503, "ServiceUnavailable", getPostThread, "uri", reply)
+	expectIncompleteThread(t, client, reply)
 	client.ExpectError(503, "ServiceUnavailable", "app.bsky.feed.getFeedGenerators", "feeds", owner.FormatURI(bsky.GeneratorCollection+"/a"))
 	feed := client.Get(getAuthorFeed, "actor", member.Handle)
 	expectFields(t, feed.JSON, map[string]string{"feed.0.post.uri": quote, "feed.0.post.embed": "", "feed.1.post.uri": reply, "feed.1.reply": ""})
@@ -143,17 +144,26 @@ func TestMinRevOfALostWriteIsNotMet(t *testing.T) {
 	client.WithHeader("Mumble-Min-Rev", lost).WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(412, "NotYet", getAuthorFeed, "actor", alice.Handle)
 }
 
-func TestThreadIsUnavailableWhileItsGateNeedsTheFollowsOfAWithheldAuthor(t *testing.T) {
+// expectIncompleteThread expects the thread of uri to have that post, and no other.
+func expectIncompleteThread(t *testing.T, client querytest.Client, uri string) {
+	t.Helper()
+	thread := client.Get(getPostThread, "uri", uri)
+	expectFields(t, thread.JSON, map[string]string{"thread.post.uri": uri, "thread.parent": "", "thread.replies.0": ""})
+	expectEqual(t, "Mumble-Incomplete has records", slices.Contains(thread.Header.Values("Mumble-Incomplete"), "records"), true)
+}
+
+func TestThreadIsIncompleteWhileItsGateNeedsTheFollowsOfAWithheldAuthor(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
 	root := createPost(alice, "root")
 	putThreadgate(alice, root, object{"$type": bsky.ThreadgateCollection + "#followingRule"})
 	reply := bob.Create(bsky.PostCollection, newReply(root, root))
+	bob.Create(bsky.PostCollection, newReply(reply, root))
 	alice.Withheld, alice.SyncState = true, viewstate.AwaitingHost
 	alice.Publish()
 	client.Synchronize()
-	client.WithHeader("Mumble-Min-Rev-Timeout-Ms", "0").ExpectError(503, "ServiceUnavailable", getPostThread, "uri", reply)
+	expectIncompleteThread(t, client, reply)
 }
 
 func TestListThatOmitsAPossibleBlockerIsIncomplete(t *testing.T) {
@@ -313,4 +323,50 @@ func TestDeletedAccountDoesNotKeepAReusedHandle(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, func() { successor.Publish() })
 		expectEqual(t, "did", waiting.Get(getProfile, "actor", deleted.Handle).Text("did"), string(successor.DID))
 	}
+}
+
+func TestWithheldKeysMarkOnlyTheirListsAndCounts(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	liked, other := createPost(alice, "liked"), createPost(bob, "other")
+	indexes := bsky.Indexes()
+	network.Partitions[0].WithheldKeys.Store(viewstate.NewKeySet([]uint64{
+		viewstate.HashList(indexes[bsky.IndexLikes].Name, liked), viewstate.HashList(indexes[bsky.IndexFollows].Name, string(alice.DID)),
+	}))
+	alice.Commit()
+	client.Synchronize()
+	for _, read := range []struct{ nsid, name, value, expected string }{
+		{getLikes, "uri", liked, "records"}, {getLikes, "uri", other, ""}, {"app.bsky.feed.getRepostedBy", "uri", liked, ""},
+		{getPosts, "uris", liked, "totals"}, {getPosts, "uris", other, ""}, {getPostThread, "uri", other, ""},
+		{getFollowers, "actor", alice.Handle, "records"}, {getFollowers, "actor", bob.Handle, ""},
+		{"app.bsky.graph.getKnownFollowers", "actor", alice.Handle, "records"},
+		{getProfile, "actor", alice.Handle, "totals"}, {getProfile, "actor", bob.Handle, ""},
+		{"app.bsky.feed.searchPosts", "q", "other", "records"},
+	} {
+		expectEqual(t, read.nsid+" of "+read.value, client.As(bob).Get(read.nsid, read.name, read.value).Header.Get("Mumble-Incomplete"), read.expected)
+	}
+}
+
+func TestAccountThatWasNeverFetchedFailsNoOtherRead(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	unfetched := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("unfetched")
+	subscriber, alice := network.CreateAccount("subscriber"), network.CreateAccount("alice")
+	network.Partitions[0].WithheldKeys.Store(viewstate.NewKeySet(nil))
+	network.Partitions[0].SetUnconfirmed(unfetched.DID)
+	blockNewList(subscriber, unfetched)
+	createFollow(subscriber, alice)
+	lost, post := createPost(unfetched, "lost"), createPost(subscriber, "post")
+	reply := alice.Create(bsky.PostCollection, newReply(lost, lost))
+	client.Synchronize()
+	expectIncompleteThread(t, client, reply)
+	for name, response := range map[string]querytest.Response{
+		"profiles": client.Get("app.bsky.actor.getProfiles", "actors", string(alice.DID), "actors", string(unfetched.DID)),
+		"posts":    client.As(alice).Get(getPosts, "uris", post, "uris", lost),
+		"feed":     client.As(subscriber).Get(getAuthorFeed, "actor", alice.Handle),
+	} {
+		expectEqual(t, name, fmt.Sprint(len(response.Items(name)), " ", response.Header.Get("Mumble-Incomplete")), "1 records")
+	}
+	expectEqual(t, "an unrelated list", client.Get(getFollowers, "actor", alice.Handle).Header.Get("Mumble-Incomplete"), "")
 }

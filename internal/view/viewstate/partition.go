@@ -142,8 +142,10 @@ type ChangeBatch struct {
 	IdentityAge time.Duration
 	// Watermark is a lower bound of the Time of all later changes, unless a new leader has an earlier clock.
 	Watermark int64
-	// HasUnknownAccounts means that an account may be unconfirmed or IsUnknown at Position, so that any list may lack its entries.
+	// HasUnknownAccounts means that any list may lack entries of an unknown account, in a state of the batch.
 	HasUnknownAccounts bool
+	// WithheldKeys has the other lists that do, from the start of the batch on. It is nil if it has not changed.
+	WithheldKeys *KeySet
 	// HasPartialCounts means that counts at Position may include a part of the entries of an inactive account.
 	HasPartialCounts bool
 	Changes          []Change

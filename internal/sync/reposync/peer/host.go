@@ -94,6 +94,10 @@ type confirmationState struct {
 	// IsListed says that all of its accounts have been stored or found failing, by this engine or an earlier one.
 	IsListed   bool
 	IsCaughtUp bool // The same, since this engine started.
+	IsInitial  bool // The first backfill of the sink has included it.
+	// OutageStart is the wall time since which its listing fails, also across restarts, or zero.
+	OutageStart    time.Time
+	IsPresumedGone bool // That has lasted so long that its accounts that are not stored count as absent.
 	// BehindAt is when its audit was last failing, until a later one has found and tried the new accounts. Otherwise it is zero.
 	BehindAt time.Time
 	// ComparedAt is the wall time at which a complete listing began. That had every older account that still existed.

@@ -80,20 +80,32 @@ func (t *Table) fetchRelayHosts(ctx context.Context, relayURL string) (map[strin
 
 // mayHaveWebAccounts reports whether a host must be audited even if no known identity names it.
 func (t *Table) mayHaveWebAccounts(hostURL string) bool {
+	return t.unindexedHosts[hostURL] || t.isRelayed(hostURL)
+}
+
+// IsListedByRelay reports whether a relay has accounts of the host. A standard relay does not say which hosts lack TLS.
+func (t *Table) IsListedByRelay(hostURL string) bool {
+	return t.isRelayed(hostURL) || t.isRelayed("https://"+netclient.Hostname(hostURL))
+}
+
+func (t *Table) isRelayed(hostURL string) bool {
 	for src := range t.ListStreams(nil) {
 		if src.hostURLs[hostURL] {
 			return true
 		}
 	}
-	return t.unindexedHosts[hostURL]
+	return false
 }
 
 func (t *Table) addRelayedHosts(accountCounts map[string]int64) {
 	for src := range t.ListStreams(nil) {
 		for hostURL := range src.hostURLs {
 			// A standard relay does not say which hosts lack TLS.
-			if accountCounts[hostURL] == 0 && accountCounts["http://"+netclient.Hostname(hostURL)] == 0 {
+			plainURL := "http://" + netclient.Hostname(hostURL)
+			if accountCounts[hostURL] == 0 && accountCounts[plainURL] == 0 || t.IsDormant(hostURL) {
 				t.FindHost(hostURL)
+			} else if t.IsDormant(plainURL) {
+				t.FindHost(plainURL)
 			}
 		}
 	}

@@ -37,6 +37,7 @@ type Table struct {
 	HasRelayHosts      bool      // A relay has listed its hosts since the start.
 	ConfirmedAt        time.Time // When a periodic identity barrier last completed.
 	rejections         rejectionLog
+	dormant            dormantHosts
 
 	// These are stored, by URL, also for hosts that are not followed now.
 	HostPolicies    map[string]hostpolicy.Policy // A view's.
@@ -50,6 +51,7 @@ func NewTable(environment *env.Env, maxHosts int, startHost func(lifetime contex
 	t := &Table{
 		env: environment, maxHosts: maxHosts, startHost: startHost, ConfirmedAt: environment.StartedAt,
 		ByURL: make(map[string]*Host), ByID: make(map[repostate.HostID]*Host), Sources: make(map[string]*Source),
+		dormant:      dormantHosts{suspendedAt: make(map[string]time.Time)},
 		HostPolicies: make(map[string]hostpolicy.Policy), ListedHosts: make(map[string]bool), ComparisonTimes: make(map[string]time.Time),
 	}
 	return t, errors.Join(t.loadHostPolicies(), t.loadListings())
@@ -100,6 +102,7 @@ func (t *Table) AddHost(hostURL string) *Host {
 		Confirmation: confirmationState{IsListed: t.ListedHosts[hostURL] || hostURL == "", ComparedAt: t.ComparisonTimes[hostURL]},
 	}
 	t.ByURL[hostURL], t.ByID[h.ID] = h, h
+	delete(t.dormant.suspendedAt, hostURL)
 	var lifetime context.Context
 	lifetime, h.remove = context.WithCancel(context.Background())
 	t.startHost(lifetime, h)
@@ -130,7 +133,7 @@ func (t *Table) UpdateHosts(accountCounts map[string]int64) {
 		return
 	}
 	for hostURL, accountCount := range accountCounts { // The random order gives each host its turn.
-		if t.ByURL[hostURL] != nil {
+		if t.ByURL[hostURL] != nil || t.IsDormant(hostURL) {
 			continue
 		}
 		if len(t.ByURL) >= t.maxHosts && !t.isEstablished(hostURL, accountCount) {
@@ -145,6 +148,7 @@ func (t *Table) UpdateHosts(accountCounts map[string]int64) {
 	for hostURL := range t.unindexedHosts {
 		t.FindHost(hostURL)
 	}
+	t.probeDormantHosts(time.Now())
 }
 
 func (t *Table) removeHost(h *Host) {

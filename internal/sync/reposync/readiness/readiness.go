@@ -61,13 +61,14 @@ type Tracker struct {
 
 	inherited       repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
 	queued          repostate.Unconfirmed
-	staleGoneHosts  map[string]bool // By URL: the stale hosts that the set has omitted because they were declared gone.
-	wasReady        bool            // An earlier engine became ready with this sink.
-	mayBeOld        bool            // The hosts that are added before the catch-up ends are stale.
-	needsRelayHosts bool            // No relay had listed its hosts for this sink at the start.
-	waitStart       time.Time       // When readiness last waited for anything but hosts.
-	isCaughtUp      bool            // All that readiness needs is applied, but perhaps not stored.
-	reason          error           // Nil once the engine is ready.
+	staleGoneHosts  map[string]bool         // By URL: the stale hosts that the set has omitted because they were declared gone.
+	outages         map[string]storedOutage // By URL.
+	wasReady        bool                    // An earlier engine became ready with this sink.
+	mayBeOld        bool                    // The hosts that are added before the catch-up ends are stale.
+	needsRelayHosts bool                    // No relay had listed its hosts for this sink at the start.
+	waitStart       time.Time               // When readiness last waited for anything but hosts.
+	isCaughtUp      bool                    // All that readiness needs is applied, but perhaps not stored.
+	reason          error                   // Nil once the engine is ready.
 }
 
 // NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
@@ -88,7 +89,7 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 		r.staleGoneHosts[hostURL] = true
 		return nil
 	})
-	if err != nil || !r.inherited.HasAccounts() {
+	if err = errors.Join(err, r.loadOutages()); err != nil || !r.inherited.HasAccounts() {
 		return r, err
 	}
 	return r, r.env.ScanCheckpoint(checkpoint.MarkerPrefix, func(name string, _ []byte) error {
@@ -103,9 +104,12 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 // AddHost sets what is unconfirmed of a new host. The engine's mutex is held.
 func (r *Tracker) AddHost(h *peer.Host) {
 	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || r.staleGoneHosts[h.URL] || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
-	if r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindUnlistedHost)) {
+	wasUnlisted := r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindUnlistedHost))
+	if wasUnlisted {
 		h.Confirmation.BehindAt = r.env.StartedAt
 	}
+	h.Confirmation.IsInitial = !r.wasReady && !r.isCaughtUp || wasUnlisted && r.inherited.HasLostAccounts()
+	h.Confirmation.OutageStart = r.outages[h.URL].start
 }
 
 // Check returns nil once the engine is ready, and otherwise what it waits for. The engine's mutex is held.
@@ -134,10 +138,13 @@ func (r *Tracker) Run(ctx context.Context) error {
 
 // Update confirms the hosts that have caught up, and queues the set if it has changed. The engine's mutex is held.
 func (r *Tracker) Update(now time.Time) {
+	wallTime := r.env.WallClock()
 	for _, h := range r.Peers.ByURL {
 		r.confirmHost(h)
 		r.storeStaleness(h)
-		updateBehindAt(h, now)
+		if updateBehindAt(h, now); r.env.Role.StoresRecords() {
+			r.updateOutage(h, now, wallTime)
+		}
 	}
 	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
 		r.queued = unconfirmed
@@ -196,6 +203,7 @@ func (r *Tracker) collectUnconfirmed() repostate.Unconfirmed {
 	var elements []uint64
 	areRelayHostsMissing := r.needsRelayHosts && !r.Peers.HasRelayHosts
 	hasUnfetched := r.Peers.HasUnfollowedHosts || areRelayHostsMissing
+	hasLostAccounts := areRelayHostsMissing
 	if r.Peers.HasUnfollowedHosts {
 		elements = append(elements, repostate.ElementUnfollowedHosts)
 	}
@@ -214,8 +222,11 @@ func (r *Tracker) collectUnconfirmed() repostate.Unconfirmed {
 		case h.Policy.Gone:
 		case state.IsStale:
 			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.ID, repostate.KindStaleHost)), hasUnfetched || !h.IsUnused
+			hasLostAccounts = hasLostAccounts || !h.IsUnused
+		case state.IsPresumedGone || h.Policy.Banned && r.env.Role.StoresRecords():
 		case (!state.IsListed || !state.BehindAt.IsZero()) && !h.IsUnused || len(r.Repairs.ListFailed(h)) > MaxUnfetchedAccounts:
 			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.ID, repostate.KindUnlistedHost)), true
+			hasLostAccounts = hasLostAccounts || state.IsInitial && !state.IsListed
 		default:
 			for entry := range r.Repairs.ListFailed(h) {
 				if !entry.Head.Exists() {
@@ -223,6 +234,9 @@ func (r *Tracker) collectUnconfirmed() repostate.Unconfirmed {
 				}
 			}
 		}
+	}
+	if len(elements) > 0 && !hasLostAccounts {
+		elements = append(elements, repostate.ElementNoLostAccounts)
 	}
 	return repostate.EncodeUnconfirmed(elements, hasUnfetched)
 }
@@ -262,7 +276,7 @@ func (r *Tracker) isAwaited(h *peer.Host, now time.Time) bool {
 		progressAt = syncutil.SelectLatest(progressAt, r.Repairs.GetRepairedAt())
 	}
 	switch {
-	case state.IsCaughtUp || h.Policy.Banned || h.Policy.Gone || h.IsUnused:
+	case state.IsCaughtUp || h.Policy.Banned || h.Policy.Gone || state.IsPresumedGone || h.IsUnused:
 		return false
 	case r.wasReady && !state.IsListed && !audit.HasAnswered && now.Sub(r.waitStart) > unseenHostTime:
 		return false

@@ -17,7 +17,7 @@ import (
 
 const (
 	frameHeaderBytes = 4
-	maxFrameBytes    = eventlog.MaxPayloadBytes + 1<<20
+	maxFrameBytes    = eventlog.MaxPayloadBytes + 8*viewstate.MaxKeySetLength + 1<<20
 )
 
 // FeedBatch is a viewstate.ChangeBatch whose changes are still as the indexer stored them, so that
@@ -33,13 +33,14 @@ type FeedBatch struct {
 	Elapsed time.Duration
 	// These are sent only if one is true.
 	HasUnknownAccounts, HasPartialCounts bool
+	WithheldKeys                         *viewstate.KeySet // Sent unless it is nil.
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
 }
 
 // Decode returns the changes. The result does not alias the events.
 func (b FeedBatch) Decode(translator *EntryTranslator) (batch viewstate.ChangeBatch, err error) {
-	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, HasPartialCounts: b.HasPartialCounts, Changes: make([]viewstate.Change, len(b.Events))}
+	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, HasPartialCounts: b.HasPartialCounts, WithheldKeys: b.WithheldKeys, Changes: make([]viewstate.Change, len(b.Events))}
 	for index, event := range b.Events {
 		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
 			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
@@ -64,8 +65,11 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 		}
 	})
 	encoder.PutInt(int64(b.Elapsed))
-	if b.HasUnknownAccounts || b.HasPartialCounts {
+	if b.HasUnknownAccounts || b.HasPartialCounts || b.WithheldKeys != nil {
 		encoder.PutFlags(b.HasUnknownAccounts, b.HasPartialCounts)
+	}
+	if b.WithheldKeys != nil {
+		wire.PutList(&encoder, b.WithheldKeys.Hashes, func(e *wire.Encoder, hash *uint64) { e.PutUint64(*hash) })
 	}
 	frame := encoder.Buffer[len(dst):]
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
@@ -95,16 +99,23 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	if !decoder.IsAtEnd() {
 		decoder.ReadFlags(&batch.HasUnknownAccounts, &batch.HasPartialCounts)
 	}
+	if !decoder.IsAtEnd() {
+		batch.WithheldKeys = viewstate.NewKeySet(wire.ReadList(decoder, func(d *wire.Decoder, hash *uint64) { *hash = d.ReadUint64() }))
+	}
 	return batch, decoder.Finish()
 }
 
 // BriefParam is the parameter of FollowNSID that is "true" for viewstate.BriefFollower.
 const BriefParam = "brief"
 
+// WithheldKeysParam is the parameter of FollowNSID that is "true" if the reader decodes FeedBatch.WithheldKeys.
+const WithheldKeysParam = "withheldKeys"
+
 func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
 	return url.Values{
 		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)},
-		"timed": {"true"}, "unknown": {"true"}, // An indexer of format 6 omits Elapsed and HasUnknownAccounts without these.
+		WithheldKeysParam: {"true"},
+		"timed":           {"true"}, "unknown": {"true"}, // An indexer of format 6 omits Elapsed and HasUnknownAccounts without these.
 	}
 }
 

@@ -36,7 +36,7 @@ type account struct {
 	isUnconfirmed      bool // The account has a row in tableWithheld.
 	// These three are set from format 4 on.
 	lostRevs       viewstate.RevSet
-	isSuperseded   bool // Its head isHeadSuperseded.
+	isSuperseded   bool // Its head isHeadSuperseded, and its entries leave their lists.
 	hasUnannounced bool // It may have keys under unannouncedKeyPrefix.
 
 	claimedHandle    string

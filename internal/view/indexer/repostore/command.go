@@ -118,12 +118,14 @@ type Control struct {
 
 	// CommitBlocks are signed commits of stored heads. They need format 7 on every member.
 	CommitBlocks [][]byte `json:",omitempty"`
+	// Superseded are accounts that have awaited their host for SupersededListingTime. Before format 7, an update removes their entries at once.
+	Superseded []ids.DID `json:",omitempty"`
 	// LabelTakedowns need format 7 on every member.
 	LabelTakedowns []viewstate.LabelTakedown `json:",omitempty"`
 }
 
 func (c *Control) changesAccounts() bool {
-	return c.Takedown != nil || c.Withholding != nil || c.Correction != nil || c.Unannounced != nil || c.CommitBlocks != nil || c.LabelTakedowns != nil
+	return c.Takedown != nil || c.Withholding != nil || c.Correction != nil || c.Unannounced != nil || c.Superseded != nil || c.CommitBlocks != nil || c.LabelTakedowns != nil
 }
 
 // BeginTerm starts the command's session, and initializes a new partition.

@@ -239,6 +239,8 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 		err = m.applyBatch(tx, command.Batch, command.Time)
 	case command.Control != nil && command.Control.Withholding != nil:
 		err = m.addWriter(tx, command.Time).applyWithholding(command.Control.Withholding)
+	case command.Control != nil && command.Control.Superseded != nil:
+		err = m.addWriter(tx, command.Time).applySuperseded(command.Control.Superseded)
 	case command.Control != nil && command.Control.Unannounced != nil:
 		err = m.addWriter(tx, command.Time).markUnannounced(command.Control.Unannounced)
 	case command.Control != nil && command.Control.CommitBlocks != nil:
@@ -278,6 +280,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()
 	w.time, w.feedTime, w.outcome, w.budget = commandTime, m.feedTime, Outcome{}, m.limits.budget
 	w.hasFormat4, w.hasFormat5, w.hasFormat6 = tx.FormatVersion() >= 4, tx.FormatVersion() >= 5, tx.FormatVersion() >= 6
+	w.hasFormat7 = tx.FormatVersion() >= 7
 	w.isPublished, w.catalog, w.storedIDs = m.metadata.IsPublished || m.metadata.HasHistory && m.metadata.Phase == PhaseActive, &m.metadata.Catalog, m.storedIDs
 	w.deferredBuckets, w.hasEarlyTakedowns, w.versions = m.metadata.DeferredBuckets, m.metadata.HasEarlyTakedowns, m.versions.Load()
 	w.events = eventBuffer{events: w.events.events[:0], payloads: w.events.payloads[:0]}

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // unreadOffset stands for the offset of a reloaded state, because Reload precedes the opening of the feed.
@@ -16,9 +17,10 @@ const unreadOffset = math.MaxInt64 - 1
 // unknownAccounts tracks the accounts whose entries in lists and counts are those of no revision. No list reveals that.
 // Each member derives this from its own store.
 type unknownAccounts struct {
-	// withheld also covers the time while hasUnconfirmed.
-	withheld       accountPresence
-	hasUnconfirmed bool
+	// lost covers the time while hasLostAccounts.
+	lost            accountPresence
+	hasLostAccounts bool // That of the unconfirmed set.
+	superseded      supersededAccounts
 	// leaving has the accounts for which isLeavingCounts holds.
 	leaving accountPresence
 }
@@ -30,10 +32,10 @@ type accountPresence struct {
 	absentOffset atomic.Int64
 }
 
-// HasUnknownAccounts reports whether the state at offset, or a later one, may have an account that is withheld
-// or unconfirmed. It is safe for concurrent use.
+// HasUnknownAccounts reports whether the state at offset, or a later one, may lack records that the partition once had,
+// or that it has yet to backfill. It is safe for concurrent use.
 func (m *Machine) HasUnknownAccounts(offset int64) bool {
-	return m.unknown.withheld.isPresent(offset, m.options.GetLoggedOffset)
+	return m.unknown.lost.isPresent(offset, m.options.GetLoggedOffset)
 }
 
 // HasPartialCounts is HasUnknownAccounts for an inactive account whose entries are being removed in parts.
@@ -67,7 +69,7 @@ func (p *accountPresence) finishCommand(offset int64, hasUncounted bool) {
 
 // reload scans every account.
 func (u *unknownAccounts) reload(reader pebble.Reader) error {
-	for _, presence := range [...]*accountPresence{&u.withheld, &u.leaving} {
+	for _, presence := range [...]*accountPresence{&u.lost, &u.leaving} {
 		presence.absentOffset.Store(math.MaxInt64)
 		presence.count.Store(0)
 	}
@@ -75,16 +77,20 @@ func (u *unknownAccounts) reload(reader pebble.Reader) error {
 	if err != nil {
 		return err
 	}
+	u.superseded.reset()
 	var stored account
-	if err := store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(_, value []byte) error {
+	if err := store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(key, value []byte) error {
 		err := stored.decode(value)
-		u.withheld.countChange(false, err == nil && stored.isUnknown())
+		if err == nil && isHeadSuperseded(stored.head) {
+			stored.did, _, err = compact.DecodeDID(key[1:])
+			u.superseded.observeAccount(&stored)
+		}
 		u.leaving.countChange(false, err == nil && stored.isLeavingCounts())
 		return err
 	}); err != nil {
 		return err
 	}
-	u.hasUnconfirmed = !unconfirmed.IsEmpty()
+	u.hasLostAccounts = unconfirmed.HasLostAccounts()
 	u.finishCommand(unreadOffset)
 	return nil
 }
@@ -92,13 +98,14 @@ func (u *unknownAccounts) reload(reader pebble.Reader) error {
 func (u *unknownAccounts) applyCheckpoint(checkpoint repostate.Checkpoint) {
 	for _, entry := range checkpoint {
 		if entry.Key == repostate.UnconfirmedKey {
-			u.hasUnconfirmed = !repostate.Unconfirmed(entry.Value).IsEmpty()
+			u.hasLostAccounts = repostate.Unconfirmed(entry.Value).HasLostAccounts()
 		}
 	}
 }
 
 // finishCommand takes the offset after a command, before any reader has the events of that command.
 func (u *unknownAccounts) finishCommand(offset int64) {
-	u.withheld.finishCommand(offset, u.hasUnconfirmed)
+	u.lost.finishCommand(offset, u.hasLostAccounts)
+	u.superseded.finishCommand(offset)
 	u.leaving.finishCommand(offset, false)
 }

@@ -31,6 +31,7 @@ type repoWriter struct {
 	hasFormat4        bool
 	hasFormat5        bool
 	hasFormat6        bool
+	hasFormat7        bool
 	deferredBuckets   int
 	hasEarlyTakedowns bool
 	lists             listBuffer
@@ -86,7 +87,9 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	account := w.account
 	w.holders.flush()
 	w.duplicates.close()
-	w.unknown.withheld.countChange(w.previous.IsUnknown(), account.isUnknown())
+	if w.previous.IsUnknown() || account.isUnknown() {
+		w.unknown.superseded.observeAccount(account)
+	}
 	w.unknown.leaving.countChange(w.wasLeaving, account.isLeavingCounts())
 	w.buffer = account.encode(w.buffer[:0])
 	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
@@ -139,7 +142,8 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 		account.signature = update.Signature
 	}
 	account.head = update.Head
-	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head)
+	awaitsControl := w.hasFormat7 && found && wasActive && account.head.Active() && !account.isSuperseded // See Control.Superseded.
+	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head) && !awaitsControl
 	account.lostRevs = account.lostRevs.Union(update.LostRevs)
 	if !found {
 		if err := w.initializeAccount(); err != nil {

@@ -28,6 +28,7 @@ func (r *Reader) Count(index viewstate.IndexID, key string) int64 {
 
 // OptionalCount is Count for a caller that can do without the result.
 func (r *Reader) OptionalCount(index viewstate.IndexID, key string) (count int64, isKnown bool) {
+	r.unknown.mayOmitCounts = r.unknown.mayOmitCounts || r.lacksEntries(index, key)
 	return r.getCount(HashString(key).derive(roleCount, index), countCell{subject: key, index: index})
 }
 

@@ -35,7 +35,7 @@ type feed struct {
 	// by generation.writeMu.
 	visiblePosition viewstate.FeedPosition
 	// These are guarded by generation.writeMu.
-	hasUnknownAccounts, hasPartialCounts countedFlag
+	unknown feedUnknowns
 }
 
 // feedState is an immutable description of a feed after one batch or error.

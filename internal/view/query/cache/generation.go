@@ -40,8 +40,7 @@ type generation struct {
 	positionToken atomic.Pointer[string]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
-	// These are the numbers of feeds with hasUnknownAccounts, and with hasPartialCounts.
-	unknownFeedCount, partialFeedCount atomic.Int32
+	unknown       atomic.Pointer[unknownAccounts] // Nil if no feed reports any.
 
 	// ended is canceled when the generation stops, with the error for those that wait on it.
 	ended context.Context

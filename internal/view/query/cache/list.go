@@ -133,7 +133,7 @@ type List struct {
 // partition that can hold its entries does not answer.
 func (r *Reader) List(index viewstate.IndexID, key string) *List {
 	if !r.generation.cache.config.Indexes[index].Local {
-		r.NoteUseOfAllAccounts()
+		r.NoteUseOfList(index, key)
 	}
 	return r.getList(index, key, false)
 }

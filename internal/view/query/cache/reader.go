@@ -42,8 +42,7 @@ type Reader struct {
 	needsLong   bool
 	prefetching prefetchState
 	late        lateItems
-	// hadUnknownAccounts covers every assembly of the read, because the items of an account that returns can be omitted as late.
-	hadUnknownAccounts, mayOmitAccounts bool
+	unknown     readerUnknowns
 	// err fails the read, whatever the assembly returns.
 	err error
 }
@@ -117,7 +116,7 @@ type Assembler interface {
 // and returns the result of that last call. Any other error wraps viewstate.ErrUnavailable or comes
 // from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
-	reader.isLong, reader.missCount, reader.hadUnknownAccounts, reader.mayOmitAccounts = false, 0, false, false
+	reader.isLong, reader.missCount, reader.unknown = false, 0, readerUnknowns{}
 	defer func() {
 		reader.release()
 		reader.late.reset()
@@ -174,7 +173,9 @@ func (r *Reader) assemble(generation *generation, assembler Assembler) error {
 	}
 	lock.RLock()
 	defer lock.RUnlock()
-	r.hadUnknownAccounts = r.hadUnknownAccounts || generation.unknownFeedCount.Load() > 0
+	if r.unknown.first == nil {
+		r.unknown.first = generation.unknown.Load()
+	}
 	r.late.beginAssembly(generation)
 	r.collectLaterCounts()
 	return assembler.Assemble(r)

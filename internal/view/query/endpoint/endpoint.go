@@ -161,12 +161,12 @@ func (c *Call) ReportSubject(did ids.DID) *cache.Actor {
 	return actor
 }
 
-// FinishBatch closes the array of a read about several subjects. An account that has moved to a dead
-// host is withheld for good, so it is left out, unless the empty result would claim that it is absent.
+// FinishBatch closes the array of a read about several subjects. An account on a dead
+// host can be unknown for good, so it is left out, unless the empty result would claim that it is absent.
 func (c *Call) FinishBatch() error {
 	isEmpty := c.Body[len(c.Body)-1] == '['
 	c.Append("]}")
-	if c.OmitsRecords = c.OmitsRecords || c.withheldSubject != nil; c.withheldSubject != nil && (c.withheldSubject.IsUnconfirmed || isEmpty) {
+	if c.OmitsRecords = c.OmitsRecords || c.withheldSubject != nil; isEmpty {
 		return CheckWithheld(c.withheldSubject)
 	}
 	return nil

@@ -108,10 +108,12 @@ func getFollowers(c *Call) error {
 
 // getKnownFollowers pages through the viewer's follows, which are far fewer than an account's followers can be.
 func getKnownFollowers(c *Call) error {
-	c.Reader.NoteUseOfAllAccounts()
 	return c.listGraph(graphList{
 		opening: `,"followers":[`,
-		getList: func(ids.DID) *cache.List { return c.Reader.SourceList(bsky.IndexFollows, c.Viewer()) },
+		getList: func(subject ids.DID) *cache.List {
+			c.Reader.NoteUseOfList(bsky.IndexFollows, string(subject))
+			return c.Reader.SourceList(bsky.IndexFollows, c.Viewer())
+		},
 		findAccount: func(subject *cache.Actor, item *cache.Item) ids.DID {
 			did := ids.DID(item.Value())
 			if c.Reader.Lookup(bsky.IndexFollows, string(subject.Account.DID), did) == "" || c.MayBlock(subject, did) {

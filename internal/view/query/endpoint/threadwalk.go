@@ -44,7 +44,7 @@ type threadWalker struct {
 func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) threadWalker {
 	walker := threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies), continuationBudget: maxNestedContinuations}
 	if anchor.State == hydrate.PostVisible {
-		c.RequireThreadgates(anchor)
+		c.NoteUnknownThreadgates(anchor)
 		walker.gate = c.FindThreadgate(anchor)
 	}
 	return walker
@@ -107,7 +107,7 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 	if post.Content.LacksCounts {
 		t.Reader.FailForPartialCell()
 	}
-	t.Reader.NoteUseOfAllAccounts()
+	t.Reader.NoteUseOfList(bsky.IndexReplies, post.URI)
 	if replyCount == 0 || !isNested && !t.replyPage.hasDirect {
 		return nil, true
 	}

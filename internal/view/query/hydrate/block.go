@@ -160,11 +160,15 @@ func (b *Builder) findListWithMember(uri string, member, gateAuthor ids.DID) *ca
 	return list
 }
 
-// findUnconfirmedOwner returns the account that has the record at uri, if it is unconfirmed.
+// findUnconfirmedOwner returns the account that has the record at uri, if it is unconfirmed and the view may have lost its records.
+// The list of an owner that the view has never fetched has no members, and marks the response.
 func (b *Builder) findUnconfirmedOwner(uri string) *cache.Actor {
 	ownerDID, _ := bsky.SplitURI(uri)
 	if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
-		return owner
+		if owner.Found || b.Reader.HasUnknownAccounts() {
+			return owner
+		}
+		b.OmitsRecords = true
 	}
 	return nil
 }

@@ -95,12 +95,10 @@ func (b *Builder) findReplyGate(reply *Post) *Gate {
 	return b.findRootGate(link)
 }
 
-// RequireThreadgates fails the read if a gate of a visible post, or of the replies to it, is unknown.
-func (b *Builder) RequireThreadgates(post *Post) {
+// NoteUnknownThreadgates marks the response if a gate of a visible post, or of the replies to it, is unknown. Such a gate refuses every reply.
+func (b *Builder) NoteUnknownThreadgates(post *Post) {
 	for _, gate := range [...]*Gate{b.findReplyGate(post), b.FindThreadgate(post)} {
-		if gate != nil && gate.isUnknown() {
-			b.MissingAccount = gate.author
-		}
+		b.OmitsRecords = b.OmitsRecords || gate != nil && gate.isUnknown() && gate.author.IsUnknown()
 	}
 }
 

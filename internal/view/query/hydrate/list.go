@@ -71,7 +71,9 @@ func (b *Builder) findMutingList(actor *cache.Actor) string {
 		return ""
 	}
 	for _, uri := range b.MutedLists {
-		b.OmitsRecords = b.OmitsRecords || b.findUnconfirmedOwner(uri) != nil
+		if b.findUnconfirmedOwner(uri) != nil {
+			b.OmitsRecords = true
+		}
 		if list := b.findStoredListWithMember(uri, actor.Account.DID, ""); list != nil && bsky.IsModerationList(list.Value) {
 			return uri
 		}

@@ -148,6 +148,7 @@ func (b *Builder) appendAuthorAndCounts(post *Post) {
 		b.IsIncomplete = true
 		return
 	}
+	b.Reader.NoteUseOfCounts(post.URI)
 	if replyCount, isExact := b.CountReplies(post); isExact {
 		b.AppendInt(`,"replyCount":`, replyCount)
 	} else {

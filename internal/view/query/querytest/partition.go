@@ -49,6 +49,8 @@ type entryID struct {
 type Partition struct {
 	// HasPartialCounts is reported in each batch of the feed.
 	HasPartialCounts atomic.Bool
+	// WithheldKeys, if set, is reported in each batch in place of HasUnknownAccounts.
+	WithheldKeys atomic.Pointer[viewstate.KeySet]
 
 	slots   ids.SlotRange
 	indexes []viewstate.Index
@@ -235,6 +237,9 @@ func (p *Partition) readBatch(after viewstate.FeedPosition) (viewstate.ChangeBat
 	defer p.mu.Unlock()
 	batch := viewstate.ChangeBatch{Position: p.getPosition(), IdentityAge: time.Millisecond}
 	batch.HasUnknownAccounts, batch.HasPartialCounts = len(p.unconfirmed) > 0 || len(p.withheld) > 0, p.HasPartialCounts.Load()
+	if batch.WithheldKeys = p.WithheldKeys.Load(); batch.WithheldKeys != nil {
+		batch.HasUnknownAccounts = false
+	}
 	switch {
 	case p.failure != nil:
 		return batch, nil, p.failure
