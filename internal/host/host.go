@@ -26,6 +26,7 @@ import (
 	"mumble.social/mumble/internal/host/blobs"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/contents"
+	"mumble.social/mumble/internal/host/diagnosis"
 	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/identities"
 	"mumble.social/mumble/internal/host/mutation"
@@ -114,6 +115,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
 	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)
+	diagnosis.Register(b, config.DirectoryURL, config.ViewURL)
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "host_accounts", Help: "Accounts, deleted ones included."},
 		func() float64 { return float64(store.CountRepos()) })
 	return &Host{backend: b, config: config, identities: identities.Register(b, config.ViewURL), relays: relayService, recovery: recoveryService}, nil

@@ -41,7 +41,7 @@ func newCommands() []*cli.Command {
 
 		newAccountCommand(), newPostCommand(), newTimelineCommand(), newFollowCommand(), newDeleteCommand(), newFirehoseCommand(),
 
-		newStatusCommand(), newTraceCommand(), newAdminCommand(), newMemberCommand(),
+		newStatusCommand(), newDoctorCommand(), newTraceCommand(), newAdminCommand(), newMemberCommand(),
 		newPartitionCommand(), newBackupCommand(), newRestoreCommand(), newLogCopyCommand(),
 
 		newAuditCommand(), newBenchCommand(), newCheckCommand(),

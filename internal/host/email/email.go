@@ -29,7 +29,8 @@ type Mailer interface {
 	Send(ctx context.Context, message Message) error
 }
 
-type smtpMailer struct {
+// SMTPMailer sends through a mail server.
+type SMTPMailer struct {
 	client *mail.Client
 	sender string
 }
@@ -61,10 +62,11 @@ func NewSMTPMailer(serverURL, sender string) (Mailer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--smtp-url: %w", err)
 	}
-	return smtpMailer{client, sender}, nil
+	return SMTPMailer{client, sender}, nil
 }
 
-func (m smtpMailer) Send(ctx context.Context, message Message) error {
+// Send implements Mailer.
+func (m SMTPMailer) Send(ctx context.Context, message Message) error {
 	encoded := mail.NewMsg(mail.WithNoDefaultUserAgent())
 	if err := errors.Join(encoded.From(m.sender), encoded.To(message.To)); err != nil {
 		return err
@@ -72,4 +74,13 @@ func (m smtpMailer) Send(ctx context.Context, message Message) error {
 	encoded.Subject(message.Subject)
 	encoded.SetBodyString(mail.TypeTextPlain, message.Body)
 	return m.client.DialAndSendWithContext(ctx, encoded)
+}
+
+// CheckServer connects and authenticates, and sends no message.
+func (m SMTPMailer) CheckServer(ctx context.Context) error {
+	connection, err := m.client.DialToSMTPClientWithContext(ctx)
+	if err != nil {
+		return fmt.Errorf("--smtp-url: %w", err)
+	}
+	return m.client.CloseWithSMTPClient(connection)
 }
