@@ -203,6 +203,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
 	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
+	tasks.Go(func() error { return x.maintainText(ctx) })
 	tasks.Go(func() error { return x.correctWebIdentities(ctx) })
 	tasks.Go(func() error { return x.trackUnfetchedClaims(ctx) })
 	tasks.Go(func() error { return x.maintainWithheldKeys(ctx) })

@@ -16,9 +16,6 @@ import (
 // catalogPollInterval is the delay with which the end of a bulk load, or a store from another member, is noticed.
 const catalogPollInterval = 200 * time.Millisecond
 
-// stalePostingsPause limits the removal of postings, in steps of about 1 ms, to a twentieth of the time.
-const stalePostingsPause = 20 * time.Millisecond
-
 // getMemberURL returns this member's URL in its group, or "" if it is standalone.
 func (x *Indexer) getMemberURL() string {
 	if len(x.config.Replication.Members) == 0 {
@@ -44,9 +41,7 @@ func (x *Indexer) maintainIndexes(ctx context.Context) error {
 			return err
 		}
 		if metadata.ID == 0 || x.hasOwnCatalog(metadata) && !metadata.HasIndexWork() {
-			if err := x.removeStalePostings(ctx, metadata); err != nil && ctx.Err() == nil {
-				return err
-			}
+			_ = sleep(ctx, catalogPollInterval) // The loop's condition checks ctx.
 			continue
 		}
 		x.metrics.indexSteps.Inc()
@@ -57,26 +52,59 @@ func (x *Indexer) maintainIndexes(ctx context.Context) error {
 	return nil
 }
 
-// removeStalePostings runs one step of that work, if there is any, and then pauses.
-func (x *Indexer) removeStalePostings(ctx context.Context, metadata *repostore.Metadata) error {
-	if !x.machine.HasStalePostings() || metadata.DeferredBuckets > 0 {
-		return sleep(ctx, catalogPollInterval)
+// maintainText does the background work of the Text indexes, until ctx is canceled.
+func (x *Indexer) maintainText(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-x.machine.TextSignal():
+		}
+		if err := x.runInBackground(ctx, x.machine.MaintainText); err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
-	if err := x.runIndexStep(ctx, x.machine.RemoveStalePostings); err != nil {
-		return err
-	}
-	return sleep(ctx, stalePostingsPause)
 }
 
 func (x *Indexer) reclaimEntriesIfDue(ctx context.Context, erased repostore.ErasedEntries) error {
 	if erased.Count == 0 {
 		return nil
 	}
-	tableBytes, err := x.getStore().EstimateDiskUsage(repostore.EntryRange())
-	if err != nil || !erased.IsDue(x.node.Now(), int64(tableBytes)) {
-		return err
+	var totalBytes uint64
+	for _, span := range repostore.EntryRanges() {
+		tableBytes, err := x.getStore().EstimateDiskUsage(span.Start, span.End)
+		if err != nil {
+			return err
+		}
+		totalBytes += tableBytes
 	}
-	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return x.machine.ReclaimEntries(tx) })
+	if !erased.IsDue(x.node.Now(), int64(totalBytes)) {
+		return nil
+	}
+	return x.runInBackground(ctx, x.machine.EraseEntries)
+}
+
+// runInBackground gives work turns of the live class, as compactions have: searches slow down without it.
+func (x *Indexer) runInBackground(ctx context.Context, work func(repostore.Background) error) error {
+	var turn scheduler.Ticket
+	hasTurn := false
+	defer turn.Release()
+	return work(repostore.Background{
+		Reader: x.group.Reader(),
+		Apply: func(change func(repostore.Transaction) error) error {
+			turn.Release()
+			hasTurn = false
+			return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return change(tx) })
+		},
+		Yield: func() (err error) {
+			if hasTurn {
+				return cmp.Or(ctx.Err(), turn.Yield(ctx))
+			}
+			turn, err = x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Tenant: "text indexes"})
+			hasTurn = err == nil
+			return err
+		},
+	})
 }
 
 // runIndexStep is background work: it waits for the scheduler, and for the commands that are committed.

@@ -73,9 +73,7 @@ func BenchmarkPostSearch(b *testing.B) {
 	measureCommits("delete", deletions)
 	measureSearches("stale-search", 1)
 	p.measure("removal", postCount, func() {
-		for service.machine.HasStalePostings() {
-			p.check(service.runIndexStep(b.Context(), service.machine.RemoveStalePostings))
-		}
+		p.check(service.runInBackground(b.Context(), service.machine.MaintainText))
 		p.waitForCompactions()
 	})
 }

@@ -16,7 +16,7 @@ type Query struct {
 	Clauses [][]uint32
 	// JoinsDocuments lets different documents at one position satisfy different clauses, which is slower.
 	JoinsDocuments bool
-	// End is above every result.
+	// End, unless it is nil, is above every result.
 	End []byte
 	// MaxReads bounds the rows that the search reads.
 	MaxReads int
@@ -96,7 +96,7 @@ func (s *Search) seekGroup(matchers []*matcher, target []byte) []byte {
 				first = other
 			}
 		}
-		if first == nil || bytes.Compare(first.bound, s.query.End) >= 0 {
+		if first == nil || s.query.End != nil && bytes.Compare(first.bound, s.query.End) >= 0 {
 			break
 		}
 		if bytes.Compare(first.bound, target) >= 0 && (first.isMatch || s.isExhausted()) {

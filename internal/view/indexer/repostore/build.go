@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/indexer/postings"
 )
 
 const (
@@ -137,7 +138,7 @@ func (w *repoWriter) buildIndexes() error {
 	return w.visitRows(entries, firstTable, tableRecord, func(key, value []byte) ([]byte, error) {
 		w.budget -= measureCost(len(value))
 		if key[0] == tableHandle {
-			return nil, w.buildHandlePostings(key, value)
+			return nil, w.buildHandleDocuments(key, value)
 		} else if key[0] != tableRecord {
 			return []byte{tableRecord}, nil
 		}
@@ -173,7 +174,7 @@ func (w *repoWriter) buildEntries(indexes []*indexSchema, did ids.DID, encodedPa
 			continue
 		}
 		if entries[index].index.Text {
-			w.budget -= measurePostings(entries[index].value)
+			w.budget -= postings.Terms(entries[index].value).Len() / termsPerCost
 		}
 		if err := w.addEntry(&record, &entries[index]); err != nil {
 			return err

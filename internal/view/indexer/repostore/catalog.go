@@ -67,7 +67,7 @@ func (c *Catalog) findIndex(fingerprint string) StoredID {
 }
 
 // reconcile drops the indexes that schema lacks, and adds the missing ones in initialState.
-func (c *Catalog) reconcile(schema *Schema, memberURL string, initialState IndexState) error {
+func (c *Catalog) reconcile(schema *Schema, memberURL string, initialState IndexState) (addedIDs []StoredID, _ error) {
 	for id := range c.Entries {
 		switch entry := &c.Entries[id]; {
 		case entry.State == IndexUnused || entry.State == IndexDropped:
@@ -89,10 +89,11 @@ func (c *Catalog) reconcile(schema *Schema, memberURL string, initialState Index
 		case len(c.Entries) < int(NoStoredID):
 			c.Entries = append(c.Entries, added)
 		default:
-			return fmt.Errorf("index %q does not fit beside %d stored indexes; run with fewer apps until the dropped indexes are removed", added.Name, NoStoredID)
+			return nil, fmt.Errorf("index %q does not fit beside %d stored indexes; run with fewer apps until the dropped indexes are removed", added.Name, NoStoredID)
 		}
+		addedIDs = append(addedIDs, c.findIndex(fingerprint))
 	}
-	return nil
+	return addedIDs, nil
 }
 
 // MapFeedIndexes returns the StoredID of each fingerprint, or NoStoredID if the member's feed may

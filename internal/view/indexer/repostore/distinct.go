@@ -19,7 +19,7 @@ import (
 func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) error {
 	index := entry.index
 	if index.Text {
-		w.setPostings(index, index.getTextPosition(record), w.account.alias, entry.value, true)
+		w.setDocument(index.getTextPosition(record), entry, true)
 		return nil
 	}
 	if !index.Distinct {
@@ -53,7 +53,7 @@ func (w *repoWriter) addEntry(record *viewstate.Record, entry *extractedEntry) e
 func (w *repoWriter) removeEntry(record *viewstate.Record, entry *extractedEntry) error {
 	index := entry.index
 	if index.Text {
-		w.queueStaleTerms(index, index.getTextPosition(record), entry.value)
+		w.setDocument(index.getTextPosition(record), entry, false)
 		return nil
 	}
 	if !index.Distinct {

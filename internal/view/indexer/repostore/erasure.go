@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/view/indexer/postings"
 )
 
 // The rows of a deleted account stay in the store's files until their range is compacted. Most are
-// in a few ranges of its own. Its entries are spread over all of tableEntry, which is therefore
+// in a few ranges of its own. Its entries are spread over tableEntry and tableText, which are therefore
 // compacted for many accounts together.
 
 const (
@@ -26,21 +29,53 @@ type ErasedEntries struct {
 	FirstTime int64 `json:"firstTime"` // In Unix microseconds.
 }
 
-// IsDue reports whether Machine.ReclaimEntries should run, given the size of EntryRange on disk.
+// IsDue reports whether Machine.EraseEntries should run, given the size of EntryRanges on disk.
 func (e ErasedEntries) IsDue(now time.Time, tableBytes int64) bool {
 	return e.Count > 0 && (e.Count*usualChangeBytes >= tableBytes/entryErasureDivisor || now.Sub(time.UnixMicro(e.FirstTime)) >= maxEntryErasureDelay)
 }
 
-// EntryRange returns the keys of all lists.
-func EntryRange() (start, end []byte) { return []byte{tableEntry}, []byte{tableEntry + 1} }
+func getTableRange(table byte) pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{table}, End: []byte{table + 1}}
+}
 
-// ReclaimEntries runs between commands, on one member, and emits no event.
-func (m *Machine) ReclaimEntries(tx Transaction) error {
-	tx.Reclaim(EntryRange())
-	tx.Reclaim([]byte{tableDeferred}, []byte{tableDeferred + 1})
-	tx.Reclaim([]byte{tableStaleTerms}, []byte{tableStaleTerms + 1})
-	m.metadata.ErasedEntries = ErasedEntries{}
-	return m.saveMetadata(tx)
+// EntryRanges returns the keys of all lists and Text indexes.
+func EntryRanges() []pebble.KeyRange {
+	return []pebble.KeyRange{getTableRange(tableEntry), getTableRange(tableDeferred), getTableRange(tableText)}
+}
+
+// EraseEntries rewrites the segments that have removed documents, and then marks EntryRanges. It runs
+// on one member, and emits no event.
+func (m *Machine) EraseEntries(background Background) error {
+	return m.runBackground(background, func(background Background, maintainers []postings.Maintainer) error {
+		var coveredCount, startTime int64
+		err := background.Apply(func(Transaction) error {
+			coveredCount, startTime = m.metadata.ErasedEntries.Count, m.feedTime
+			return nil
+		})
+		for index := 0; index < len(maintainers) && err == nil; index++ {
+			err = maintainers[index].Erase()
+		}
+		if err != nil {
+			return err
+		}
+		return background.Apply(func(tx Transaction) error {
+			for _, span := range EntryRanges() {
+				tx.Reclaim(span.Start, span.End)
+			}
+			laterCount := m.metadata.ErasedEntries.Count - coveredCount
+			if m.metadata.ErasedEntries = (ErasedEntries{}); laterCount > 0 {
+				m.metadata.ErasedEntries = ErasedEntries{Count: laterCount, FirstTime: startTime}
+			}
+			return m.saveMetadata(tx)
+		})
+	})
+}
+
+// countErasedEntry notes a change of an entry of the open account.
+func (w *repoWriter) countErasedEntry() {
+	if w.account.head.Status == repostate.StatusDeleted {
+		w.erasedEntryCount++
+	}
 }
 
 // reclaimDeletedAccounts marks what w has removed of deleted accounts.
@@ -82,6 +117,6 @@ func reclaimAccountsAndEntries(tx Transaction, deletedDIDs []ids.DID) {
 		reclaimAccount(tx, did)
 	}
 	if len(deletedDIDs) > 0 {
-		tx.Reclaim(EntryRange())
+		tx.Reclaim([]byte{tableEntry}, []byte{tableEntry + 1})
 	}
 }

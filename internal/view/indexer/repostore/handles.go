@@ -54,12 +54,9 @@ func (w *repoWriter) setHandleVerified(isVerified bool) {
 	if isVerified == account.isHandleVerified {
 		return
 	}
-	if !isVerified {
-		w.removeHandlePostings()
-	}
+	w.setHandleDocuments(isVerified, false)
 	account.isHandleVerified = isVerified
 	if isVerified {
-		w.addHandlePostings(false)
 		w.tx.Set(newHandleKey(account.claimedHandle), compact.AppendDID(nil, account.did))
 	} else {
 		w.tx.Delete(newHandleKey(account.claimedHandle))

@@ -199,10 +199,14 @@ func (w *repoWriter) sweepEntries() error {
 	default:
 		account.indexedFrom = newSuccessorKey(rows[len(rows)-1].encodedPath)
 	}
+	extractEntries := w.schema.extractRemovedEntries
+	if isAdding {
+		extractEntries = w.schema.extractEntries
+	}
 	records, entries := make([]viewstate.Record, len(rows)), make([][]extractedEntry, len(rows))
 	err = runInParallel(w.workers, len(rows), writesPerWorker, func(index int) (err error) {
 		records[index], err = decodeRecord(account.did, rows[index].encodedPath, rows[index].value)
-		entries[index] = slices.DeleteFunc(w.schema.extractEntries(records[index]), func(entry extractedEntry) bool { return entry.index.IncludesHidden })
+		entries[index] = slices.DeleteFunc(extractEntries(records[index]), func(entry extractedEntry) bool { return entry.index.IncludesHidden })
 		return err
 	})
 	for index := 0; index < len(rows) && err == nil; index++ {

@@ -17,12 +17,12 @@
 //	l bucket command-number            -> deferred changes of lists
 //	m name                             -> metadata with the catalog, session, import progress, and reversed and early takedowns
 //	p DID-prefix                       -> the first DID stored with that 32-bit prefix
-//	q command-number row-number        -> terms whose postings may be obsolete
 //	r DID path                         -> sort time and packed record
 //	s DID path                         -> staged write of a large snapshot
 //	u DID index fingerprint            -> locator of the record that holds a distinct entry
 //	v due-time DID                     -> host and handle of a scheduled verification
 //	w DID                              -> head of an account that is withheld until it is confirmed
+//	x index ...                        -> rows of a Text index; see package postings
 package repostore
 
 import (
@@ -47,12 +47,13 @@ const (
 	tableDeferred    = 'l'
 	tableMetadata    = 'm'
 	tablePrefixOwner = 'p'
-	tableStaleTerms  = 'q'
+	tableFormerTerms = 'q' // A queue of earlier releases, which is deleted.
 	tableRecord      = 'r'
 	tableStaged      = 's'
 	tableDistinct    = 'u'
 	tableHandleQueue = 'v'
 	tableWithheld    = 'w'
+	tableText        = 'x'
 )
 
 var (

@@ -62,6 +62,7 @@ func (b *listBuffer) add(change listChange) {
 
 // writeLists writes or defers the changes that the command's writers collected, and empties their buffers.
 func (m *Machine) writeLists(tx Transaction) error {
+	m.writeDocuments(tx)
 	changeCount := 0
 	for _, w := range m.writers {
 		changeCount, w.lists.changeCount = changeCount+w.lists.changeCount, 0

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/view/indexer/postings"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -82,9 +84,12 @@ type Machine struct {
 	filter        *keyFilter
 	unknown       unknownAccounts
 	publishSignal chan struct{}
-	// staleCursor is at or below every key of tableStaleTerms. It spares stepping over deleted rows.
-	staleCursor   []byte
-	hasStaleTerms atomic.Bool
+	// reloadCount and addedIDs, the indexes that the store's catalog lacks, are set by Reload.
+	reloadCount     int64
+	addedIDs        []StoredID
+	textLogs        []*postings.Log // By viewstate.IndexID. It is nil unless isCatalogStored.
+	textSignal      chan struct{}
+	backgroundMutex sync.Mutex
 	// writers are those of the current command. Those beyond its length keep their buffers for reuse.
 	writers []*repoWriter
 	sorters [maxWorkers]listSorter
@@ -112,10 +117,11 @@ type Options struct {
 }
 
 // NewMachine returns a machine that maintains the indexes of schema. Call Reload before Apply, and
-// run LoadFilter and ReclaimDeferred beside it.
+// run LoadFilter, ReclaimDeferred and MaintainText beside it.
 func NewMachine(schema *Schema, options Options) *Machine {
 	return &Machine{
-		schema: schema, options: options, filter: newKeyFilter(options.CacheBytes / 4), publishSignal: make(chan struct{}, 1),
+		schema: schema, options: options, filter: newKeyFilter(options.CacheBytes / 4),
+		publishSignal: make(chan struct{}, 1), textSignal: make(chan struct{}, 1),
 		limits: limits{budget: commandBudget, maxRunBytes: maxRunBytes, minIngestedBytes: minIngestedBytes},
 	}
 }
@@ -135,7 +141,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 		return err
 	}
 	m.metadata, m.session, m.batchNumber, m.commandNumber, m.feedTime = *metadata, 0, 0, 0, 0
-	if err := cmp.Or(m.reconcileCatalog(reader, value), m.reloadStaleTerms(reader), m.unknown.reload(reader)); err != nil {
+	if err := cmp.Or(m.reconcileCatalog(reader, value), m.unknown.reload(reader)); err != nil {
 		return err
 	}
 	versionBytes := m.options.CacheBytes / 64
@@ -170,7 +176,8 @@ func (m *Machine) reconcileCatalog(reader pebble.Reader, encodedMetadata []byte)
 		}
 		m.metadata.Catalog = *derived
 	}
-	err = m.metadata.Catalog.reconcile(m.schema, m.options.MemberURL, initialState)
+	m.reloadCount, m.textLogs = m.reloadCount+1, nil
+	m.addedIDs, err = m.metadata.Catalog.reconcile(m.schema, m.options.MemberURL, initialState)
 	m.storedIDs, m.isCatalogStored = newLayout(m.schema, &m.metadata.Catalog).StoredIDs, false
 	return err
 }
@@ -183,7 +190,7 @@ func (m *Machine) beginTransaction(tx Transaction) error {
 		return nil
 	}
 	m.isCatalogStored = true
-	return m.saveMetadata(tx)
+	return cmp.Or(m.openTextLogs(tx), m.saveMetadata(tx))
 }
 
 // Apply executes command, after the transaction of the previous one was committed.
@@ -265,7 +272,6 @@ func (m *Machine) changeAccounts(tx Transaction, command *Command, outcome *Outc
 	}
 	emitEvents(tx, m.writers)
 	m.commandNumber++
-	m.writeStaleTerms(tx)
 	return cmp.Or(m.updateBacklog(tx), m.writeLists(tx), err)
 }
 
@@ -275,6 +281,7 @@ func (m *Machine) addWriter(tx Transaction, commandTime int64) *repoWriter {
 	w := m.writers[len(m.writers)-1]
 	if w == nil {
 		w = &repoWriter{schema: m.schema, workers: m.options.Workers, unknown: &m.unknown, branch: cachingBranch{filter: m.filter}}
+		w.documents = make([]postings.Changes, len(m.schema.indexes))
 		m.writers[len(m.writers)-1] = w
 	}
 	w.tx, w.branch.ReadWriter, w.branch.accounts = &w.branch, tx.NewBranch(), m.accounts.Load()

@@ -38,7 +38,7 @@ func (s *Schema) loadReplacedRecord(reader store.Getter, did ids.DID, path strin
 	if !found || err != nil {
 		return replacedRecord{}, err
 	}
-	return replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime, entries: s.extractEntries(record)}, nil
+	return replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime, entries: s.extractRemovedEntries(record)}, nil
 }
 
 // recordVersions has, by hash of a key of tableRecord, the last command that replaced or deleted a

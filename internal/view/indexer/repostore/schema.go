@@ -12,6 +12,7 @@ import (
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/postings"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -81,7 +82,7 @@ func newIndexSchema(id viewstate.IndexID, definition viewstate.Index) (*indexSch
 func (index *indexSchema) formatDefinition() string {
 	definition := fmt.Sprintf("%d %q %t %t%s", index.Version, index.pathPrefixes, index.Distinct, index.Uncounted, index.Digest)
 	if index.Text {
-		definition += " text"
+		definition += " segments"
 	}
 	if index.DistinctByValue || index.IncludesHidden || index.ReadsSortTime {
 		definition += fmt.Sprintf(" %t %t %t", index.DistinctByValue, index.IncludesHidden, index.ReadsSortTime)
@@ -155,6 +156,8 @@ type extractedEntry struct {
 	key   string
 	list  listHash
 	value []byte
+	// In a Text index, a record has one entry, whose value is its postings.Terms.
+	version uint32
 }
 
 func (e *extractedEntry) equals(other extractedEntry) bool {
@@ -182,8 +185,17 @@ func (s *Schema) extractEntries(record viewstate.Record) []extractedEntry {
 	return s.extractFrom(s.byCollection[record.Collection()], record)
 }
 
+// extractRemovedEntries is extractEntries for entries that will only be removed, which need no terms.
+func (s *Schema) extractRemovedEntries(record viewstate.Record) []extractedEntry {
+	return s.extract(s.byCollection[record.Collection()], record, false)
+}
+
 // extractFrom returns the entries of record in indexes.
 func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []extractedEntry {
+	return s.extract(indexes, record, true)
+}
+
+func (s *Schema) extract(indexes []*indexSchema, record viewstate.Record, needsTerms bool) []extractedEntry {
 	if len(indexes) == 0 || record.IsTakenDown {
 		return nil
 	}
@@ -192,7 +204,11 @@ func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []
 	collector.entries = collector.entries[:0]
 	collector.memo.Value, record.Memo = nil, &collector.memo
 	for _, index := range indexes {
-		s.collectEntries(collector, index, &record)
+		if index.Text && !needsTerms {
+			collector.entries = append(collector.entries, extractedEntry{index: index, version: hashRecordVersion(&record)})
+		} else {
+			s.collectEntries(collector, index, &record)
+		}
 	}
 	return append([]extractedEntry(nil), collector.entries...)
 }
@@ -213,7 +229,7 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 		s.reportFailure(index.Name, *record, collector.memo.Rejection, false)
 	}
 	if len(collector.terms.hashes) > 0 {
-		collector.entries = append(collector.entries, extractedEntry{index: index, value: collector.terms.takeTerms()})
+		collector.entries = append(collector.entries, extractedEntry{index: index, value: postings.NewTerms(collector.terms.hashes), version: hashRecordVersion(record)})
 	}
 }
 

@@ -2,58 +2,42 @@ package repostore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/indexer/postings"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// In a Text index, a record has one extractedEntry, whose value is the hashes of its terms. Each term
-// has a row in tableEntry, a posting, so postings are bulk-loaded, built and dropped like other entries.
-// They are not in the feed, and are removed later than their record: see staleterms.go.
-// Invariant: every term of an indexed record or a verified handle has its posting. See journal/search-index.md.
+// A Text index is a postings index in tableText, and is not in the feed. A record or a verified handle
+// is one document, and its removal needs no terms.
+// Invariant: each addition of a document is followed by at most one removal. See journal/search-segments.md.
 
-const (
-	// termHashBytes suffices, because a collision only adds a candidate, which the reader rejects.
-	termHashBytes = 8
-	// postingsPerCost postings cost as much as one small record.
-	postingsPerCost = 4
-)
+// termsPerCost terms cost as much as one small record.
+const termsPerCost = 16
 
-// termCollector builds the value of an entry. Its buffer is reused.
-type termCollector struct{ hashes []uint64 }
+func newTextPrefix(index StoredID) []byte { return []byte{tableText, byte(index)} }
+
+// termCollector builds the terms of a document. Its buffer is reused.
+type termCollector struct{ hashes []uint32 }
 
 func (c *termCollector) addTerm(term string) {
 	if len(c.hashes) < viewstate.MaxTermsPerRecord {
-		c.hashes = append(c.hashes, xxhash.Sum64String(term))
+		c.hashes = append(c.hashes, postings.HashTerm(term))
 	}
 }
 
-// takeTerms returns the distinct hashes, and empties the collector.
-func (c *termCollector) takeTerms() []byte {
-	slices.Sort(c.hashes)
-	terms := make([]byte, 0, termHashBytes*len(c.hashes))
-	for _, hash := range slices.Compact(c.hashes) {
-		terms = binary.BigEndian.AppendUint64(terms, hash)
-	}
-	c.hashes = c.hashes[:0]
-	return terms
+// The version of a record is even, and that of a handle odd, because they can have one position.
+func hashRecordVersion(record *viewstate.Record) uint32 {
+	return uint32(xxhash.Sum64(record.Value)^xxhash.Sum64String(record.Path)) &^ 1
 }
 
-// appendTermKey appends the prefix of the postings of the term that has the given hash.
-func appendTermKey(dst []byte, index StoredID, hash []byte) []byte {
-	var list listHash
-	copy(list[:], hash)
-	return appendListKey(dst, index, list)
-}
+func hashHandleVersion(handle string) uint32 { return uint32(xxhash.Sum64String(handle)) | 1 }
 
-func measurePostings(terms []byte) (cost int) { return len(terms) / termHashBytes / postingsPerCost }
-
-// getTextPosition returns the position of the postings of record.
+// getTextPosition returns the position of the document of record.
 func (index *indexSchema) getTextPosition(record *viewstate.Record) viewstate.Position {
 	if index.ExtractHandle != nil {
 		return index.getAccountPosition(record.DID)
@@ -65,22 +49,31 @@ func (index *indexSchema) getAccountPosition(did ids.DID) viewstate.Position {
 	return viewstate.Position{Source: did, Path: index.pathPrefixes[0] + viewstate.AccountRecordKey}
 }
 
-// extractHandleTerms returns the hashes of the terms of the account's verified handle, if it has one.
-func (index *indexSchema) extractHandleTerms(account *account) []byte {
-	var collector termCollector
-	if index.ExtractHandle != nil && account.isHandleVerified {
-		index.ExtractHandle(account.did, account.claimedHandle, collector.addTerm)
+// setDocument adds or removes a document of the open account.
+func (w *repoWriter) setDocument(position viewstate.Position, entry *extractedEntry, isAdded bool) {
+	w.keyBuffer = entry.index.appendPosition(w.keyBuffer[:0], position, w.account.alias)
+	if isAdded {
+		w.documents[entry.index.id].Add(w.keyBuffer, entry.version, entry.value)
+	} else {
+		w.documents[entry.index.id].Remove(w.keyBuffer, entry.version)
 	}
-	return collector.takeTerms()
+	w.countErasedEntry()
 }
 
-// setPostings inserts or removes the postings of terms. alias is that of the position's source.
-func (w *repoWriter) setPostings(index *indexSchema, position viewstate.Position, alias aliasKind, terms []byte, isListed bool) {
-	storedID := w.storedIDs[index.id]
-	w.keyBuffer = index.appendPosition(appendTermKey(w.keyBuffer[:0], storedID, nil), position, alias)
-	for hash := range slices.Chunk(terms, termHashBytes) {
-		appendTermKey(w.keyBuffer[:0], storedID, hash)
-		w.lists.add(listChange{key: w.keyBuffer, isListed: isListed})
+// setHandleDocuments adds or removes the open account's handle: in a command where the handle is
+// maintained, and in a build where it is not.
+func (w *repoWriter) setHandleDocuments(isAdded, isBuild bool) {
+	did, handle := w.account.did, w.account.claimedHandle
+	for _, index := range w.schema.indexes {
+		if index.ExtractHandle == nil || w.isHandleMaintained(index) == isBuild {
+			continue
+		}
+		var collector termCollector
+		if isAdded {
+			index.ExtractHandle(did, handle, collector.addTerm)
+		}
+		entry := extractedEntry{index: index, value: postings.NewTerms(collector.hashes), version: hashHandleVersion(handle)}
+		w.setDocument(index.getAccountPosition(did), &entry, isAdded)
 	}
 }
 
@@ -90,34 +83,61 @@ func (w *repoWriter) isHandleMaintained(index *indexSchema) bool {
 	return entry.State == IndexReady || bytes.Compare(newHandleKey(w.account.claimedHandle), entry.Cursor) < 0
 }
 
-// addHandlePostings indexes the open account's verified handle: in a command where the handle is
-// maintained, and in a build where it is not.
-func (w *repoWriter) addHandlePostings(isBuild bool) {
-	for _, index := range w.schema.indexes {
-		if index.ExtractHandle != nil && w.isHandleMaintained(index) != isBuild {
-			w.setPostings(index, index.getAccountPosition(w.account.did), w.account.alias, index.extractHandleTerms(w.account), true)
-		}
-	}
-}
-
-// removeHandlePostings must be called while the open account's handle is still verified.
-func (w *repoWriter) removeHandlePostings() {
-	for _, index := range w.schema.indexes {
-		if index.ExtractHandle != nil && w.isHandleMaintained(index) {
-			w.queueStaleTerms(index, index.getAccountPosition(w.account.did), index.extractHandleTerms(w.account))
-		}
-	}
-}
-
-// buildHandlePostings handles a row of tableHandle in a build.
-func (w *repoWriter) buildHandlePostings(key, value []byte) error {
+// buildHandleDocuments handles a row of tableHandle in a build.
+func (w *repoWriter) buildHandleDocuments(key, value []byte) error {
 	did, _, err := compact.DecodeDID(value)
 	if err == nil {
 		err = w.switchAccount(did)
 	}
 	if err == nil {
-		w.budget -= len(key) / postingsPerCost // A handle has about one term per character.
-		w.addHandlePostings(true)
+		w.budget -= len(key) / termsPerCost // A handle has about one term per character.
+		w.setHandleDocuments(true, true)
 	}
+	return err
+}
+
+// writeDocuments appends the changes that the command's writers collected to the logs of their indexes.
+func (m *Machine) writeDocuments(tx Transaction) {
+	for id, log := range m.textLogs {
+		if log == nil || len(m.writers) == 0 {
+			continue
+		}
+		changes := &m.writers[0].documents[id]
+		for _, w := range m.writers[1:] {
+			changes.Take(&w.documents[id])
+		}
+		if log.Append(tx, changes) {
+			signal(m.textSignal)
+		}
+	}
+}
+
+// openTextLogs follows a Reload. It first deletes the text rows of every index that is dropped or new: a
+// release without tableText keeps those that a snapshot gave it, and may give their StoredID to another index.
+func (m *Machine) openTextLogs(tx Transaction) error {
+	for start := []byte{tableText}; ; {
+		key, found, err := findFirstKey(tx, start, []byte{tableText + 1})
+		if err != nil {
+			return err
+		} else if !found {
+			break
+		}
+		id := StoredID(key[1])
+		if start = newTextPrefix(id + 1); !slices.Contains(m.storedIDs, id) || slices.Contains(m.addedIDs, id) {
+			deletePrefix(tx, newTextPrefix(id))
+		}
+	}
+	_, hasFormerQueue, err := findFirstKey(tx, []byte{tableFormerTerms}, []byte{tableFormerTerms + 1})
+	if hasFormerQueue {
+		deletePrefix(tx, []byte{tableFormerTerms})
+		tx.Reclaim([]byte{tableFormerTerms}, []byte{tableFormerTerms + 1})
+	}
+	m.textLogs = make([]*postings.Log, len(m.schema.indexes))
+	for id, index := range m.schema.indexes {
+		if index.Text && err == nil {
+			m.textLogs[id], err = postings.OpenLog(tx, newTextPrefix(m.storedIDs[id]))
+		}
+	}
+	signal(m.textSignal)
 	return err
 }

@@ -2,12 +2,16 @@ package repostore
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/indexer/postings"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -24,25 +28,31 @@ func (h *harness) search(index viewstate.IndexID, search viewstate.Search, limit
 	return positions
 }
 
-// countSettledPostings removes the stale postings, and returns the number of the others in index.
-func (h *harness) countSettledPostings(index viewstate.IndexID) (postingCount int) {
-	for h.machine.HasStalePostings() {
-		h.runTransaction(h.machine.RemoveStalePostings)
+func (h *harness) newBackground() Background {
+	apply := func(change func(Transaction) error) error {
+		h.runTransaction(change)
+		return nil
 	}
-	if rowCount := h.countRows(tableStaleTerms); rowCount != 0 {
-		h.t.Errorf("the queue has %d rows, expected none", rowCount)
-	}
-	h.check(store.Scan(h.db, store.PrefixBounds([]byte{tableEntry}), func(key, _ []byte) error {
-		if StoredID(key[listKeyBytes-1]) == h.machine.storedIDs[index] {
+	return Background{Reader: h.db, Apply: apply, Yield: func() error { return nil }}
+}
+
+// countSettledPostings applies all removals, and returns the number of positions that each of terms has in the index itself.
+func (h *harness) countSettledPostings(index viewstate.IndexID, terms ...string) (postingCount int) {
+	h.check(h.machine.EraseEntries(h.newBackground()))
+	for _, term := range terms {
+		query := postings.Query{Clauses: [][]uint32{{postings.HashTerm(term)}}, MaxReads: math.MaxInt}
+		search, err := postings.NewSearch(h.db, newTextPrefix(h.machine.storedIDs[index]), query)
+		h.check(err)
+		for position := search.FindNext(nil); position != nil; position = search.FindNext(store.PrefixEnd(position)) {
 			postingCount++
 		}
-		return nil
-	}))
+		h.check(search.Close())
+	}
 	return postingCount
 }
 
 // checkSearches compares searches in the last index with the model, and returns the model's number of postings.
-func (r *modelRun) checkSearches() (postingCount int) {
+func (r *modelRun) checkSearches(isSettled bool) (postingCount int) {
 	index, terms := r.schema.indexes[len(r.schema.indexes)-1], make(map[viewstate.Position][]string)
 	var someTime int64
 	for _, repository := range r.model.Repositories {
@@ -68,7 +78,7 @@ func (r *modelRun) checkSearches() (postingCount int) {
 		}
 		slices.SortFunc(expected, viewstate.Position.Compare)
 		actual := r.search(index.id, search, 1+r.random.IntN(9))
-		if r.machine.HasStalePostings() { // An updated record is still a candidate for its former terms.
+		if !isSettled { // An updated record is still a candidate for its former terms.
 			actual = slices.DeleteFunc(actual, func(position viewstate.Position) bool {
 				repository := r.model.Repositories[position.Source]
 				return repository.IsActive && repository.Records[position.Path].Value != nil && !slices.Contains(expected, position)
@@ -82,6 +92,10 @@ func (r *modelRun) checkSearches() (postingCount int) {
 }
 
 func TestTextIndexBuiltBetweenCommandsMatchesTheModel(t *testing.T) {
+	var allTags []string
+	for number := range 100 {
+		allTags = append(allTags, fmt.Sprint("tag", number))
+	}
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -96,17 +110,17 @@ func TestTextIndexBuiltBetweenCommandsMatchesTheModel(t *testing.T) {
 				for range 80 {
 					run.applyRandomCommand()
 					run.runTransaction(run.machine.MaintainIndexes)
-					if run.random.IntN(4) == 0 {
-						run.runTransaction(run.machine.RemoveStalePostings)
+					if run.random.IntN(16) == 0 {
+						run.check(run.machine.EraseEntries(run.newBackground()))
 					}
 				}
 				run.finishJobs()
 				run.finishIndexWork()
-				expectedCount := run.checkSearches()
-				if count := run.countSettledPostings(viewstate.IndexID(len(run.model.Indexes))); count != expectedCount {
+				expectedCount := run.checkSearches(false)
+				if count := run.countSettledPostings(viewstate.IndexID(len(run.model.Indexes)), allTags...); count != expectedCount {
 					t.Fatalf("the index has %d postings, expected %d", count, expectedCount)
 				}
-				run.checkSearches()
+				run.checkSearches(true)
 			}
 		})
 	}
@@ -148,19 +162,81 @@ func TestAccountIndexFollowsHandlesAndNames(t *testing.T) {
 func TestSearchResumesAfterManyStalePostings(t *testing.T) {
 	h := newUnpublishedHarness(t, bsky.Indexes())
 	var puts, deletes []Write
-	for number := range maxSearchSeeks / 2 {
+	for number := range maxSearchReads * 5 / 2 {
 		path := fmt.Sprintf("%s/%05d", bsky.PostCollection, number)
 		puts, deletes = append(puts, h.newPut(alice, path, map[string]any{"text": "word"})), append(deletes, NewDelete(path))
 	}
 	h.submit(h.newUpdate(alice, puts...))
 	h.submit(h.newUpdate(alice, deletes[1:]...))
-	h.runTransaction(h.machine.RemoveStalePostings)
 	h.publish()
 	search := viewstate.Search{Clauses: [][]string{{"word"}}}
 	if positions := h.search(bsky.IndexPostSearch, search, 10); len(positions) < 2 || len(positions) > 5 || positions[len(positions)-1].Path != puts[0].path {
 		t.Errorf("the candidates are %v, expected one for each truncated page, and then %s", positions, puts[0].path)
 	}
-	if count := h.countSettledPostings(bsky.IndexPostSearch); count != 2 {
+	if count := h.countSettledPostings(bsky.IndexPostSearch, "word", bsky.AttributeAuthor.FormatTerm(string(alice))); count != 2 {
 		t.Errorf("the index has %d postings, expected those of one word and one author", count)
+	}
+}
+
+func TestTextRowsOfADroppedOrReusedIndexAreDeleted(t *testing.T) {
+	indexes := bsky.Indexes()
+	h := newHarness(t, indexes)
+	h.submit(h.newUpdate(alice, h.newPut(alice, bsky.PostCollection+"/a", map[string]any{"text": "word"})))
+	// A release without tableText drops the index from its catalog, and keeps the rows.
+	h.machine.metadata.Catalog.Entries[h.machine.storedIDs[bsky.IndexPostSearch]] = CatalogEntry{}
+	h.runTransaction(func(tx Transaction) error {
+		tx.Delete(newPathKey(tableRecord, alice, bsky.PostCollection+"/a"))
+		tx.Set([]byte{tableFormerTerms, 1}, nil)
+		return h.machine.saveMetadata(tx)
+	})
+	h.restart(indexes)
+	h.finishIndexWork()
+	if count := h.countSettledPostings(bsky.IndexPostSearch, "word") + h.countRows(tableFormerTerms); count != 0 {
+		t.Errorf("%d postings and queued rows remain, expected none", count)
+	}
+	h.submit(h.newUpdate(alice, h.newPut(alice, bsky.PostCollection+"/b", map[string]any{"text": "word"})))
+	h.restart(indexes[:bsky.IndexPostSearch])
+	if h.finishIndexWork(); h.countRows(tableText) != 0 {
+		t.Errorf("a dropped index has %d rows, expected none", h.countRows(tableText))
+	}
+}
+
+func TestTextMaintenanceWritesNothingAfterAReload(t *testing.T) {
+	h := newHarness(t, bsky.Indexes())
+	var puts []Write
+	for number := range 1000 {
+		puts = append(puts, h.newPut(alice, fmt.Sprintf("%s/%05d", bsky.PostCollection, number), map[string]any{"text": "word"}))
+	}
+	h.submit(h.newUpdate(alice, puts...))
+	background, loggedCount := h.newBackground(), h.countRows(tableText)
+	background.Yield = func() error { return h.machine.Reload(h.db) }
+	if h.check(h.machine.MaintainText(background)); h.countRows(tableText) != loggedCount {
+		t.Errorf("the index has %d rows after an interrupted job, expected %d", h.countRows(tableText), loggedCount)
+	}
+	h.finishIndexWork()
+	if h.check(h.machine.MaintainText(h.newBackground())); h.countRows(tableText) == loggedCount {
+		t.Errorf("the index still has %d rows, expected those of a segment", loggedCount)
+	}
+}
+
+func TestEntriesErasedDuringAnErasureStayDue(t *testing.T) {
+	h := newHarness(t, bsky.Indexes())
+	deleteAccount := func(did ids.DID) {
+		deletion := h.newUpdate(did)
+		deletion.Head.Status = repostate.StatusDeleted
+		h.submit(deletion)
+	}
+	for _, did := range []ids.DID{alice, bob} {
+		h.submit(h.newUpdate(did, h.newPut(did, bsky.PostCollection+"/a", map[string]any{"text": "word"})))
+	}
+	deleteAccount(alice)
+	background, expectedCount := h.newBackground(), h.machine.metadata.ErasedEntries.Count
+	deleteBob := sync.OnceFunc(func() { deleteAccount(bob) })
+	background.Yield = func() error { deleteBob(); return nil }
+	if h.check(h.machine.EraseEntries(background)); h.machine.metadata.ErasedEntries.Count != expectedCount || expectedCount == 0 {
+		t.Errorf("ErasedEntries = %+v, expected the %d of the second account", h.machine.metadata.ErasedEntries, expectedCount)
+	}
+	if !slices.Contains(h.reclaimedPrefixes, string([]byte{tableText})) {
+		t.Errorf("reclaimed prefixes = %q, expected that of the text indexes", h.reclaimedPrefixes)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
-	"mumble.social/mumble/internal/view/indexer/wire"
+	"mumble.social/mumble/internal/view/indexer/postings"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -35,7 +35,7 @@ type repoWriter struct {
 	deferredBuckets   int
 	hasEarlyTakedowns bool
 	lists             listBuffer
-	staleRows         []wire.Encoder // For tableStaleTerms.
+	documents         []postings.Changes // By viewstate.IndexID.
 	events            eventBuffer
 	budget            int // The cost of job work that the command may still do.
 	outcome           Outcome
@@ -302,9 +302,7 @@ func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEnt
 	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], storedID, extracted.list), entry.Position, w.account.alias)
 	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
 	w.account.adjustEntryCount(storedID, isListed)
-	if w.account.head.Status == repostate.StatusDeleted {
-		w.erasedEntryCount++
-	}
+	w.countErasedEntry()
 	if w.isPublished {
 		entry.Index = viewstate.IndexID(storedID) // Readers of the feed translate it.
 		w.change.Entries = append(w.change.Entries, viewstate.EntryChange{Entry: entry, Removed: !isListed})
