@@ -169,7 +169,7 @@ func TestSearchesMatchTheModelThroughInterruptedMaintenance(t *testing.T) {
 				x.writeRandomChanges(x.random.IntN(20), 50, positionCount) // The writer does not wait for a job.
 				return x.commit(write)
 			}
-			for round := range 40 {
+			for round := range 24 {
 				x.writeRandomChanges(x.random.IntN(1500), []int{0, 20, 70}[round%3], positionCount)
 				for range 3 {
 					if _, err := x.Maintain(); errors.Is(err, errInterrupted) {

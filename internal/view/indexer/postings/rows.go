@@ -19,7 +19,6 @@
 package postings
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -72,7 +71,8 @@ func (r *rowReader) close() error { return cmp.Or(r.err, r.iterator.Close()) }
 // seekRow returns the first row at or above start that shares prefixLength bytes with it, or a nil key.
 // The row is valid until the next read.
 func (r *rowReader) seekRow(start []byte, prefixLength int) (key, value []byte) {
-	if r.readCount++; r.err != nil || !r.iterator.SeekGE(start) || !bytes.HasPrefix(r.iterator.Key(), start[:prefixLength]) {
+	r.iterator.SetBounds(start[:prefixLength], store.PrefixEnd(start[:prefixLength])) // Deleted segments follow most rows.
+	if r.readCount++; r.err != nil || !r.iterator.SeekGE(start) {
 		r.fail(r.iterator.Error())
 		return nil, nil
 	}
@@ -85,10 +85,15 @@ func (r *rowReader) copyValue(buffer, key []byte) []byte {
 	return append(buffer[:0], value...)
 }
 
+// seekLog reports whether a log has a row after its first startCount items, and moves to that row.
+func (r *rowReader) seekLog(kind byte, startCount uint64) bool {
+	key, _ := r.seekRow(newNumberKey(r.prefix, kind, startCount+1), len(r.prefix)+1)
+	return key != nil
+}
+
 // scanLog visits the rows of a log that follow its first startCount items, until visit returns false.
 func (r *rowReader) scanLog(kind byte, startCount uint64, visit func(key []byte, items *wire.Decoder) bool) {
-	start := newNumberKey(r.prefix, kind, startCount+1)
-	for isValid := r.iterator.SeekGE(start); isValid && r.iterator.Key()[len(r.prefix)] == kind; isValid = r.iterator.Next() {
+	for isValid := r.seekLog(kind, startCount); isValid; isValid = r.iterator.Next() {
 		items := wire.NewDecoder(r.iterator.Value())
 		needsMore := visit(r.iterator.Key(), items)
 		if r.fail(items.Err()); !needsMore || r.err != nil {
@@ -101,7 +106,7 @@ func (r *rowReader) scanLog(kind byte, startCount uint64, visit func(key []byte,
 // countLogged returns the number of items that a log has ever had, given the number that have left it.
 func (r *rowReader) countLogged(kind byte, startCount uint64) uint64 {
 	// The first seek spares stepping back over the deleted rows of an empty log.
-	if key, _ := r.seekRow(newNumberKey(r.prefix, kind, startCount+1), len(r.prefix)+1); key == nil || !r.iterator.SeekLT(newNumberKey(r.prefix, kind+1, 0)) {
+	if !r.seekLog(kind, startCount) || !r.iterator.Last() {
 		r.fail(r.iterator.Error())
 		return startCount
 	}
