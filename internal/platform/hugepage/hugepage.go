@@ -42,7 +42,7 @@ func markBlocks(blockCount int64) Reservation {
 		blocks[index] = make([]byte, blockBytes)
 	}
 	for index, block := range blocks {
-		advise(block)
+		Advise(block)
 		reservation[index] = uintptr(unsafe.Pointer(&block[0]))
 	}
 	slices.Sort(reservation)

@@ -2,8 +2,8 @@ package hugepage
 
 import "golang.org/x/sys/unix"
 
-// advise ignores errors: a kernel without transparent huge pages just keeps small ones.
-func advise(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+// Advise asks for huge pages in memory. It ignores errors: a kernel without transparent huge pages just keeps small ones.
+func Advise(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
 // populate changes no content. It ignores errors: before Linux 5.14, pages fault at their first use instead.
 func populate(address, byteCount uintptr) {

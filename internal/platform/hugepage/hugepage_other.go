@@ -2,6 +2,6 @@
 
 package hugepage
 
-func advise([]byte) {}
+func Advise([]byte) {}
 
 func populate(_, _ uintptr) {}

@@ -68,6 +68,7 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.UpdateLabelTakedownsNSID, onLeader(serveProcedure(x.UpdateLabelTakedowns)))
 	router.Procedure(remote.ListLabelTakedownsNSID, onLeader(serveProcedure(x.ListLabelTakedowns)))
 	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
+	router.Query(remote.ReadFeedHeadsNSID, s.authenticate(convertErrors(s.newFeedHeadsHandler())))
 	router.Query(remote.ExportNSID, s.authenticate(s.serveExport))
 	router.Procedure(remote.GetHeadsNSID, s.authenticate(convertErrors(serveProcedure(x.GetHeads))))
 	router.Procedure(remote.GetCommitBlocksNSID, s.authenticate(convertErrors(serveProcedure(x.GetCommitBlocks))))

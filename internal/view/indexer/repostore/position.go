@@ -96,6 +96,8 @@ type positionDecoder struct {
 	reader store.Getter
 	index  *indexSchema
 	owners *ownerCache
+	// source, if set, is that of every entry, and replaces owners.
+	source ids.DID
 	buffer []byte
 }
 
@@ -109,7 +111,7 @@ func (d *positionDecoder) decode(suffix []byte) (position viewstate.Position, er
 	rest := d.buffer[sortTimeBytes+didPrefixBytes:]
 	if marker := aliasKind(rest[0]); marker == aliasBelowOwner || marker == aliasAboveOwner {
 		position.Source, rest, err = compact.DecodeDID(rest[1:])
-	} else {
+	} else if position.Source = d.source; d.source == "" {
 		position.Source, err = d.owners.findOwner(d.reader, binary.BigEndian.Uint32(d.buffer[sortTimeBytes:]))
 	}
 	if err != nil {

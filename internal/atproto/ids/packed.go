@@ -1,0 +1,31 @@
+package ids
+
+// PackedPLC is a did:plc without pointers. Each word has 12 characters in its low 60 bits, so values compare like their texts.
+type PackedPLC [2]uint64
+
+const charactersPerWord = 12
+
+// Pack returns false unless d IsPLC.
+func (d DID) Pack() (packed PackedPLC, isPLC bool) {
+	if len(d) != plcLength || d[:len(plcPrefix)] != plcPrefix {
+		return packed, false
+	}
+	var high, low uint64
+	var allDigits byte
+	for index := len(plcPrefix); index < len(plcPrefix)+charactersPerWord; index++ {
+		highDigit, lowDigit := base32Values[d[index]], base32Values[d[index+charactersPerWord]]
+		high, low, allDigits = high<<5|uint64(highDigit), low<<5|uint64(lowDigit), allDigits|highDigit|lowDigit
+	}
+	return PackedPLC{high, low}, allDigits != invalidDigit
+}
+
+// Append appends the text form to dst.
+func (p PackedPLC) Append(dst []byte) []byte {
+	dst = append(dst, plcPrefix+"222222222222222222222222"...)
+	text, high, low := dst[len(dst)-2*charactersPerWord:], p[0], p[1]
+	for index := charactersPerWord - 1; index >= 0; index-- {
+		text[index], text[index+charactersPerWord] = base32Alphabet[high&31], base32Alphabet[low&31]
+		high, low = high>>5, low>>5
+	}
+	return dst
+}
