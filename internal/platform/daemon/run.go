@@ -145,6 +145,7 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		node.witnessDir = config.WitnessDir
 		network.MembersFile, network.MembersFS = filepath.Join(config.DataDir, "known-members.json"), config.FS
 	}
+	network.UserAgent = fmt.Sprintf("mumble/%s (+%s)", Version(), publicURL)
 	node.Network = netclient.New(network)
 	return node, nil
 }

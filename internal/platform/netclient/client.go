@@ -6,8 +6,10 @@
 package netclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -54,8 +56,10 @@ type Config struct {
 	HonorsRetryAfter bool
 	// MaxIdleConnections, if positive, lowers the default limit.
 	MaxIdleConnections int
-	Resolver           Resolver // Defaults to net.DefaultResolver.
-	Dial               DialFunc // Defaults to a net.Dialer.
+	// UserAgent is sent with each request that has none. Default: "mumble".
+	UserAgent string
+	Resolver  Resolver // Defaults to net.DefaultResolver.
+	Dial      DialFunc // Defaults to a net.Dialer.
 }
 
 // Client holds a node's connection pools and what it knows about replicated services.
@@ -65,6 +69,8 @@ type Client struct {
 	dial                DialFunc
 	trustedOrigins      sync.Map // Set of normalized URLs.
 	members             *memberTable
+	rateLimits          rateLimitTable
+	userAgent           []string
 	unreachable         chan string
 	probes              singleflight.Group // Health checks in progress, by member.
 
@@ -78,6 +84,8 @@ func New(config Config) *Client {
 		allowPrivateNetwork: config.AllowPrivateNetwork,
 		resolver:            config.Resolver,
 		dial:                config.Dial,
+		rateLimits:          rateLimitTable{limits: make(map[quotaKey]rateLimit)},
+		userAgent:           []string{cmp.Or(config.UserAgent, "mumble")},
 		unreachable:         make(chan string, unreachableQueueLength),
 		members:             loadMemberTable(config.MembersFS, config.MembersFile),
 	}
@@ -149,6 +157,9 @@ func (c *Client) ProxyHTTP() *http.Client { return c.proxyClient }
 // member in the URL.
 func (c *Client) DirectHTTP() *http.Client { return c.directClient }
 
+// UserAgent returns the value of that header, for protocols that take over the connection.
+func (c *Client) UserAgent() string { return c.userAgent[0] }
+
 // Resolver returns the DNS resolver.
 func (c *Client) Resolver() Resolver { return c.resolver }
 
@@ -187,7 +198,16 @@ func (c *Client) sendDirectly(request *http.Request) (*http.Response, error) {
 		}
 		return nil, err
 	}
+	if request.Header["User-Agent"] == nil {
+		identified := *request
+		identified.Header = make(http.Header, len(request.Header)+1)
+		maps.Copy(identified.Header, request.Header)
+		identified.Header["User-Agent"], request = c.userAgent, &identified
+	}
 	response, err := transport.RoundTrip(request)
+	if err == nil {
+		c.rateLimits.observeResponse(request, response.Header)
+	}
 	// The body of this status is the connection itself, which the request's context no longer cancels.
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols && request.Header.Get("Upgrade") == "" {
 		_ = response.Body.Close()

@@ -45,7 +45,8 @@ func (f *standardFollower) subscribe(ctx context.Context) error {
 		return err
 	}
 	var refusal error
-	dialer := ws.Dialer{NetDial: dial, Timeout: maxBarrierTimeout, OnStatusError: func(_ int, _ []byte, raw io.Reader) {
+	userAgent := ws.HandshakeHeaderHTTP{"User-Agent": {f.network.UserAgent()}}
+	dialer := ws.Dialer{NetDial: dial, Header: userAgent, Timeout: maxBarrierTimeout, OnStatusError: func(_ int, _ []byte, raw io.Reader) {
 		if response, err := http.ReadResponse(bufio.NewReader(raw), nil); err == nil {
 			refusal = xrpc.ReadError(response)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // ResolveHandlesNSID is the host procedure that resolves many of the host's
@@ -80,6 +81,9 @@ func (r *Resolver) resolveWithHost(ctx context.Context, handle, hostURL string) 
 	if hostURL == "" || !r.network.AllowsPrivateNetwork() {
 		return "", fmt.Errorf("%w: %s resolves only at its host, and only on a development network", ErrHandleNotFound, handle)
 	}
+	if err := r.checkHostQuota(hostURL); err != nil {
+		return "", err
+	}
 	var output struct {
 		DID string `json:"did"`
 	}
@@ -92,6 +96,14 @@ func (r *Resolver) resolveWithHost(ctx context.Context, handle, hostURL string) 
 		return "", err
 	}
 	return parseResolvedDID(handle, output.DID)
+}
+
+// checkHostQuota keeps the lookups of a backfill from using the part of a rate limit that takedowns need.
+func (r *Resolver) checkHostQuota(hostURL string) error {
+	if remaining := time.Until(r.network.GetResumeTime(hostURL, netclient.QuotaGeneral, netclient.BackgroundReservedPercent)); remaining > 0 {
+		return fmt.Errorf("the rate limit of %s is nearly used up for another %s", hostURL, remaining.Round(time.Second))
+	}
+	return nil
 }
 
 // LookupDID returns the DID in the TXT record of a DNS name.
@@ -201,7 +213,10 @@ func (r *Resolver) verifyWithHost(ctx context.Context, hostURL string, identitie
 	requestCtx, cancel := context.WithTimeout(ctx, handleTimeout)
 	defer cancel()
 	var output ResolveHandlesOutput
-	err := xrpc.Client{HTTP: r.network.HTTP(), BaseURL: hostURL}.Procedure(requestCtx, ResolveHandlesNSID, input, &output)
+	err := r.checkHostQuota(hostURL)
+	if err == nil {
+		err = xrpc.Client{HTTP: r.network.HTTP(), BaseURL: hostURL}.Procedure(requestCtx, ResolveHandlesNSID, input, &output)
+	}
 	if err == nil && len(output.DIDs) != len(indexes) {
 		err = fmt.Errorf("%s resolved %d handles, expected %d", hostURL, len(output.DIDs), len(indexes))
 	}

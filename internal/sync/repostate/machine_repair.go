@@ -56,6 +56,7 @@ func (m *Machine) ObserveStatusHint(status AccountStatus, now time.Time) {
 // suspectStatus raises the priority of the next check if status differs from the stored one.
 func (m *Machine) suspectStatus(status AccountStatus) {
 	m.repair.isStatusSuspected = m.repair.isStatusSuspected || m.Head.Exists() && status != m.Head.Status
+	m.repair.isListedActive = m.repair.isListedActive && status == StatusActive
 }
 
 // ObserveIdentityHint takes an #identity event. The directory has no entry for a change in what the
@@ -105,6 +106,20 @@ func (m *Machine) ObserveListing(status AccountStatus, rev ids.TID, commitCID ci
 	}
 }
 
+// ObserveStandardListing is ObserveListing for a host that answers each question with a request of its own. An unknown, active
+// account then takes only one: the export has its signed head. Any failure leads to the usual steps.
+func (m *Machine) ObserveStandardListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
+	switch {
+	case m.Head.Exists() || m.repair.isActive() || m.repair.recordsLocked || status != StatusActive || rev == 0:
+		m.ObserveListing(status, rev, commitCID, now)
+	case m.storesRecords:
+		m.repair.target, m.repair.fetchStep, m.repair.isRequired = &SignedCommit{Rev: rev}, StepSnapshot, true
+	default:
+		m.repair.isListedActive = true
+		m.RequestCheck(now, true)
+	}
+}
+
 // GetNextStep returns the step to start and its due time, or StepNone.
 func (m *Machine) GetNextStep() (Step, time.Time) {
 	repair := &m.repair
@@ -147,7 +162,9 @@ func (m *Machine) StartStep(now time.Time) StepToken {
 		repair.isRequired = true
 		m.setRepairing()
 	}
-	return StepToken{Step: step, stepID: repair.stepID, Head: m.Head, Target: repair.target, Attempts: repair.attempts, isActivated: m.isActivated}
+	isListedActive := repair.isListedActive
+	repair.isListedActive = false
+	return StepToken{IsListedActive: isListedActive, Step: step, stepID: repair.stepID, Head: m.Head, Target: repair.target, Attempts: repair.attempts, isActivated: m.isActivated}
 }
 
 func (m *Machine) setRepairing() {

@@ -40,8 +40,10 @@ type repairState struct {
 	isStatusDisputed bool
 	// isStatusSuspected says that the next StepHead may reveal a change of status, such as a takedown.
 	isStatusSuspected bool
+	// isListedActive says that a standard host has just listed the unknown account as active, so the next step need not ask for its status.
+	isListedActive bool
 
-	target    *SignedCommit // The host's head, while it differs from ours.
+	target    *SignedCommit // The host's head, while it differs from ours. After ObserveStandardListing it has only a Rev.
 	fetchStep Step          // The step that follows a successful StepHead, or StepNone.
 	attempts  int           // Consecutive failures.
 	retryAt   time.Time     // No step starts before it.
@@ -60,12 +62,13 @@ type repairState struct {
 
 // StepToken identifies a started step.
 type StepToken struct {
-	Step        Step
-	stepID      uint64
-	Head        Head          // Our head when the step started.
-	Target      *SignedCommit // Nil for StepHead and StepPurge.
-	Attempts    int
-	isActivated bool // That of the machine when the step started. An answer can be older than a later hint.
+	Step           Step
+	stepID         uint64
+	Head           Head          // Our head when the step started.
+	Target         *SignedCommit // Nil for StepHead and StepPurge.
+	Attempts       int
+	IsListedActive bool // That of repairState.
+	isActivated    bool // That of the machine when the step started. An answer can be older than a later hint.
 }
 
 // HostHead is the current host's answer to StepHead.
@@ -128,7 +131,7 @@ func (r *repairState) restart(now time.Time) {
 	if r.isActive() {
 		r.isCheckRequested, r.checkAt = true, now
 	}
-	r.expectedRev, r.gapDeadline, r.activationDeadline = 0, time.Time{}, time.Time{}
+	r.expectedRev, r.gapDeadline, r.activationDeadline, r.isListedActive = 0, time.Time{}, time.Time{}, false
 	r.finishTarget()
 }
 

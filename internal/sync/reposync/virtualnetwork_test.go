@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,17 +30,29 @@ import (
 
 // The surroundings of a real Engine inside a synctest bubble.
 
-const virtualRoundTrip = 100 * time.Millisecond
+const (
+	virtualRoundTrip   = 100 * time.Millisecond
+	refusingHostPrefix = "refusing"
+)
 
 // virtualNetwork connects HTTP servers by pipes with a latency and a bandwidth.
 type virtualNetwork struct {
-	listeners      sync.Map // Of *pipetest.Listener, by address. Any other address accepts and never answers.
-	servers        []*http.Server
-	bytesPerSecond atomic.Int64 // Of each connection.
-	hangingCount   atomic.Int64 // Open connections to other addresses.
+	listeners        sync.Map // Of *pipetest.Listener, by address. Any other address accepts and never answers.
+	servers          []*http.Server
+	bytesPerSecond   atomic.Int64 // Of each connection.
+	refusedCount     atomic.Int64 // Dials of a name with refusingHostPrefix.
+	refusesListHosts atomic.Bool
+	hangingCount     atomic.Int64 // Open connections to other addresses.
 }
 
-func (v *virtualNetwork) serve(handler http.Handler) (serviceURL string) {
+func (v *virtualNetwork) serve(next http.Handler) (serviceURL string) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".listHosts") && v.refusesListHosts.Load() {
+			w.WriteHeader(http.StatusNotImplemented)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
 	address, listener, server := fmt.Sprintf("localhost:%d", 1000+len(v.servers)), pipetest.NewListener(), &http.Server{Handler: handler}
 	v.listeners.Store(address, listener)
 	go func() { _ = server.Serve(listener) }()
@@ -54,6 +68,10 @@ func (v *virtualNetwork) close() {
 }
 
 func (v *virtualNetwork) dial(_ context.Context, _, address string) (net.Conn, error) {
+	if strings.HasPrefix(address, refusingHostPrefix) {
+		v.refusedCount.Add(1)
+		return nil, syscall.ECONNREFUSED
+	}
 	client, link := net.Pipe()
 	listener, found := v.listeners.Load(address)
 	if !found {

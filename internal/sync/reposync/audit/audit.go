@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -28,14 +29,10 @@ import (
 )
 
 const (
-	// A standard host is swept completely. After the first sweep, pages are sweepPageInterval apart,
-	// and sweeps at least minSweepIntervals audit intervals.
-	sweepPageSize     = 1000
-	sweepPageInterval = time.Second
-	minSweepIntervals = 3
-	// A host that has never answered is probably an obsolete directory entry.
-	maxUnseenHostRetryDelay = time.Minute
-	maxAuditCursorBytes     = 1024
+	// A standard host is swept completely. After the first sweep, pages are sweepPageInterval apart.
+	sweepPageSize       = 1000
+	sweepPageInterval   = time.Second
+	maxAuditCursorBytes = 1024
 	// Only the absence of a cursor ends a sweep, or else this many empty pages in a row.
 	maxEmptySweepPages = 1000
 	maxRelistingDelay  = 10 * time.Minute
@@ -66,11 +63,12 @@ type Dependencies struct {
 // Audit runs an auditor for each host.
 type Audit struct {
 	Dependencies
-	env             *env.Env
-	auditGateway    *auditgateway.Client      // May be nil.
-	listings        map[*peer.Host]accountSet // Complete ones that wait for a scan. The engine's mutex guards it.
-	listingsWake    syncutil.Signal
-	listingRequests *scheduler.Budget
+	env                 *env.Env
+	auditGateway        *auditgateway.Client      // May be nil.
+	listings            map[*peer.Host]accountSet // Complete ones that wait for a scan. The engine's mutex guards it.
+	listingsWake        syncutil.Signal
+	listingRequests     *scheduler.Budget
+	sweeps, longRetries pacer
 }
 
 // New returns an audit that lists hosts through gateway, if its BaseURL is set.
@@ -110,6 +108,13 @@ type auditor struct {
 	sweepDeadline      time.Time  // When a sweep ends at a failing page. It is zero until one fails.
 	comparisonStoredAt time.Time
 	failureCount       int // Of consecutive audits.
+	failingSince       time.Time
+	// changedAt is when a listing last showed activity, and newestRev the highest revision in any.
+	changedAt time.Time
+	newestRev ids.TID
+	// refusal is the error of listChangedRepos while the host counts as standard, and sweepCount the sweeps since that began.
+	refusal    error
+	sweepCount uint
 	// relistAt is when a complete listing looks for dropped accounts again, or zero.
 	relistAt       time.Time
 	relistingCount int
@@ -133,17 +138,13 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 		return err
 	}
 	transport := &hostclient.Transport{ByteCount: u.env.Metrics.FetchedBytes.WithLabelValues("listing")}
-	a := &auditor{owner: u, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == ""}
+	a := &auditor{owner: u, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == "", changedAt: time.Now()}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: hostapi.NewClient(hostclient.New(u.env.Network, transport), h.URL), Slots: u.env.Slots}
 	u.env.WithLock(func() {
 		h.Audit.ProgressAt, a.isResumed = time.Now(), h.Confirmation.IsListed
 		a.isSinkUnconfirmed = h.Confirmation.IsStale && u.env.Role.StoresRecords()
 	})
-	maxDelay := hostclient.MaxHostRetryDelay
-	if cursor == "" {
-		maxDelay = maxUnseenHostRetryDelay
-	}
-	for {
+	for hasAnswered := cursor != ""; ; {
 		if err := a.waitUntilAllowed(ctx); err != nil {
 			return err
 		}
@@ -158,10 +159,10 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 			if a.failureCount == 0 {
 				u.env.Logger.Warn("head audit failed; retrying", "host", h.URL, "error", err)
 			}
-			nextAt = time.Now().Add(max(syncutil.ComputeRetryDelay(a.failureCount+2, maxDelay), hostclient.GetRetryAfter(err)))
+			nextAt = a.scheduleRetry(err, hasAnswered)
 			a.failureCount++
 		default:
-			maxDelay, a.failureCount, a.isBackfill, a.isAfterReset, a.isSinkUnconfirmed = hostclient.MaxHostRetryDelay, 0, false, false, false
+			hasAnswered, a.failureCount, a.isBackfill, a.isAfterReset, a.isSinkUnconfirmed = true, 0, false, false, false
 		}
 		// An overloaded host may fail a request of a long listing. Its accounts would be missing from every count.
 		isExcused := !a.isBackfill && !a.hasMore || netclient.IsDialError(err) && !errors.Is(err, context.DeadlineExceeded)
@@ -175,6 +176,11 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 		})
 		if err := syncutil.Sleep(ctx, time.Until(nextAt), h.Audit.Wake); err != nil {
 			return err
+		}
+		if !time.Now().Before(nextAt) {
+			if err := a.skipIdleListings(ctx); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -201,6 +207,9 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 // auditHost compares the heads that changed since the cursor, and returns when to do so again.
 func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	u := a.owner
+	if !a.isExtensionProbeDue() {
+		return a.auditStandardHost(ctx, a.refusal, time.Now())
+	}
 	for {
 		listedAt := time.Now()
 		page, err := requestPage(ctx, a, func() (hostapi.ChangedRepos, error) { return a.lister.List(ctx, a.cursor) })
@@ -210,7 +219,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		case err != nil:
 			return time.Time{}, err
 		}
-		a.isBackfill = a.isBackfill && !a.isResumed
+		a.isBackfill, a.refusal, a.sweepCount = a.isBackfill && !a.isResumed, nil, 0
 		u.env.WithLock(func() { a.recordAnswer(false, listedAt) })
 		a.sweepCursor, a.swept, a.sweepDeadline = "", nil, time.Time{}
 		switch {

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/identitysync"
+	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
 
@@ -35,6 +36,9 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 	heads, err := a.selectDiffering(heads)
 	if err != nil {
 		return err
+	}
+	if a.refusal == nil || newestRev > a.newestRev {
+		a.changedAt, a.newestRev = time.Now(), max(a.newestRev, newestRev)
 	}
 	var span *checkpoint.Span
 	u.env.WithLock(func() {
@@ -232,7 +236,7 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *ch
 			if !heads[i].Active && a.needsCheck(&entry.Head, &heads[i].Head) {
 				entry.RequestCheck(now, true)
 			}
-			u.observeListing(entry, &heads[i].Head, token, now)
+			u.observeListing(a.host, entry, &heads[i].Head, token, now)
 		}
 	})
 	for i := 0; i < len(heads) && err == nil; i++ {
@@ -266,8 +270,12 @@ func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *checkp
 }
 
 // ObserveListing gives a listed head to its machine, and finishes claim with the result.
-func (u *Audit) observeListing(entry *repotable.Entry, head *hostapi.Head, token checkpoint.Token, now time.Time) {
-	entry.ObserveListing(repostate.ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
+func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head *hostapi.Head, token checkpoint.Token, now time.Time) {
+	observe := entry.ObserveListing
+	if h := u.Peers.ByURL[entry.GetHostURL()]; h == listing && h.IsStandard {
+		observe = entry.ObserveStandardListing
+	}
+	observe(repostate.ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)
 	u.Repos.FlushEffects(entry, now)
 	u.Output.FinishAfterOutput(entry, token)
 }
@@ -284,7 +292,7 @@ func (a *auditor) awaitDeferred(entry *repotable.Entry, listed *hostapi.Head, to
 			state.DeferredCount, state.ProgressAt = state.DeferredCount-1, now
 		}
 		u.Repos.RefreshIdentity(entry, now)
-		u.observeListing(entry, &head, token, now)
+		u.observeListing(a.host, entry, &head, token, now)
 	})
 	if isDeferred && isInitial {
 		state.DeferredCount++

@@ -26,6 +26,7 @@ func (a *auditor) mayBeStandard(err error) bool {
 // The cursor is kept unless the host has rejected it, because a proxy may have answered in the host's place.
 func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt time.Time) (nextAt time.Time, err error) {
 	u := a.owner
+	a.refusal = refusal
 	if err := a.sweepHost(ctx, refusal); err != nil {
 		return time.Time{}, err
 	}
@@ -33,7 +34,10 @@ func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt
 		a.cursor, a.storedCursor = "", ""
 	}
 	u.env.WithLock(func() { a.host.Audit.CompletedAt = listedAt })
-	return time.Now().Add(max(minSweepIntervals*u.env.AuditInterval, time.Since(listedAt))), nil
+	if hostapi.IsUnsupported(refusal) { // After any other error the next audit tries the extension again.
+		a.sweepCount++
+	}
+	return a.scheduleSweep(listedAt), nil
 }
 
 // sweepHost compares all heads of a standard host, whose listChangedRepos has just failed with refusal.

@@ -50,25 +50,3 @@ func TestResponseBelowTheMinimumRateIsCutOff(t *testing.T) {
 		})
 	}
 }
-
-func TestParseRateLimit(t *testing.T) {
-	now := time.Unix(1_800_000_000, 0)
-	hostDate := now.Add(-time.Hour).UTC().Format(http.TimeFormat)
-	for name, test := range map[string]struct {
-		limit, remaining, reset, date string
-		expected                      RateLimit
-	}{
-		"seconds":                  {"300", "7", "30", "", RateLimit{300, 7, now.Add(30 * time.Second)}},
-		"Unix time":                {"300", "7", "1800000030", "", RateLimit{300, 7, now.Add(30 * time.Second)}},
-		"host clock an hour early": {"300", "7", "1799996430", hostDate, RateLimit{300, 7, now.Add(30 * time.Second)}},
-		"distant reset":            {"300", "7", "999999999999", "", RateLimit{300, 7, now.Add(maxRetryAfter)}},
-		"missing reset":            {"300", "7", "", "", RateLimit{}},
-		"negative":                 {"300", "-1", "30", "", RateLimit{}},
-		"overflow":                 {"9223372036854775807", "7", "30", "", RateLimit{}},
-	} {
-		header := http.Header{"Ratelimit-Limit": {test.limit}, "Ratelimit-Remaining": {test.remaining}, "Ratelimit-Reset": {test.reset}, "Date": {test.date}}
-		if actual := parseRateLimit(header, now); actual != test.expected {
-			t.Errorf("%s: parseRateLimit() = %+v, expected %+v", name, actual, test.expected)
-		}
-	}
-}

@@ -1,5 +1,5 @@
 // Package hostclient makes the engine's requests to hosts and relays: it ends those that stall, counts their bytes, and
-// interprets refusals and rate limits.
+// interprets refusals.
 package hostclient
 
 import (
@@ -35,7 +35,6 @@ type Transport struct {
 	// AcquireProcessor, if set, renews the permit that the calling goroutine holds.
 	AcquireProcessor func() scheduler.Ticket
 	Permit           scheduler.Ticket
-	RateLimit        RateLimit // Of the last response.
 }
 
 // New returns a client whose requests go through transport.
@@ -70,7 +69,6 @@ func (t *Transport) RoundTrip(request *http.Request) (response *http.Response, e
 		cancel(nil)
 		return nil, err
 	}
-	t.RateLimit = parseRateLimit(response.Header, time.Now())
 	body.ReadCloser, response.Body = response.Body, body
 	return response, nil
 }

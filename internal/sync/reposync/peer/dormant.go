@@ -35,9 +35,6 @@ func (t *Table) IsDormant(hostURL string) bool {
 	return isDormant
 }
 
-// CountDormantHosts returns the number of hosts for which IsDormant holds.
-func (t *Table) CountDormantHosts() int { return len(t.dormant.suspendedAt) }
-
 // probeDormantHosts follows the next ones again. Each is suspended again if its first request fails.
 func (t *Table) probeDormantHosts(now time.Time) {
 	for probeCount := 0; probeCount < maxProbesPerUpdate && len(t.dormant.queue) > 0 && now.Sub(t.dormant.queue[0].suspendedAt) >= minDormantTime; {

@@ -88,6 +88,16 @@ func (t *Table) IsListedByRelay(hostURL string) bool {
 	return t.isRelayed(hostURL) || t.isRelayed("https://"+netclient.Hostname(hostURL))
 }
 
+// HasRelayListing reports whether some relay implements listHosts, and has answered.
+func (t *Table) HasRelayListing() bool {
+	for src := range t.ListStreams(nil) {
+		if src.hostURLs != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Table) isRelayed(hostURL string) bool {
 	for src := range t.ListStreams(nil) {
 		if src.hostURLs[hostURL] {

@@ -1,9 +1,8 @@
 package readiness
 
 import (
+	"encoding/json"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/sync/hostpolicy"
@@ -15,43 +14,59 @@ import (
 // A view presumes that a host is gone once its listing has failed for long enough. The accounts that it has never fetched
 // from there then count as absent. See journal/dead-and-idle-hosts.md.
 const (
-	// UnseenHostTimeout applies to a host that has answered neither this view nor its relays.
+	// UnseenHostTimeout applies to a host that has answered neither this view nor its relays. It then becomes dormant.
 	UnseenHostTimeout = 30 * time.Second
-	// SeenHostTimeout applies to any other.
+	// SeenHostTimeout applies to any other, and if that is uncertain.
 	SeenHostTimeout = 24 * time.Hour
 	// minStoredOutage keeps brief failures out of the checkpoint.
 	minStoredOutage = time.Minute
-	dormantSuffix   = " dormant"
 )
 
 // storedOutage is a value under checkpoint.OutagePrefix.
 type storedOutage struct {
-	start     time.Time // On the wall clock.
-	isDormant bool
+	StartMicroseconds int64 `json:"start"` // Unix time.
+	IsDormant         bool  `json:"dormant,omitempty"`
+	// IsUncertain says that the host was failing when the sink was empty, and no relay lists its hosts. The sink may replace one that had its accounts.
+	IsUncertain bool `json:"uncertain,omitempty"`
 }
 
 func (r *Tracker) loadOutages() error {
-	r.outages = make(map[string]storedOutage)
+	r.outages, r.uncertainHosts = make(map[string]storedOutage), make(map[repostate.HostID]time.Time)
 	return r.env.ScanCheckpoint(checkpoint.OutagePrefix, func(hostURL string, value []byte) error {
-		text, isDormant := strings.CutSuffix(string(value), dormantSuffix)
-		microseconds, err := strconv.ParseInt(text, 10, 64)
-		if err != nil {
+		var outage storedOutage
+		if err := json.Unmarshal(value, &outage); err != nil {
 			return fmt.Errorf("outage of host=%s: %w", hostURL, err)
 		}
-		if r.outages[hostURL] = (storedOutage{time.UnixMicro(min(microseconds, r.env.WallClock().UnixMicro())), isDormant}); isDormant {
-			r.Peers.SuspendHost(hostURL, r.env.StartedAt)
+		outage.StartMicroseconds = min(outage.StartMicroseconds, r.env.WallClock().UnixMicro())
+		if r.outages[hostURL] = outage; outage.IsDormant {
+			r.suspendHost(hostURL, r.env.StartedAt)
 		}
 		return nil
 	})
 }
 
-// isSeen is also true while no relay has listed its hosts.
-func (r *Tracker) isSeen(h *peer.Host) bool {
-	state := &h.Confirmation
-	return h.Audit.HasAnswered || state.IsListed || !state.ComparedAt.IsZero() || !r.Peers.HasRelayHosts || r.Peers.IsListedByRelay(h.URL)
+func (r *Tracker) suspendHost(hostURL string, now time.Time) {
+	if outage := r.outages[hostURL]; outage.IsUncertain {
+		r.uncertainHosts[repostate.NewHostID(hostURL)] = time.UnixMicro(outage.StartMicroseconds).Add(SeenHostTimeout)
+	}
+	r.Peers.SuspendHost(hostURL, now)
 }
 
-// updateOutage sets h.Confirmation.IsPresumedGone, and suspends such a host if it is unseen.
+// resumeOutage continues the outage of a host that is added to the table.
+func (r *Tracker) resumeOutage(h *peer.Host) {
+	if outage, isStored := r.outages[h.URL]; isStored {
+		h.Confirmation.OutageStart = time.UnixMicro(outage.StartMicroseconds)
+		delete(r.uncertainHosts, h.ID)
+	}
+}
+
+// isSeen is also true while the relays have yet to answer.
+func (r *Tracker) isSeen(h *peer.Host) bool {
+	state, areRelaysSilent := &h.Confirmation, len(r.env.Relays) > 0 && !r.Peers.HasRelayHosts
+	return h.Audit.HasAnswered || state.IsListed || !state.ComparedAt.IsZero() || areRelaysSilent || r.Peers.IsListedByRelay(h.URL)
+}
+
+// updateOutage sets h.Confirmation.IsPresumedGone, and suspends a failing host that is unseen.
 func (r *Tracker) updateOutage(h *peer.Host, now, wallTime time.Time) {
 	state, audit := &h.Confirmation, &h.Audit
 	if audit.LastError == nil && audit.HasAnswered {
@@ -65,29 +80,30 @@ func (r *Tracker) updateOutage(h *peer.Host, now, wallTime time.Time) {
 	if state.OutageStart.IsZero() {
 		return
 	}
-	duration, isSeen := wallTime.Sub(state.OutageStart), r.isSeen(h)
+	duration := wallTime.Sub(state.OutageStart)
+	outage := storedOutage{StartMicroseconds: state.OutageStart.UnixMicro(), IsUncertain: r.outages[h.URL].IsUncertain}
 	// A full table has no room to wait for each.
-	state.IsPresumedGone = duration >= SeenHostTimeout || !isSeen && (duration >= UnseenHostTimeout || r.Peers.HasUnfollowedHosts)
-	isDormant := state.IsPresumedGone && !isSeen
-	if isDormant || duration >= minStoredOutage {
-		r.storeOutage(h.URL, storedOutage{state.OutageStart, isDormant})
+	if outage.IsDormant = !r.isSeen(h) && (duration >= UnseenHostTimeout || r.Peers.HasUnfollowedHosts); outage.IsDormant {
+		outage.IsUncertain = (outage.IsUncertain || state.IsInitial || state.IsStale) && !r.Peers.HasRelayListing()
 	}
-	if isDormant && audit.LastError != nil && h.Repairs.Count == 0 && !h.Repairs.IsResuming && h.Policy == (hostpolicy.Policy{}) {
-		r.Peers.SuspendHost(h.URL, now)
+	state.IsPresumedGone = duration >= SeenHostTimeout || outage.IsDormant && !outage.IsUncertain
+	if outage.IsDormant || duration >= minStoredOutage {
+		r.storeOutage(h.URL, outage)
+	}
+	if state.IsInitial = state.IsInitial && !outage.IsDormant; outage.IsDormant && audit.LastError != nil && h.Repairs.Count == 0 && !h.Repairs.IsResuming && h.Policy == (hostpolicy.Policy{}) {
+		r.suspendHost(h.URL, now)
 	}
 }
 
 // storeOutage deletes the host's key if outage is zero.
 func (r *Tracker) storeOutage(hostURL string, outage storedOutage) {
-	if stored := r.outages[hostURL]; stored.start.Equal(outage.start) && stored.isDormant == outage.isDormant {
+	if r.outages[hostURL] == outage {
 		return
 	}
 	entry := repostate.CheckpointEntry{Key: checkpoint.OutagePrefix + hostURL}
-	if delete(r.outages, hostURL); !outage.start.IsZero() {
-		r.outages[hostURL], entry.Value = outage, strconv.AppendInt(nil, outage.start.UnixMicro(), 10)
-	}
-	if outage.isDormant {
-		entry.Value = append(entry.Value, dormantSuffix...)
+	if delete(r.outages, hostURL); outage != (storedOutage{}) {
+		r.outages[hostURL] = outage
+		entry.Value, _ = json.Marshal(outage) // Its fields cannot fail.
 	}
 	r.Output.QueueAfterAll(entry, nil)
 }

@@ -61,14 +61,15 @@ type Tracker struct {
 
 	inherited       repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
 	queued          repostate.Unconfirmed
-	staleGoneHosts  map[string]bool         // By URL: the stale hosts that the set has omitted because they were declared gone.
-	outages         map[string]storedOutage // By URL.
-	wasReady        bool                    // An earlier engine became ready with this sink.
-	mayBeOld        bool                    // The hosts that are added before the catch-up ends are stale.
-	needsRelayHosts bool                    // No relay had listed its hosts for this sink at the start.
-	waitStart       time.Time               // When readiness last waited for anything but hosts.
-	isCaughtUp      bool                    // All that readiness needs is applied, but perhaps not stored.
-	reason          error                   // Nil once the engine is ready.
+	staleGoneHosts  map[string]bool                // By URL: the stale hosts that the set has omitted because they were declared gone.
+	outages         map[string]storedOutage        // By URL.
+	uncertainHosts  map[repostate.HostID]time.Time // The dormant hosts whose accounts are unconfirmed, until that wall time.
+	wasReady        bool                           // An earlier engine became ready with this sink.
+	mayBeOld        bool                           // The hosts that are added before the catch-up ends are stale.
+	needsRelayHosts bool                           // No relay had listed its hosts for this sink at the start.
+	waitStart       time.Time                      // When readiness last waited for anything but hosts.
+	isCaughtUp      bool                           // All that readiness needs is applied, but perhaps not stored.
+	reason          error                          // Nil once the engine is ready.
 }
 
 // NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
@@ -109,7 +110,7 @@ func (r *Tracker) AddHost(h *peer.Host) {
 		h.Confirmation.BehindAt = r.env.StartedAt
 	}
 	h.Confirmation.IsInitial = !r.wasReady && !r.isCaughtUp || wasUnlisted && r.inherited.HasLostAccounts()
-	h.Confirmation.OutageStart = r.outages[h.URL].start
+	r.resumeOutage(h)
 }
 
 // Check returns nil once the engine is ready, and otherwise what it waits for. The engine's mutex is held.
@@ -146,7 +147,7 @@ func (r *Tracker) Update(now time.Time) {
 			r.updateOutage(h, now, wallTime)
 		}
 	}
-	if unconfirmed := r.collectUnconfirmed(); !bytes.Equal(unconfirmed, r.queued) {
+	if unconfirmed := r.collectUnconfirmed(wallTime); !bytes.Equal(unconfirmed, r.queued) {
 		r.queued = unconfirmed
 		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: repostate.UnconfirmedKey, Value: unconfirmed}, func() { r.stored.Store(&unconfirmed) })
 	}
@@ -199,7 +200,7 @@ func updateBehindAt(h *peer.Host, now time.Time) {
 	}
 }
 
-func (r *Tracker) collectUnconfirmed() repostate.Unconfirmed {
+func (r *Tracker) collectUnconfirmed(wallTime time.Time) repostate.Unconfirmed {
 	var elements []uint64
 	areRelayHostsMissing := r.needsRelayHosts && !r.Peers.HasRelayHosts
 	hasUnfetched := r.Peers.HasUnfollowedHosts || areRelayHostsMissing
@@ -209,6 +210,11 @@ func (r *Tracker) collectUnconfirmed() repostate.Unconfirmed {
 	}
 	if areRelayHostsMissing {
 		elements = append(elements, repostate.ElementRelayHosts)
+	}
+	for hostID, goneAt := range r.uncertainHosts {
+		if wallTime.Before(goneAt) {
+			elements, hasUnfetched = append(elements, repostate.NewHostElement(hostID, repostate.KindUnlistedHost)), true
+		}
 	}
 	for did := range r.Repos.Unconfirmed {
 		elements = append(elements, repostate.NewAccountElement(did))

@@ -40,10 +40,7 @@ func (p *Repairer) dispatchRepairs(h *hostQueues, now time.Time) time.Time {
 				limits.batchSize, limits.requestCount = 1, standardRequestCount
 			}
 			for queue.Len() > 0 && queue.requestCount < limits.requestCount {
-				dueAt := queue.tasks[0].dueAt
-				if priority != priorityUrgent {
-					dueAt = syncutil.SelectLatest(dueAt, h.Repairs.RetryAt, h.rateLimit.GetResumeTime(reservedPercent[priority]))
-				}
+				dueAt := syncutil.SelectLatest(queue.tasks[0].dueAt, p.getResumeTime(h, priority, kind))
 				if !dueAt.After(now) && !p.mayStartRequest(h, queue) {
 					dueAt = now.Add(inputWaitDelay)
 				}
@@ -54,7 +51,9 @@ func (p *Repairer) dispatchRepairs(h *hostQueues, now time.Time) time.Time {
 					break
 				}
 				if jobs := p.takeJobs(queue, limits.batchSize, now); len(jobs) > 0 {
-					p.countRequest(h, queue, +1)
+					if p.countRequest(h, queue, +1); priority == priorityBackfill && h.isBackfillPaced {
+						h.nextBackfillAt = now.Add(pacedBackfillSpacing)
+					}
 					request := &repairRequest{owner: p, host: h, queue: queue, requestKind: kind, priority: priority, isStandard: h.IsStandard, jobs: jobs, baseURL: h.URL}
 					if request.route = h.findRoute(jobs[0].entry); request.route != nil {
 						request.baseURL = request.route.memberURLs[request.route.failureCount%len(request.route.memberURLs)]

@@ -114,7 +114,10 @@ var statusByErrorName = map[string]string{
 func (r *repairRequest) readStandardHead(ctx context.Context, job *repairJob) (hostapi.SignedHead, error) {
 	var head hostapi.SignedHead
 	did := job.entry.DID
-	status, err := r.client.GetRepoStatus(ctx, did)
+	status, err := hostapi.RepoStatus{Active: true}, error(nil)
+	if !job.token.IsListedActive {
+		status, err = r.client.GetRepoStatus(ctx, did)
+	}
 	if xrpc.HasErrorName(err, "RepoNotFound") {
 		status, err = hostapi.RepoStatus{Status: hostapi.StatusNotFound}, nil
 	}

@@ -34,9 +34,6 @@ func getPriority(entry *repotable.Entry) priority {
 	}
 }
 
-// reservedPercent is the part of a host's rate limit that each priority leaves to those above it and to the head audit.
-var reservedPercent = [priorityCount]int64{priorityRepair: 5, priorityBackfill: 20}
-
 func (p *Repairer) runPrioritizer(ctx context.Context) error {
 	for {
 		var dids []ids.DID

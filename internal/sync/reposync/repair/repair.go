@@ -11,7 +11,6 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
 	"mumble.social/mumble/internal/sync/reposync/env"
-	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
@@ -66,7 +65,6 @@ type Repairer struct {
 type hostQueues struct {
 	*peer.Host
 	queues       [priorityCount][kindCount]repairQueue
-	rateLimit    hostclient.RateLimit
 	routes       []*memberRoute
 	requestCount int
 	requests     map[*repairRequest]struct{} // Those in progress.
@@ -75,6 +73,9 @@ type hostQueues struct {
 	// failedRepairs holds the entries whose required repair has failed and is being retried.
 	failedRepairs map[*repotable.Entry]struct{}
 	oldestFailure *repotable.Entry // Caches findOldestFailure.
+
+	isBackfillPaced             bool // It is a standard host that has refused a request without naming its rate limit.
+	nextBackfillAt, nextRetryAt time.Time
 }
 
 // New returns a repairer without hosts.
@@ -125,11 +126,6 @@ func (p *Repairer) ListFailed(h *peer.Host) map[*repotable.Entry]struct{} {
 
 // GetRepairedAt returns when any host's answer last changed a repository.
 func (p *Repairer) GetRepairedAt() time.Time { return p.repairedAt }
-
-// GetBackfillResumeTime returns the time until which the rate limit of h keeps its backfill waiting, or the zero time.
-func (p *Repairer) GetBackfillResumeTime(h *peer.Host) time.Time {
-	return p.hosts[h].rateLimit.GetResumeTime(reservedPercent[priorityBackfill])
-}
 
 // TaskStatus is the position of a repair.
 type TaskStatus struct {

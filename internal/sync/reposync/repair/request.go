@@ -43,9 +43,10 @@ type repairJob struct {
 	// reportsInactivity says that the answer is that the host does not serve the account.
 	reportsInactivity bool
 	// snapshot is set from when the sink prepared it until the machine takes it.
-	snapshot *output.PreparedSnapshot
-	export   *io.LimitedReader // Set once its export is being read.
-	hasLock  bool              // The job has locked the entry's records.
+	snapshot      *output.PreparedSnapshot
+	export        *io.LimitedReader // Set once its export is being read.
+	isExportStale bool              // The export is older than the head that the host has named.
+	hasLock       bool              // The job has locked the entry's records.
 }
 
 // repairRequest is one request to a host, for one kind of step of one or more repositories.
@@ -132,13 +133,15 @@ func (r *repairRequest) recordResult(err error) {
 	r.owner.countRequest(h, r.queue, -1)
 	r.endExchange()
 	delete(h.requests, r)
-	h.rateLimit.Update(r.transport.RateLimit)
 	h.Repairs.Wake.Notify()
 	r.owner.env.NotifyProgress() // The audit may wait for repair capacity.
 	if err != nil && r.route != nil {
 		r.route.failureCount++
 	}
 	retryAfter := hostclient.GetRetryAfter(err)
+	if retryAfter > 0 && h.IsStandard {
+		h.isBackfillPaced = !r.owner.env.Network.HasRateLimit(h.URL)
+	}
 	switch {
 	case err == nil:
 		h.Repairs.FailureCount = 0
@@ -285,6 +288,9 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 		entry.SuspendRepair()
 	default:
 		job.observe(now)
+	}
+	if isCurrent && (job.failure != nil && r.isAccountFailure(job.failure) || job.isExportStale) {
+		p.paceRetry(r.host, entry, now)
 	}
 	if len(entry.Transitions) > 0 {
 		r.host.Audit.ProgressAt, p.repairedAt = now, now

@@ -71,6 +71,7 @@ type repairTask struct {
 	requestKind requestKind // That of its last queue.
 	dueAt       time.Time
 	startedAt   time.Time // When the repair was first scheduled.
+	pacedUntil  time.Time // See paceRetry.
 	isUntried   bool
 }
 
@@ -138,6 +139,9 @@ func (p *Repairer) ScheduleRepair(entry *repotable.Entry, now time.Time) (suspen
 			dueAt = now
 		}
 	}
+	if priority := getPriority(entry); priority != priorityUrgent && priority != priorityStatus && entry.GetAttempts() > 0 {
+		dueAt = syncutil.SelectLatest(dueAt, task.pacedUntil)
+	}
 	task.dueAt, task.requestKind = dueAt, task.host.selectKind(entry, step)
 	heap.Push(&task.host.queues[getPriority(entry)][task.requestKind], task)
 	if task.index == 0 {
@@ -149,7 +153,7 @@ func (p *Repairer) ScheduleRepair(entry *repotable.Entry, now time.Time) (suspen
 // register counts a task among the repairs of its host.
 func (p *Repairer) register(task *repairTask) {
 	entry, h := task.entry, task.host
-	isUntried := entry.GetAttempts() == 0 || !entry.Head.Exists() && entry.GetAttempts() < minBackfillAttempts
+	isUntried := entry.GetAttempts() == 0 || !entry.Head.Exists() && entry.GetAttempts() < minBackfillAttempts && task.pacedUntil.IsZero()
 	p.tasks[entry], task.isUntried = task, entry.IsRepairRequired() && isUntried
 	h.Repairs.Count++
 	if task.isUntried {

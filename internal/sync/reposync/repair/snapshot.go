@@ -82,6 +82,10 @@ func (r *repairRequest) readSnapshot(ctx context.Context, job *repairJob, export
 		job.failure = err
 		return r.finishJob(0)
 	}
+	if job.isExportStale = snapshot.Commit.Rev < job.token.Target.Rev; job.isExportStale {
+		job.failure = &verify.Rejection{Reason: repostate.ReasonStaleExport, Detail: fmt.Sprintf("the export has rev=%s, below the host's head rev=%s", snapshot.Commit.Rev, job.token.Target.Rev)}
+		return r.finishJob(0)
+	}
 	return r.prepareSnapshot(ctx, job, new(verify.ToSignedCommit(&snapshot.Head)), func(visit func(string, cid.CID, []byte) error) error {
 		return snapshot.Walk(repo.SnapshotVisitor{Record: visit})
 	})

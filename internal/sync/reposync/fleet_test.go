@@ -1,0 +1,218 @@
+package reposync
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/identity"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/readiness"
+)
+
+// referenceLimiter applies the reference PDS's limits to one host, divided by limitDivisor, and counts its requests.
+type referenceLimiter struct {
+	limitDivisor int
+
+	mutex                      sync.Mutex
+	windows                    map[bool]*limitWindow // By whether the request is for an export.
+	requestCount, refusalCount int
+}
+
+type limitWindow struct {
+	resetAt      time.Time
+	requestCount int
+}
+
+func (l *referenceLimiter) admitRequest(r *http.Request, header http.Header) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isExport := strings.HasSuffix(r.URL.Path, ".getRepo")
+	if window := l.windows[isExport]; window == nil || !time.Now().Before(window.resetAt) {
+		l.windows[isExport] = &limitWindow{resetAt: time.Now().Add(5 * time.Minute)}
+	}
+	window, limit := l.windows[isExport], map[bool]int{false: 3000, true: 6000}[isExport]/l.limitDivisor
+	window.requestCount, l.requestCount = window.requestCount+1, l.requestCount+1
+	header.Set("RateLimit-Limit", strconv.Itoa(limit))
+	header.Set("RateLimit-Remaining", strconv.Itoa(max(0, limit-window.requestCount)))
+	header.Set("RateLimit-Reset", strconv.FormatInt(window.resetAt.Unix(), 10))
+	if window.requestCount > limit {
+		l.refusalCount++
+	}
+	return window.requestCount <= limit
+}
+
+func (l *referenceLimiter) takeCounts() (requestCount, refusalCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	requestCount, refusalCount, l.requestCount, l.refusalCount = l.requestCount, l.refusalCount, 0, 0
+	return requestCount, refusalCount
+}
+
+func (s *overloadSimulation) addLimitedHost(isStandard bool, limitDivisor int) (*mockHost, *referenceLimiter) {
+	h, handler := newMockHost(isStandard)
+	limiter := &referenceLimiter{limitDivisor: limitDivisor, windows: make(map[bool]*limitWindow)}
+	h.url = s.network.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if limiter.admitRequest(r, w.Header()) {
+			handler.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	}))
+	return h, limiter
+}
+
+// addAccountsAtOnce adds the accounts to the directory only once the host has them.
+func (s *overloadSimulation) addAccountsAtOnce(h *mockHost, count int) (accounts []*hostedRepo) {
+	for range count {
+		accounts = append(accounts, h.addRepo(repotest.NewNamed(fmt.Sprint(s.random.Uint64()))))
+		accounts[len(accounts)-1].commit(newPost())
+	}
+	for _, account := range accounts {
+		s.directory.add(identity.Identity{DID: account.DID, Epoch: cid.SumCBOR(nil), SigningKey: account.Key.Public(), Host: h.url})
+	}
+	return accounts
+}
+
+// addDeadHost returns an identity whose host refuses connections.
+func (s *overloadSimulation) addDeadHost(index int) identity.Identity {
+	id := identity.Identity{DID: ids.DID(fmt.Sprintf("did:plc:%024d", index)), Epoch: cid.SumCBOR(nil), Host: fmt.Sprintf("http://%s%d:80", refusingHostPrefix, index)}
+	s.directory.add(id)
+	return id
+}
+
+func (s *overloadSimulation) isUnfetched(id identity.Identity) bool {
+	return s.engine.GetUnconfirmed().Contains(id.DID, repostate.NewHostID(id.Host), false)
+}
+
+func TestBackfillOfAStandardHostStaysWithinItsLimitsAndYieldsToATakedown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		const limitDivisor, accountCount = 10, 600
+		h, limiter := s.addLimitedHost(true, limitDivisor)
+		accounts := s.addAccountsAtOnce(h, accountCount)
+		time.Sleep(2 * time.Minute)
+		var fetched []*hostedRepo
+		for _, account := range accounts {
+			if head, _ := s.sink.LoadHead(account.DID); head.Exists() {
+				fetched = append(fetched, account)
+			}
+		}
+		if len(fetched) < 6000/limitDivisor*3/4 || len(fetched) == accountCount {
+			t.Fatalf("the first window has fetched %d of %d accounts, expected about four fifths of its limit", len(fetched), accountCount)
+		}
+		s.relay(fetched[0].setStatus(hostapi.StatusTakendown))
+		time.Sleep(2 * time.Second)
+		if head, _ := s.sink.LoadHead(fetched[0].DID); head.Status != repostate.StatusTakendown {
+			t.Errorf("status = %q during the backfill, expected takendown", head.Status)
+		}
+		time.Sleep(4 * time.Minute)
+		s.expectStored(accounts...)
+		if requestCount, refusalCount := limiter.takeCounts(); refusalCount > 0 || requestCount > accountCount*5/4 {
+			t.Errorf("%d requests for %d accounts, of which %d were refused", requestCount, accountCount, refusalCount)
+		}
+	})
+}
+
+func TestRefusedExportsAreRetriedAtOneRateForTheirHost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		h, limiter := s.addLimitedHost(true, 1)
+		h.refusalStatus, h.refuseRequest = http.StatusBadRequest, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".getRepo") }
+		accounts := s.addAccountsAtOnce(h, 100)
+		time.Sleep(time.Minute)
+		limiter.takeCounts()
+		time.Sleep(time.Minute)
+		if requestCount, _ := limiter.takeCounts(); requestCount > 7*60 {
+			t.Errorf("%d requests in a minute, expected at most 7 a second", requestCount)
+		}
+		h.update(func() { h.refuseRequest = nil })
+		time.Sleep(time.Minute)
+		s.expectStored(accounts...)
+	})
+}
+
+func TestIdleAndDeadHostsGetFewRequests(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		const standardCount, deadCount = 200, 600
+		var limiters []*referenceLimiter
+		var accounts []*hostedRepo
+		for index := range standardCount + 1 {
+			h, limiter := s.addLimitedHost(index > 0, 1)
+			limiters, accounts = append(limiters, limiter), append(accounts, s.addAccountsAtOnce(h, 1)...)
+		}
+		var dead identity.Identity
+		for index := range deadCount {
+			dead = s.addDeadHost(index)
+		}
+		if time.Sleep(readiness.UnseenHostTimeout / 2); !s.isUnfetched(dead) || s.engine.GetUnconfirmed().HasLostAccounts() {
+			t.Error("a new host that fails has no unconfirmed accounts, or counts as lost")
+		}
+		time.Sleep(readiness.UnseenHostTimeout)
+		s.expectStored(accounts...)
+		s.stop()
+		s.startEngine(true)
+		s.network.refusedCount.Store(0)
+		if time.Sleep(40 * time.Second); s.isUnfetched(dead) || s.network.refusedCount.Load() > 0 {
+			t.Errorf("after a restart, isUnfetched=%t and %d dials to dead hosts, expected false and 0", s.isUnfetched(dead), s.network.refusedCount.Load())
+		}
+		for _, limiter := range limiters {
+			limiter.takeCounts()
+		}
+		const seconds = 60
+		time.Sleep(seconds * time.Second)
+		extendedCount, _ := limiters[0].takeCounts()
+		standardRequestCount := 0
+		for _, limiter := range limiters[1:] {
+			requestCount, _ := limiter.takeCounts()
+			standardRequestCount += requestCount
+		}
+		if dialCount := s.network.refusedCount.Load(); extendedCount > seconds/8+1 || standardRequestCount > 75*seconds || dialCount == 0 || dialCount > 10*seconds {
+			t.Errorf("in %d s: %d requests to one Mumble host, %d to the standard hosts and %d to the dead ones", seconds, extendedCount, standardRequestCount, dialCount)
+		}
+		accounts[0].commit(newPost())
+		accounts[1].commit(newPost())
+		time.Sleep(15 * time.Second)
+		s.expectStored(accounts[0])
+		time.Sleep(15 * time.Second)
+		s.expectStored(accounts[1])
+	})
+}
+
+func TestDeadHostStaysUnconfirmedInAnEmptySinkUnlessARelayListsItsHosts(t *testing.T) {
+	t.Parallel()
+	for _, hasListing := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOverloadSimulation(t, 0)
+			s.stop()
+			s.sink = newMemorySink(true)
+			s.network.refusesListHosts.Store(!hasListing)
+			dead := s.addDeadHost(0)
+			s.startEngine(false)
+			if s.waitUntilReady(); !s.isUnfetched(dead) || !s.engine.GetUnconfirmed().HasLostAccounts() {
+				t.Error("the first backfill counts as complete without a host")
+			}
+			for range 2 {
+				time.Sleep(3 * time.Minute)
+				if s.isUnfetched(dead) == hasListing || s.engine.GetUnconfirmed().HasLostAccounts() {
+					t.Errorf("hasListing=%t: isUnfetched=%t and HasLostAccounts=%t", hasListing, s.isUnfetched(dead), s.engine.GetUnconfirmed().HasLostAccounts())
+				}
+				s.stop()
+				s.startEngine(true)
+			}
+		})
+	}
+}
