@@ -4,6 +4,7 @@ package feedhead
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -24,8 +25,20 @@ const (
 )
 
 // Head has every item of an author feed whose sort time is at least its RestBound, in list order, and no other.
-// Its first word is RestBound<<8 | the number of words that follow. The slice may continue after those.
+// Its first word is unknownFlag | RestBound<<8 | the number of words that follow. The slice may continue after those.
 type Head []uint64
+
+const unknownFlag = 1 << 63
+
+// IsUnknown is that of the account, whose feed may then lack items that it has published.
+func (h Head) IsUnknown() bool { return h[0]&unknownFlag != 0 }
+
+// SetUnknown sets the result of IsUnknown.
+func (h Head) SetUnknown(isUnknown bool) {
+	if h[0] &^= unknownFlag; isUnknown {
+		h[0] |= unknownFlag
+	}
+}
 
 // NewEmpty returns the head of a feed without items, in the memory of buffer.
 func NewEmpty(buffer []uint64) Head { return append(buffer[:0], 0) }
@@ -34,13 +47,16 @@ func NewEmpty(buffer []uint64) Head { return append(buffer[:0], 0) }
 func (h Head) CountWords() int { return 1 + int(uint8(h[0])) }
 
 // RestBound is above the sort time of every item that the head lacks. It is zero if there is none.
-func (h Head) RestBound() int64 { return int64(h[0] >> 8) }
+func (h Head) RestBound() int64 { return int64(h[0] &^ unknownFlag >> 8) }
 
 // Items returns the items, newest first.
 func (h Head) Items() Items { return Items(h[1:h.CountWords()]) }
 
-// GetNewestBound is above the sort time of every item of the feed. It is zero if there is none.
+// GetNewestBound is above the sort time of every item that the account may have published. It is zero if there is none.
 func (h Head) GetNewestBound() int64 {
+	if h.IsUnknown() {
+		return math.MaxInt64 / 2
+	}
 	if items := h.Items(); len(items) > 0 {
 		return items.SortTime() + 1
 	}
@@ -165,6 +181,6 @@ func (h Head) trim(restBound int64) Head {
 		rest = rest.Next()
 	}
 	h = h[:len(h)-len(rest)]
-	h[0] = uint64(restBound)<<8 | uint64(len(h)-1)
+	h[0] = h[0]&unknownFlag | uint64(restBound)<<8 | uint64(len(h)-1)
 	return h
 }

@@ -17,7 +17,7 @@ var ErrMalformed = errors.New("malformed chunk of feed heads")
 
 // Source is a viewstate.Partition that can list its feed heads.
 type Source interface {
-	// ReadFeedHeads calls visit with chunks that together have each account with a feed item once, in one state at or
+	// ReadFeedHeads calls visit with chunks that together have each account that has a feed item or IsUnknown, once, in one state at or
 	// after minPosition, and returns the position of that state. The calls do not overlap. visit may retain its argument.
 	ReadFeedHeads(ctx context.Context, minPosition viewstate.FeedPosition, visit func(chunk []byte) error) (viewstate.FeedPosition, error)
 }

@@ -53,7 +53,8 @@ func (w *feedHeadWriter) VisitEntry(position viewstate.Position, value []byte) b
 	return w.head.RestBound() == 0
 }
 
-func (w *feedHeadWriter) FinishList(owner ids.DID) bool {
+func (w *feedHeadWriter) FinishList(owner ids.DID, isUnknown bool) bool {
+	w.head.SetUnknown(isUnknown)
 	w.chunk, w.head = feedhead.AppendAccount(w.chunk, owner, w.head), feedhead.NewEmpty(w.head)
 	return len(w.chunk) >= feedhead.ChunkBytes
 }

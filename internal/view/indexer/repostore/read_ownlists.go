@@ -29,18 +29,19 @@ type OwnListVisitor interface {
 	// VisitEntry receives the entries of one list in order, until it returns false. It must not retain value.
 	VisitEntry(position viewstate.Position, value []byte) bool
 	// FinishList follows the entries of each list, and reports whether Flush is due.
-	FinishList(owner ids.DID) bool
+	FinishList(owner ids.DID, isUnknown bool) bool
 	// Flush may block. It also follows the last list.
 	Flush() error
 }
 
 // listOwners is a batch of accounts. A key has the start of the hash of an account's list, above the offset of its DID.
+// A byte after the DID is 1 if the account IsUnknown.
 type listOwners struct {
 	keys []uint64
 	dids []byte
 }
 
-// ScanOwnLists visits the list of every account that has one in index, where the key of each entry is its source. It reads
+// ScanOwnLists visits the list of every account that has one in index or IsUnknown, where the key of each entry is its source. It reads
 // the lists in stored order, so it decodes each block about once. Each of its goroutines runs under acquireWorker.
 func (r *Reader) ScanOwnLists(
 	ctx context.Context, snapshot pebble.Reader, layout *Layout, index viewstate.IndexID, acquireWorker AcquireFunc, newVisitor func() OwnListVisitor,
@@ -87,13 +88,15 @@ func (o *listOwners) load(ctx context.Context, snapshot pebble.Reader, bounds *p
 				return err
 			}
 		}
-		if err := stored.decode(value); err != nil || stored.getEntryCount(index) == 0 {
+		if err := stored.decode(value); err != nil || stored.getEntryCount(index) == 0 && !stored.isUnknown() {
 			return err
 		}
 		did, _, err := compact.DecodeDID(key[1:])
 		hash := hashListKey(string(did))
 		o.keys = append(o.keys, binary.BigEndian.Uint64(hash[:])>>ownerOffsetBits<<ownerOffsetBits|uint64(len(o.dids)))
-		o.dids = append(o.dids, key[1:]...)
+		if o.dids = append(append(o.dids, key[1:]...), 0); stored.isUnknown() {
+			o.dids[len(o.dids)-1] = 1
+		}
 		return err
 	})
 	return nextKey, err
@@ -111,14 +114,14 @@ func (o *listOwners) visitLists(ctx context.Context, snapshot pebble.Reader, ind
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	decoder := positionDecoder{index: index}
-	var start, limit []byte
+	var start, limit, flags []byte
 	for ownerIndex, key := range o.keys {
 		if ownerIndex%ownersPerYield == 0 {
 			if err := cmp.Or(ctx.Err(), ticket.Yield(ctx)); err != nil {
 				return err
 			}
 		}
-		if decoder.source, _, err = compact.DecodeDID(o.dids[key%(1<<ownerOffsetBits):]); err != nil {
+		if decoder.source, flags, err = compact.DecodeDID(o.dids[key%(1<<ownerOffsetBits):]); err != nil {
 			return err
 		}
 		hash := hashListKey(string(decoder.source))
@@ -135,7 +138,7 @@ func (o *listOwners) visitLists(ctx context.Context, snapshot pebble.Reader, ind
 		if err := iterator.Error(); err != nil {
 			return err
 		}
-		if visitor.FinishList(decoder.source) || ownerIndex == len(o.keys)-1 {
+		if visitor.FinishList(decoder.source, flags[0] == 1) || ownerIndex == len(o.keys)-1 {
 			ticket.Release()
 			if err := visitor.Flush(); err != nil {
 				return err

@@ -8,11 +8,11 @@ package feedindex
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/feedhead"
 	"mumble.social/mumble/internal/view/query/accountid"
@@ -73,12 +73,11 @@ func (x *Index) Apply(partitionIndex int, batch *viewstate.ChangeBatch, version,
 	}
 	x.version, p.position = version, batch.Position
 	for index := range batch.Changes {
-		switch change := &batch.Changes[index]; {
-		case !slices.ContainsFunc(change.Entries, isFeedEntry):
-		case p.isLoaded:
-			x.applyChange(change)
-		case p.load != nil:
-			p.load.addChange(change)
+		full := &batch.Changes[index]
+		if next := (change{full.Offset, full.Account.DID, full.Account.IsUnknown(), full.Entries}); p.isLoaded {
+			x.applyChange(next)
+		} else if p.load != nil {
+			p.load.addChange(next)
 		}
 	}
 	x.completeLoad(p)
@@ -87,14 +86,27 @@ func (x *Index) Apply(partitionIndex int, batch *viewstate.ChangeBatch, version,
 
 func isFeedEntry(entry viewstate.EntryChange) bool { return entry.Index == bsky.IndexAuthorFeed }
 
-func (x *Index) applyChange(change *viewstate.Change) {
-	s, account := x.store.Load(), x.accounts.Intern(change.Account.DID)
-	if account == 0 {
+// change is the part of a viewstate.Change that an Index needs.
+type change struct {
+	offset    int64
+	did       ids.DID
+	isUnknown bool
+	entries   []viewstate.EntryChange
+}
+
+func (x *Index) applyChange(next change) {
+	s, hasItems := x.store.Load(), slices.ContainsFunc(next.entries, isFeedEntry)
+	account := x.accounts.Find(next.did)
+	if account == 0 && (hasItems || next.isUnknown) {
+		account = x.accounts.Intern(next.did)
+	}
+	if account == 0 || !hasItems && !next.isUnknown && !s.mayBeUnknown(account) {
 		return
 	}
 	x.head = s.copyHead(x.head, account)
-	for index := range change.Entries {
-		if entry := &change.Entries[index]; entry.Index == bsky.IndexAuthorFeed {
+	x.head.SetUnknown(next.isUnknown)
+	for index := range next.entries {
+		if entry := &next.entries[index]; entry.Index == bsky.IndexAuthorFeed {
 			x.head = x.head.Apply(entry.SortTime, entry.Path, entry.Value, entry.Removed)
 		}
 	}
@@ -147,11 +159,4 @@ type Snapshot struct {
 func (x *Index) GetSnapshot(version uint64) (_ Snapshot, isComplete bool) {
 	s := x.store.Load()
 	return Snapshot{x.accounts, s, version}, s.firstVersion.Load() <= version
-}
-
-// HasItems reports whether the head of account has an item.
-func (s Snapshot) HasItems(account accountid.ID) bool {
-	defer runtime.KeepAlive(s.store)
-	found := s.store.findBlock(blockRef(s.store.keys.Load(uint64(account))), s.version)
-	return found != nil && len(found.getHead().Items()) > 0
 }

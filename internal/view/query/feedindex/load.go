@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// maxPendingEntries bounds the changes that wait for a snapshot, at about 100 MB.
-	maxPendingEntries            = 1 << 20
+	// maxPendingEntries bounds the changes that wait for a snapshot, at a few hundred MB.
+	maxPendingEntries            = 2 << 20
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 10 * time.Second
 )
 
 var (
 	errReset           = errors.New("a change feed was reset")
-	errTooManyChanges  = fmt.Errorf("more than %d feed items changed during the snapshot", maxPendingEntries)
+	errTooManyChanges  = fmt.Errorf("more than %d changes and feed items arrived during the snapshot", maxPendingEntries)
 	errHasNoFeedHeads  = errors.New("the partition does not list its feed heads")
 	errSnapshotIsStale = errors.New("the snapshot does not continue the change feed")
 )
@@ -37,7 +37,7 @@ type load struct {
 	start  viewstate.FeedPosition
 
 	// These are guarded by Index.mu.
-	changes    []viewstate.Change // Those after start.
+	changes    []change // Those after start.
 	entryCount int
 	// position is that of the snapshot, once all of it is in the store.
 	position viewstate.FeedPosition
@@ -161,13 +161,19 @@ func (l *load) addChunk(chunk []byte, accounts *accountid.Table) (err error) {
 }
 
 // addChange requires Index.mu.
-func (l *load) addChange(change *viewstate.Change) {
-	entries := slices.DeleteFunc(slices.Clone(change.Entries), func(entry viewstate.EntryChange) bool { return !isFeedEntry(entry) })
-	if l.entryCount += len(entries); l.entryCount > maxPendingEntries {
+func (l *load) addChange(next change) {
+	entries := next.entries
+	next.entries = nil
+	for index := range entries {
+		if isFeedEntry(entries[index]) {
+			next.entries = append(next.entries, entries[index])
+		}
+	}
+	if l.entryCount += max(1, len(next.entries)); l.entryCount > maxPendingEntries {
 		l.cancel(errTooManyChanges)
 		return
 	}
-	l.changes = append(l.changes, viewstate.Change{Offset: change.Offset, Account: viewstate.Account{DID: change.Account.DID}, Entries: slices.Clone(entries)})
+	l.changes = append(l.changes, next)
 }
 
 // completeLoad applies the changes that follow the snapshot, once the change feed has reached it. It requires mu.
@@ -177,8 +183,8 @@ func (x *Index) completeLoad(p *partition) {
 		return
 	}
 	for index := range l.changes {
-		if l.changes[index].Offset > l.position.Offset {
-			x.applyChange(&l.changes[index])
+		if l.changes[index].offset > l.position.Offset {
+			x.applyChange(l.changes[index])
 		}
 	}
 	p.isLoaded, p.hasFailed, p.load = true, false, nil

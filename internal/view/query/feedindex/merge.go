@@ -52,6 +52,8 @@ type Merge struct {
 	closedBound int64
 	feeds       []Feed
 	heap        []heapEntry
+	// HasUnknownEmptyFeed reports, after a call of Peek, that one of the accounts IsUnknown and has no item in its head.
+	HasUnknownEmptyFeed bool
 }
 
 // Clear empties the merge, and keeps its buffers.
@@ -132,6 +134,7 @@ func (m *Merge) openFeeds(count int) {
 func (m *Merge) openFeed(found block) {
 	head := found.getHead()
 	feed := Feed{Items: head.Items(), RestBound: head.RestBound(), Account: found.getAccount()}
+	m.HasUnknownEmptyFeed = m.HasUnknownEmptyFeed || head.IsUnknown() && len(feed.Items) == 0
 	if m.after.IsZero() {
 		m.snapshot.accounts.Prefetch(feed.Account)
 	} else {

@@ -134,6 +134,11 @@ func (s *store) free(ref blockRef) {
 	freed[0], *first = uint64(*first), ref
 }
 
+// mayBeUnknown is true if the latest head of account IsUnknown. It reads only the key.
+func (s *store) mayBeUnknown(account accountid.ID) bool {
+	return getKeyBound(s.keys.Load(uint64(account))) == math.MaxInt64
+}
+
 // copyHead returns the latest head of account, in the memory of buffer.
 func (s *store) copyHead(buffer []uint64, account accountid.ID) feedhead.Head {
 	ref := blockRef(s.keys.Load(uint64(account)))

@@ -30,7 +30,7 @@ func (p *Partition) encodeFeedHeads(minPosition viewstate.FeedPosition) (chunks 
 		for _, entry := range entries {
 			head = head.Apply(entry.SortTime, entry.Path, entry.Value, false)
 		}
-		if len(entries) > 0 {
+		if head.SetUnknown(stored.account.IsUnknown()); len(entries) > 0 || head.IsUnknown() {
 			chunks = append(chunks, feedhead.AppendAccount(nil, did, head))
 		}
 	}

@@ -1,0 +1,62 @@
+package relation
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/ids"
+)
+
+func checkSet(t *testing.T, set *Set[uint32], expected map[uint32]string, subjectLimit uint32) {
+	t.Helper()
+	if subjects := set.ListSubjects(); !slices.Equal(subjects, slices.Sorted(maps.Keys(expected))) || set.Len() != len(expected) {
+		t.Fatalf("the set lists %d subjects and counts %d, expected others or %d", len(subjects), set.Len(), len(expected))
+	}
+	for subject := range subjectLimit + 1 {
+		recordKey := set.Find(subject)
+		if recordKey.TID != 0 {
+			recordKey.Text = recordKey.TID.String()
+		}
+		if recordKey.Text != expected[subject] {
+			t.Fatalf("subject %d has %q, expected %q", subject, recordKey.Text, expected[subject])
+		}
+	}
+}
+
+func TestSetAndItsClonesEqualMaps(t *testing.T) {
+	for seed := range uint64(12) {
+		random, subjectLimit := rand.New(rand.NewPCG(seed, 0)), []uint32{1, 20, 4000}[seed%3]
+		drawRecordKey := func() string {
+			if seed%2 == 0 {
+				return ids.TID(1 + random.Int64N(1<<62)).String()
+			}
+			return []string{ids.TID(random.Uint64()).String(), ids.TID(0).String(), fmt.Sprint(random.Int())}[random.IntN(3)]
+		}
+		expected := make(map[uint32]string)
+		var edges []Edge[uint32]
+		for range subjectLimit {
+			subject := random.Uint32N(subjectLimit)
+			if expected[subject] == "" {
+				expected[subject] = drawRecordKey()
+			}
+			edges = append(edges, Edge[uint32]{subject, ParseRecordKey(expected[subject])})
+		}
+		set := NewSet(edges)
+		for range 20 {
+			previous, previousExpected := set, maps.Clone(expected)
+			set = set.Clone()
+			for range random.IntN(40) {
+				subject := random.Uint32N(1 + random.Uint32N(subjectLimit))
+				if expected[subject] = drawRecordKey(); random.IntN(2) == 0 {
+					delete(expected, subject)
+				}
+				set.Put(subject, ParseRecordKey(expected[subject]))
+			}
+			checkSet(t, &set, expected, subjectLimit)
+			checkSet(t, &previous, previousExpected, subjectLimit)
+		}
+	}
+}
