@@ -20,14 +20,16 @@ func (c *Call) finishSuggestions(candidates []ids.DID, defaultLimit int64) error
 		return err
 	}
 	var actors []*cache.Actor
-	followerCounts := make(map[*cache.Actor]int64, len(candidates))
+	followerCounts := make(map[ids.DID]int64, len(candidates))
 	for _, did := range candidates {
 		actor, followerCount := c.Reader.Actor(did), c.Reader.Count(bsky.IndexFollows, string(did))
-		if _, isListed := followerCounts[actor]; actor != nil && !isListed && did != c.Viewer() && c.IsShown(actor) && !c.IsFollowing(actor) && !c.HasBlock(actor) {
-			actors, followerCounts[actor] = append(actors, actor), followerCount
+		if _, isListed := followerCounts[did]; actor != nil && !isListed && did != c.Viewer() && c.IsShown(actor) && !c.IsFollowing(actor) && !c.HasBlock(actor) {
+			actors, followerCounts[did] = append(actors, actor), followerCount
 		}
 	}
-	slices.SortStableFunc(actors, func(a, b *cache.Actor) int { return cmp.Compare(followerCounts[b], followerCounts[a]) })
+	slices.SortStableFunc(actors, func(a, b *cache.Actor) int {
+		return cmp.Compare(followerCounts[b.Account.DID], followerCounts[a.Account.DID])
+	})
 	var dids []string
 	for _, actor := range actors {
 		dids = append(dids, string(actor.Account.DID))

@@ -32,6 +32,7 @@ const (
 type threadWalker struct {
 	*Call
 	anchor    *cache.Post
+	anchorURI string
 	gate      *hydrate.Gate // Of the anchor's thread, whichever root a reply names.
 	replyPage threadPage
 	postCount int
@@ -42,7 +43,7 @@ type threadWalker struct {
 }
 
 func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) threadWalker {
-	walker := threadWalker{Call: c, anchor: anchor.Content, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies), continuationBudget: maxNestedContinuations}
+	walker := threadWalker{Call: c, anchor: anchor.Content, anchorURI: anchor.URI, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies), continuationBudget: maxNestedContinuations}
 	if anchor.State == hydrate.PostVisible {
 		c.NoteUnknownThreadgates(anchor)
 		walker.gate = c.FindThreadgate(anchor)
@@ -87,7 +88,7 @@ func (t *threadWalker) mustStop() bool {
 func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors []hydrate.Post) {
 	for len(ancestors) < height && post.State == hydrate.PostVisible && post.ParentLink() != nil {
 		post = t.HideIfBlockedFrom(t.HideIfRefused(t.ResolveLink(post.ParentLink())), &post)
-		if post.State == hydrate.PostUnavailable || post.Content == t.anchor || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.Content == post.Content }) {
+		if post.State == hydrate.PostUnavailable || post.URI == t.anchorURI || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.URI == post.URI }) {
 			break
 		}
 		if post.State == hydrate.PostMissed {
@@ -103,7 +104,7 @@ func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors [
 // last is the last item examined if more follow.
 // isListed is false if the response has no room for them.
 func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post) bool) (last *cache.Item, isListed bool) {
-	replyPage, replyCount, isNested := t.replyPage.page, int(post.Content.Counts[bsky.IndexReplies]), post.Content != t.anchor
+	replyPage, replyCount, isNested := t.replyPage.page, int(post.Content.Counts[bsky.IndexReplies]), post.URI != t.anchorURI
 	if post.Content.LacksCounts {
 		t.Reader.FailForPartialCell()
 	}
@@ -132,7 +133,7 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 			return true
 		}
 		reply := t.ResolvePost(item.Post())
-		isShown := reply.State == hydrate.PostVisible && reply.Content != t.anchor && !t.isRefused(&reply) && visit(t.HideIfBlockedFrom(reply, post))
+		isShown := reply.State == hydrate.PostVisible && reply.URI != t.anchorURI && !t.isRefused(&reply) && visit(t.HideIfBlockedFrom(reply, post))
 		// Hidden replies count toward a nested page, which bounds the work of the whole thread.
 		return isShown || reply.State == hydrate.PostMissed || isNested
 	}
@@ -168,7 +169,7 @@ func (t *threadWalker) listContinuations(post *hydrate.Post, limit int) []*cache
 // replies. Those are chosen by their own hash, so a new reply does not move the other boundaries.
 func (t *threadWalker) separateReply(parent, reply *hydrate.Post) {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	if parent.Content == t.anchor && (len(t.SegmentEnds) == 0 || uint64(reply.Content.SortTime)*oddMultiplier < math.MaxUint64/repliesPerSegment) {
+	if parent.URI == t.anchorURI && (len(t.SegmentEnds) == 0 || uint64(reply.Content.SortTime)*oddMultiplier < math.MaxUint64/repliesPerSegment) {
 		t.EndSegment()
 	}
 }

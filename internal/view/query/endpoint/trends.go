@@ -39,7 +39,7 @@ func (c *Call) listTrends() (trends []*trend) {
 			}
 			if found := byTag[key]; !slices.Contains(counted, found) {
 				counted, found.postCount, found.startTime = append(counted, found), found.postCount+1, post.Content.SortTime
-				if !slices.Contains(found.authors, post.Author) {
+				if !slices.ContainsFunc(found.authors, func(author *cache.Actor) bool { return author.Key == post.Author.Key }) {
 					found.authors = append(found.authors, post.Author)
 				}
 			}

@@ -72,7 +72,7 @@ func (b *Builder) checkBlocks(actor *cache.Actor) (isBlocked, isKnown bool) {
 // HideIfBlockedFrom returns post, as a blocked one if it is visible and a block separates its author from that of
 // neighbor, which is its reply, its parent or the post that quotes it. No viewer sees those two together.
 func (b *Builder) HideIfBlockedFrom(post Post, neighbor *Post) Post {
-	if post.State == PostVisible && neighbor.Author != nil && post.Author != neighbor.Author &&
+	if post.State == PostVisible && neighbor.Author != nil && post.Author.Key != neighbor.Author.Key &&
 		(b.isKnownToBlock(post.Author, neighbor.Author) || b.isKnownToBlock(neighbor.Author, post.Author)) {
 		post.State = PostBlocked
 	}
@@ -98,7 +98,7 @@ func (b *Builder) isKnownToBlock(blocker, subject *cache.Actor) bool {
 // If that is unknown, it could be so for any account, and the read must fail.
 func (b *Builder) findBlockingList(actor *cache.Actor) string {
 	viewer := b.viewer.actor
-	if viewer == nil || viewer.ListBlockCount == 0 || viewer == actor {
+	if viewer == nil || viewer.ListBlockCount == 0 || viewer.Key == actor.Key {
 		return ""
 	}
 	found := b.findBlockedList(viewer, actor.Account.DID)

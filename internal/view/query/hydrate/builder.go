@@ -42,7 +42,7 @@ type Builder struct {
 	// listBlocks has the results of findBlockedList in this assembly.
 	listBlocks map[listBlockKey]listBlock
 	// lastBlocks spares finding the blocks of lastBlocker for each of its followers.
-	lastBlocker *cache.Actor
+	lastBlocker cache.Key
 	lastBlocks  cache.Relation
 	// checkedAccountCount is the work of listBlockCandidates in this assembly.
 	checkedAccountCount int64

@@ -29,8 +29,8 @@ func (b *Builder) checkBlock(blocker *cache.Actor, did ids.DID) (isBlocked, isKn
 	if did == blocker.Account.DID {
 		return false, true
 	}
-	if b.lastBlocker != blocker {
-		b.lastBlocker, b.lastBlocks = blocker, b.RequestBlocks(blocker.Account.DID)
+	if b.lastBlocker != blocker.Key {
+		b.lastBlocker, b.lastBlocks = blocker.Key, b.RequestBlocks(blocker.Account.DID)
 	}
 	blocks := b.lastBlocks
 	if isBlocked = !blocks.IsEmpty() && b.Reader.FindRecordKey(blocks, cache.HashDID(did), string(did)) != ""; isBlocked || blocker.ListBlockCount == 0 {

@@ -128,7 +128,7 @@ func (b *Builder) appendPostMembers(post *Post) {
 			b.appendRecordURI(`"repost":`, viewer.did, bsky.RepostCollection, b.Reader.FindRecordKey(viewer.reposts, post.ref.Key, post.URI))
 		}
 		b.appendGateState(post)
-		if post.Author == viewer.actor {
+		if viewer.actor != nil && post.Author.Key == viewer.key {
 			if pinnedURI, _ := render.GetPinnedPost(viewer.actor.ProfileRecord()); pinnedURI == post.URI {
 				b.AppendSeparator()
 				b.Append(`"pinned":true`)
