@@ -11,7 +11,6 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
 	"mumble.social/mumble/internal/view/indexer/repostore"
-	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -28,24 +27,22 @@ type fillSnapshot struct {
 	replication.Snapshot
 	position viewstate.FeedPosition
 	layout   *repostore.Layout
+	// unconfirmed is set by openFillState only.
+	unconfirmed repostate.Unconfirmed
 }
 
 // Fill implements viewstate.Partition.
 func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	snapshot, err := x.openFillSnapshot(ctx, minPosition)
+	snapshot, release, err := x.openFillState(ctx, minPosition)
 	if err != nil {
 		return viewstate.FillResponse{}, err
 	}
-	defer snapshot.Close()
+	defer release()
 	defer x.metrics.observeFill(len(queries), time.Now())
 	return x.schema.FillReadyQueries(queries, snapshot.layout.Unready, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
-		unconfirmed, err := loadUnconfirmed(snapshot, queries)
-		if err != nil {
-			return viewstate.FillResponse{}, err
-		}
 		results, err := x.readQueries(ctx, snapshot, queries, localFillClass)
 		for index := range results {
-			results[index].IsUnconfirmed = x.isUnconfirmed(unconfirmed, &queries[index], &results[index])
+			results[index].IsUnconfirmed = x.isUnconfirmed(snapshot.unconfirmed, &queries[index], &results[index])
 		}
 		return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
 	})
@@ -53,11 +50,11 @@ func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, 
 
 // fillEncoded is Fill for remote callers, which share the results that it caches.
 func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) ([]byte, error) {
-	snapshot, err := x.openFillSnapshot(ctx, minPosition)
+	snapshot, release, err := x.openFillState(ctx, minPosition)
 	if err != nil {
 		return nil, err
 	}
-	defer snapshot.Close()
+	defer release()
 	if err := x.reader.ValidateQueries(queries, snapshot.layout); err != nil {
 		return nil, err
 	}
@@ -68,24 +65,27 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 			return x.readQueries(ctx, snapshot, missed, scheduler.Read)
 		},
 	}
-	if unconfirmed, err := loadUnconfirmed(snapshot, queries); err != nil {
-		return nil, err
-	} else if !unconfirmed.IsEmpty() {
+	if !snapshot.unconfirmed.IsEmpty() {
 		request.IsUnconfirmed = func(query *viewstate.Query, result *viewstate.Result) bool {
-			return x.isUnconfirmed(unconfirmed, query, result)
+			return x.isUnconfirmed(snapshot.unconfirmed, query, result)
 		}
 	}
 	return x.fillCache.Fill(ctx, request)
 }
 
-// loadUnconfirmed returns the empty set if no query returns an account.
-func loadUnconfirmed(snapshot fillSnapshot, queries []viewstate.Query) (repostate.Unconfirmed, error) {
-	for index := range queries {
-		if wire.HasAccountResult(&queries[index]) {
-			return repostore.LoadUnconfirmed(snapshot)
-		}
+// openFillState returns the state that answers a fill. The caller calls release instead of closing it.
+func (x *Indexer) openFillState(ctx context.Context, minPosition viewstate.FeedPosition) (snapshot fillSnapshot, release func(), err error) {
+	if snapshot, err = x.openFillSnapshot(ctx, minPosition); err != nil {
+		return snapshot, nil, err
 	}
-	return nil, nil
+	if snapshot.unconfirmed, err = repostore.LoadUnconfirmed(snapshot); err != nil {
+		return snapshot, nil, errors.Join(err, snapshot.Close())
+	}
+	if minPosition.FeedID != snapshot.position.FeedID || !viewstate.PrefersEarliestState(ctx) {
+		return snapshot, func() { _ = snapshot.Close() }, nil // Closing a snapshot writes nothing.
+	}
+	snapshot, release = x.retained.selectState(snapshot, minPosition.Offset, time.Now())
+	return snapshot, release, nil
 }
 
 func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, queries []viewstate.Query, class scheduler.Class) ([]viewstate.Result, error) {
@@ -152,5 +152,5 @@ func (x *Indexer) openServedSnapshot(minPosition viewstate.FeedPosition) (fillSn
 	if err != nil {
 		return fillSnapshot{}, errors.Join(err, snapshot.Close())
 	}
-	return fillSnapshot{snapshot, viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, metadata.Layout}, nil
+	return fillSnapshot{Snapshot: snapshot, position: viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, layout: metadata.Layout}, nil
 }

@@ -82,6 +82,7 @@ type Indexer struct {
 	engineMetrics *reposync.Metrics
 	workers       parallel.Workers
 	fillCache     *fillcache.Cache
+	retained      retainedStates
 	auditGateway  *auditgateway.Gateway
 	archive       *archive.Archive // Nil without one.
 	viewArchive   *archive.Archive // Has the policies of all partitions. Nil without an archive or a secret.
@@ -202,6 +203,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
 	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
+	tasks.Go(func() error { return x.retained.run(ctx) })
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
 	tasks.Go(func() error { return x.maintainText(ctx) })
 	tasks.Go(func() error { return x.correctWebIdentities(ctx) })

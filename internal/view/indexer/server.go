@@ -171,7 +171,11 @@ func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.fillEncoded(viewstate.WithMaxFillBytes(r.Context(), maxBytes), minPosition, queries)
+	ctx := viewstate.WithMaxFillBytes(r.Context(), maxBytes)
+	if r.URL.Query().Get(remote.EarliestParam) == "true" {
+		ctx = viewstate.WithEarliestState(ctx)
+	}
+	response, err := s.fillEncoded(ctx, minPosition, queries)
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,7 @@ func TestResponsesMatchModel(t *testing.T) {
 			t.Parallel()
 			network, client := startNode(t, scenario.partitionCount, scenario.cacheBytes)
 			delayFills(network)
+			network.Partitions[0].RetainsNoStates.Store(scenario.partitionCount > 1)
 			m := &model{random: rand.New(rand.NewPCG(uint64(seed), 1))}
 			for index := range 12 {
 				m.accounts = append(m.accounts, network.CreateAccount("user"+strconv.Itoa(index)))
@@ -187,12 +188,13 @@ func TestResponseReflectsOneRevisionOfEachRepository(t *testing.T) {
 	stop()
 }
 
-func TestFillIsReplayedToTheCachesOffset(t *testing.T) {
+func TestFillHoldsForThePinAndForLaterReads(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	alice := network.CreateAccount("alice")
 	uri := createPost(alice, "post")
 	client.Synchronize()
+	pinnedRev := alice.Rev.String()
 	var isArmed atomic.Bool
 	isArmed.Store(true)
 	alice.Partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) {
@@ -201,8 +203,9 @@ func TestFillIsReplayedToTheCachesOffset(t *testing.T) {
 			client.Synchronize()
 		}
 	}})
-	post := client.Get(getPosts, "uris", uri)
-	expectFields(t, post.JSON, map[string]string{"posts.0.likeCount": "1", "posts.0.repoRev": alice.Rev.String()})
+	expectFields(t, client.Get(getPosts, "uris", uri).JSON, map[string]string{"posts.0.likeCount": "0", "posts.0.repoRev": pinnedRev})
+	alice.Partition.SetFailure(errors.New("no further fill is expected"))
+	expectFields(t, client.Get(getPosts, "uris", uri).JSON, map[string]string{"posts.0.likeCount": "1", "posts.0.repoRev": alice.Rev.String()})
 }
 
 func TestConcurrentMissesShareOneFill(t *testing.T) {

@@ -20,13 +20,14 @@ func TestThreadThatGainsAReplyDuringEveryFillIsServed(t *testing.T) {
 		alice.Create(bsky.PostCollection, newReply(root, root))
 	}
 	var mu sync.Mutex
-	fillCount, ownReply := 0, ""
+	fillCount, ownReply, ownReplyRev := 0, "", ""
 	client.Synchronize()
 	alice.Partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) {
 		mu.Lock()
 		defer mu.Unlock()
 		if fillCount++; fillCount == 2 {
 			ownReply = alice.Create(bsky.PostCollection, newReply(root, root))
+			ownReplyRev = alice.Rev.String()
 		}
 		network.CreateAccount(fmt.Sprint("user", fillCount)).Create(bsky.PostCollection, newReply(root, root))
 		alice.Commit()
@@ -35,10 +36,11 @@ func TestThreadThatGainsAReplyDuringEveryFillIsServed(t *testing.T) {
 			t.Error(err)
 		}
 	}})
-	replies := querytest.CollectTexts(client.Get(getPostThread, "uri", root).Items("thread.replies"), "post.uri")
+	thread := client.Get(getPostThread, "uri", root)
+	replies := querytest.CollectTexts(thread.Items("thread.replies"), "post.uri")
 	mu.Lock()
 	defer mu.Unlock()
 	expectEqual(t, "length of the page", len(replies), 50)
-	expectEqual(t, "the page has the late reply of an account whose revision it reports", slices.Contains(replies, ownReply), true)
-	expectEqual(t, "fills", fillCount, 3)
+	expectEqual(t, "the page has the late reply if the revision that it reports does", slices.Contains(replies, ownReply), thread.Text("thread.post.repoRev") >= ownReplyRev)
+	expectEqual(t, "fills", fillCount, 2)
 }

@@ -1,14 +1,12 @@
 package query_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 )
@@ -101,7 +99,7 @@ func TestDeepReadOfAListThatSplitsDuringEveryFillNeedsFewFills(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTimelineWhoseAuthorRepostsAndDeletesOldPostsIsNotServed(t *testing.T) {
+func TestTimelineWhoseAuthorRepostsAndDeletesOldPostsIsServed(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 1, 0)
 	viewer, alice, bob := network.CreateAccount("viewer"), network.CreateAccount("alice"), network.CreateAccount("bob")
@@ -110,7 +108,6 @@ func TestKnownIssueTimelineWhoseAuthorRepostsAndDeletesOldPostsIsNotServed(t *te
 	for range maxRepostingFills {
 		ownPosts, otherPosts = append(ownPosts, createPost(alice, "post")), append(otherPosts, createPost(bob, "post"))
 	}
-	client.Synchronize() // Otherwise the read could take the last of otherPosts from the change log.
 	var fillCount atomic.Int64
 	changeDuringFills(t, client, func() {
 		if index := fillCount.Add(1) - 1; index < maxRepostingFills {
@@ -118,10 +115,7 @@ func TestKnownIssueTimelineWhoseAuthorRepostsAndDeletesOldPostsIsNotServed(t *te
 			alice.Delete(ownPosts[index])
 		}
 	})
-	client.As(viewer).Get(getTimeline)
-	var violation error
-	if fillCount.Load() > maxRepostingFills {
-		violation = fmt.Errorf("the timeline needed over %d fills", maxRepostingFills)
+	if feed := client.As(viewer).Get(getTimeline).Items("feed"); len(feed) != 50 || fillCount.Load() > 8 {
+		t.Errorf("%d items after %d fills, expected 50 after at most 8", len(feed), fillCount.Load())
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -134,7 +134,7 @@ func WriteBinary(w http.ResponseWriter, body []byte) {
 }
 
 func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	params := url.Values{"maxBytes": {strconv.FormatInt(viewstate.GetMaxFillBytes(ctx), 10)}}
+	params := url.Values{"maxBytes": {strconv.FormatInt(viewstate.GetMaxFillBytes(ctx), 10)}, EarliestParam: {strconv.FormatBool(viewstate.PrefersEarliestState(ctx))}}
 	body, err := m.fetchBinary(ctx, xrpc.Request{Method: http.MethodPost, NSID: FillNSID, Params: params, ContentType: binaryContentType, Body: bytes.NewReader(request)})
 	if err != nil {
 		return viewstate.FillResponse{}, err

@@ -1,10 +1,8 @@
 package cache
 
 import (
-	"bytes"
 	"math"
 	"slices"
-	"strings"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -14,7 +12,7 @@ import (
 )
 
 // Actor is an account with its rendered profile. A DID that the view does not know has one too.
-// The fields that every post view needs come first, to share a cache line with the slot's header.
+// The fields that every post view needs come first, to share a cache line with the block's header.
 type Actor struct {
 	Profile render.Profile
 	Key     Key // HashDID of the account.
@@ -40,47 +38,33 @@ type Actor struct {
 // Actor returns the account of did, or nil on a miss.
 func (r *Reader) Actor(did ids.DID) *Actor {
 	key := HashDID(did)
-	return r.orMissActor(find(r, &r.store.actors, key.derive(roleActor, 0)), key, did)
+	actor := find[Actor](r, key.derive(roleActor, 0))
+	if actor == nil {
+		r.addMiss(key.derive(roleActor, 0), newActor(key, did))
+	}
+	return actor
+}
+
+func newActor(didKey Key, did ids.DID) *Actor {
+	return &Actor{Key: didKey, Account: viewstate.Account{DID: did}}
 }
 
 // Source returns the account that wrote the record of item, or nil on a miss.
-func (r *Reader) Source(item *Item) *Actor {
-	return r.resolveActor(item.Source(), &item.post.actorHint)
-}
+func (r *Reader) Source(item *Item) *Actor { return r.Actor(item.Source()) }
 
 // LinkAuthor returns the account in the URI of link, or nil on a miss.
 func (r *Reader) LinkAuthor(link *Link) *Actor {
 	did, _ := bsky.SplitURI(link.URI)
-	return r.resolveActor(did, &link.actorHint)
-}
-
-func (r *Reader) resolveActor(did ids.DID, hint *uint32) *Actor {
-	key := HashDID(did)
-	return r.orMissActor(resolve(r, &r.store.actors, key.derive(roleActor, 0), hint), key, did)
+	return r.Actor(did)
 }
 
 // Author returns the account that wrote post, or nil on a miss. The post must be Found.
 func (r *Reader) Author(post *Post) *Actor {
-	if actor := resolve(r, &r.store.actors, post.author.Key.derive(roleActor, 0), &post.author.hint); actor != nil {
-		return r.orMissActor(actor, post.author.Key, "")
+	if actor := find[Actor](r, post.author.derive(roleActor, 0)); actor != nil {
+		return actor
 	}
 	did, _ := bsky.SplitURI(post.URI)
-	return r.orMissActor(nil, post.author.Key, did)
-}
-
-// orMissActor returns actor, and records its use, and a miss if it is nil.
-func (r *Reader) orMissActor(actor *Actor, didKey Key, did ids.DID) *Actor {
-	if r.late.isRepeated {
-		used := usedSource{key: didKey}
-		if actor != nil && actor.HasRev {
-			used.rev = actor.Account.Rev
-		}
-		r.late.usedSources = append(r.late.usedSources, used)
-	}
-	if actor == nil {
-		r.addMiss(didKey.derive(roleActor, 0), &Actor{Key: didKey, Account: viewstate.Account{DID: cloneDID(did)}})
-	}
-	return actor
+	return r.Actor(did)
 }
 
 // IsUnknown reports whether the view cannot say now which records the account has.
@@ -95,6 +79,8 @@ func (a *Actor) IsInChain(rev ids.TID) bool {
 }
 
 func (a *Actor) kind() kind { return kindActor }
+
+func (a *Actor) clone() cell { return new(*a) }
 
 func (a *Actor) planQueries(plan *planner) {
 	did := a.Account.DID
@@ -172,9 +158,12 @@ func (a *Actor) setAccount(account *viewstate.Account) {
 	}
 	a.Account = *account
 	a.Account.DID = previous.DID
-	a.Account.Handle = reuseOrClone(previous.Handle, account.Handle)
-	a.Account.Host = reuseOrClone(previous.Host, account.Host)
-	a.Account.Status = reuseOrClone(previous.Status, account.Status)
+	a.Account.Handle = reuseIfEqual(previous.Handle, account.Handle)
+	a.Account.Host = reuseIfEqual(previous.Host, account.Host)
+	a.Account.Status = reuseIfEqual(previous.Status, account.Status)
+	if account.LostRevs == previous.LostRevs {
+		a.Account.LostRevs = previous.LostRevs
+	}
 	a.Account.Withheld = account.Withheld || a.IsUnconfirmed
 	a.Found = true
 	a.HasRev = account.Rev != 0 && !a.Account.Withheld
@@ -182,28 +171,25 @@ func (a *Actor) setAccount(account *viewstate.Account) {
 	account.Rev.Append(a.RevText[:0])
 }
 
-func reuseOrClone(owned, borrowed string) string {
-	if owned == borrowed {
-		return owned
+// reuseIfEqual keeps an unchanged string in the cell's block, so that the cell need not move.
+func reuseIfEqual(stored, received string) string {
+	if stored == received {
+		return stored
 	}
-	return strings.Clone(borrowed)
+	return received
 }
 
 func (a *Actor) setProfileRecord(record *viewstate.Record) {
 	a.profileRecord, a.profileTime, a.profileCID = nil, record.SortTime, record.CID
 	if len(record.Value) <= bsky.MaxRecordBytes {
-		a.profileRecord = bytes.Clone(record.Value)
+		a.profileRecord = record.Value
 	}
 }
 
 func (a *Actor) renderProfile() {
 	a.Profile = render.NewProfile(&a.Account, &viewstate.Record{DID: a.Account.DID, Path: bsky.ProfilePath, CID: a.profileCID, Value: a.profileRecord, SortTime: a.profileTime})
-	// A view of the account then reads one allocation instead of two.
+	// The block then has the DID once.
 	a.Account.DID = a.Profile.SliceDID(len(a.Account.DID))
-}
-
-func (a *Actor) countBytes() int {
-	return len(a.Profile.Fields) + len(a.profileRecord) + len(a.Account.Handle) + len(a.Account.Host)
 }
 
 // handleCell holds the accounts that have verified a handle. There can be several for a moment,
@@ -220,9 +206,9 @@ type handleCell struct {
 // isKnown is false on a miss, and if the handle may belong to an unconfirmed account.
 func (r *Reader) ResolveHandle(handle string) (did ids.DID, isKnown bool) {
 	key := HashString(handle).derive(roleHandle, 0)
-	cell := find(r, &r.store.handles, key)
+	cell := find[handleCell](r, key)
 	if cell == nil {
-		r.addMiss(key, &handleCell{handle: strings.Clone(handle)})
+		r.addMiss(key, &handleCell{handle: handle})
 		return "", false
 	}
 	if len(cell.owners) == 0 {
@@ -242,6 +228,12 @@ func (r *Reader) ResolveHandle(handle string) (did ids.DID, isKnown bool) {
 }
 
 func (c *handleCell) kind() kind { return kindHandle }
+
+func (c *handleCell) clone() cell {
+	cloned := *c
+	cloned.owners = slices.Clone(c.owners)
+	return &cloned
+}
 
 func (c *handleCell) planQueries(plan *planner) {
 	plan.queryAll(viewstate.Query{Kind: viewstate.QueryHandle, Key: c.handle})
@@ -266,13 +258,11 @@ func (c *handleCell) updateOwner(account *viewstate.Account) {
 	index, isListed := slices.BinarySearch(c.owners, account.DID)
 	switch isOwner := account.Handle == c.handle; {
 	case isOwner && !isListed:
-		c.owners = slices.Insert(c.owners, index, cloneDID(account.DID))
+		c.owners = slices.Insert(c.owners, index, account.DID)
 	case !isOwner && isListed:
 		c.owners = slices.Delete(c.owners, index, index+1)
 	}
 }
-
-func (c *handleCell) countBytes() int { return len(c.handle) + 48*len(c.owners) }
 
 // IsDeleted reports whether the account is deleted, so that another can have taken its handle.
 func (a *Actor) IsDeleted() bool { return a.Account.Status == "deleted" }

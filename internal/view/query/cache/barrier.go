@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,7 +54,7 @@ func (q *barrierQueue) joinRound(dids []ids.DID) *barrierRound {
 	}
 	for _, did := range dids {
 		if !slices.Contains(q.next.awaited, did) {
-			q.next.awaited = append(q.next.awaited, cloneDID(did))
+			q.next.awaited = append(q.next.awaited, ids.DID(strings.Clone(string(did))))
 		}
 	}
 	return q.next
@@ -85,8 +86,8 @@ func (f *feed) runBarrierWorker(ctx context.Context) error {
 
 func (f *feed) callBarrier(ctx context.Context, dids []ids.DID) error {
 	f.generation.cache.metrics.barriers.Inc()
-	_, err := f.callPartition(ctx, func(partition viewstate.Partition, _ viewstate.FeedPosition) (viewstate.FeedPosition, error) {
-		return partition.Barrier(ctx, dids)
+	_, err := f.callPartition(ctx, func(*feedState) (viewstate.FeedPosition, error) {
+		return f.partition.Barrier(ctx, dids)
 	})
 	return err
 }

@@ -1,14 +1,15 @@
 // Package cache is the query tier's memory-bounded copy of a view's state, which the partitions'
 // change feeds keep coherent.
 //
-// At every moment the cache is one consistent state, at one offset of each feed. A response is
-// assembled against that state under a read lock and without I/O. The cells that it missed are
-// then filled in batches, and it is assembled again, so it never sees a repository at two
-// revisions or part of a commit. A fill is published only once it is at the cache's offsets: it
-// waits for a feed that is behind it, and replays the changes of a feed that is ahead.
+// A read pins one snapshot, which is one offset of each feed, and assembles its response from that without
+// a lock or I/O. The cells that it missed are filled in batches, and it is assembled again from the same
+// snapshot. So it never sees a repository at two revisions, and its work does not depend on later writes.
 //
-// One writer at a time applies changes, publishes fills and evicts. It finds the affected cells
-// while readers continue, and excludes them only to modify those cells.
+// A partition answers a fill from a state that precedes every pin, and the node applies the cell's logged
+// events to that. If the partition has only a later state, and the cell has changed in between, the reads with
+// an earlier pin start again. See journal/pinned-reads.md.
+//
+// One writer at a time applies changes, publishes fills and evicts.
 package cache
 
 import (
@@ -94,7 +95,7 @@ func (c *Cache) Ready() error {
 func (c *Cache) UsedBytes() int64 { return c.current.Load().store.usedBytes.Load() }
 
 // IdentityAge is Reader.IdentityAge for a response that is not assembled from the cache.
-func (c *Cache) IdentityAge() time.Duration { return c.current.Load().getIdentityAge() }
+func (c *Cache) IdentityAge() time.Duration { return c.current.Load().latest.Load().getIdentityAge() }
 
 // ReadUncached answers queries about did from one snapshot of its partition. The snapshot is at
 // least as recent as the cache was before the call, and the cache has caught up with it on return,
@@ -115,8 +116,8 @@ func (c *Cache) ReadUncached(ctx context.Context, did ids.DID, queries []viewsta
 
 func (f *feed) fillUncached(ctx context.Context, queries []viewstate.Query) ([]viewstate.Result, error) {
 	var response viewstate.FillResponse
-	_, err := f.callPartition(ctx, func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
-		response, err = partition.Fill(ctx, applied, queries)
+	_, err := f.callPartition(ctx, func(before *feedState) (_ viewstate.FeedPosition, err error) {
+		response, err = f.partition.Fill(ctx, before.position, queries)
 		return response.Position, err
 	})
 	return response.Results, err

@@ -3,23 +3,21 @@ package cache
 import (
 	"strings"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// cell is one unit of caching: it is loaded by a fill, and then kept current by the change feeds.
-// A cell copies every string that it retains, so that it cannot pin the buffer of a response.
+// cell is one unit of caching: it is loaded by a fill, and then kept current by the change feeds. The store
+// copies it with package flatcopy, so it can share memory with a response or a change.
 type cell interface {
 	kind() kind
 	// planQueries adds the queries that load the cell.
 	planQueries(plan *planner)
 	// loadResult merges one partition's answer to one of those queries.
 	loadResult(query *viewstate.Query, result *viewstate.Result)
-	// applyEvent updates the cell. Readers are excluded, or the cell is not yet published.
+	// clone returns a copy that applyEvent can modify without affecting the original.
+	clone() cell
 	applyEvent(event event)
-	// countBytes returns the size of the memory that the cell refers to.
-	countBytes() int
 }
 
 // partialCell is a cell that is useful without some of its results.
@@ -34,8 +32,6 @@ type event struct {
 	change *viewstate.Change
 	record *viewstate.RecordChange
 	entry  *viewstate.EntryChange
-	// batchNumber is the value of generation.batchCount when the change was applied.
-	batchNumber uint64
 }
 
 // getCountDelta returns the effect of entry on a count.
@@ -89,7 +85,5 @@ func routeEntry(event event, source Key, definition *viewstate.Index, visit func
 		visit(source.combine(subject).derive(roleLookup, index), event)
 	}
 }
-
-func cloneDID(did ids.DID) ids.DID { return ids.DID(strings.Clone(string(did))) }
 
 func getRecordKey(path string) string { return path[strings.IndexByte(path, '/')+1:] }

@@ -1,81 +1,76 @@
 package cache
 
-import (
-	"slices"
-	"sort"
-	"sync/atomic"
+import "slices"
 
-	"mumble.social/mumble/internal/view/viewstate"
-)
+const minLogLength = 1 << 8
 
-// sourceIndexSlotCount is above the number of commits that arrive at the peak rate during a slow read.
-const sourceIndexSlotCount = 1 << 15
-
-// changeLog is one batch in a forward-linked list of the batches of all feeds, which the garbage collector
-// trims to the oldest read in progress. A batch is appended before any reader can see a part of it.
-type changeLog struct {
-	changes     []viewstate.Change
-	links       []changeLink // Parallel to changes. One is valid once sourceIndex leads to it.
-	batchNumber uint64
-	// earlierCount is the number of changes in earlier batches. Changes are numbered from 1.
-	earlierCount uint64
-	next         atomic.Pointer[changeLog]
+// loggedEvent is an event with the cell that it concerns, cached or not.
+type loggedEvent struct {
+	event
+	key     Key
+	version uint64
+	// previous is the number of the preceding event in the same bucket.
+	previous  uint64
+	partition int
 }
 
-// sourceIndex has, by the hash of a source, the number of the latest change, or 0. All reads share it, because
-// one of their own would make slow reads slower. See journal/slow-reads-index-all-commits.md.
-type sourceIndex [sourceIndexSlotCount]atomic.Uint64
-
-func (x *sourceIndex) getSlot(source Key) *atomic.Uint64 { return &x[source.high%sourceIndexSlotCount] }
-
-// changeLink chains the changes of one slot of sourceIndex. A pointer would keep them from being collected.
-type changeLink struct {
-	source         Key
-	previousNumber uint64
+// eventLog has the recent events, indexed by key. It stands in for registering a missing key: a cell that is
+// loaded from any state that the log covers finds its own later events, without visiting those of other keys.
+type eventLog struct {
+	// events is a ring with the numbers in (trimmedCount, count]. Its length is a power of two.
+	events              []loggedEvent
+	trimmedCount, count uint64
+	// buckets has the number of the latest event, by the hash of its key. It is as long as events.
+	buckets []uint64
+	found   []*loggedEvent
 }
 
-// logBatch requires writeMu.
-func (g *generation) logBatch(changes []viewstate.Change, batchNumber uint64) {
-	if len(changes) == 0 {
-		return
+func (l *eventLog) getEvent(number uint64) *loggedEvent {
+	return &l.events[number&uint64(len(l.events)-1)]
+}
+
+func (l *eventLog) getBucket(key Key) *uint64 {
+	return &l.buckets[(key.low>>1)&uint64(len(l.buckets)-1)]
+}
+
+func (l *eventLog) addEvent(added loggedEvent) {
+	if int(l.count-l.trimmedCount) == len(l.events) {
+		l.resize(max(2*len(l.events), minLogLength))
 	}
-	latest := g.latestChanges.Load()
-	node := &changeLog{
-		changes: changes, links: make([]changeLink, len(changes)), batchNumber: batchNumber,
-		earlierCount: latest.earlierCount + uint64(len(latest.changes)),
+	l.count++
+	bucket := l.getBucket(added.key)
+	added.previous, *bucket = *bucket, l.count
+	*l.getEvent(l.count) = added
+}
+
+func (l *eventLog) resize(length int) {
+	resized := eventLog{events: make([]loggedEvent, length), buckets: make([]uint64, length), trimmedCount: l.trimmedCount, count: l.trimmedCount}
+	for number := l.trimmedCount + 1; number <= l.count; number++ {
+		resized.addEvent(*l.getEvent(number))
 	}
-	g.latestChanges.Swap(node).next.Store(node)
-	for index := range changes {
-		source := HashDID(changes[index].Account.DID)
-		slot := g.sourceIndex.getSlot(source)
-		node.links[index] = changeLink{source, slot.Load()}
-		slot.Store(node.earlierCount + uint64(index) + 1)
+	*l = resized
+}
+
+// trim removes the events up to and including version.
+func (l *eventLog) trim(version uint64) {
+	for ; l.trimmedCount < l.count && l.getEvent(l.trimmedCount+1).version <= version; l.trimmedCount++ {
+		l.getEvent(l.trimmedCount + 1).event = event{}
+	}
+	if len(l.events) > minLogLength && int(l.count-l.trimmedCount) < len(l.events)/16 {
+		l.resize(len(l.events) / 2)
 	}
 }
 
-// listChanges returns, in order, every change of source that the cache has applied during the read, and possibly
-// some just before and after those.
-func (l *lateItems) listChanges(source Key) (changes []loggedChange) {
-	for number := l.startGeneration.sourceIndex.getSlot(source).Load(); number > l.firstBatch.earlierCount; {
-		batches := l.listBatches()
-		batch := batches[sort.Search(len(batches), func(index int) bool { return batches[index].earlierCount >= number })-1]
-		index := number - batch.earlierCount - 1
-		if batch.links[index].source == source {
-			changes = append(changes, loggedChange{&batch.changes[index], batch.batchNumber})
+// listEvents returns the events of key after version, in order. The result is valid until the next call.
+func (l *eventLog) listEvents(key Key, version uint64) []*loggedEvent {
+	if l.found = l.found[:0]; l.count == l.trimmedCount {
+		return nil
+	}
+	for number := *l.getBucket(key); number > l.trimmedCount && l.getEvent(number).version > version; number = l.getEvent(number).previous {
+		if logged := l.getEvent(number); logged.key == key {
+			l.found = append(l.found, logged)
 		}
-		number = batch.links[index].previousNumber
 	}
-	slices.Reverse(changes)
-	return changes
-}
-
-// listBatches returns the batches from firstBatch on.
-func (l *lateItems) listBatches() []*changeLog {
-	if len(l.batches) == 0 {
-		l.batches = append(l.batches, l.firstBatch)
-	}
-	for batch := l.batches[len(l.batches)-1].next.Load(); batch != nil; batch = batch.next.Load() {
-		l.batches = append(l.batches, batch)
-	}
-	return l.batches
+	slices.Reverse(l.found)
+	return l.found
 }

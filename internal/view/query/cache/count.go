@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"strings"
-
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -39,10 +37,10 @@ func (r *Reader) SourceCount(index viewstate.IndexID, source ids.DID) int64 {
 }
 
 func (r *Reader) getCount(key Key, template countCell) (count int64, isKnown bool) {
-	if cell := find(r, &r.store.counts, key); cell != nil {
-		return cell.count - r.late.laterCounts[key], !cell.isPartial
+	if cell := find[countCell](r, key); cell != nil {
+		return cell.count, !cell.isPartial
 	}
-	r.addMiss(key, &countCell{subject: strings.Clone(template.subject), index: template.index, bySource: template.bySource})
+	r.addMiss(key, new(template))
 	return 0, true
 }
 
@@ -52,6 +50,8 @@ func (c *countCell) omitResult(*viewstate.Query) bool {
 }
 
 func (c *countCell) kind() kind { return kindCount }
+
+func (c *countCell) clone() cell { return new(*c) }
 
 func (c *countCell) planQueries(plan *planner) {
 	if c.bySource {
@@ -66,8 +66,6 @@ func (c *countCell) loadResult(_ *viewstate.Query, result *viewstate.Result) { c
 
 func (c *countCell) applyEvent(event event) { c.count += getCountDelta(event.entry) }
 
-func (c *countCell) countBytes() int { return len(c.subject) }
-
 // lookupCell holds the result of a QueryLookup.
 type lookupCell struct {
 	path   string // Empty if the source has no entry for the key.
@@ -80,17 +78,16 @@ type lookupCell struct {
 // if there is none, and on a miss.
 func (r *Reader) Lookup(index viewstate.IndexID, key string, source ids.DID) string {
 	cellKey := HashDID(source).combine(HashString(key)).derive(roleLookup, index)
-	if cell := find(r, &r.store.lookups, cellKey); cell != nil {
-		if cell.path != "" && len(r.late.laterRecords) > 0 {
-			r.late.noteRecordUse(hashRecordURI(source, cell.path))
-		}
+	if cell := find[lookupCell](r, cellKey); cell != nil {
 		return cell.path
 	}
-	r.addMiss(cellKey, &lookupCell{source: cloneDID(source), key: strings.Clone(key), index: index})
+	r.addMiss(cellKey, &lookupCell{source: source, key: key, index: index})
 	return ""
 }
 
 func (c *lookupCell) kind() kind { return kindLookup }
+
+func (c *lookupCell) clone() cell { return new(*c) }
 
 func (c *lookupCell) planQueries(plan *planner) {
 	plan.queryOwner(c.source, viewstate.Query{Kind: viewstate.QueryLookup, Index: c.index, Key: c.key, DID: c.source})
@@ -98,17 +95,15 @@ func (c *lookupCell) planQueries(plan *planner) {
 
 func (c *lookupCell) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	if result.Found {
-		c.path = strings.Clone(result.Entries[0].Path)
+		c.path = result.Entries[0].Path
 	}
 }
 
 func (c *lookupCell) applyEvent(event event) {
 	switch path := event.entry.Path; {
 	case !event.entry.Removed:
-		c.path = strings.Clone(path)
+		c.path = path
 	case path == c.path:
 		c.path = ""
 	}
 }
-
-func (c *lookupCell) countBytes() int { return len(c.path) + len(c.source) + len(c.key) }

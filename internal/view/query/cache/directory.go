@@ -11,22 +11,10 @@ const (
 	minDirectoryLength = 16
 	// directoryEntryBytes is what a cell occupies in the directory at its mean load factor.
 	directoryEntryBytes = 22
-
-	kindBits  = 3
-	indexBits = 32 - kindBits
 )
 
-// location names a slot of one of a store's slabs: a kind, and then an index.
-type location uint32
-
-func newLocation(kind kind, index uint32) location { return location(uint32(kind)<<indexBits | index) }
-
-func (l location) kind() kind { return kind(l >> indexBits) }
-
-func (l location) index() uint32 { return uint32(l) & (1<<indexBits - 1) }
-
 // directory maps keys to locations. It is a hash table with linear probing, in which an entry is one
-// word: 32 bits of the key, and the location. A lookup therefore waits for memory once, and can be
+// word: 28 bits of the key, and the location. A lookup therefore waits for memory once, and can be
 // prefetched, where a Go map waits three or four times.
 //
 // Only the holder of generation.writeMu modifies it. Readers take no lock: one that races with a
@@ -41,11 +29,15 @@ type directory [directoryShards]struct {
 func getShardIndex(key Key) uint64 { return key.low >> 56 }
 
 // getFingerprint is never zero. Its low bits are the entry's preferred index.
-func getFingerprint(key Key) uint32 { return uint32(key.low>>24) | 1<<31 }
+func getFingerprint(key Key) uint32 {
+	return uint32(key.low>>24)>>(locationBits-32) | 1<<(63-locationBits)
+}
 
-func encodeEntry(key Key, at location) uint64 { return uint64(getFingerprint(key))<<32 | uint64(at) }
+func encodeEntry(key Key, at location) uint64 {
+	return uint64(getFingerprint(key))<<locationBits | uint64(at)
+}
 
-func getPreferredIndex(entry uint64, length int) int { return int(entry>>32) & (length - 1) }
+func getPreferredIndex(entry uint64, length int) int { return int(entry>>locationBits) & (length - 1) }
 
 func (d *directory) getEntries(key Key) []atomic.Uint64 {
 	shard := &d[getShardIndex(key)]
@@ -67,7 +59,7 @@ func (d *directory) find(key Key, isMatch func(location) bool) bool {
 		if entry == 0 {
 			break
 		}
-		if uint32(entry>>32) == fingerprint && isMatch(location(entry)) {
+		if uint32(entry>>locationBits) == fingerprint && isMatch(location(entry&(1<<locationBits-1))) {
 			return true
 		}
 	}
@@ -99,15 +91,26 @@ func insertEntry(entries []atomic.Uint64, entry uint64) {
 	entries[index].Store(entry)
 }
 
+// replace requires that key is at the location previous.
+func (d *directory) replace(key Key, previous, next location) {
+	entries := d.getEntries(key)
+	entries[findEntry(entries, encodeEntry(key, previous))].Store(encodeEntry(key, next))
+}
+
+func findEntry(entries []atomic.Uint64, entry uint64) int {
+	index := getPreferredIndex(entry, len(entries))
+	for entries[index].Load() != entry {
+		index = (index + 1) & (len(entries) - 1)
+	}
+	return index
+}
+
 // remove requires that key is at the given location. It moves later entries back over the gap, so
 // that no probe sequence is interrupted.
 func (d *directory) remove(key Key, at location) {
 	d[getShardIndex(key)].entryCount--
-	entries, removed := d.getEntries(key), encodeEntry(key, at)
-	mask, gap := len(entries)-1, getPreferredIndex(removed, len(entries))
-	for entries[gap].Load() != removed {
-		gap = (gap + 1) & mask
-	}
+	entries := d.getEntries(key)
+	mask, gap := len(entries)-1, findEntry(entries, encodeEntry(key, at))
 	for index := (gap + 1) & mask; entries[index].Load() != 0; index = (index + 1) & mask {
 		entry := entries[index].Load()
 		if (index-getPreferredIndex(entry, len(entries)))&mask >= (index-gap)&mask {

@@ -23,8 +23,6 @@ const (
 type edge struct {
 	// key stands for the other end: the entry's key if outbound, its source if inbound.
 	key Key
-	// feedHint is the slot of the followed account's feed.
-	feedHint uint32
 	// The text at textOffset is the record key, and then, for a follow, the followed DID.
 	textOffset      uint32
 	recordKeyLength uint16
@@ -61,9 +59,9 @@ func (r *Reader) Inbound(index viewstate.IndexID, did ids.DID, didKey Key) Relat
 }
 
 func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbound bool) Relation {
-	set := find(r, &r.store.edges, key)
+	set := find[edgeSet](r, key)
 	if set == nil {
-		r.addMiss(key, &edgeSet{index: index, owner: cloneDID(did), inbound: inbound})
+		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound})
 		return Relation{}
 	}
 	prefetchSlice(set.edges)
@@ -134,6 +132,12 @@ func (s *edgeSet) search(key Key) (index int, isFound bool) {
 func (s *edgeSet) isFollowList() bool { return s.index == bsky.IndexFollows && !s.inbound }
 
 func (s *edgeSet) kind() kind { return kindEdges }
+
+func (s *edgeSet) clone() cell {
+	cloned := *s
+	cloned.edges = append(make([]edge, 0, len(s.edges)+1), s.edges...)
+	return &cloned
+}
 
 func (s *edgeSet) planQueries(plan *planner) {
 	if s.inbound {
@@ -244,8 +248,4 @@ func (s *edgeSet) compactText() {
 		old := &previous.edges[index]
 		s.edges[index] = s.appendText(old.key, previous.getRecordKey(old), previous.getDID(old))
 	}
-}
-
-func (s *edgeSet) countBytes() int {
-	return cap(s.edges)*int(unsafe.Sizeof(edge{})) + cap(s.text) + len(s.owner)
 }

@@ -24,48 +24,36 @@ const (
 // feed follows the changes of one partition.
 type feed struct {
 	generation *generation
+	index      int
 	partition  viewstate.Partition
 	barriers   barrierQueue
 	// overdueTimer sets isOverdue once reconnectTimeout has passed without a batch.
 	overdueTimer *activetime.Timer
 	isOverdue    atomic.Bool
-	// state is replaced by the goroutine that follows the feed, under generation.writeMu.
+	// state is replaced by the goroutine that follows the feed, after the snapshot that has its position.
 	state atomic.Pointer[feedState]
-	// visiblePosition is the end of the last batch that readers may have seen a part of. It is guarded
-	// by generation.writeMu.
-	visiblePosition viewstate.FeedPosition
+
 	// These are guarded by generation.writeMu.
-	unknown feedUnknowns
+	applied       feedSnapshot
+	startPosition viewstate.FeedPosition
+	barrierStart  clockTime
+	unknown       feedUnknowns
 }
 
 // feedState is an immutable description of a feed after one batch or error.
 type feedState struct {
-	position     viewstate.FeedPosition // Applied to the cache. Zero until the feed is connected.
-	barrierStart time.Time
-	updatedAt    time.Time
-	err          error // Why the feed is disconnected.
-	// resetCount distinguishes states between which changes were lost.
-	resetCount int
-	// isDiscarding means that the cache still has cells from before the last reset.
-	isDiscarding bool
-	// log is the last batch applied. A fill keeps it, and thereby the batches that follow.
-	log *logNode
+	feedSnapshot
+	startPosition viewstate.FeedPosition // At startVersion.
+	updatedAt     time.Time
+	err           error // Why the feed is disconnected.
 	// replaced is closed when a newer state is published.
 	replaced chan struct{}
 }
 
-// logNode is one batch in a forward-linked list, which the garbage collector trims to the oldest
-// fill in flight.
-type logNode struct {
-	changes     []viewstate.Change
-	batchNumber uint64
-	next        *logNode // Guarded by generation.writeMu.
-}
-
-func newFeed(generation *generation, partition viewstate.Partition) *feed {
-	f := &feed{generation: generation, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
+func newFeed(generation *generation, index int, partition viewstate.Partition) *feed {
+	f := &feed{generation: generation, index: index, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
 	f.overdueTimer = activetime.NewTimer(func() { f.isOverdue.Store(true) })
-	f.state.Store(&feedState{updatedAt: time.Now(), log: &logNode{}, replaced: make(chan struct{})})
+	f.state.Store(&feedState{updatedAt: time.Now(), replaced: make(chan struct{})})
 	return f
 }
 
@@ -86,8 +74,8 @@ func (f *feed) follow(ctx context.Context) error {
 			if slices.ContainsFunc(batch.Changes, func(change viewstate.Change) bool { return change.LacksEntries }) {
 				return viewstate.ErrFeedReset
 			}
-			f.generation.applyBatch(f, batch)
 			f.restartOverdueTimer()
+			f.generation.applyBatch(f, batch)
 			return nil
 		})
 		if ctx.Err() != nil {
@@ -95,7 +83,7 @@ func (f *feed) follow(ctx context.Context) error {
 		}
 		state := *f.state.Load()
 		if errors.Is(err, viewstate.ErrFeedReset) && !state.position.IsZero() {
-			f.discardCells()
+			f.reset()
 			f.restartOverdueTimer()
 			continue
 		}
@@ -117,15 +105,17 @@ func (f *feed) restartOverdueTimer() {
 	f.isOverdue.Store(false)
 }
 
-// advance records that batch has been applied. The caller holds generation.writeMu.
-func (f *feed) advance(batch viewstate.ChangeBatch, receivedAt time.Time) {
-	previous := f.state.Load()
-	log := previous.log
-	if len(batch.Changes) > 0 {
-		log.next = &logNode{changes: batch.Changes, batchNumber: f.generation.batchCount.Load()}
-		log = log.next
-	}
-	f.publishState(feedState{position: batch.Position, barrierStart: receivedAt.Add(-batch.IdentityAge), updatedAt: time.Now(), log: log, resetCount: previous.resetCount})
+// reset publishes a snapshot that treats every cell to which the partition has contributed as absent.
+func (f *feed) reset() {
+	g := f.generation
+	g.cache.config.Logger.Info("discarding the cached cells of a partition whose feed was reset", "slots", f.partition.Slots())
+	g.cache.metrics.resets.Inc()
+	g.writeMu.Lock()
+	f.applied = feedSnapshot{startVersion: g.latest.Load().version + 1}
+	g.publishSnapshot(nil)
+	f.publishState(feedState{feedSnapshot: f.applied, updatedAt: time.Now()})
+	g.writeMu.Unlock()
+	g.cache.watchers.wakeAll()
 }
 
 func (f *feed) publishState(state feedState) {
@@ -166,7 +156,7 @@ func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosit
 			return nil, err
 		}
 		state := f.state.Load()
-		if before != nil && before.resetCount != state.resetCount {
+		if before != nil && before.startVersion != state.startVersion {
 			return nil, errSuperseded
 		}
 		if err := f.checkHealth(state); err != nil {
@@ -185,14 +175,14 @@ func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosit
 	}
 }
 
-// callPartition calls the partition with the applied position, and waits until the feed reaches
-// the position that the call returns. It returns the state at the former position.
-func (f *feed) callPartition(ctx context.Context, call func(viewstate.Partition, viewstate.FeedPosition) (viewstate.FeedPosition, error)) (*feedState, error) {
+// callPartition calls the partition with the feed's state, and waits until the feed reaches
+// the position that the call returns. It returns that former state.
+func (f *feed) callPartition(ctx context.Context, call func(before *feedState) (viewstate.FeedPosition, error)) (*feedState, error) {
 	before, err := f.waitForPosition(ctx, viewstate.FeedPosition{}, nil)
 	if err != nil {
 		return nil, err
 	}
-	position, err := call(f.partition, before.position)
+	position, err := call(before)
 	if errors.Is(err, viewstate.ErrFeedReset) {
 		// The feed will report the reset too, and never reaches this position.
 		position = viewstate.FeedPosition{FeedID: ^before.position.FeedID}

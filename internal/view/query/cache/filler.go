@@ -47,8 +47,11 @@ type flight struct {
 	err     error     // Owned by the worker that has the flight.
 	// isLarge moves the flight to the large fill workers instead of completing it.
 	isLarge bool
-	// isPreload means that no read had missed the cell when the flight began.
+	// isPreload means that no read has missed the cell.
 	isPreload bool
+	// partition is that of validity. hasPartition is set once a query has been planned.
+	partition    int16
+	hasPartition bool
 	// isUnconfirmed means that one of the cell's results was.
 	isUnconfirmed bool
 	// omissionCause is the failure of a query whose result the cell lacks.
@@ -74,8 +77,6 @@ type filler struct {
 	mu      sync.Mutex
 	flights map[flightKey]*flight
 	queue   []*flight
-	// preloads wait for a batch that reads cause.
-	preloads []miss
 }
 
 func newFiller(generation *generation) *filler {
@@ -172,16 +173,15 @@ func (f *filler) runBatchWorker(ctx context.Context) {
 // selectMissing omits the cells that an earlier flight published after a read had missed them. That
 // flight ended before the present one began, so its cell is visible here.
 func (f *filler) selectMissing(flights []*flight) []*flight {
-	store := f.generation.store
-	store.shortMu.RLock()
-	defer store.shortMu.RUnlock()
+	f.generation.writeMu.Lock()
+	defer f.generation.writeMu.Unlock()
 	return slices.DeleteFunc(slices.Clone(flights), func(queued *flight) bool {
-		at, isCached := store.locate(queued.key)
-		if !isCached || queued.after.IsZero() {
+		stored := f.generation.store.findHeader(queued.key)
+		if isCached := stored != nil && !queued.pin.hasDiscarded(&stored.validity); !isCached || queued.after.IsZero() {
 			return isCached
 		}
-		_, list := store.getCell(at)
-		return list.(*List).findWindow(queued.after) != nil
+		list, _ := stored.getCell(queued.pin.version).(*List)
+		return list != nil && list.findWindow(queued.after) != nil
 	})
 }
 
@@ -213,7 +213,7 @@ func (f *filler) takeFlights() []*flight {
 		f.queue = nil
 	}
 	f.signalQueue()
-	return f.appendPreloads(flights)
+	return flights
 }
 
 func (f *filler) completeFlights(ctx context.Context, flights []*flight) {

@@ -14,33 +14,21 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// maxMutationsPerLock is the number of cell updates after which readers are admitted again, at the
-// next boundary between changes.
-const maxMutationsPerLock = 256
-
-// lookupBatchLength is the number of keys whose directory entries are prefetched together.
-const lookupBatchLength = 32
-
 // generation is the cache's state under one routing table and one set of feeds. An ended
 // generation no longer changes, so the readers that still use it see a consistent state.
 type generation struct {
 	cache *Cache
 	table *viewstate.Table
 	// tableErr is the result of table.CheckComplete.
-	tableErr error
-	feeds    []*feed // Parallel to table.Partitions.
-	filler   *filler
+	tableErr  error
+	feeds     []*feed // Parallel to table.Partitions.
+	filler    *filler
+	preloader preloader
 
-	// batchCount includes the batch that is being applied.
-	batchCount    atomic.Uint64
-	latestChanges atomic.Pointer[changeLog]
-	sourceIndex   sourceIndex
-	// resetCount rises before and after the cells of a feed are discarded.
-	resetCount    atomic.Uint64
-	positionToken atomic.Pointer[string]
+	// latest is the snapshot that a new read pins. fillStart is the earliest from which a new fill may be answered.
+	latest, fillStart atomic.Pointer[snapshot]
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
-	unknown       atomic.Pointer[unknownAccounts] // Nil if no feed reports any.
 
 	// ended is canceled when the generation stops, with the error for those that wait on it.
 	ended context.Context
@@ -48,29 +36,27 @@ type generation struct {
 
 	// writeMu serializes applying changes, publishing fills and evicting. The feeds' positions
 	// advance only under it.
-	writeMu               sync.Mutex
-	store                 *store
-	candidates, mutations []mutation
-	unconfirmed, partial  provisionalCells
-}
-
-// mutation is an event together with the cell that it affects.
-type mutation struct {
-	key   Key
-	at    location
-	event event
+	writeMu sync.Mutex
+	store   *store
+	// logStart is the snapshot after which store.log has every event.
+	logStart *snapshot
+	unknown  unknownAccounts
+	// lastExpiry is the latest validity.expiry, and lastWakeTime is when the watchers were woken because of one.
+	lastExpiry, lastWakeTime clockTime
 }
 
 func newGeneration(cache *Cache) *generation {
-	g := &generation{cache: cache, table: cache.config.Routing.Table(), store: newStore(cache.config.CapacityBytes)}
+	g := &generation{cache: cache, table: cache.config.Routing.Table()}
 	g.tableErr = g.table.CheckComplete()
-	g.latestChanges.Store(new(changeLog))
 	g.ended, g.end = context.WithCancelCause(context.Background())
-	for _, partition := range g.table.Partitions() {
-		g.feeds = append(g.feeds, newFeed(g, partition))
+	for index, partition := range g.table.Partitions() {
+		g.feeds = append(g.feeds, newFeed(g, index, partition))
 	}
-	g.filler = newFiller(g)
-	g.updatePositionToken()
+	g.logStart = &snapshot{time: readClock(), feeds: make([]feedSnapshot, len(g.feeds))}
+	g.latest.Store(g.logStart)
+	g.fillStart.Store(g.logStart)
+	g.store = &store{arena: newArena(cache.config.CapacityBytes), pins: pinnedSnapshots{g.logStart}, capacityBytes: cache.config.CapacityBytes}
+	g.filler, g.preloader = newFiller(g), preloader{generation: g, queued: make(chan struct{}, 1)}
 	return g
 }
 
@@ -83,7 +69,7 @@ func (g *generation) run(ctx context.Context) error {
 			group.Go(func() error { return feed.runBarrierWorker(ctx) })
 		}
 	}
-	group.Go(func() error { return g.expireProvisionalCells(ctx) })
+	group.Go(func() error { return g.preloader.run(ctx) })
 	group.Go(func() error {
 		g.filler.run(ctx)
 		return nil
@@ -107,42 +93,45 @@ func (g *generation) findFeed(did ids.DID) (*feed, error) {
 	return nil, err
 }
 
-// applyBatch advances the cache to the end of batch.
+// applyBatch publishes the snapshot that ends with batch.
 func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
-	receivedAt := time.Now()
-	defer g.evictExcess()
-	if len(batch.Changes) > 0 {
-		defer g.store.longLock.excludeReaders().admitReaders()
-	}
+	barrierStart := readClock() - clockTime(batch.IdentityAge)
+	g.preloader.preloadBatch(batch.Changes)
+
 	g.writeMu.Lock()
-	if feed.visiblePosition != batch.Position {
-		feed.visiblePosition = batch.Position
-		g.updatePositionToken()
-	}
-	feed.prepareUnknownAccounts(batch)
-	batchNumber := g.batchCount.Add(1)
-	g.logBatch(batch.Changes, batchNumber)
-	collect := func(key Key, event event) {
-		event.batchNumber = batchNumber
-		g.store.directory.prefetchEntry(key)
-		if g.candidates = append(g.candidates, mutation{key: key, event: event}); len(g.candidates) == lookupBatchLength {
-			g.selectCachedCandidates()
-		}
+	store, version := g.store, g.latest.Load().version+1
+	firstEvent := store.log.count + 1
+	logEvent := func(key Key, event event) {
+		store.directory.prefetchEntry(key)
+		store.log.addEvent(loggedEvent{event: event, key: key, version: version, partition: feed.index})
 	}
 	for index := range batch.Changes {
-		routeChange(&batch.Changes[index], g.cache.config.Indexes, collect)
-		if len(g.mutations) >= maxMutationsPerLock {
-			g.applyMutations()
+		routeChange(&batch.Changes[index], g.cache.config.Indexes, logEvent)
+	}
+	for number := firstEvent; number <= store.log.count; number++ {
+		logged := store.log.getEvent(number)
+		if stored := store.findHeader(logged.key); stored != nil {
+			store.applyEvent(stored, logged.event, version)
 		}
 	}
-	g.applyMutations()
-	feed.finishUnknownAccounts(batch)
-	g.schedulePreloads(batch.Changes)
-	feed.advance(batch, receivedAt)
+	if feed.applied.position.IsZero() {
+		feed.applied.startVersion, feed.startPosition = version, batch.Position
+	}
+	feed.applied.position, feed.barrierStart = batch.Position, barrierStart
+	feed.updateUnknowns(batch)
+	g.publishSnapshot(batch.Changes)
+	feed.publishState(feedState{feedSnapshot: feed.applied, startPosition: feed.startPosition, updatedAt: time.Now()})
+	now := g.latest.Load().time
+	hasExpiredCells := g.lastWakeTime <= g.lastExpiry && now-g.lastWakeTime > provisionalLifetime
+	if hasExpiredCells {
+		g.lastWakeTime = now
+	}
 	g.writeMu.Unlock()
 
 	g.cache.metrics.changes.Add(float64(len(batch.Changes)))
-	g.cache.watchers.wakeChanged(batch.Changes)
+	if g.cache.watchers.wakeChanged(batch.Changes); hasExpiredCells {
+		g.cache.watchers.wakeAll()
+	}
 	for index := range batch.Changes {
 		if change := &batch.Changes[index]; !change.HasSameIdentity && change.Account.Handle != "" {
 			g.cache.config.OnHandleVerified(change.Account.Handle)
@@ -150,60 +139,11 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	}
 }
 
-// selectCachedCandidates moves the candidates whose cells are cached to the mutations.
-func (g *generation) selectCachedCandidates() {
-	for _, candidate := range g.candidates {
-		if at, isCached := g.store.locate(candidate.key); isCached {
-			candidate.at = at
-			g.mutations = append(g.mutations, candidate)
-		}
+// reclaimMemory requires writeMu.
+func (g *generation) reclaimMemory() {
+	if evictedCount := g.store.reclaimMemory(); evictedCount > 0 {
+		g.cache.metrics.evictions.Add(float64(evictedCount))
 	}
-	clear(g.candidates)
-	g.candidates = g.candidates[:0]
-}
-
-// applyMutations must be called between changes only.
-func (g *generation) applyMutations() {
-	g.selectCachedCandidates()
-	if len(g.mutations) == 0 {
-		return
-	}
-	g.store.excludeReaders()
-	for _, mutation := range g.mutations {
-		_, value := g.store.getCell(mutation.at)
-		value.applyEvent(mutation.event)
-	}
-	g.store.admitReaders()
-	for _, mutation := range g.mutations {
-		g.store.updateCharge(mutation.at)
-	}
-	clear(g.mutations)
-	g.mutations = g.mutations[:0]
-}
-
-// evictExcess must be called without any lock.
-func (g *generation) evictExcess() {
-	if !g.store.isAboveCapacity() {
-		return
-	}
-	defer g.store.longLock.excludeReaders().admitReaders()
-	g.writeMu.Lock()
-	defer g.writeMu.Unlock()
-	g.cache.metrics.evictions.Add(float64(g.store.evictExcess()))
-}
-
-func (g *generation) getIdentityAge() time.Duration {
-	var oldest time.Time
-	for _, feed := range g.feeds {
-		start := feed.state.Load().barrierStart
-		if !start.IsZero() && (oldest.IsZero() || start.Before(oldest)) {
-			oldest = start
-		}
-	}
-	if oldest.IsZero() {
-		return 0
-	}
-	return time.Since(oldest)
 }
 
 // checkFeeds returns nil if every slot has a partition whose feed is being followed.

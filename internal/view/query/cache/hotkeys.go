@@ -55,17 +55,15 @@ func selectRole(isBySource bool, bySource, byKey role) role {
 	return byKey
 }
 
-// visitCells calls visit under writeMu, for ranges of slots in random order.
-func (g *generation) visitCells(visit func(*header, cell)) {
-	ranges := g.listSlotRanges()
-	rand.Shuffle(len(ranges), func(a, b int) { ranges[a], ranges[b] = ranges[b], ranges[a] })
-	for _, slots := range ranges {
+// visitCells calls visit under writeMu, for one segment at a time, in random order.
+func (g *generation) visitCells(visit func(*header)) {
+	g.writeMu.Lock()
+	segments := slices.Clone(g.store.arena.queue)
+	g.writeMu.Unlock()
+	rand.Shuffle(len(segments), func(a, b int) { segments[a], segments[b] = segments[b], segments[a] })
+	for _, visited := range segments {
 		g.writeMu.Lock()
-		for at := slots.first; at < slots.end; at++ {
-			if header, value := g.store.getCell(at); header.tag.Load() != 0 {
-				visit(header, value)
-			}
-		}
+		visited.visitCells(func(stored *header, _ location) { visit(stored) })
 		g.writeMu.Unlock()
 		runtime.Gosched()
 	}
@@ -74,16 +72,16 @@ func (g *generation) visitCells(visit func(*header, cell)) {
 // AgeHotKeys makes the cells that were not read since the previous call cease to be hot.
 func (c *Cache) AgeHotKeys() {
 	bit := uint32(evenHotReference) << (c.agingCount.Add(1) % 2)
-	c.current.Load().visitCells(func(header *header, _ cell) { header.takeReference(bit) })
+	c.current.Load().visitCells(func(stored *header) { stored.references.And(^bit) })
 }
 
 // ListHotKeys returns the hot cells, or a sample of limit of them.
 func (c *Cache) ListHotKeys(limit int) []HotKey {
 	// Growing the slice would hold writeMu for long.
 	keys := make([]HotKey, 0, min(limit, int(c.UsedBytes()/minCellBytes*2)))
-	c.current.Load().visitCells(func(header *header, value cell) {
-		if header.referenced.Load()&^clockReference != 0 && len(keys) < limit {
-			keys = append(keys, describeCell(value))
+	c.current.Load().visitCells(func(stored *header) {
+		if stored.references.Load()&^clockReference != 0 && len(keys) < limit {
+			keys = append(keys, describeCell(cellTypes[stored.kind].convert(stored.getBase())))
 		}
 	})
 	return keys

@@ -10,7 +10,7 @@ import (
 // Key is a 128-bit hash that stands for a DID, a URI or an index key. The seeds are random and
 // never leave the process, so collisions are negligible and cannot be constructed.
 type Key struct {
-	low  uint64 // Always odd, so that zero can mark a free slot.
+	low  uint64 // Always odd, so that no key is zero.
 	high uint64
 }
 
@@ -61,13 +61,5 @@ func (k Key) combine(other Key) Key {
 	return Key{maphash.Comparable(lowSeed, pair) | 1, maphash.Comparable(highSeed, pair)}
 }
 
-// Ref is a weak reference to a cell. It holds no pointer, so it neither retains an evicted cell
-// nor costs the garbage collector anything.
-type Ref struct {
-	Key Key
-	// hint is the slot in which the cell was last found. It is validated against the slot's key on
-	// every use. Concurrent readers update it atomically.
-	hint uint32
-	// actorHint, in the reference of an Item, is the same for the item's source. It fills padding.
-	actorHint uint32
-}
+// Ref is a weak reference to a post: the hash of its URI.
+type Ref struct{ Key Key }

@@ -2,9 +2,6 @@ package cache
 
 import (
 	"slices"
-	"strings"
-	"sync/atomic"
-	"unsafe"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -27,8 +24,6 @@ const (
 // Item is one entry of a list.
 type Item struct {
 	SortTime int64
-	// batchNumber is that of the event that added the item, or zero if no read may omit it as late.
-	batchNumber uint64
 	// text is the AT URI of the entry's record, followed by the entry's value.
 	text      string
 	post      Ref
@@ -66,8 +61,6 @@ type window struct {
 	items []Item
 	after viewstate.Position // Zero at the start of the list.
 	end   viewstate.Position // Zero if the window reaches the end of the list.
-	// textBytes is the total length of the items' text.
-	textBytes int
 }
 
 func (w *window) contains(position viewstate.Position) bool {
@@ -97,22 +90,12 @@ func (w *window) search(position viewstate.Position) (index int, isFound bool) {
 	return low, low < len(w.items) && w.items[low].SortTime == position.SortTime && w.items[low].Position() == position
 }
 
-// truncate keeps the first length items.
-func (w *window) truncate(length int) {
-	for index := length; index < len(w.items); index++ {
-		w.textBytes -= len(w.items[index].text)
-	}
-	w.items = slices.Delete(w.items, length, len(w.items))
-}
-
 func (w *window) limitLength(length int) {
 	if len(w.items) > length {
 		w.end = w.items[length-1].Position()
-		w.truncate(length)
+		w.items = w.items[:length]
 	}
 }
-
-func (w *window) countBytes() int { return cap(w.items)*int(unsafe.Sizeof(Item{})) + w.textBytes }
 
 // List holds the first window of a list, and some deeper ones. It is either the list of a key, in
 // the order of viewstate.Position, or a source list: the entries of one source in a Distinct
@@ -121,9 +104,8 @@ type List struct {
 	// newestTime is at least the SortTime of the first item.
 	newestTime int64
 	head       window
-	// tails is replaced, never modified, so a fill can add a window without excluding readers. It
-	// holds nil until a read has needed more than the head.
-	tails    *atomic.Pointer[[]*window]
+	// tails is empty until a read has needed more than the head. Clones share it, so it is replaced, never modified.
+	tails    []window
 	subject  string // The key, or the source's DID.
 	index    viewstate.IndexID
 	bySource bool
@@ -146,7 +128,7 @@ func (r *Reader) SourceList(index viewstate.IndexID, source ids.DID) *List {
 
 func (r *Reader) getList(index viewstate.IndexID, subject string, bySource bool) *List {
 	key := getListKey(index, subject, bySource)
-	list := find(r, &r.store.lists, key)
+	list := find[List](r, key)
 	if list == nil {
 		r.addMiss(key, newList(index, subject, bySource))
 	}
@@ -154,7 +136,7 @@ func (r *Reader) getList(index viewstate.IndexID, subject string, bySource bool)
 }
 
 func newList(index viewstate.IndexID, subject string, bySource bool) *List {
-	return &List{subject: strings.Clone(subject), index: index, bySource: bySource, tails: new(atomic.Pointer[[]*window])}
+	return &List{subject: subject, index: index, bySource: bySource}
 }
 
 func getListKey(index viewstate.IndexID, subject string, bySource bool) Key {
@@ -169,9 +151,9 @@ func (l *List) findWindow(cursor viewstate.Position) *window {
 	if l.head.continuesAt(cursor) {
 		return &l.head
 	}
-	for _, tail := range slices.Backward(l.getTails()) {
-		if tail.continuesAt(cursor) {
-			return tail
+	for index := len(l.tails) - 1; index >= 0; index-- {
+		if l.tails[index].continuesAt(cursor) {
+			return &l.tails[index]
 		}
 	}
 	return nil
@@ -182,35 +164,19 @@ func (r *Reader) findWindow(list *List, cursor viewstate.Position) *window {
 	if found := list.findWindow(cursor); found != nil {
 		return found
 	}
-	list.tails.CompareAndSwap(nil, new([]*window))
 	key := getListKey(list.index, list.subject, list.bySource)
-	tail := &List{subject: list.subject, index: list.index, bySource: list.bySource, head: window{after: clonePosition(cursor)}}
-	r.misses = append(r.misses, miss{key: key, after: tail.head.after, cell: tail})
+	tail := &List{subject: list.subject, index: list.index, bySource: list.bySource, head: window{after: cursor}}
+	r.misses = append(r.misses, miss{key: key, after: tail.head.after, cell: tail, pin: r.pin})
 	return nil
 }
 
-func clonePosition(position viewstate.Position) viewstate.Position {
-	return viewstate.Position{SortTime: position.SortTime, Source: cloneDID(position.Source), Path: strings.Clone(position.Path)}
-}
-
-func (l *List) getTails() []*window {
-	if l.tails == nil {
-		return nil
-	}
-	if tails := l.tails.Load(); tails != nil {
-		return *tails
-	}
-	return nil
-}
-
-func (l *List) addTail(tail *window) {
-	tails := l.getTails()
+func (l *List) addTail(tail window) {
+	tails := l.tails
 	if len(tails) >= maxTails {
 		// If only one were dropped, the fill of that gap would drop the window before it, and so on.
 		tails = tails[maxTails/4:]
 	}
-	tails = append(slices.Clone(tails), tail)
-	l.tails.Store(&tails)
+	l.tails = append(slices.Clip(tails), tail)
 }
 
 func (l *List) getLoadLength(w *window) int {
@@ -251,6 +217,12 @@ func (l *List) newItem(entry *viewstate.Entry) Item {
 
 func (l *List) kind() kind { return kindList }
 
+func (l *List) clone() cell {
+	cloned := *l
+	cloned.head.items = append(make([]Item, 0, len(l.head.items)+1), l.head.items...)
+	return &cloned
+}
+
 func (l *List) planQueries(plan *planner) {
 	query := viewstate.Query{Index: l.index, Limit: l.getLoadLength(&l.head)}
 	if l.bySource {
@@ -271,12 +243,12 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 			end = result.Entries[len(result.Entries)-1].Position
 		}
 		if w.contains(end) {
-			w.end = clonePosition(end)
+			w.end = end
 			length, isFound := w.search(end)
 			if isFound {
 				length++
 			}
-			w.truncate(length)
+			w.items = w.items[:length]
 		}
 	}
 	previousLength := len(w.items)
@@ -284,7 +256,6 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	for index := range result.Entries {
 		if entry := &result.Entries[index]; w.contains(l.getPosition(entry)) {
 			w.items = append(w.items, l.newItem(entry))
-			w.textBytes += len(w.items[len(w.items)-1].text)
 		}
 	}
 	if previousLength > 0 && len(w.items) > previousLength {
@@ -295,12 +266,20 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 }
 
 func (l *List) applyEvent(event event) {
-	if !bsky.IsFeedIndex(l.index) && (event.entry.Source == ids.DID(l.subject) || (l.head.end.IsZero() && len(l.head.items) < minItemsBeforeLate)) {
-		event.batchNumber = 0
+	position := l.getPosition(&event.entry.Entry)
+	var rests []window
+	for index := range l.tails {
+		if l.tails[index].contains(position) {
+			l.tails = slices.Clone(l.tails)
+			l.tails[index].items = slices.Clone(l.tails[index].items)
+			rests = l.applyToWindow(&l.tails[index], event.entry, rests)
+		}
 	}
-	l.applyToWindow(&l.head, event)
-	for _, tail := range l.getTails() {
-		l.applyToWindow(tail, event)
+	if l.head.contains(position) {
+		rests = l.applyToWindow(&l.head, event.entry, rests)
+	}
+	for _, rest := range rests {
+		l.addTail(rest)
 	}
 	for len(l.head.items) == 0 && l.promoteTail() {
 	}
@@ -311,49 +290,31 @@ func (l *List) applyEvent(event event) {
 // none. While a list is purged from its start, every read and every change would otherwise step
 // through a growing chain of empty windows.
 func (l *List) promoteTail() bool {
-	tails := l.getTails()
-	index := slices.IndexFunc(tails, func(tail *window) bool { return !l.head.end.IsZero() && tail.continuesAt(l.head.end) })
+	index := slices.IndexFunc(l.tails, func(tail window) bool { return !l.head.end.IsZero() && tail.continuesAt(l.head.end) })
 	if index < 0 {
 		return false
 	}
-	l.head = *tails[index]
-	l.head.after = viewstate.Position{}
-	l.tails.Store(new(slices.Delete(slices.Clone(tails), index, index+1)))
+	l.head = window{items: slices.Clone(l.tails[index].items), end: l.tails[index].end}
+	l.tails = slices.Concat(l.tails[:index], l.tails[index+1:])
 	return true
 }
 
-func (l *List) applyToWindow(w *window, event event) {
-	change := event.entry
-	position := l.getPosition(&change.Entry)
-	if !w.contains(position) {
-		return
-	}
-	switch index, isFound := w.search(position); {
+// applyToWindow shortens a window that has grown. If the list is read in depth, it appends the rest to rests,
+// because a gap would otherwise open before the existing tails.
+func (l *List) applyToWindow(w *window, change *viewstate.EntryChange, rests []window) []window {
+	switch index, isFound := w.search(l.getPosition(&change.Entry)); {
 	case change.Removed && isFound:
-		w.textBytes -= len(w.items[index].text)
 		w.items = slices.Delete(w.items, index, index+1)
 	case !change.Removed && !isFound:
 		w.items = slices.Insert(w.items, index, l.newItem(&change.Entry))
-		w.textBytes += len(w.items[index].text)
-		w.items[index].batchNumber = event.batchNumber
-		if length := l.getLoadLength(w); len(w.items) > length*3/2 {
-			l.splitWindow(w, length)
+	}
+	if length := l.getLoadLength(w); len(w.items) > length*3/2 && !change.Removed {
+		if len(l.tails) > 0 {
+			rests = append(rests, window{items: slices.Clone(w.items[length:]), after: w.items[length-1].Position(), end: w.end})
 		}
-	}
-}
-
-// splitWindow shortens a window that has grown. If the list is read in depth, the rest becomes a
-// tail: otherwise a gap would open before the existing tails, and on a list that grows during every
-// fill, a deep read would never complete.
-func (l *List) splitWindow(w *window, length int) {
-	if l.tails == nil || l.tails.Load() == nil {
 		w.limitLength(length)
-		return
 	}
-	rest := &window{items: slices.Clone(w.items[length:]), end: w.end, textBytes: w.textBytes}
-	w.limitLength(length)
-	rest.after, rest.textBytes = w.end, rest.textBytes-w.textBytes
-	l.addTail(rest)
+	return rests
 }
 
 func (l *List) updateNewestTime() {
@@ -365,12 +326,4 @@ func (l *List) updateNewestTime() {
 	default:
 		l.newestTime = l.head.end.SortTime
 	}
-}
-
-func (l *List) countBytes() int {
-	size := len(l.subject) + l.head.countBytes()
-	for _, tail := range l.getTails() {
-		size += int(unsafe.Sizeof(*tail)) + tail.countBytes()
-	}
-	return size
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -22,6 +23,8 @@ const (
 	// at least minPartitionBatchBytes. A larger batch is halved.
 	maxBatchBytes          = 16 << 20
 	minPartitionBatchBytes = 2 << 20
+	// provisionalLifetime is how long the snapshots accept a cell that records the lack of an answer.
+	provisionalLifetime = clockTime(125 * time.Millisecond)
 	// rowMargin is added to a partition's share of a list.
 	rowMargin = 10
 )
@@ -33,8 +36,10 @@ type partitionFill struct {
 	rowCount int
 
 	response viewstate.FillResponse
-	before   *feedState // Its log leads to every change after response.Position.
-	err      error
+	before   *feedState // Of the feed, before the call.
+	// firstOffset is that of the first response, if a cell is loaded from several.
+	firstOffset int64
+	err         error
 }
 
 // planner routes the queries of cells to partitions.
@@ -84,13 +89,12 @@ func (p *planner) queryKey(query viewstate.Query) {
 type loader struct {
 	planner
 	fills []partitionFill // Parallel to generation.feeds.
-	// byKey holds the flights of the batch that is being published. The deep windows of one list
-	// share a key.
-	byKey map[Key][]*flight
+	// beforeFeedWait, if set, is called when a response is ahead of its feed.
+	beforeFeedWait func()
 }
 
 func newLoader(generation *generation) *loader {
-	l := &loader{fills: make([]partitionFill, len(generation.feeds)), byKey: make(map[Key][]*flight)}
+	l := &loader{fills: make([]partitionFill, len(generation.feeds))}
 	l.planner = planner{generation: generation, addQuery: l.addToFill}
 	return l
 }
@@ -99,6 +103,16 @@ func (l *loader) addToFill(partitionIndex int, query viewstate.Query) {
 	fill := &l.fills[partitionIndex]
 	fill.queries, fill.owners = append(fill.queries, query), append(fill.owners, l.current)
 	fill.rowCount += query.RowCount()
+	if owner := l.current; !owner.hasPartition {
+		owner.partition, owner.hasPartition = int16(partitionIndex), true
+	} else if int(owner.partition) != partitionIndex {
+		owner.partition = allPartitions
+	}
+}
+
+// holdFillStart keeps the events after its result in the log, until the caller decrements its fillCount.
+func (l *loader) holdFillStart() *snapshot {
+	return holdSnapshot(&l.generation.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
 }
 
 func (l *loader) resetFills() {
@@ -116,11 +130,13 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	defer l.resetFills()
+	start := l.holdFillStart()
+	defer start.fillCount.Add(-1)
 	fillCtx := ctx
 	if len(flights) > 1 {
 		fillCtx = viewstate.WithMaxFillBytes(ctx, int64(max(maxBatchBytes/max(len(l.fills), 1), minPartitionBatchBytes)))
 	}
-	if fits := l.planFills(flights) && l.executeFills(fillCtx); !fits && len(flights) > 1 {
+	if fits := l.planFills(flights) && l.executeFills(fillCtx, start); !fits && len(flights) > 1 {
 		l.resetFills()
 		l.loadBatch(ctx, flights[:len(flights)/2])
 		l.loadBatch(ctx, flights[len(flights)/2:])
@@ -138,26 +154,30 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 	l.publishFlights(flights)
 }
 
-// loadFollowList loads a set of follows page by page. The pages come from successive snapshots;
-// replaying every change after the first one makes the set exact.
+// loadFollowList loads a set of follows page by page. The pages can come from several states;
+// applying every change after the earliest makes the set exact.
 func (l *loader) loadFollowList(ctx context.Context, large *flight) {
 	ctx, cancel := activetime.WithTimeout(ctx, largeFillTimeout)
 	defer cancel()
 	defer l.resetFills()
+	start := l.holdFillStart()
+	defer start.fillCount.Add(-1)
 	set, flights := large.cell.(*edgeSet), []*flight{large}
 	*set = edgeSet{index: set.index, owner: set.owner}
 	fill := &l.fills[l.generation.table.IndexOfSlot(set.owner.Slot())]
 	var first partitionFill
+	var lastOffset int64
 	for large.err == nil && (first.before == nil || set.nextPath != "") {
 		l.resetFills()
 		l.planFills(flights)
-		l.executeFills(ctx)
+		l.executeFills(ctx, start)
 		l.loadResults()
 		if first.before == nil {
 			first = *fill
 		}
+		first.firstOffset, lastOffset = min(first.firstOffset, fill.firstOffset), max(lastOffset, fill.firstOffset)
 	}
-	fill.before, fill.response.Position = first.before, first.response.Position
+	fill.before, fill.firstOffset, fill.response.Position.Offset = first.before, first.firstOffset, lastOffset
 	l.publishFlights(flights)
 }
 
@@ -176,7 +196,7 @@ func (l *loader) planFills(flights []*flight) (fits bool) {
 }
 
 // executeFills calls the partitions in parallel, and returns false if a response was too large.
-func (l *loader) executeFills(ctx context.Context) (fits bool) {
+func (l *loader) executeFills(ctx context.Context, start *snapshot) (fits bool) {
 	l.generation.cache.metrics.fillBatches.Inc()
 	var calls sync.WaitGroup
 	last := -1
@@ -185,12 +205,12 @@ func (l *loader) executeFills(ctx context.Context) (fits bool) {
 			continue
 		}
 		if previous := last; previous >= 0 {
-			calls.Go(func() { l.executeFill(ctx, previous) })
+			calls.Go(func() { l.executeFill(ctx, start, previous) })
 		}
 		last = index
 	}
 	if last >= 0 {
-		l.executeFill(ctx, last)
+		l.executeFill(ctx, start, last)
 	}
 	calls.Wait()
 	for index := range l.fills {
@@ -201,20 +221,26 @@ func (l *loader) executeFills(ctx context.Context) (fits bool) {
 	return true
 }
 
-func (l *loader) executeFill(ctx context.Context, partitionIndex int) {
-	fill, metrics := &l.fills[partitionIndex], &l.generation.cache.metrics
-	start := time.Now()
-	call := func(partition viewstate.Partition, applied viewstate.FeedPosition) (_ viewstate.FeedPosition, err error) {
-		fill.response, err = partition.Fill(ctx, applied, fill.queries)
-		metrics.callDuration.Observe(time.Since(start).Seconds())
-		start = time.Now()
+func (l *loader) executeFill(ctx context.Context, start *snapshot, partitionIndex int) {
+	fill, feed, metrics := &l.fills[partitionIndex], l.generation.feeds[partitionIndex], &l.generation.cache.metrics
+	startTime := time.Now()
+	fill.before, fill.err = feed.callPartition(ctx, func(before *feedState) (_ viewstate.FeedPosition, err error) {
+		minPosition := start.feeds[partitionIndex].position
+		if start.version < before.startVersion {
+			minPosition = before.startPosition
+		}
+		fill.response, err = feed.partition.Fill(viewstate.WithEarliestState(ctx), minPosition, fill.queries)
+		metrics.callDuration.Observe(time.Since(startTime).Seconds())
+		startTime, fill.firstOffset = time.Now(), fill.response.Position.Offset
 		if err == nil && len(fill.response.Results) != len(fill.queries) {
 			err = fmt.Errorf("fill returned %d results for %d queries", len(fill.response.Results), len(fill.queries))
 		}
+		if l.beforeFeedWait != nil && fill.firstOffset > feed.state.Load().position.Offset {
+			l.beforeFeedWait()
+		}
 		return fill.response.Position, err
-	}
-	fill.before, fill.err = l.generation.feeds[partitionIndex].callPartition(ctx, call)
-	metrics.feedWaitDuration.Observe(time.Since(start).Seconds())
+	})
+	metrics.feedWaitDuration.Observe(time.Since(startTime).Seconds())
 }
 
 func (l *loader) loadResults() {
@@ -244,8 +270,7 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	}
 }
 
-// publishFlights brings the loaded cells to the cache's offsets and inserts them. Every feed has
-// already reached the position of its fill.
+// publishFlights inserts the loaded cells. Every feed has already reached the position of its fill.
 func (l *loader) publishFlights(flights []*flight) {
 	g := l.generation
 	isPublished := func(f *flight) bool { return f.err == nil && !f.isLarge }
@@ -254,52 +279,73 @@ func (l *loader) publishFlights(flights []*flight) {
 			set.sortEdges()
 		}
 	}
-	defer clear(l.byKey)
-	replay := func(key Key, event event) {
-		if len(l.byKey) == 0 {
-			for _, loaded := range flights {
-				l.byKey[loaded.key] = append(l.byKey[loaded.key], loaded)
-			}
-		}
-		for _, loaded := range l.byKey[key] {
-			if isPublished(loaded) {
-				loaded.cell.applyEvent(event)
-			}
-		}
-	}
-
-	defer g.evictExcess()
 	g.writeMu.Lock()
 	defer g.writeMu.Unlock()
 	for index := range l.fills {
-		switch fill := &l.fills[index]; {
-		case fill.before == nil || fill.err != nil:
-		case fill.before.resetCount != g.feeds[index].state.Load().resetCount:
+		if fill := &l.fills[index]; fill.before != nil && fill.err == nil && fill.before.startVersion != g.feeds[index].applied.startVersion {
 			for _, owner := range fill.owners {
 				owner.err = errSuperseded
 			}
-		default:
-			fill.replayChanges(g.cache.config.Indexes, replay)
 		}
 	}
 	for _, loaded := range flights {
 		if isPublished(loaded) {
-			g.trackProvisionalCell(loaded)
-			g.store.insert(loaded.key, loaded.cell, !loaded.isPreload)
+			l.publishCell(loaded)
+			g.reclaimMemory()
 		}
 	}
 }
 
-// replayChanges routes the changes that the cache has applied after the fill's snapshot.
-func (fill *partitionFill) replayChanges(indexes []viewstate.Index, visit func(Key, event)) {
-	for node := fill.before.log.next; node != nil; node = node.next {
-		for index := range node.changes {
-			if change := &node.changes[index]; change.Offset > fill.response.Position.Offset {
-				routeChange(change, indexes, func(key Key, event event) {
-					event.batchNumber = node.batchNumber
-					visit(key, event)
-				})
-			}
+// publishCell requires writeMu.
+func (l *loader) publishCell(loaded *flight) {
+	g, value := l.generation, loaded.cell
+	latest, previous, valid := g.latest.Load(), g.store.findHeader(loaded.key), l.computeValidity(loaded)
+	isCached := previous != nil && !latest.hasDiscarded(&previous.validity)
+	if isTail := !loaded.after.IsZero(); isTail && !isCached || !isTail && isCached && previous.expiry == 0 {
+		return
+	} else if isTail {
+		valid.firstVersion = g.store.pins.findFirstFrom(max(valid.firstVersion, previous.firstVersion))
+	}
+	for _, logged := range g.store.log.listEvents(loaded.key, 0) {
+		if fill := &l.fills[logged.partition]; logged.version <= valid.firstVersion && fill.hasAnswerFor(logged) && logged.change.Offset > fill.firstOffset {
+			value.applyEvent(logged.event)
 		}
 	}
+	if !loaded.after.IsZero() {
+		list := previous.getCell(valid.firstVersion).clone().(*List)
+		list.addTail(value.(*List).head)
+		value = list
+	}
+	if cause := loaded.omissionCause; cause != nil {
+		g.omissionCause.Store(&cause)
+	}
+	references := uint32(allReferences)
+	if g.lastExpiry = max(g.lastExpiry, valid.expiry); loaded.isPreload {
+		references = 0
+	}
+	g.store.putCell(loaded.key, value, valid, references, previous)
+}
+
+// hasAnswerFor reports whether the partition has answered, from the uninterrupted feed that logged belongs to.
+func (fill *partitionFill) hasAnswerFor(logged *loggedEvent) bool {
+	return fill.before != nil && fill.err == nil && logged.version >= fill.before.startVersion
+}
+
+// computeValidity sets firstVersion to the oldest pinned version that has every change that the responses include.
+func (l *loader) computeValidity(loaded *flight) validity {
+	g, latest := l.generation, l.generation.latest.Load()
+	valid := validity{firstVersion: latest.latestStart, loadedVersion: latest.version, partition: loaded.partition, isPartial: loaded.omissionCause != nil && !loaded.isUnconfirmed}
+	if valid.partition != allPartitions {
+		valid.firstVersion = g.feeds[valid.partition].applied.startVersion
+	}
+	for _, logged := range g.store.log.listEvents(loaded.key, g.store.pins.getOldest()) {
+		if fill := &l.fills[logged.partition]; fill.hasAnswerFor(logged) && logged.change.Offset <= fill.response.Position.Offset {
+			valid.firstVersion = max(valid.firstVersion, logged.version)
+		}
+	}
+	valid.firstVersion = g.store.pins.findFirstFrom(valid.firstVersion)
+	if loaded.isUnconfirmed || loaded.omissionCause != nil {
+		valid.expiry = readClock() + provisionalLifetime
+	}
+	return valid
 }

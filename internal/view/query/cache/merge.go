@@ -122,7 +122,10 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 			break
 		}
 		for index := range edges {
-			reader.store.lists.prefetchSlot(&edges[index].feedHint, listPrefetchBytes)
+			reader.store.directory.prefetchEntry(edges[index].key.derive(roleList, bsky.IndexAuthorFeed))
+		}
+		for index := range edges {
+			reader.store.prefetchBlock(edges[index].key.derive(roleList, bsky.IndexAuthorFeed), listPrefetchBytes)
 		}
 		lists := buffer[:0]
 		for index := range edges {
@@ -155,7 +158,7 @@ func (m *Merger) AddFollowedFeeds(follows Relation) error {
 }
 
 func (m *Merger) isFollowedUnknown(follows *edgeSet, edge *edge) bool {
-	actor := find(m.reader, &m.reader.store.actors, edge.key.derive(roleActor, 0))
+	actor := find[Actor](m.reader, edge.key.derive(roleActor, 0))
 	if actor == nil {
 		actor = m.reader.Actor(ids.DID(follows.getDID(edge)))
 	}
@@ -164,7 +167,7 @@ func (m *Merger) isFollowedUnknown(follows *edgeSet, edge *edge) bool {
 
 func (m *Merger) resolveFeed(follows *edgeSet, edge *edge) *List {
 	reader := m.reader
-	list := resolve(reader, &reader.store.lists, edge.key.derive(roleList, bsky.IndexAuthorFeed), &edge.feedHint)
+	list := find[List](reader, edge.key.derive(roleList, bsky.IndexAuthorFeed))
 	if list == nil {
 		return reader.List(bsky.IndexAuthorFeed, follows.getDID(edge))
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers prometheus.Counter
-	callDuration, feedWaitDuration                                                     prometheus.Histogram
+	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers, restarts, preloadedCells prometheus.Counter
+	callDuration, feedWaitDuration                                                                               prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
@@ -29,6 +29,8 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		waits:            newCounter("waits", "Times that a read waited for its misses."),
 		fillBatches:      newCounter("fill_batches", "Batches of misses sent to the indexers."),
 		filledCells:      newCounter("filled_cells", "Cells loaded from the indexers."),
+		preloadedCells:   newCounter("preloaded_cells", "Cells loaded for new posts, before a read missed them."),
+		restarts:         newCounter("restarts", "Times that a read started again at a later snapshot."),
 		failedCells:      newCounter("failed_cells", "Cells that could not be loaded."),
 		evictions:        newCounter("evictions", "Cells evicted."),
 		resets:           newCounter("resets", "Times that the cells of one partition, or all cells, were discarded."),

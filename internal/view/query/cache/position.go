@@ -29,7 +29,14 @@ func ParsePosition(buffer Position, token string) (Position, error) {
 }
 
 // PositionToken names a state at or after every one that a read has seen.
-func (c *Cache) PositionToken() string { return *c.current.Load().positionToken.Load() }
+func (c *Cache) PositionToken() string {
+	current := c.current.Load()
+	latest := current.latest.Load()
+	if latest.token.Load() == nil {
+		latest.token.Store(new(current.formatToken(latest)))
+	}
+	return *latest.token.Load()
+}
 
 // getFeedTag abbreviates a FeedID and the partition's slots.
 func (f *feed) getFeedTag(position viewstate.FeedPosition) uint32 {
@@ -38,14 +45,13 @@ func (f *feed) getFeedTag(position viewstate.FeedPosition) uint32 {
 	return uint32(position.FeedID*oddMultiplier>>32) + uint32(slots.First*ids.SlotCount+slots.Last)
 }
 
-// updatePositionToken requires writeMu.
-func (g *generation) updatePositionToken() {
+func (g *generation) formatToken(state *snapshot) string {
 	position := make([]byte, 0, len(g.feeds)*elementBytes)
-	for _, feed := range g.feeds {
-		position = binary.BigEndian.AppendUint32(position, feed.getFeedTag(feed.visiblePosition))
-		position = binary.BigEndian.AppendUint64(position, uint64(feed.visiblePosition.Offset))
+	for index, feed := range g.feeds {
+		position = binary.BigEndian.AppendUint32(position, feed.getFeedTag(state.feeds[index].position))
+		position = binary.BigEndian.AppendUint64(position, uint64(state.feeds[index].position.Offset))
 	}
-	g.positionToken.Store(new(base64.RawURLEncoding.EncodeToString(position)))
+	return base64.RawURLEncoding.EncodeToString(position)
 }
 
 // findTarget returns what the feed at index has to reach for position. The target is zero if position
@@ -55,7 +61,7 @@ func (g *generation) findTarget(index int, position Position) (target viewstate.
 	state = feed.state.Load()
 	if state.position.IsZero() {
 		// The feed will start at the partition's current state.
-		return target, state, !state.isDiscarding
+		return target, state, true
 	}
 	if len(element) == 0 || binary.BigEndian.Uint32(element) != feed.getFeedTag(state.position) {
 		return target, state, false
@@ -113,8 +119,8 @@ func (c *Cache) WaitForFeed(ctx context.Context, partition viewstate.Partition, 
 
 // catchUp waits for every change of the partition that any reader could have seen before the call.
 func (f *feed) catchUp(ctx context.Context) error {
-	_, err := f.callPartition(ctx, func(partition viewstate.Partition, _ viewstate.FeedPosition) (viewstate.FeedPosition, error) {
-		response, err := partition.Fill(ctx, viewstate.FeedPosition{}, nil)
+	_, err := f.callPartition(ctx, func(*feedState) (viewstate.FeedPosition, error) {
+		response, err := f.partition.Fill(ctx, viewstate.FeedPosition{}, nil)
 		return response.Position, err
 	})
 	return err

@@ -1,10 +1,6 @@
 package cache
 
 import (
-	"bytes"
-	"strings"
-	"unsafe"
-
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/render"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -16,7 +12,7 @@ type Post struct {
 	render.Post
 	// Counts is indexed by the engagement indexes of package bsky.
 	Counts [bsky.EngagementIndexCount]int32
-	author Ref
+	author Key
 	// Links is nil unless the post replies to or quotes another.
 	Links *Links
 	// LacksCounts means that Counts is meaningless, because a partition did not answer.
@@ -50,21 +46,17 @@ func (r *Reader) Post(ref *Ref, uri string) *Post {
 
 // PartialPost is Post for a caller that can do without the counts.
 func (r *Reader) PartialPost(ref *Ref, uri string) *Post {
-	r.late.noteRecordUse(ref.Key)
 	key := ref.Key.derive(rolePost, 0)
-	post := resolve(r, &r.store.posts, key, &ref.hint)
+	post := find[Post](r, key)
 	if post == nil {
-		post = r.replayPost(uri)
-	}
-	if post == nil {
-		r.addMiss(key, &Post{URI: strings.Clone(uri)})
-	} else if len(r.late.laterCounts) > 0 {
-		return r.late.subtractLaterCounts(post, ref.Key)
+		r.addMiss(key, &Post{URI: uri})
 	}
 	return post
 }
 
 func (p *Post) kind() kind { return kindPost }
+
+func (p *Post) clone() cell { return new(*p) }
 
 func (p *Post) planQueries(plan *planner) {
 	did, path := bsky.SplitURI(p.URI)
@@ -102,22 +94,14 @@ func (p *Post) setRecord(record *viewstate.Record) {
 		p.Post, isValid = render.NewPost(p.URI, record, &parsed)
 	}
 	if p.Found = isValid; !isValid {
-		p.Post, p.URI = render.Post{}, strings.Clone(p.URI)
+		p.Post = render.Post{}
 		return
 	}
 	p.URI = p.Post.SliceURI(len(p.URI))
-	p.author, p.SortTime = Ref{Key: HashDID(record.DID)}, record.SortTime
+	p.author, p.SortTime = HashDID(record.DID), record.SortTime
 	if parsed.Parent != "" || parsed.Quote != "" {
 		p.Links = &Links{NewLink(parsed.Parent), NewLink(parsed.Root), NewLink(parsed.Quote)}
 	}
-}
-
-func (p *Post) countBytes() int {
-	size := max(len(p.Fields), len(p.URI)) + len(p.Media)
-	if links := p.Links; links != nil {
-		size += int(unsafe.Sizeof(*links)) + len(links.Parent.URI) + len(links.Root.URI) + len(links.Quote.URI)
-	}
-	return size
 }
 
 // Record is a record of any collection, as it is stored.
@@ -128,21 +112,18 @@ type Record struct {
 
 // Record returns the record at uri, which must be accepted by bsky.IsRecordURI, or nil on a miss.
 func (r *Reader) Record(uri string) *Record {
-	uriKey := HashString(uri)
-	r.late.noteRecordUse(uriKey)
-	key := uriKey.derive(roleRecord, 0)
-	record := find(r, &r.store.records, key)
+	key := HashString(uri).derive(roleRecord, 0)
+	record := find[Record](r, key)
 	if record == nil {
-		if logged := r.findLoggedRecord(uri); logged != nil {
-			return &Record{*logged, logged.Value != nil}
-		}
-		did, path := bsky.SplitURI(strings.Clone(uri))
+		did, path := bsky.SplitURI(uri)
 		r.addMiss(key, &Record{Record: viewstate.Record{DID: did, Path: path}})
 	}
 	return record
 }
 
 func (c *Record) kind() kind { return kindRecord }
+
+func (c *Record) clone() cell { return new(*c) }
 
 func (c *Record) planQueries(plan *planner) {
 	plan.queryOwner(c.DID, viewstate.Query{Kind: viewstate.QueryRecord, DID: c.DID, Path: c.Path})
@@ -159,7 +140,5 @@ func (c *Record) applyEvent(event event) {
 }
 
 func (c *Record) setRecord(record *viewstate.Record, isFound bool) {
-	c.CID, c.Value, c.SortTime, c.Found = record.CID, bytes.Clone(record.Value), record.SortTime, isFound
+	c.CID, c.Value, c.SortTime, c.Found = record.CID, record.Value, record.SortTime, isFound
 }
-
-func (c *Record) countBytes() int { return len(c.DID) + len(c.Path) + len(c.Value) }

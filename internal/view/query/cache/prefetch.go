@@ -1,23 +1,27 @@
 package cache
 
 import (
-	"sync/atomic"
 	"unsafe"
 
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// A page touches hundreds of cells and fragments, spread over gigabytes. Following their references
-// one post at a time waits for memory once per reference. The functions here instead walk a whole
-// page one level of references at a time, so that the loads of a level overlap. They change no
-// result. See journal/read-memory-latency.md.
+// A page touches hundreds of cells, spread over gigabytes. Following their references one post at a
+// time waits for memory once per reference. The functions here instead walk a whole page one level of
+// references at a time, so that the loads of a level overlap. They change no result. See
+// journal/read-memory-latency.md.
 
 const (
 	// maxPrefetchBytes bounds the prefetch of one array or fragment.
 	maxPrefetchBytes = 2048
 	// postPrefetchLevels covers a post, its parent or quote, and what those quote.
 	postPrefetchLevels = 3
+
+	// These are the sizes of the leading parts of blocks that a page reads.
+	actorPrefetchBytes = headerBytes + unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
+	postPrefetchBytes  = headerBytes + unsafe.Sizeof(Post{})
+	listPrefetchBytes  = headerBytes + unsafe.Offsetof(List{}.head)
 )
 
 func prefetchString(text string) {
@@ -32,90 +36,93 @@ func prefetchSlice[T any](values []T) {
 	}
 }
 
-// prefetchSlot loads the header of the slot at hint, and the first byteCount bytes of its cell.
-func (s *slab[T]) prefetchSlot(hint *uint32, byteCount uintptr) {
-	if slot := s.getSlot(atomic.LoadUint32(hint)); slot != nil {
-		prefetch(unsafe.Pointer(slot), int(unsafe.Offsetof(slot.value)+byteCount))
-	}
+// prefetchBlock starts loading the first byteCount bytes of the block that probably has key. It returns that block, or nil.
+func (s *store) prefetchBlock(key Key, byteCount uintptr) (block unsafe.Pointer) {
+	s.directory.find(key, func(at location) bool {
+		if block = s.arena.getBlock(at); block != nil {
+			prefetch(block, int(byteCount))
+		}
+		return true
+	})
+	return block
 }
 
-// The sizes of the leading parts of cells that a page reads.
-const (
-	actorPrefetchBytes = unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
-	listPrefetchBytes  = unsafe.Offsetof(List{}.head)
-)
+// prefetchedCell is a cell whose directory entry, and then whose block, is being loaded.
+type prefetchedCell struct {
+	key   Key
+	block *header
+}
+
+// getValue returns nil unless the block is that of the key, and has a value for pin.
+func (c *prefetchedCell) getValue(pin *snapshot) unsafe.Pointer {
+	if c.block == nil || c.block.key != c.key || c.block.firstVersion > pin.version {
+		return nil
+	}
+	return c.block.selectValue(c.block.latest.Load(), pin.version)
+}
 
 // prefetchState holds the cells of the current level. A Reader keeps it for its buffers.
 type prefetchState struct {
-	posts, linked []*Ref
-	authors       []*Ref
-	links         []*Links
+	posts, linked, actors []prefetchedCell
+}
+
+func (s *store) addPrefetchedCell(cells []prefetchedCell, key Key) []prefetchedCell {
+	s.directory.prefetchEntry(key)
+	return append(cells, prefetchedCell{key: key})
 }
 
 // PrefetchItems starts loading what the views of items need.
 func (r *Reader) PrefetchItems(items []*Item) {
 	state, store := &r.prefetching, r.store
 	for _, item := range items {
-		if atomic.LoadUint32(&item.post.actorHint) != 0 {
-			store.actors.prefetchSlot(&item.post.actorHint, actorPrefetchBytes)
-			prefetchString(item.text)
-		}
-		state.addLinkedPost(store, &item.post)
+		prefetchString(item.text)
+		state.linked = store.addPrefetchedCell(state.linked, item.post.Key.derive(rolePost, 0))
 	}
-	for level := 0; level < postPrefetchLevels && len(state.linked) > 0; level++ {
-		state.posts, state.linked = state.linked, state.posts[:0]
-		for _, ref := range state.posts {
-			state.visitPost(store, ref)
-		}
-		for _, links := range state.links {
-			state.visitLinks(store, links)
-		}
-		for _, ref := range state.authors {
-			prefetchProfile(store.actors.match(atomic.LoadUint32(&ref.hint), ref.Key.derive(roleActor, 0)))
-		}
-		clear(state.posts)
-		clear(state.authors)
-		clear(state.links)
-		state.authors, state.links = state.authors[:0], state.links[:0]
-	}
-	clear(state.linked)
-	state.linked = state.linked[:0]
 	for _, item := range items {
-		if hint := atomic.LoadUint32(&item.post.actorHint); hint != 0 {
-			prefetchProfile(store.actors.match(hint, HashDID(item.Source()).derive(roleActor, 0)))
+		state.actors = store.addPrefetchedCell(state.actors, HashDID(item.Source()).derive(roleActor, 0))
+	}
+	actorCount := 0
+	for level := 0; level < postPrefetchLevels; level++ {
+		clear(state.posts)
+		state.posts, state.linked = state.linked, state.posts[:0]
+		for index := range state.posts {
+			state.posts[index].block = (*header)(store.prefetchBlock(state.posts[index].key, postPrefetchBytes))
+		}
+		for ; actorCount < len(state.actors); actorCount++ {
+			state.actors[actorCount].block = (*header)(store.prefetchBlock(state.actors[actorCount].key, actorPrefetchBytes))
+		}
+		for index := range state.posts {
+			if post := (*Post)(state.posts[index].getValue(r.pin)); post != nil && post.Found {
+				state.visitPost(store, post, level > 0 || items[index].Flags&bsky.FeedRepost != 0)
+			}
 		}
 	}
-}
-
-func (p *prefetchState) addLinkedPost(store *store, ref *Ref) {
-	store.posts.prefetchSlot(&ref.hint, unsafe.Sizeof(Post{}))
-	p.linked = append(p.linked, ref)
-}
-
-func (p *prefetchState) visitPost(store *store, ref *Ref) {
-	post := store.posts.match(atomic.LoadUint32(&ref.hint), ref.Key.derive(rolePost, 0))
-	if post == nil {
-		return
+	for index := range state.actors[:actorCount] {
+		if actor := (*Actor)(state.actors[index].getValue(r.pin)); actor != nil {
+			prefetchString(actor.Profile.BasicFields())
+		}
 	}
-	store.actors.prefetchSlot(&post.author.hint, actorPrefetchBytes)
-	p.authors = append(p.authors, &post.author)
+	clear(state.posts)
+	clear(state.actors)
+	state.posts, state.linked, state.actors = state.posts[:0], state.linked[:0], state.actors[:0]
+}
+
+func (p *prefetchState) visitPost(store *store, post *Post, needsAuthor bool) {
 	prefetchString(post.Fields)
 	prefetchString(post.Media)
-	if post.Links != nil {
-		prefetch(unsafe.Pointer(post.Links), int(unsafe.Sizeof(*post.Links)))
-		p.links = append(p.links, post.Links)
+	if needsAuthor {
+		p.actors = store.addPrefetchedCell(p.actors, post.author.derive(roleActor, 0))
 	}
-}
-
-func (p *prefetchState) visitLinks(store *store, links *Links) {
-	if links.Parent.URI != "" {
-		p.addLinkedPost(store, &links.Parent.Ref)
-	}
-	if links.Root.Key != links.Parent.Key {
-		p.addLinkedPost(store, &links.Root.Ref)
-	}
-	if links.Quote.URI != "" {
-		p.addLinkedPost(store, &links.Quote.Ref)
+	if links := post.Links; links != nil {
+		if links.Parent.URI != "" {
+			p.linked = store.addPrefetchedCell(p.linked, links.Parent.Key.derive(rolePost, 0))
+		}
+		if links.Root.Key != links.Parent.Key {
+			p.linked = store.addPrefetchedCell(p.linked, links.Root.Key.derive(rolePost, 0))
+		}
+		if links.Quote.URI != "" {
+			p.linked = store.addPrefetchedCell(p.linked, links.Quote.Key.derive(rolePost, 0))
+		}
 	}
 }
 
@@ -131,12 +138,6 @@ func (r *Reader) PrefetchRelations(didKey Key, outbound, inbound []viewstate.Ind
 	r.store.directory.prefetchEntry(didKey.derive(roleList, bsky.IndexAuthorFeed))
 }
 
-func prefetchProfile(actor *Actor) {
-	if actor != nil {
-		prefetchString(actor.Profile.BasicFields())
-	}
-}
-
 func prefetchHead(list *List) {
-	prefetch(unsafe.Pointer(&list.head), int(unsafe.Offsetof(list.head.textBytes)))
+	prefetch(unsafe.Pointer(&list.head), int(unsafe.Sizeof(list.head)))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -26,29 +27,34 @@ type miss struct {
 	key   Key
 	after viewstate.Position // Set for a deep window of the list at key.
 	cell  cell
+	pin   *snapshot
 }
 
-// Reader gives one assembly access to one consistent state. Its methods do no I/O: they record a
-// miss and return a zero result. Cells must not be modified or used after the assembly returns;
-// strings obtained from them stay valid.
+// Reader gives the assemblies of one read access to one snapshot. Its methods do no I/O: they record a
+// miss and return a zero result. Cells must not be modified or used after the assembly returns, and their
+// addresses do not identify them. Their strings stay valid, but retain a segment of the cache.
 //
 // The zero value is ready for Cache.Read, and can be reused. It is not safe for concurrent use.
 type Reader struct {
-	generation  *generation
-	store       *store
-	misses      []miss
-	missCount   int64 // Of all rounds of the current read.
-	isLong      bool
-	needsLong   bool
-	prefetching prefetchState
-	late        lateItems
-	unknown     readerUnknowns
+	generation *generation
+	store      *store
+	// firstPin is held too after pin has advanced, so that fills keep using the states that they have found.
+	pin, firstPin *snapshot
+	needsLaterPin bool
+	misses        []miss
+	missCount     int64 // Of all rounds of the current read.
+	isLong        bool
+	needsLong     bool
+	prefetching   prefetchState
+	unknown       readerUnknowns
 	// err fails the read, whatever the assembly returns.
 	err error
 }
 
 // HasMissed reports whether the assembly will be repeated or has failed, which makes its output irrelevant.
-func (r *Reader) HasMissed() bool { return len(r.misses) > 0 || r.needsLong || r.err != nil }
+func (r *Reader) HasMissed() bool {
+	return len(r.misses) > 0 || r.needsLong || r.needsLaterPin || r.err != nil
+}
 
 // CountMisses returns the number of cells that the current read has missed, including those that it is about to wait for.
 func (r *Reader) CountMisses() int64 { return r.missCount }
@@ -57,7 +63,7 @@ func (r *Reader) CountMisses() int64 { return r.missCount }
 func (r *Reader) FailForPartialCell() { r.err = *r.generation.omissionCause.Load() }
 
 // RequireLongRead declares that the assembly can take a millisecond or more. If it returns false,
-// the assembly should return at once; it is repeated under a lock that delays no other read.
+// the assembly should return at once; it is then repeated with IsLong.
 func (r *Reader) RequireLongRead() bool {
 	r.needsLong = !r.isLong
 	return r.isLong
@@ -66,41 +72,41 @@ func (r *Reader) RequireLongRead() bool {
 // IsLong reports whether the assembly is being repeated after RequireLongRead.
 func (r *Reader) IsLong() bool { return r.isLong }
 
+// Version returns the number of the read's snapshot.
+func (r *Reader) Version() uint64 { return r.pin.version }
+
 // IdentityAge returns the time since the start of the last identity barrier that the state of
 // every connected partition reflects.
-func (r *Reader) IdentityAge() time.Duration { return r.generation.getIdentityAge() }
+func (r *Reader) IdentityAge() time.Duration { return r.pin.getIdentityAge() }
+
+// requireVersion returns false, and has the read start again at the current snapshot, if its own precedes version.
+func (r *Reader) requireVersion(version uint64) bool {
+	r.needsLaterPin = r.needsLaterPin || version > r.pin.version
+	return version <= r.pin.version
+}
 
 func (r *Reader) addMiss(key Key, value cell) {
 	if len(r.misses) < maxMissesPerRound {
-		r.misses = append(r.misses, miss{key: key, cell: value})
+		r.misses = append(r.misses, miss{key: key, cell: value, pin: r.pin})
 	}
 }
 
 // find returns the cell at key, or nil.
-func find[T any](r *Reader, cells *slab[T], key Key) *T {
-	value, _ := locate(r, cells, key)
-	return value
-}
+func find[T any](r *Reader, key Key) *T { return (*T)(r.findValue(key)) }
 
-func locate[T any](r *Reader, cells *slab[T], key Key) (value *T, index uint32) {
-	r.store.directory.find(key, func(candidate location) bool {
-		index = candidate.index()
-		value = cells.match(index, key)
-		return value != nil
-	})
-	return value, index
-}
-
-// resolve is find without the directory lookup, as long as the cell stays in the slot at hint.
-func resolve[T any](r *Reader, cells *slab[T], key Key, hint *uint32) *T {
-	if value := cells.match(atomic.LoadUint32(hint), key); value != nil {
-		return value
+func (r *Reader) findValue(key Key) unsafe.Pointer {
+	for {
+		stored := r.store.findHeader(key)
+		if stored == nil || (stored.loadedVersion < r.pin.latestStart || stored.expiry != 0) && r.pin.hasDiscarded(&stored.validity) || !r.requireVersion(stored.firstVersion) {
+			return nil
+		}
+		if stored.references.Load() != allReferences {
+			stored.references.Store(allReferences)
+		}
+		if latest := stored.latest.Load(); latest != removed {
+			return stored.selectValue(latest, r.pin.version)
+		}
 	}
-	value, index := locate(r, cells, key)
-	if value != nil {
-		atomic.StoreUint32(hint, index)
-	}
-	return value
 }
 
 // Assembler builds a response from a Reader, without I/O or side effects.
@@ -112,29 +118,26 @@ type Assembler interface {
 	FinishWait(ctx context.Context) error
 }
 
-// Read calls assembler until it finds everything that it needs, filling the misses between calls,
-// and returns the result of that last call. Any other error wraps viewstate.ErrUnavailable or comes
-// from assembler or ctx.
+// Read pins the current snapshot, and calls assembler until it finds everything that it needs, filling the
+// misses between calls. It returns the result of that last call. Any other error wraps
+// viewstate.ErrUnavailable or comes from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
-	reader.isLong, reader.missCount, reader.unknown = false, 0, readerUnknowns{}
-	defer func() {
-		reader.release()
-		reader.late.reset()
-	}()
-	hasTimeout := false
-	for {
-		err := reader.assemble(c.current.Load(), assembler)
-		if reader.err != nil {
+	reader.isLong, reader.missCount = false, 0
+	reader.pinCurrent(c)
+	defer reader.release()
+	for hasTimeout := false; ; {
+		err := reader.assemble(assembler)
+		switch {
+		case reader.needsLaterPin || len(reader.misses) > 0 && reader.isSuperseded(c):
+			c.metrics.restarts.Inc()
+			reader.pinCurrent(c)
+			continue
+		case reader.err != nil:
 			return reader.err
-		}
-		if reader.needsLong {
+		case reader.needsLong:
 			reader.isLong = true
 			continue
-		}
-		if hasConflict := reader.late.requireUsedSources(); len(reader.misses) == 0 {
-			if hasConflict {
-				continue
-			}
+		case len(reader.misses) == 0:
 			return err
 		}
 		if reader.missCount += int64(len(reader.misses)); reader.missCount > max(c.config.CapacityBytes/minCellBytes, minMissBudget) {
@@ -154,7 +157,6 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			}
 		}
 		c.metrics.waits.Inc()
-		reader.late.fillCount++
 		if err := reader.generation.filler.fillMisses(ctx, reader.misses); err != nil && !errors.Is(err, errSuperseded) {
 			return err
 		}
@@ -164,24 +166,31 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 	}
 }
 
-func (r *Reader) assemble(generation *generation, assembler Assembler) error {
-	r.release()
-	r.generation, r.store = generation, generation.store
-	lock := &r.store.shortMu
-	if r.isLong {
-		lock = &r.store.longLock.readers
-	}
-	lock.RLock()
-	defer lock.RUnlock()
-	if r.unknown.first == nil {
-		r.unknown.first = generation.unknown.Load()
-	}
-	r.late.beginAssembly(generation)
-	r.collectLaterCounts()
+func (r *Reader) assemble(assembler Assembler) error {
+	clear(r.misses)
+	r.misses, r.needsLong, r.needsLaterPin, r.unknown, r.err = r.misses[:0], false, false, readerUnknowns{}, nil
 	return assembler.Assemble(r)
 }
 
+// isSuperseded reports whether the routing table was replaced, or a feed was reset, after the pin.
+func (r *Reader) isSuperseded(c *Cache) bool {
+	return r.generation != c.current.Load() || r.generation.latest.Load().latestStart > r.pin.version
+}
+
+func (r *Reader) pinCurrent(c *Cache) {
+	if r.firstPin == nil {
+		r.firstPin = r.pin
+	} else {
+		r.pin.readCount.Add(-1)
+	}
+	r.generation = c.current.Load()
+	r.store, r.pin = r.generation.store, holdSnapshot(&r.generation.latest, func(s *snapshot) *atomic.Int32 { return &s.readCount })
+}
+
 func (r *Reader) release() {
+	if r.pin.readCount.Add(-1); r.firstPin != nil {
+		r.firstPin.readCount.Add(-1)
+	}
 	clear(r.misses)
-	r.generation, r.store, r.misses, r.needsLong, r.err = nil, nil, r.misses[:0], false, nil
+	r.generation, r.store, r.pin, r.firstPin, r.misses = nil, nil, nil, nil, r.misses[:0]
 }

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +14,8 @@ import (
 type Candidates struct {
 	Positions []viewstate.Position
 	HasMore   bool
-	// start is a batch that the cache had begun to apply before the search.
-	start *changeLog
+	// covered is a snapshot whose records the search or TakeLaterRecords has seen.
+	covered *snapshot
 }
 
 // Search sends a QuerySearch to every partition, and fails unless all answer. As with ReadUncached, each
@@ -25,7 +24,7 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 	defer cancel()
 	err = c.retryIfSuperseded(func(current *generation) error {
-		start := current.latestChanges.Load()
+		start := current.latest.Load()
 		results := make([]viewstate.Result, len(current.feeds))
 		calls, ctx := errgroup.WithContext(ctx)
 		plan := planner{generation: current, current: new(flight), addQuery: func(partitionIndex int, share viewstate.Query) {
@@ -43,25 +42,28 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 		}
 		err := calls.Wait()
 		candidates = mergeCandidates(results, query.Limit)
-		candidates.start = start
+		candidates.covered = start
 		return err
 	})
 	return candidates, err
 }
 
-// ListLaterRecords yields the records that were written after the search began, and some from just before.
-func (c *Candidates) ListLaterRecords() iter.Seq[*viewstate.Record] {
-	return func(yield func(*viewstate.Record) bool) {
-		for node := c.start; node != nil; node = node.next.Load() {
-			for changeIndex := range node.changes {
-				for index, records := 0, node.changes[changeIndex].Records; index < len(records); index++ {
-					if !records[index].Deleted && !yield(&records[index].Record) {
-						return
-					}
+// TakeLaterRecords returns the records that were written between the search and the snapshot of reader, and some
+// from just before. It returns none of them twice.
+func (c *Candidates) TakeLaterRecords(reader *Reader) (records []*viewstate.Record) {
+	for c.covered != nil && c.covered != reader.pin {
+		if c.covered = c.covered.next.Load(); c.covered == nil {
+			break // The search was of an earlier generation.
+		}
+		for _, change := range c.covered.changes {
+			for index := range change.Records {
+				if !change.Records[index].Deleted {
+					records = append(records, &change.Records[index].Record)
 				}
 			}
 		}
 	}
+	return records
 }
 
 // mergeCandidates ends where the first truncated result does.

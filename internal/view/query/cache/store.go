@@ -1,12 +1,14 @@
 package cache
 
 import (
-	"slices"
-	"sync"
+	"reflect"
 	"sync/atomic"
+	"unsafe"
+
+	"mumble.social/mumble/internal/view/query/cache/flatcopy"
 )
 
-// kind selects a slab.
+// kind is the type of a cell.
 type kind uint8
 
 const (
@@ -18,158 +20,258 @@ const (
 	kindCount
 	kindEdges
 	kindLookup
-	kindLimit
 )
+
+type cellType struct {
+	layout  *flatcopy.Layout
+	convert func(unsafe.Pointer) cell
+}
+
+var cellTypes = [...]cellType{
+	kindActor: newCellType[Actor](), kindHandle: newCellType[handleCell](), kindPost: newCellType[Post](), kindRecord: newCellType[Record](),
+	kindList: newCellType[List](), kindCount: newCellType[countCell](), kindEdges: newCellType[edgeSet](), kindLookup: newCellType[lookupCell](),
+}
+
+func newCellType[T any]() cellType {
+	return cellType{flatcopy.NewLayout(reflect.TypeFor[T]()), func(value unsafe.Pointer) cell { return any((*T)(value)).(cell) }}
+}
+
+func getAddress(value cell) unsafe.Pointer { return reflect.ValueOf(value).UnsafePointer() }
 
 const (
-	// clockPhases is the number of steps in which the eviction hand sweeps every slab once.
-	clockPhases = 4096
-	// maxEvictionBytes bounds what one eviction frees below the capacity, and thus its duration.
-	maxEvictionBytes = 4 << 20
+	// clockReference is the second chance of the CLOCK eviction policy.
+	clockReference = 1 << iota
+	// A cell is hot while it has one of these two, which Cache.AgeHotKeys clears alternately.
+	evenHotReference
+	oddHotReference
+
+	allReferences = clockReference | evenHotReference | oddHotReference
 )
 
-// store holds the cells. locate and getCell require a read lock or generation.writeMu, and the
-// methods that modify it require the latter.
-type store struct {
-	// A reader holds one of the two read locks. A writer that modifies or frees cells excludes long
-	// reads first, so short reads continue while it waits.
-	longLock longReadLock
-	shortMu  sync.RWMutex
+// allPartitions is the validity.partition of a cell to which several can contribute.
+const allPartitions = -1
 
+// validity says which snapshots may use a cell.
+type validity struct {
+	// firstVersion is the earliest version for which the cell has the right value.
+	firstVersion uint64
+	// loadedVersion is the version at which the cell was first published.
+	loadedVersion uint64
+	// expiry is set if the cell records the lack of an answer, because no change announces that answer.
+	expiry    clockTime
+	partition int16
+	// isPartial means that a partition did not answer.
+	isPartial bool
+}
+
+// header starts a block of the arena. The cell's base value follows it.
+type header struct {
+	key Key
+	// latest is nil unless the cell has changed recently. The garbage collector does not see this
+	// pointer, so store.changed keeps its target alive.
+	latest atomic.Pointer[revision]
+	validity
+	// references has the bits of allReferences. A read sets them, and each has one user that clears it.
+	references atomic.Uint32
+	blockBytes uint32
+	kind       kind
+}
+
+const headerBytes = unsafe.Sizeof(header{})
+
+// revision is the value of a cell from version on. Invariant: a cell has a revision or its base value for
+// every pinned version from its firstVersion on.
+type revision struct {
+	version  uint64
+	previous atomic.Pointer[revision] // Nil stands for the base value.
+	value    unsafe.Pointer           // Nil once no snapshot can select it.
+	owner    *header
+}
+
+// removed is the latest revision of a block that is no longer in the directory.
+var removed = new(revision)
+
+func (h *header) getBase() unsafe.Pointer { return unsafe.Add(unsafe.Pointer(h), headerBytes) }
+
+func (h *header) getPayload() []byte {
+	return unsafe.Slice((*byte)(h.getBase()), uintptr(h.blockBytes)-headerBytes)
+}
+
+// selectValue returns the value at version, given a result of h.latest.Load.
+func (h *header) selectValue(latest *revision, version uint64) unsafe.Pointer {
+	for ; latest != nil; latest = latest.previous.Load() {
+		if latest.version <= version {
+			return latest.value
+		}
+	}
+	return h.getBase()
+}
+
+// getCell is for the writer. It returns nil if version is no longer pinned, and its value was discarded.
+func (h *header) getCell(version uint64) cell {
+	if value := h.selectValue(h.latest.Load(), version); value != nil {
+		return cellTypes[h.kind].convert(value)
+	}
+	return nil
+}
+
+// store holds the cells, with a value for each pinned version. Readers call findHeader without a lock. All
+// else requires generation.writeMu.
+//
+// A change never modifies a value that a reader can see: it adds a revision on the Go heap. Once no snapshot
+// needs an older one, that becomes the base value. So the garbage collector scans only the recent changes.
+type store struct {
 	directory directory
-	actors    slab[Actor]
-	handles   slab[handleCell]
-	posts     slab[Post]
-	records   slab[Record]
-	lists     slab[List]
-	counts    slab[countCell]
-	edges     slab[edgeSet]
-	lookups   slab[lookupCell]
-	slabs     [kindLimit]anySlab
+	arena     arena
+	pins      pinnedSnapshots
+	log       eventLog
+	// changed has every revision that a header can reach, about in the order of their versions.
+	changed []*revision
 
 	capacityBytes int64
+	cellCount     int64
 	usedBytes     atomic.Int64
-	clockPhase    uint64
 }
 
-func newStore(capacityBytes int64) *store {
-	s := &store{capacityBytes: capacityBytes}
-	s.slabs = [...]anySlab{&s.actors, &s.handles, &s.posts, &s.records, &s.lists, &s.counts, &s.edges, &s.lookups}
-	return s
-}
-
-// excludeReaders requires that the long reads are already excluded.
-func (s *store) excludeReaders() { s.shortMu.Lock() }
-
-func (s *store) admitReaders() { s.shortMu.Unlock() }
-
-func (s *store) getCell(at location) (*header, cell) { return s.slabs[at.kind()].getCell(at.index()) }
-
-func (s *store) locate(key Key) (at location, isFound bool) {
-	isFound = s.directory.find(key, func(candidate location) bool {
-		at = candidate
-		header, _ := s.getCell(candidate)
-		return header.tag.Load() == key.low && header.high == key.high
+// findHeader returns nil if key is not cached. A reader must check the result for the revision removed.
+func (s *store) findHeader(key Key) (found *header) {
+	s.directory.find(key, func(at location) bool {
+		if found = (*header)(s.arena.getBlock(at)); found != nil && found.key != key {
+			found = nil
+		}
+		return found != nil
 	})
-	return at, isFound
+	return found
 }
 
-// locateAll returns the locations of those keys that are cached, each once.
-func (s *store) locateAll(keys []Key) (locations []location) {
-	for _, key := range keys {
-		if at, isCached := s.locate(key); isCached {
-			locations = append(locations, at)
-		}
-	}
-	slices.Sort(locations)
-	return slices.Compact(locations)
+// findLocation requires that the cell is in the directory.
+func (s *store) findLocation(stored *header) (found location) {
+	s.directory.find(stored.key, func(at location) bool {
+		found = at
+		return s.arena.getBlock(at) == unsafe.Pointer(stored)
+	})
+	return found
 }
 
-// insert publishes a cell that is up to date with every feed. Readers need not be excluded,
-// because the cell belongs to the state that they already see.
-func (s *store) insert(key Key, value cell, isReferenced bool) {
-	at, exists := s.locate(key)
-	if list, isList := value.(*List); isList && !list.head.after.IsZero() {
-		if exists {
-			_, owner := s.getCell(at)
-			owner.(*List).addTail(&list.head)
-			s.updateCharge(at)
+// applyEvent changes a cell at a version that no reader has pinned yet, or a cell that is not published.
+func (s *store) applyEvent(stored *header, event event, version uint64) {
+	latest := stored.latest.Load()
+	if latest != nil && !s.pins.containsAny(latest.version, version) {
+		if latest.version != version {
+			latest.version = version // Only in an unpublished cell, because the current version counts as pinned.
 		}
+		cellTypes[stored.kind].convert(latest.value).applyEvent(event)
 		return
 	}
-	if exists {
+	value := stored.getCell(version).clone()
+	value.applyEvent(event)
+	added := &revision{version: version, value: getAddress(value), owner: stored}
+	if added.previous.Store(latest); latest != nil {
+		// This bounds the revisions of a cell by the number of pins, whatever the write rate.
+		if earlier := latest.previous.Load(); earlier != nil && !s.pins.containsAny(earlier.version, latest.version) {
+			latest.previous.Store(earlier.previous.Load())
+			earlier.value = nil
+		}
+	}
+	s.changed = append(s.changed, added)
+	stored.latest.Store(added)
+}
+
+// putCell publishes value, which is that at valid.firstVersion, with the logged events after it. It replaces
+// previous, which may be nil.
+func (s *store) putCell(key Key, value cell, valid validity, references uint32, previous *header) {
+	layout := cellTypes[value.kind()].layout
+	blockBytes := (int(headerBytes) + layout.Measure(getAddress(value)) + blockAlignment - 1) &^ (blockAlignment - 1)
+	at := s.arena.allocate(blockBytes)
+	added := (*header)(s.arena.getBlock(at))
+	added.key, added.validity, added.blockBytes, added.kind = key, valid, uint32(blockBytes), value.kind()
+	added.references.Store(references)
+	layout.Copy(added.getPayload(), getAddress(value))
+	for _, logged := range s.log.listEvents(key, valid.firstVersion) {
+		s.applyEvent(added, logged.event, logged.version)
+	}
+	if previous == nil {
+		s.cellCount++
+		s.directory.add(key, at)
 		return
 	}
-	at = newLocation(value.kind(), s.slabs[value.kind()].insert(value))
-	header, _ := s.getCell(at)
-	header.high, header.charge = key.high, 0
-	s.updateCharge(at)
-	if header.referenced.Store(0); isReferenced {
-		header.referenced.Store(allReferences)
-	}
-	header.tag.Store(key.low)
-	s.directory.add(key, at)
+	previousAt := s.findLocation(previous)
+	s.directory.replace(key, previousAt, at)
+	s.freeBlock(previous, previousAt)
 }
 
-// updateCharge accounts for the current size of a cell.
-func (s *store) updateCharge(at location) {
-	header, value := s.getCell(at)
-	charge := int32(s.slabs[at.kind()].getSlotBytes() + directoryEntryBytes + value.countBytes())
-	s.usedBytes.Add(int64(charge - header.charge))
-	header.charge = charge
+func (s *store) freeBlock(stored *header, at location) {
+	stored.latest.Store(removed)
+	s.arena.free(at, int(stored.blockBytes))
 }
 
-func (s *store) isAboveCapacity() bool { return s.usedBytes.Load() > s.capacityBytes }
-
-// evictExcess brings the store below its capacity, and returns the number of cells evicted. Long
-// reads must be excluded.
-func (s *store) evictExcess() int {
-	if !s.isAboveCapacity() {
-		return 0
-	}
-	targetBytes := s.capacityBytes - min(s.capacityBytes/32, maxEvictionBytes)
-	var victims []location
-	// Readers can set the referenced flags as fast as the hand clears them, so the second
-	// revolution ignores the flags.
-	for step := 0; s.usedBytes.Load() > targetBytes; step++ {
-		victims = s.advanceClock(victims, step < clockPhases)
-	}
-	s.releaseSlots(victims)
-	return len(victims)
+// moveCell copies a cell to a new block.
+func (s *store) moveCell(stored *header, references uint32) {
+	valid := stored.validity
+	valid.firstVersion = s.pins.findFirstFrom(valid.firstVersion)
+	s.putCell(stored.key, stored.getCell(valid.firstVersion), valid, references, stored)
 }
 
-// unpublish hides a cell from later lookups. The caller must then call releaseSlots.
-func (s *store) unpublish(at location) {
-	header, _ := s.getCell(at)
-	s.directory.remove(Key{header.tag.Swap(0), header.high}, at)
-	s.usedBytes.Add(-int64(header.charge))
-}
-
-// releaseSlots waits for the readers that may still hold the unpublished victims, and makes their
-// slots reusable. Long reads must be excluded.
-func (s *store) releaseSlots(victims []location) {
-	s.excludeReaders()
-	s.admitReaders()
-	for _, victim := range victims {
-		s.slabs[victim.kind()].release(victim.index())
+// mergeRevisions makes the revisions up to version, which no pin precedes, the base values of their cells.
+func (s *store) mergeRevisions(version uint64) {
+	for ; len(s.changed) > 0 && s.changed[0].version <= version; s.changed[0], s.changed = nil, s.changed[1:] {
+		switch merged, stored := s.changed[0], s.changed[0].owner; {
+		case stored.latest.Load() != merged:
+			merged.previous.Store(nil)
+		case cellTypes[stored.kind].layout.Overwrite(stored.getPayload(), merged.value):
+			stored.latest.Store(nil)
+		default:
+			s.moveCell(stored, stored.references.Load())
+		}
 	}
 }
 
-// advanceClock sweeps the same fraction of every slab, and unpublishes the cells that it evicts.
-func (s *store) advanceClock(victims []location, spareReferenced bool) []location {
-	phase := s.clockPhase
-	s.clockPhase = (phase + 1) % clockPhases
-	for slabKind, slab := range s.slabs {
-		slotCount := uint64(slab.countSlots())
-		for index := slotCount * phase / clockPhases; index < slotCount*(phase+1)/clockPhases; index++ {
-			header, _ := slab.getCell(uint32(index))
-			if header.tag.Load() == 0 || (header.takeReference(clockReference) && spareReferenced) {
-				continue
+const (
+	// The arena is compacted when it has more than one free byte for each liveBytesPerFreeByte in use.
+	liveBytesPerFreeByte = 4
+	minFreeSegments      = 4
+	// maxSparingEvictions bounds the consecutive segments whose referenced cells survive, and so the time of an eviction.
+	maxSparingEvictions = 6
+)
+
+// reclaimMemory brings the store below its capacity, and returns the number of cells evicted.
+func (s *store) reclaimMemory() (evictedCount int) {
+	a := &s.arena
+	if a.totalBytes-a.liveBytes > a.liveBytes/liveBytesPerFreeByte+minFreeSegments*int64(a.segmentBytes) {
+		s.emptySegment(a.findSparsest(), func(references uint32) (uint32, bool) { return references, true })
+	}
+	for step := 0; a.totalBytes+s.cellCount*directoryEntryBytes > s.capacityBytes && len(a.queue) > 0; step++ {
+		evictedCount += s.emptySegment(a.queue[0], func(references uint32) (uint32, bool) {
+			return references &^ clockReference, references&clockReference != 0 && step < maxSparingEvictions
+		})
+	}
+	s.usedBytes.Store(a.liveBytes + s.cellCount*directoryEntryBytes)
+	return evictedCount
+}
+
+// emptySegment moves the cells that selectSurvivor accepts, with the references that it returns, and evicts the others.
+func (s *store) emptySegment(emptied *segment, selectSurvivor func(references uint32) (uint32, bool)) (evictedCount int) {
+	s.arena.removeSegment(emptied, func() {
+		emptied.visitCells(func(stored *header, at location) {
+			if references, survives := selectSurvivor(stored.references.Load()); survives {
+				s.moveCell(stored, references)
+				return
 			}
-			at := newLocation(kind(slabKind), uint32(index))
-			s.unpublish(at)
-			victims = append(victims, at)
+			s.directory.remove(stored.key, at)
+			s.freeBlock(stored, at)
+			s.cellCount--
+			evictedCount++
+		})
+	})
+	return evictedCount
+}
+
+func (s *segment) visitCells(visit func(*header, location)) {
+	for offset := 0; offset < len(s.memory) && s.liveBytes > 0; {
+		stored := (*header)(unsafe.Pointer(&s.memory[offset]))
+		if stored.latest.Load() != removed {
+			visit(stored, s.getLocation(offset))
 		}
+		offset += int(stored.blockBytes)
 	}
-	return victims
 }

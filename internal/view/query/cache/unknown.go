@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"slices"
 
 	"mumble.social/mumble/internal/view/viewstate"
@@ -19,31 +20,18 @@ type feedUnknowns struct {
 	withheldKeys                         *viewstate.KeySet
 }
 
-// readerUnknowns covers every assembly of a read, because the items of an account that returns can be omitted as late.
-type readerUnknowns struct {
-	first                       *unknownAccounts // Of the first assembly that had any.
-	mayOmitItems, mayOmitCounts bool
-}
-
-// isAnyUnknown reports whether matches holds at the start of the read, or now.
-func (r *Reader) isAnyUnknown(matches func(*unknownAccounts) bool) bool {
-	first, current := r.unknown.first, r.generation.unknown.Load()
-	return first != nil && matches(first) || current != nil && current != first && matches(current)
-}
+// readerUnknowns is what one assembly has used of the lists that lack entries.
+type readerUnknowns struct{ mayOmitItems, mayOmitCounts bool }
 
 func (r *Reader) lacksEntries(index viewstate.IndexID, key string) bool {
-	return r.isAnyUnknown(func(unknown *unknownAccounts) bool {
-		return unknown.affectsAllLists || slices.ContainsFunc(unknown.withheldKeys, func(keys *viewstate.KeySet) bool {
-			return keys.ContainsList(r.generation.cache.config.Indexes[index].Name, key)
-		})
+	return r.pin.unknown.affectsAllLists || slices.ContainsFunc(r.pin.unknown.withheldKeys, func(keys *viewstate.KeySet) bool {
+		return keys.ContainsList(r.generation.cache.config.Indexes[index].Name, key)
 	})
 }
 
 // NoteUseOfAllAccounts declares that any account could contribute an item to the response.
 func (r *Reader) NoteUseOfAllAccounts() {
-	r.unknown.mayOmitItems = r.unknown.mayOmitItems || r.isAnyUnknown(func(unknown *unknownAccounts) bool {
-		return unknown.affectsAllLists || len(unknown.withheldKeys) > 0
-	})
+	r.unknown.mayOmitItems = r.unknown.mayOmitItems || r.pin.unknown.affectsAllLists || len(r.pin.unknown.withheldKeys) > 0
 }
 
 // NoteUseOfList declares that the items of the response depend on a list, although it may not be read.
@@ -53,40 +41,23 @@ func (r *Reader) NoteUseOfList(index viewstate.IndexID, key string) {
 
 // NoteUseOfCounts declares that the response has the counts of the post at uri.
 func (r *Reader) NoteUseOfCounts(uri string) {
-	r.unknown.mayOmitCounts = r.unknown.mayOmitCounts || r.isAnyUnknown(func(unknown *unknownAccounts) bool {
-		return slices.ContainsFunc(unknown.withheldKeys, func(keys *viewstate.KeySet) bool { return keys.ContainsKey(uri) })
-	})
+	r.unknown.mayOmitCounts = r.unknown.mayOmitCounts || slices.ContainsFunc(r.pin.unknown.withheldKeys, func(keys *viewstate.KeySet) bool { return keys.ContainsKey(uri) })
 }
 
 // HasUnknownAccounts reports whether the view has lost accounts that it has not fetched again, so that any list may lack their records.
-func (r *Reader) HasUnknownAccounts() bool {
-	return r.isAnyUnknown(func(unknown *unknownAccounts) bool { return unknown.affectsAllLists })
-}
+func (r *Reader) HasUnknownAccounts() bool { return r.pin.unknown.affectsAllLists }
 
-// MayOmitAccounts reports whether a list that the last read used may lack an item of an unknown account.
+// MayOmitAccounts reports whether a list that the last assembly used may lack an item of an unknown account.
 func (r *Reader) MayOmitAccounts() bool { return r.unknown.mayOmitItems }
 
-// HasPartialCounts reports whether a count that the last read used may lack records of an unknown account, or include a part of an inactive one's.
+// HasPartialCounts reports whether a count that the last assembly used may lack records of an unknown account, or include a part of an inactive one's.
 func (r *Reader) HasPartialCounts() bool {
-	return r.unknown.mayOmitCounts || r.isAnyUnknown(func(unknown *unknownAccounts) bool { return unknown.affectsAllLists || unknown.hasPartialCounts })
+	return r.unknown.mayOmitCounts || r.pin.unknown.affectsAllLists || r.pin.unknown.hasPartialCounts
 }
 
-// prepareUnknownAccounts covers the states that readers can see while batch is applied. It requires generation.writeMu.
-func (f *feed) prepareUnknownAccounts(batch viewstate.ChangeBatch) {
-	next := f.unknown
-	next.hasUnknownAccounts, next.hasPartialCounts = next.hasUnknownAccounts || batch.HasUnknownAccounts, next.hasPartialCounts || batch.HasPartialCounts
-	if batch.WithheldKeys != nil {
-		next.withheldKeys = batch.WithheldKeys
-	}
-	f.publishUnknowns(next)
-}
-
-// finishUnknownAccounts follows prepareUnknownAccounts once batch is applied.
-func (f *feed) finishUnknownAccounts(batch viewstate.ChangeBatch) {
-	f.publishUnknowns(feedUnknowns{batch.HasUnknownAccounts, batch.HasPartialCounts, f.unknown.withheldKeys})
-}
-
-func (f *feed) publishUnknowns(next feedUnknowns) {
+// updateUnknowns requires generation.writeMu.
+func (f *feed) updateUnknowns(batch viewstate.ChangeBatch) {
+	next := feedUnknowns{batch.HasUnknownAccounts, batch.HasPartialCounts, cmp.Or(batch.WithheldKeys, f.unknown.withheldKeys)}
 	if next == f.unknown {
 		return
 	}
@@ -98,9 +69,5 @@ func (f *feed) publishUnknowns(next feedUnknowns) {
 			all.withheldKeys = append(all.withheldKeys, other.unknown.withheldKeys)
 		}
 	}
-	if all.affectsAllLists || all.hasPartialCounts || all.withheldKeys != nil {
-		f.generation.unknown.Store(&all)
-	} else {
-		f.generation.unknown.Store(nil)
-	}
+	f.generation.unknown = all
 }

@@ -4,7 +4,6 @@
 package endpoint
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +125,7 @@ func (c *Call) CheckRequirements() error {
 func (c *Call) ReportActor(actor *cache.Actor) {
 	var rev ids.TID
 	if actor.HasRev {
-		rev = cmp.Or(c.Reader.GetPinnedRev(actor), actor.Account.Rev)
+		rev = actor.Account.Rev
 	}
 	c.reportRev(actor.Account.DID, rev)
 }

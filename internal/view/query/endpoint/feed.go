@@ -22,7 +22,6 @@ func getTimeline(c *Call) error {
 	if err := c.AddTimeline(merger); err != nil {
 		return err
 	}
-	merger.AddUndoneReposts(c.ViewerFollows().HasCachedEdge)
 	return c.appendMergedFeed(merger, limit)
 }
 
@@ -96,7 +95,6 @@ func getAuthorFeed(c *Call) error {
 		return err
 	}
 	merger.AddList(c.Reader.List(filter.index, string(actor.Account.DID)))
-	merger.AddUndoneReposts(func(source cache.Key) bool { return source == actor.Key && filter.index == bsky.IndexAuthorFeed })
 	c.Append(`{"feed":[`)
 	pinnedURI := ""
 	if includePins {

@@ -99,9 +99,6 @@ func (c *Call) visitItemsUntil(merger *cache.Merger, limit int, isEnd, appendIte
 		}
 		c.Reader.PrefetchItems(items[:min(len(items), limit-acceptedCount)])
 		for _, item := range items {
-			if c.Reader.OmitIfLate(item) {
-				continue
-			}
 			if isEnd != nil && isEnd(item) || scannedCount == longReadItems && !c.Reader.RequireLongRead() {
 				return nil
 			}

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -130,41 +129,23 @@ func (c *Call) findWindow(key windowKey) (_ *candidateWindow, isLoaded bool) {
 	return window, isLoaded
 }
 
-// laterSources divides the repositories that have written a match since the search. Those that the page does
-// not show are omitted, because a popular term would otherwise need another fill after each one.
-type laterSources struct {
-	required map[ids.DID]bool
-	omitted  []ids.DID
-}
-
-// addLaterCandidates returns window, or a copy with the matches that the repositories in the response
-// have written since the search. The response shows those at a later revision than the search has seen.
-func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Position, tier *resultTier, sources *laterSources) *candidateWindow {
+// addLaterCandidates adds the matches that were written between the search and the read's snapshot, whose revisions the response reports.
+func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Position, tier *resultTier) {
 	if tier.matchesRecord == nil {
-		return window
-	}
-	isRequired := func(did ids.DID) bool {
-		return did == c.Viewer() || sources.required[did] || slices.ContainsFunc(c.Revs, func(reported RepoRev) bool { return reported.DID == did }) ||
-			slices.ContainsFunc(window.Positions, func(position viewstate.Position) bool { return position.Source == did })
+		return
 	}
 	var added []viewstate.Position
-	for record := range window.ListLaterRecords() {
+	for _, record := range window.TakeLaterRecords(c.Reader) {
 		position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
 		isInWindow := (after.IsZero() || after.Compare(position) < 0) && (!window.HasMore || position.Compare(window.Positions[len(window.Positions)-1]) <= 0)
-		switch {
-		case !isInWindow || ids.ValidatePath(record.Path) != nil || !tier.matchesRecord(*record):
-		case !isRequired(record.DID):
-			sources.omitted = append(sources.omitted, record.DID)
-		case !c.Reader.OmitIfAfterPin(record):
+		if isInWindow && ids.ValidatePath(record.Path) == nil && tier.matchesRecord(*record) {
 			added = append(added, position)
 		}
 	}
-	if len(added) == 0 {
-		return window
+	if len(added) > 0 {
+		window.Positions = slices.Compact(slices.SortedFunc(slices.Values(append(added, window.Positions...)), viewstate.Position.Compare))
+		*window = *newCandidateWindow(window.Candidates)
 	}
-	extended := window.Candidates
-	extended.Positions = slices.Compact(slices.SortedFunc(slices.Values(append(added, window.Positions...)), viewstate.Position.Compare))
-	return newCandidateWindow(extended)
 }
 
 // rankedPage is the state of one page of a search.
@@ -182,26 +163,6 @@ func (c *Call) parseRankedPage(defaultLimit int64, appendResult func(viewstate.P
 
 // appendRanked appends the results of page to an open array, and reports whether more may follow.
 func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool) {
-	start, bodyLength, segmentCount := *page, len(c.Body), len(c.SegmentEnds)
-	sources := laterSources{required: make(map[ids.DID]bool)}
-	for {
-		*page, c.Body, c.SegmentEnds, sources.omitted = start, c.Body[:bodyLength], c.SegmentEnds[:segmentCount], nil
-		page.cursor.served = slices.Clone(start.cursor.served)
-		hasMore = c.appendWindows(page, tiers, &sources)
-		// A page that shows an account anywhere, as in a later window or a quote, reports a revision that has its later matches.
-		requiredCount := len(sources.required)
-		for _, did := range sources.omitted {
-			if bytes.Contains(c.Body[bodyLength:], []byte(did)) {
-				sources.required[did] = true
-			}
-		}
-		if len(sources.required) == requiredCount || c.Load != nil || c.Reader.HasMissed() {
-			return hasMore
-		}
-	}
-}
-
-func (c *Call) appendWindows(page *rankedPage, tiers []resultTier, sources *laterSources) (hasMore bool) {
 	cursor, unrankedLength := &page.cursor, page.remainingCount+1
 	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && cursor.tier < len(tiers) && !c.isPageFull(); windowCount++ {
 		tier := &tiers[cursor.tier]
@@ -213,7 +174,7 @@ func (c *Call) appendWindows(page *rankedPage, tiers []resultTier, sources *late
 		if !isLoaded || (len(window.remaining) > defaultPageLength && !c.Reader.RequireLongRead()) {
 			return false
 		}
-		window = c.addLaterCandidates(window, query.After, tier, sources)
+		c.addLaterCandidates(window, query.After, tier)
 		matches := cursor.findMatches(window, tier)
 		if c.Reader.HasMissed() {
 			return false

@@ -81,7 +81,6 @@ func (b *Builder) PrefetchViewer(did ids.DID) {
 // which is right only for an inactive account.
 func (b *Builder) SetViewer(did ids.DID, actor *cache.Actor) {
 	reader, key := b.Reader, cache.HashDID(did)
-	reader.SetViewer(key)
 	b.viewer = viewer{
 		did:       did,
 		key:       key,

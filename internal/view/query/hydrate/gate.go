@@ -179,7 +179,7 @@ func (b *Builder) CountReplies(post *Post) (count int64, isExact bool) {
 	replies.Reset(b.Reader, viewstate.Position{})
 	replies.AddList(b.Reader.List(bsky.IndexReplies, post.URI))
 	for item := replies.Next(); item != nil; item = replies.Next() {
-		if !b.Reader.IsAfterPin(item) && (b.Reader.OmitIfLate(item) || b.ViolatesGate(gate, item.URI())) {
+		if b.ViolatesGate(gate, item.URI()) {
 			count--
 		}
 	}

@@ -78,9 +78,7 @@ func (b *Builder) openProfile(actor *cache.Actor, fields string) {
 }
 
 func (b *Builder) appendRepoRev(actor *cache.Actor) {
-	if rev := b.Reader.GetPinnedRev(actor); rev != 0 {
-		b.Body = append(rev.Append(append(b.Body, `,"repoRev":"`...)), '"')
-	} else if actor.HasRev {
+	if actor.HasRev {
 		b.Body = append(append(append(b.Body, `,"repoRev":"`...), actor.RevText[:]...), '"')
 	}
 }

@@ -74,6 +74,11 @@ func (c Client) Send(nsid string, pairs ...string) Response {
 
 // TrySend is Send for a goroutine other than the test's.
 func (c Client) TrySend(nsid string, params url.Values) (Response, error) {
+	if c.Network != nil { // A read then sees the test's earlier writes.
+		for _, partition := range c.Network.Partitions {
+			partition.waitForFollowers()
+		}
+	}
 	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, c.URL+"/xrpc/"+nsid+"?"+params.Encode(), nil)
 	if err != nil {
 		return Response{}, err

@@ -12,7 +12,7 @@ import (
 
 // Fill implements viewstate.Partition.
 func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	response, hook, err := p.readSnapshot(minPosition, queries)
+	response, hook, err := p.readSnapshot(minPosition, queries, viewstate.PrefersEarliestState(ctx) && !p.RetainsNoStates.Load())
 	var recordBytes int64
 	for _, result := range response.Results {
 		if result.Record != nil {
@@ -28,7 +28,7 @@ func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition
 	return response, err
 }
 
-func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, func([]viewstate.Query), error) {
+func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []viewstate.Query, isEarliest bool) (viewstate.FillResponse, func([]viewstate.Query), error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	response := viewstate.FillResponse{Position: p.getPosition()}
@@ -38,13 +38,17 @@ func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []v
 	if !minPosition.IsZero() && minPosition.FeedID != p.feedID {
 		return response, nil, viewstate.ErrFeedReset
 	}
-	rowCount := 0
+	state, rowCount := p, 0
+	if isEarliest && !minPosition.IsZero() {
+		state = p.selectRetainedState(minPosition.Offset)
+		response.Position.Offset = state.offset
+	}
 	for _, query := range queries {
 		rowCount += query.RowCount()
 		if err := p.validateQuery(query); err != nil {
 			return response, nil, err
 		}
-		result := p.answerQuery(query)
+		result := state.answerQuery(query)
 		result.IsUnconfirmed = p.isUnconfirmed(query, result)
 		response.Results = append(response.Results, result)
 	}
@@ -52,6 +56,15 @@ func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []v
 		return response, nil, fmt.Errorf("%w: %d queries for %d rows", viewstate.ErrInvalidQuery, len(queries), rowCount)
 	}
 	return response, p.hooks.AfterFill, nil
+}
+
+// selectRetainedState returns the earliest copy at or after minOffset. It also retains the current state.
+func (p *Partition) selectRetainedState(minOffset int64) *Partition {
+	p.retained = slices.DeleteFunc(p.retained, func(state *Partition) bool { return state.offset < minOffset })
+	if offset, last := p.getPosition().Offset, len(p.retained)-1; last < 0 || p.retained[last].offset < offset {
+		p.retained = append(p.retained, &Partition{indexes: p.indexes, repositories: maps.Clone(p.repositories), counts: maps.Clone(p.counts), offset: offset})
+	}
+	return p.retained[0]
 }
 
 func (p *Partition) isUnconfirmed(query viewstate.Query, result viewstate.Result) bool {

@@ -51,6 +51,8 @@ type Partition struct {
 	HasPartialCounts atomic.Bool
 	// WithheldKeys, if set, is reported in each batch in place of HasUnknownAccounts.
 	WithheldKeys atomic.Pointer[viewstate.KeySet]
+	// RetainsNoStates makes every fill use the current state, as an indexer of an earlier release does.
+	RetainsNoStates atomic.Bool
 
 	slots   ids.SlotRange
 	indexes []viewstate.Index
@@ -67,11 +69,16 @@ type Partition struct {
 	unconfirmed  []ids.DID
 	withheld     []ids.DID // The accounts that are stored and IsUnknown.
 	announced    []ids.DID
+	// deliveredOffsets has what each call of Follow has applied.
+	deliveredOffsets map[*viewstate.FeedPosition]int64
+	// retained are copies from earlier fills, oldest first.
+	retained []*Partition
+	offset   int64 // Of such a copy.
 }
 
 // NewPartition returns an empty partition.
 func NewPartition(slots ids.SlotRange, indexes []viewstate.Index) *Partition {
-	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), counts: make(map[entryID]int64), feedID: 1, changed: make(chan struct{})}
+	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), counts: make(map[entryID]int64), deliveredOffsets: make(map[*viewstate.FeedPosition]int64), feedID: 1, changed: make(chan struct{})}
 }
 
 func (p *Partition) update(modify func()) {
@@ -92,22 +99,26 @@ func (p *Partition) SetFeedPaused(isPaused bool) { p.update(func() { p.isFeedPau
 func (p *Partition) SetFailure(err error) { p.update(func() { p.failure = err }) }
 
 // SetUnconfirmed replaces the set of unconfirmed accounts.
-func (p *Partition) SetUnconfirmed(dids ...ids.DID) { p.update(func() { p.unconfirmed = dids }) }
+func (p *Partition) SetUnconfirmed(dids ...ids.DID) {
+	p.update(func() { p.unconfirmed, p.retained = dids, nil })
+}
 
 // SetAnnounced replaces the set of accounts that only the directory has.
 func (p *Partition) SetAnnounced(dids ...ids.DID) { p.update(func() { p.announced = dids }) }
 
 // ResetFeed makes every earlier position invalid.
-func (p *Partition) ResetFeed() { p.update(func() { p.feedID, p.changes = p.feedID+1, nil }) }
+func (p *Partition) ResetFeed() {
+	p.update(func() { p.feedID, p.changes, p.retained = p.feedID+1, nil, nil })
+}
 
 // Apply atomically replaces an account and applies writes to its records.
 func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 	p.update(func() {
-		stored := p.repositories[account.DID]
-		if stored == nil {
-			stored = &repository{records: make(map[string]viewstate.Record)}
-			p.repositories[account.DID] = stored
+		stored := &repository{records: make(map[string]viewstate.Record)}
+		if previous := p.repositories[account.DID]; previous != nil { // Retained states share it.
+			*stored = repository{previous.account, maps.Clone(previous.records), previous.entries}
 		}
+		p.repositories[account.DID] = stored
 		change := viewstate.Change{Offset: int64(len(p.changes) + 1), Account: account}
 		if stored.account.Handle != account.Handle {
 			change.PreviousHandle = stored.account.Handle
@@ -201,21 +212,37 @@ func (p *Partition) getPosition() viewstate.FeedPosition {
 
 // Follow implements viewstate.Partition.
 func (p *Partition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	defer p.update(func() { delete(p.deliveredOffsets, &after) })
 	for {
-		batch, changed, err := p.readBatch(after)
+		batch, changed, err := p.readBatch(&after)
 		if err == nil {
 			err = apply(batch)
 		}
 		if err != nil {
 			return err
 		}
-		after = batch.Position
+		p.mu.Lock()
+		after, p.deliveredOffsets[&after] = batch.Position, batch.Position.Offset
+		p.mu.Unlock()
 		select {
 		case <-changed:
 		case <-time.After(viewstate.HeartbeatInterval):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// waitForFollowers returns once every follower has applied the changes so far, unless the feed is paused or has failed.
+func (p *Partition) waitForFollowers() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	end := p.getPosition()
+	isBehind := func(offset int64) bool { return offset < end.Offset }
+	for !p.isFeedPaused && p.failure == nil && p.feedID == end.FeedID && slices.ContainsFunc(slices.Collect(maps.Values(p.deliveredOffsets)), isBehind) {
+		p.mu.Unlock()
+		time.Sleep(50 * time.Microsecond)
+		p.mu.Lock()
 	}
 }
 
@@ -232,9 +259,11 @@ func (p *Partition) FollowBriefly(ctx context.Context, after viewstate.FeedPosit
 	})
 }
 
-func (p *Partition) readBatch(after viewstate.FeedPosition) (viewstate.ChangeBatch, <-chan struct{}, error) {
+func (p *Partition) readBatch(follower *viewstate.FeedPosition) (viewstate.ChangeBatch, <-chan struct{}, error) {
+	after := *follower
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.deliveredOffsets[follower] = after.Offset
 	batch := viewstate.ChangeBatch{Position: p.getPosition(), IdentityAge: time.Millisecond}
 	batch.HasUnknownAccounts, batch.HasPartialCounts = len(p.unconfirmed) > 0 || len(p.withheld) > 0, p.HasPartialCounts.Load()
 	if batch.WithheldKeys = p.WithheldKeys.Load(); batch.WithheldKeys != nil {
