@@ -87,7 +87,14 @@ func (v *View) updateSubjectStatus(ctx context.Context, r *http.Request) (any, e
 	if err != nil {
 		return nil, err
 	}
-	return status, partition.(remote.Administration).UpdateTakedown(ctx, takedown)
+	if err := partition.(remote.Administration).UpdateTakedown(ctx, takedown); err != nil {
+		return nil, err
+	}
+	// The operator's next read of this node then reflects the change. If the feed is slow, the change is durable all the same.
+	if state, err := partition.Fill(ctx, viewstate.FeedPosition{}, nil); err == nil {
+		_ = v.reads.WaitForFeed(ctx, partition, state.Position)
+	}
+	return status, nil
 }
 
 // TakedownList is the output of MethodListTakedowns.

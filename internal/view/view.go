@@ -65,6 +65,7 @@ type View struct {
 	routing *viewstate.Routing
 	handles *handleReconciler
 	labels  *labels.Set
+	reads   *query.Server
 	// services are in dependency order, so the first that is not ready names the cause.
 	services []daemon.Service
 }
@@ -112,7 +113,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	if err != nil {
 		return nil, errors.Join(err, view.Close())
 	}
-	view.services = append(view.services, server)
+	view.services, view.reads = append(view.services, server), server
 	changestream.Register(node, view.routing, func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
 		if position == (viewstate.FeedPosition{}) {
 			return view.labels.WaitUntilForwarded(ctx, partition.Slots())
