@@ -1,0 +1,48 @@
+# A read keeps the snapshot at which it began
+
+## Problem
+
+`workloads/active-readers.yaml` failed 31 to 47% of its reads. A copy with 40% of its population and rates, and a view on two
+processors, failed 45%. Each assembly of a response read the cache's newest state. A read that had waited for a fill therefore saw
+newer items, missed their cells, and waited again. Five files patched that afterwards: they omitted late items, pinned single
+repositories, restored undone reposts, rebuilt records from a log and subtracted later counts. Their work grew with the wait and with
+the write rate, and one case still gave 503.
+
+## The hard part
+
+Keeping old values of cached cells is easy. A missing cell must be *loaded* for an old offset, and the indexer has moved on.
+
+| Option | Verdict |
+|---|---|
+| The indexer answers at exactly the pinned offset | It needs a store snapshot at every end of a batch, hundreds a second, and members end their batches at different offsets. The node still needs the changes from there to the present. Not built. |
+| Load the present state, and undo the changes since the pin | Entries and counts can be undone. A deleted record and an account's previous revision are in no change, so the feed's format would change. Not built. |
+| Load the present state, and start the read again if the cell has changed since the pin | Needs nothing from the indexer, but has no bound: an account that deletes its newest posts during every fill starves the read. It is the fallback. |
+| **Load a state before the pin, and apply the changes forward** | Chosen. Any state before the pin will do, so one snapshot per 100 ms is enough. Applying a change forward already existed for every kind of cell. |
+
+The node logs the events of the last 300 ms before its oldest pin, and sends the start of that log as a fill's minimum position. The
+indexer uses its earliest retained snapshot from there on. It retains only snapshots that fills have opened, for a second after their last use
+and 15 s at most, so an idle partition has none and an erasure waits little. All fills use the same start, so a cell is valid for every
+read, and reads with different pins still share a fill.
+
+If the answer is from a later state, because the partition was idle or runs an earlier release, the cell is valid back to its own last
+event. Only a read that is pinned before that starts again. It keeps its first pin, so the state that it caused to be retained stays in
+use. In 10 s of the overloaded copy, 7 of about 14,000 reads did.
+
+The log is a ring with hash chains by cell key. It replaces registering a key before its fill, which could not cover the time between a
+read's start and its miss.
+
+A fill no longer waits for the feed: 0.5 ms in all for 456 calls. The price is that a miss no longer makes a read fresher than the
+node's feed. Tests had relied on that, and so could an operator, so a takedown is now answered once the node has applied it.
+
+## Versions
+
+A change to a cached cell adds a revision, and never modifies what a reader can see. So readers take no lock, and the separate lock for
+long reads is gone. A revision that no pin selects is unlinked, which bounds a cell's revisions by the number of distinct pins.
+
+A reset of a feed used to sweep the cache, and a timer removed cells that record the lack of an answer. Both are now comparisons of a
+cell's header with the snapshot.
+
+## Tests
+
+`TestEveryCellOfAReadHasThePinnedRevision`, `TestWorkOfAReadDoesNotDependOnLaterWrites`,
+`TestTimelineWhoseAuthorRepostsAndDeletesOldPostsIsServed`, `TestRetainedStatesAnswerFromTheEarliestAndCloseEachOnce`.
