@@ -86,7 +86,11 @@ func (p *process) signal(signal syscall.Signal) error {
 func (p *process) runWithRestarts(ctx context.Context, onAttempt func()) {
 	// The parent-death signal is sent when the thread that started the child exits.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if p.config.PrepareThread == nil {
+		defer runtime.UnlockOSThread()
+	} else if err := p.config.PrepareThread(p.spec.Name); err != nil {
+		p.config.Logger.Error("the node starts without its test tools", "node", p.spec.Name, "error", err)
+	}
 	for {
 		startTime := time.Now()
 		err := p.runOnce(ctx, onAttempt)

@@ -35,6 +35,8 @@ type SupervisorConfig struct {
 	Machine   string // Runs only the nodes on this machine.
 	Logger    *slog.Logger
 	Dashboard string // Recorded in the manifest.
+	// PrepareThread, if set, runs on the thread that starts a node's processes. That thread runs nothing else afterwards.
+	PrepareThread func(name string) error
 }
 
 // Supervisor runs nodes as child processes, and restarts any that exits unasked.

@@ -54,6 +54,7 @@ type execution struct {
 var executors = map[string]func(*execution, context.Context) (evidence string, err error){
 	workload.FaultKill:           (*execution).kill,
 	workload.FaultPause:          (*execution).pause,
+	workload.FaultBlockedDisk:    (*execution).blockDisk,
 	workload.FaultPartition:      (*execution).degradeLinks,
 	workload.FaultDelay:          (*execution).degradeLinks,
 	workload.FaultOldDisk:        (*execution).restoreOldDisk,

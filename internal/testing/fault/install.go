@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/testing/fault/httpproxy"
 	"mumble.social/mumble/internal/testing/fault/lyingdirectory"
 	"mumble.social/mumble/internal/testing/fault/lyinghost"
+	"mumble.social/mumble/internal/testing/fault/syncgate"
 	"mumble.social/mumble/internal/testing/fault/tcpproxy"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
@@ -31,6 +32,7 @@ type node struct {
 	backendURL string // Reaches the process directly.
 	host       *lyinghost.Host
 	directory  *lyingdirectory.Directory
+	syncs      syncgate.Gate
 }
 
 // Installation is the set of test tools around one network.
@@ -220,6 +222,19 @@ func (i *Installation) serveHTTP(address string, handler http.Handler) (string, 
 		return nil
 	})
 	return listener.Addr().String(), nil
+}
+
+// PrepareThread implements cluster.SupervisorConfig.PrepareThread. Only the syncs of a node whose disk a fault can block
+// pass through this process.
+func (i *Installation) PrepareThread(name string) error {
+	for _, fault := range i.faults {
+		for _, target := range matchNodes(i.nodes, fault.Target) {
+			if fault.Kind == workload.FaultBlockedDisk && target.Name == name {
+				return target.syncs.Attach()
+			}
+		}
+	}
+	return nil
 }
 
 // Bypass returns the nodes with the URLs that reach them past the test tools. The load generator uses those, so it

@@ -150,6 +150,17 @@ func (e *execution) pause(ctx context.Context) (string, error) {
 	})
 }
 
+func (e *execution) blockDisk(ctx context.Context) (string, error) {
+	return e.withTargets(ctx, func() (string, error) {
+		return "a sync was blocked", e.forEachTarget(func(target *node) error {
+			earlierCount := target.syncs.CountBlocked()
+			defer target.syncs.Block()()
+			_, err := e.waitForEffect(ctx, func() int64 { return target.syncs.CountBlocked() - earlierCount }, "blocked syncs")
+			return err
+		})
+	})
+}
+
 // restoreOldDisk begins Age before the fault's time, with a copy of the paused node's data directory.
 func (e *execution) restoreOldDisk(ctx context.Context) (string, error) {
 	copyName := fmt.Sprintf("disk-%x", e.random.Uint64())

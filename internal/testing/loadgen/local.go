@@ -40,14 +40,15 @@ func (n *localNetwork) start(ctx context.Context, config Config, shared *session
 		return cluster.Manifest{}, err
 	}
 	useDefaultApps(n.plan, config.Workload.Topology)
+	supervision := cluster.SupervisorConfig{Binary: config.Binary, Logger: slog.New(slog.NewTextHandler(config.Progress, nil))}
 	if len(config.Workload.ListFaults()) > 0 {
 		if n.tools, err = fault.Install(config.Workload, n.plan); err != nil {
 			return cluster.Manifest{}, err
 		}
+		supervision.PrepareThread = n.tools.PrepareThread
 	}
 	shared.Printf("starting %d nodes in %s", len(n.plan.Nodes), n.plan.DataDir)
-	logger := slog.New(slog.NewTextHandler(config.Progress, nil))
-	if n.supervisor, err = cluster.StartSupervisor(n.plan, cluster.SupervisorConfig{Binary: config.Binary, Logger: logger}); err != nil {
+	if n.supervisor, err = cluster.StartSupervisor(n.plan, supervision); err != nil {
 		return cluster.Manifest{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)

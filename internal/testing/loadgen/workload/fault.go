@@ -14,6 +14,7 @@ import (
 const (
 	FaultKill           = "kill"
 	FaultPause          = "pause"
+	FaultBlockedDisk    = "blockedDisk"
 	FaultPartition      = "partition"
 	FaultDelay          = "delay"
 	FaultOldDisk        = "oldDisk"
@@ -48,7 +49,7 @@ const (
 var liesByKind = map[string][]string{
 	FaultKill: nil, FaultPause: nil, FaultPartition: nil, FaultDelay: nil, FaultOldDisk: nil, FaultEmptyDisk: nil,
 	FaultRollingRestart: nil, FaultReplay: nil, FaultWithhold: nil, FaultMigrate: nil,
-	FaultRestore: nil, FaultChangeStatus: nil, FaultRotateKey: nil,
+	FaultRestore: nil, FaultBlockedDisk: nil, FaultChangeStatus: nil, FaultRotateKey: nil,
 	FaultLyingRelay:     {"forge", "alter", "merge", "corrupt", "drop", "reorder", "account", "sync"},
 	FaultLyingHost:      {"truncate", "wrongSignature", "stall"},
 	FaultLyingDirectory: {"invalidOperation", "oldState"},
