@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -19,8 +20,10 @@ import (
 const (
 	maxResponseBytes     = 32 << 20 // Admits a full page of the largest operations.
 	submitAttemptTimeout = 5 * time.Second
-	firstRetryDelay      = 50 * time.Millisecond
-	lastRetryDelay       = 800 * time.Millisecond
+	// requestIDHeader tells a transport that knows the directory's members not to wait for one that has stopped responding.
+	requestIDHeader = "Mumble-Request-Id"
+	firstRetryDelay = 50 * time.Millisecond
+	lastRetryDelay  = 800 * time.Millisecond
 )
 
 // ErrNotFound reports a DID that does not exist.
@@ -119,6 +122,7 @@ func (c Client) openResponse(ctx context.Context, method, path string, body []by
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set(requestIDHeader, cid.SumRaw(body).String())
 	}
 	if strings.HasPrefix(path, "/export?") {
 		request.Header.Set("Accept-Encoding", contentEncoding)

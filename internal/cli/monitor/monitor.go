@@ -184,6 +184,9 @@ func (s *NodeStatus) setLevels(metrics scrape.Metrics) {
 	for reason := range omitZeros(metrics.SumByLabel("mumble_identity_directory_alarm", "reason")) {
 		s.Problem = cmp.Or(s.Problem, "alarm about the directory: "+reason)
 	}
+	if voters, responsive := metrics.Sum("mumble_replication_voters"), metrics.Sum("mumble_replication_responsive_voters"); s.Leader && responsive < voters {
+		s.Problem = cmp.Or(s.Problem, fmt.Sprintf("leader, but reaches only %.0f of its %.0f voters; see `mumble member list`", responsive, voters))
+	}
 	if seconds := metrics.Sum(startTimeMetric); seconds > 0 {
 		s.StartTime = time.Unix(int64(seconds), 0)
 	}

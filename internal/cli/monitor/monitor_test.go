@@ -44,6 +44,21 @@ func TestStateNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestLeaderReportsALostVoter(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"leader": true}`) })
+	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "# TYPE mumble_replication_voters gauge\nmumble_replication_voters 3\n"+
+			"# TYPE mumble_replication_responsive_voters gauge\nmumble_replication_responsive_voters 2\n")
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	status := NewPoller(http.DefaultClient, []cluster.Node{{Name: "host-0-a", Role: cluster.RoleHost, URL: server.URL}}).Poll(t.Context())[0]
+	if !strings.Contains(status.FormatState(), "only 2 of its 3 voters") || status.IsHealthy() {
+		t.Errorf("state = %q and isHealthy=%t", status.FormatState(), status.IsHealthy())
+	}
+}
+
 func TestDashboardShowsRestartsThatNoPollObserved(t *testing.T) {
 	dashboard := NewDashboard(NewPoller(http.DefaultClient, []cluster.Node{startNode(t, "view-0", false, "process_start_time_seconds 1")}))
 	dashboard.SetRestartCounter(func(string) int { return 7 })

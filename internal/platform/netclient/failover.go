@@ -66,7 +66,7 @@ func (c *Client) sendWithFailover(request *http.Request, selectMember memberSele
 		}
 		var response *http.Response
 		if attempt < memberCount && (isRepeatable(request) || request.Header[requestIDHeader] != nil) {
-			response, err = c.sendWithProbes(memberRequest, member)
+			response, err = c.sendWithProbes(memberRequest, service, member)
 		} else {
 			response, err = c.sendDirectly(memberRequest)
 		}

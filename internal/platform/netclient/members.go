@@ -1,6 +1,7 @@
 package netclient
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -39,6 +40,7 @@ type replicatedService struct {
 	members       []string // The service's own URL, and listed.
 	names         string   // The ServiceHeader of the service's own URL; empty if it sends none.
 	preferred     string
+	leader        string // The last one that a response has named.
 	spreadMember  string // Drawn at random.
 	failedAt      map[string]time.Time
 	responder     string // The member that responded last, at respondedAt, unless it has failed since.
@@ -146,6 +148,16 @@ func (c *Client) ReportFailure(service, member string) {
 	}
 }
 
+// listElectorate returns the service's members if member is known to lead them, and otherwise nil.
+func (t *memberTable) listElectorate(service, member string) []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state := t.services[service]; state != nil && state.leader == member {
+		return state.listed
+	}
+	return nil
+}
+
 // hasRespondedRecently reports whether member is known to be up.
 func (t *memberTable) hasRespondedRecently(service, member string) bool {
 	t.mutex.Lock()
@@ -192,6 +204,7 @@ func (t *memberTable) observeHeaders(service, member string, header http.Header)
 	}
 	state.responder, state.respondedAt = member, time.Now()
 	leader := header.Get(LeaderHeader)
+	state.leader = cmp.Or(leader, state.leader)
 	if leader != state.preferred && slices.Contains(state.members, leader) && time.Since(state.failedAt[leader]) > failureBackoff {
 		state.preferred = leader
 	}

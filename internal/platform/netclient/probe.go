@@ -6,21 +6,24 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/platform/activetime"
 )
 
 // A paused or disconnected member neither answers nor closes its connections. A request that waits
-// for probeDelay therefore checks the member's health, which tells it from one that is merely slow.
+// for probeDelay therefore checks the member's health, which tells it from one that is merely slow. A leader has
+// failed that check as soon as another member names its successor.
 const (
-	probeDelay    = 500 * time.Millisecond
-	probeTimeout  = time.Second
-	healthPath    = "/healthz"
-	readinessPath = "/readyz"
+	probeDelay            = 300 * time.Millisecond
+	successorPollInterval = 50 * time.Millisecond
+	probeTimeout          = time.Second
+	healthPath            = "/healthz"
+	readinessPath         = "/readyz"
 )
 
-var errUnresponsive = fmt.Errorf("the member did not answer GET %s within %s", healthPath, probeTimeout)
+var errUnresponsive = fmt.Errorf("the member did not answer GET %s within %s, or before its group replaced it", healthPath, probeTimeout)
 
 // MarkRepeatable lets a request that changes nothing move to another member after it was sent, as a GET does.
 func MarkRepeatable(request *http.Request) {
@@ -58,11 +61,11 @@ func sendProbe(ctx context.Context, client *http.Client, url string) (*http.Resp
 }
 
 // sendWithProbes is sendDirectly, but fails once member stops answering health checks.
-func (c *Client) sendWithProbes(request *http.Request, member string) (*http.Response, error) {
+func (c *Client) sendWithProbes(request *http.Request, service, member string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
-	answered := make(chan struct{})
+	answered, electorate := make(chan struct{}), c.members.listElectorate(service, member)
 	timer := time.AfterFunc(probeDelay, func() {
-		if !c.probeUntilAnswered(member, answered) {
+		if !c.probeUntilAnswered(member, electorate, answered) {
 			cancel(errUnresponsive)
 		}
 	})
@@ -81,9 +84,9 @@ func (c *Client) sendWithProbes(request *http.Request, member string) (*http.Res
 
 // probeUntilAnswered returns true once answered is closed, and false if a health check fails before
 // that. Concurrent requests share one check.
-func (c *Client) probeUntilAnswered(member string, answered <-chan struct{}) bool {
+func (c *Client) probeUntilAnswered(member string, electorate []string, answered <-chan struct{}) bool {
 	for {
-		probe := c.probes.DoChan(member, func() (any, error) { return nil, requestHealth(context.Background(), c.directClient, member) })
+		probe := c.probes.DoChan(member, func() (any, error) { return nil, c.probeMember(member, electorate) })
 		select {
 		case <-answered:
 			return true
@@ -97,6 +100,33 @@ func (c *Client) probeUntilAnswered(member string, answered <-chan struct{}) boo
 			return true
 		case <-time.After(probeDelay):
 		}
+	}
+}
+
+// probeMember is requestHealth, but also fails once one of electorate names another leader than member.
+func (c *Client) probeMember(member string, electorate []string) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for _, voter := range electorate {
+		go func() { // It ends with ctx.
+			for voter != member && sleep(ctx, successorPollInterval) {
+				if response, err := sendProbe(ctx, c.directClient, voter+healthPath); err == nil {
+					if leader := response.Header.Get(LeaderHeader); leader != member && slices.Contains(electorate, leader) {
+						cancel()
+					}
+				}
+			}
+		}()
+	}
+	return requestHealth(ctx, c.directClient, member)
+}
+
+func sleep(ctx context.Context, delay time.Duration) (hasSlept bool) {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
 	}
 }
 

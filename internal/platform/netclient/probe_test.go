@@ -1,6 +1,8 @@
 package netclient
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -58,4 +60,38 @@ func TestRequestLeavesAPausedMemberButNotASlowOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProbeOfAPausedLeaderEndsOnceAMemberNamesItsSuccessor(t *testing.T) {
+	var isPaused, wasAsked atomic.Bool
+	var members atomic.Pointer[string]
+	handle := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(MembersHeader, *members.Load())
+		w.Header().Set(LeaderHeader, "http://"+r.Host)
+	}
+	successor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wasAsked.Store(true)
+		handle(w, r)
+	}))
+	defer successor.Close()
+	former := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if handle(w, r); isPaused.Load() {
+			<-r.Context().Done()
+		}
+	}))
+	defer former.Close()
+	members.Store(new(former.URL + "," + successor.URL))
+	client := NewUnguarded()
+	defer client.Close()
+	if err := client.LearnMembers(t.Context(), former.URL); err != nil {
+		t.Fatal(err)
+	}
+	isPaused.Store(true)
+	var err error
+	for range 20 { // A starved machine can reach the timeout first.
+		if err = client.probeMember(former.URL, client.members.listElectorate(former.URL, former.URL)); errors.Is(err, context.Canceled) && wasAsked.Load() {
+			return
+		}
+	}
+	t.Errorf("probeMember() = %v, expected the successor's answer to end it before its timeout", err)
 }

@@ -13,6 +13,9 @@ const (
 	followerStride = ticksPerElection - maxQuietTicks - 1
 )
 
+// minPauseDuration is the delay of a tick from which the process counts as having been paused.
+const minPauseDuration = time.Second
+
 // raftClock wakes the driver once per stride ticks, because waking is most of the cost of an idle member.
 type raftClock struct {
 	ticker   *time.Ticker
@@ -20,7 +23,9 @@ type raftClock struct {
 	stride   int
 	leaderID uint64 // The leader for which stride was chosen.
 	wokenAt  time.Time
-	// resumedAt is when the process last ran again after a pause of stalledDiskTimeout or more.
+	// silentTicks counts those since the leader's last message, as of the last wakeup.
+	silentTicks int
+	// resumedAt is when the process last ran again after a pause of minPauseDuration or more.
 	resumedAt time.Time
 }
 
@@ -44,7 +49,7 @@ func (c *raftClock) restart(stride int) {
 func (c *raftClock) takeTicks() int {
 	previous := c.wokenAt
 	if c.wokenAt = time.Now(); c.wokenAt.Sub(previous) > time.Duration(c.stride+1)*c.interval {
-		if c.wokenAt.Sub(previous) > stalledDiskTimeout {
+		if c.wokenAt.Sub(previous) > minPauseDuration {
 			c.resumedAt = c.wokenAt
 		}
 		return 1
@@ -52,9 +57,9 @@ func (c *raftClock) takeTicks() int {
 	return c.stride
 }
 
-// hasJustResumed reports whether the process was paused until less than stalledDiskTimeout ago, even if its tick is still due.
+// hasJustResumed reports whether the process was paused until less than minPauseDuration ago, even if its tick is still due.
 func (c *raftClock) hasJustResumed() bool {
-	return time.Since(c.resumedAt) < stalledDiskTimeout || time.Since(c.wokenAt) > time.Duration(c.stride)*c.interval+stalledDiskTimeout
+	return time.Since(c.resumedAt) < minPauseDuration || time.Since(c.wokenAt) > time.Duration(c.stride)*c.interval+minPauseDuration
 }
 
 // advanceClock requires mutex.
@@ -76,9 +81,13 @@ func (g *Group) advanceClock() {
 		if tickCount = min(tickCount, quietTicks+1); quietTicks < maxQuietTicks {
 			stride = followerStride
 		}
+		if clock.silentTicks = min(clock.silentTicks+tickCount, quietTicks); clock.silentTicks >= maxLeaderSilenceTicks {
+			g.suspectLeader()
+			return
+		}
 	}
-	g.campaignIfDue()
-	g.resignIfDiskStalled()
+	g.campaignIfDue(1)
+	g.handleStall()
 	for range tickCount {
 		g.raft.Tick()
 	}

@@ -20,7 +20,7 @@ func TestClockReportsAPauseBeforeAndShortlyAfterItsTick(t *testing.T) {
 		expectResumed("before the late tick", true)
 		clock.takeTicks()
 		expectResumed("after the late tick", true)
-		for range stalledDiskTimeout / clock.interval {
+		for range minPauseDuration / clock.interval {
 			time.Sleep(clock.interval)
 			clock.takeTicks()
 		}

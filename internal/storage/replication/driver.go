@@ -134,6 +134,7 @@ func (g *Group) stopRaft() {
 	g.raft, g.status = nil, raft.BasicStatus{}
 	g.updateLeadership()
 	g.failProposals(ErrOutcomeUnknown)
+	g.reads.setStalled(false)
 }
 
 // updateRaft runs change under mutex and dispatches the work that Raft produces as a result.
@@ -222,6 +223,9 @@ func (g *Group) refreshStatus() {
 		}
 	}
 	g.updateLeadership()
+	if g.reads.isStalled {
+		g.handleStall() // The sync may have ended.
+	}
 	if g.reads.completeRounds(g.applied.Index) {
 		g.driverSignal.notify()
 	}

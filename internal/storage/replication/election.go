@@ -10,11 +10,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-const (
-	// stalledDiskTimeout, plus an election timeout, is how long one write may block a leader.
-	stalledDiskTimeout = time.Second
-)
-
 func isVoteRequest(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 }
@@ -49,6 +44,7 @@ func (g *Group) canCampaign() bool {
 func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		g.notePreVote(message)
 		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.IsBefore(g.voteFloor)
 	case raftpb.MsgVoteResp:
 		// A candidate that was paused may hold the vote of a member that has since restarted and forgotten it.
@@ -89,45 +85,6 @@ func (g *Group) admitsHeartbeatResponse(followerID uint64) bool {
 // getVoteLifetime returns how long after the start of a campaign its votes count, which is as long as it can last.
 func (g *Group) getVoteLifetime() time.Duration {
 	return 3 * g.config.ElectionTimeout
-}
-
-// suspectMember starts an election early if the stream that just closed was the leader's, which is how the end of its
-// process shows. Pre-vote makes a false alarm harmless. The voters campaign two ticks apart, to avoid a split vote.
-func (g *Group) suspectMember(id uint64) {
-	// A pause of this process also ends its streams, by their deadlines, and says nothing about the leader.
-	if g.status.Lead != id || g.clock != nil && g.clock.hasJustResumed() {
-		return
-	}
-	_ = g.raft.ForgetLeader() // Fails only for message types that need a known sender.
-	g.suspectedTerm, g.ticksUntilCampaign = g.status.GetTerm(), 1
-	for _, url := range g.membership.listVoterURLs() {
-		if url < g.config.MemberURL && deriveMemberID(url) != id {
-			g.ticksUntilCampaign += 2
-		}
-	}
-}
-
-func (g *Group) campaignIfDue() {
-	if g.ticksUntilCampaign == 0 {
-		return
-	}
-	g.ticksUntilCampaign--
-	isUncontested := g.status.Lead == raft.None && g.status.RaftState == raft.StateFollower && g.status.GetTerm() == g.suspectedTerm
-	if g.ticksUntilCampaign == 0 && isUncontested {
-		_ = g.raft.Campaign() // As for ForgetLeader.
-	}
-}
-
-// resignIfDiskStalled hands over leadership if the followers have committed what this member has long failed to sync.
-// Its heartbeats would otherwise keep it the leader, while it can apply nothing.
-func (g *Group) resignIfDiskStalled() {
-	startedAt := g.appendStartedAt.Load()
-	// A pause of the whole process is not the disk's, and a new leader would start with cold caches.
-	isStalled := startedAt != nil && min(time.Since(*startedAt), time.Since(g.clock.resumedAt)) > stalledDiskTimeout+g.config.ElectionTimeout
-	isLeader := g.status.RaftState == raft.StateLeader && g.status.LeadTransferee == raft.None
-	if isStalled && isLeader && g.status.GetCommit() > g.log.GetDurableID().Index && g.transferLeadership() {
-		g.logger.Warn("handing over leadership, because the disk is stalled", "duration", time.Since(*startedAt))
-	}
 }
 
 // restartTerm makes the leader win a new term at once, which resets what it knows of its followers' logs.

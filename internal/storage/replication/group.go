@@ -114,16 +114,16 @@ type Group struct {
 	pendingDiskCheck func(context.Context) bool // See SetDiskCheck. Nil once it has run or is unnecessary.
 	announcements    map[uint64]announcement    // The last one of each other member, by ID.
 
-	leadership         *leadership // Nil unless this member accepts proposals.
-	clock              *raftClock
-	quiescence         quiescence
-	proposals          proposalQueue
-	reads              readQueue
-	peers              map[uint64]*peer
-	isDraining         bool
-	isDownloading      bool   // A snapshot offer is in applyQueue or in progress.
-	ticksUntilCampaign int    // Zero unless the leader's process seems to have ended.
-	suspectedTerm      uint64 // The term of that leader.
+	leadership    *leadership // Nil unless this member accepts proposals.
+	clock         *raftClock
+	quiescence    quiescence
+	proposals     proposalQueue
+	reads         readQueue
+	peers         map[uint64]*peer
+	isDraining    bool
+	isDownloading bool // A snapshot offer is in applyQueue or in progress.
+	suspicion     suspicion
+	silentRoute   *leaderRoute // To a leader that was lost by its silence, until the next one is known.
 }
 
 // responseHeaders holds the values of Mumble-Members, Mumble-Leader and Mumble-Service, which responses share.
@@ -148,7 +148,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
 		peers: make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		callerURLs: make(map[string]bool),
-		reads:      readQueue{lastID: rand.Uint64() >> 1}, // No response to an earlier process matches a request of this one.
+		reads:      readQueue{lastID: rand.Uint64() >> 1, stalled: make(chan struct{})}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error

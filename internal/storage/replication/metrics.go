@@ -47,8 +47,11 @@ func registerMetrics(g *Group) *metrics {
 	addGauge("voters", "Voters of the group.", func() int64 { return int64(max(len(g.membership.listVoterURLs()), 1)) })
 	addGauge("responsive_voters", "Voters that are connected to this member, which counts itself.", g.countConnectedVoters)
 	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
-	addGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.Files.SizeBytes)
-	addGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
+	addFileGauge := func(name, help string, read func() int64) { // It can wait for the disk, so it must not hold the mutex.
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	addFileGauge("raft_log_bytes", "Size of the Raft log's files.", g.log.Files.SizeBytes)
+	addFileGauge("event_log_bytes", "Size of the event log's files.", g.events.SizeBytes)
 	if g.archiver.log != nil {
 		promauto.With(g.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "mumble_archive_lag_seconds", Help: "Age of the oldest change that is not archived, or how long the archive has been unreachable.",

@@ -34,6 +34,21 @@ type readQueue struct {
 	lastID      uint64
 	startedAt   time.Time // Start of the newest round.
 	confirmedAt time.Time // This member has applied everything that was committed before this time.
+	// stalled is closed while isStalled is true.
+	stalled   chan struct{}
+	isStalled bool
+}
+
+// setStalled fails the waiting barriers, and all later ones until a call with false.
+func (q *readQueue) setStalled(isStalled bool) {
+	if isStalled == q.isStalled {
+		return
+	}
+	if q.isStalled = isStalled; isStalled {
+		close(q.stalled)
+	} else {
+		q.stalled = make(chan struct{})
+	}
 }
 
 func (q *readQueue) joinNextRound() *readRound {
@@ -132,9 +147,10 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
 	var round *readRound
+	var stalled <-chan struct{}
 	err := g.waitUntil(ctx, func() bool {
 		if !g.isSoleVoter() {
-			round = g.reads.joinNextRound()
+			round, stalled = g.reads.joinNextRound(), g.reads.stalled
 		}
 		return round != nil || g.leadership != nil
 	})
@@ -145,6 +161,8 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 	select {
 	case <-round.done:
 		return nil
+	case <-stalled:
+		return stalledError{}
 	case <-g.lifetime.Done():
 		return ErrNoLeader
 	case <-ctx.Done():
@@ -176,6 +194,8 @@ func (g *Group) Ready() error {
 		return g.startupErr
 	case g.voteFloor != entryID{}:
 		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.voteFloor.Index)
+	case g.reads.isStalled:
+		return errors.New("this member's disk is stalled")
 	case g.isRemoved():
 		return errors.New("this member has been removed from its group")
 	case g.status.Lead == raft.None && time.Since(g.statusAt) > g.config.ElectionTimeout/2:

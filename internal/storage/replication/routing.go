@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// formerLeaderTimeout is how long a forwarded request waits for a former leader that is silent.
+	// formerLeaderTimeout is how long a forwarded request waits for a former leader that has become silent since it led.
 	formerLeaderTimeout = 2 * time.Second
 	minForwardDelay     = time.Millisecond
 	maxForwardDelay     = 50 * time.Millisecond
@@ -148,6 +148,16 @@ type leaderRoute struct {
 func (g *Group) updateRoute() {
 	if former := g.route.Swap(nil); former != nil {
 		g.tasks.Go(func() { g.watchFormerLeader(former) })
+		if g.clock.silentTicks >= ticksPerElection/2 { // Unlike the time, the ticks exclude a pause of this process.
+			g.silentRoute = former
+		}
+	}
+	g.clock.silentTicks = 0
+	// The election has waited for that member already, and its clients can now repeat their requests.
+	if former := g.silentRoute; former != nil && g.status.Lead != raft.None {
+		if g.silentRoute = nil; time.Since(former.heardAt) > g.config.LeaderTimeout/12 {
+			former.cancel()
+		}
 	}
 	leader := g.peers[g.status.Lead]
 	if leader == nil {
