@@ -25,16 +25,18 @@ type Entry[T any] struct {
 	element *list.Element
 }
 
-func (e *Entry[T]) isQueued() bool { return e.flow != nil }
-
-// getClassLength returns the number of entries in the class of e, which must be queued.
-func (e *Entry[T]) getClassLength() int { return e.flow.parent.parent.entryCount }
-
-// hasLongTenantQueue reports whether the tenant of e, which must be queued, has at least the mean number of entries of
-// the tenants that wait in its class, rounded down.
-func (e *Entry[T]) hasLongTenantQueue() bool {
-	tenant := e.flow.parent
-	return tenant.entryCount >= tenant.parent.entryCount/len(tenant.parent.active)
+// CompareTenant returns the number of entries in the class of key, and whether one more would give its tenant at least
+// the mean of the tenants that wait there, rounded down.
+func (q *Queue[T]) CompareTenant(key Key) (classLength int, isLong bool) {
+	class := q.root.children[key.Class.String()]
+	if class == nil || class.entryCount == 0 {
+		return 0, false
+	}
+	tenantLength := 1
+	if tenant := class.children[key.Tenant]; tenant != nil {
+		tenantLength += tenant.entryCount
+	}
+	return class.entryCount, tenantLength >= class.entryCount/len(class.active)
 }
 
 // Len returns the number of entries.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/overload"
 )
 
 // The time constants follow from two targets: a read p99 of 20 ms, and a freshness p99 of 2 s.
@@ -27,6 +28,11 @@ const (
 	// RequestTimeout is how long Admit waits. The wait also limits each connection to one refusal per
 	// RequestTimeout, which keeps clients that retry at once from consuming the processors.
 	RequestTimeout = freshnessTarget / 2
+	// maxRefusedShare allows two refusals without that wait for each turn.
+	maxRefusedShare = 2.0 / 3
+	// sheddingDelay is the duration of an excess after which it is refused. At twice the capacity, the wait in a client's pool
+	// and that for a turn are then about RequestTimeout together.
+	sheddingDelay = RequestTimeout * 8 / 5
 )
 
 // ErrOverloaded is the refusal of a request by Admit.
@@ -39,7 +45,7 @@ type Scheduler struct {
 	mu        sync.Mutex
 	machine   *Machine[chan Grant]
 	probe     pollProbe
-	shedder   shedder
+	shedder   overload.QueueShedder
 	isTicking bool
 	totals    [classCount]classTotals
 	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
@@ -50,10 +56,9 @@ type Scheduler struct {
 
 // New returns an idle Scheduler. A daemon also calls Run.
 func New(processorCount int) *Scheduler {
-	return &Scheduler{
-		origin:  time.Now(),
-		machine: NewMachine[chan Grant](processorCount),
-	}
+	s := &Scheduler{origin: time.Now(), machine: NewMachine[chan Grant](processorCount)}
+	s.shedder.Tolerance, s.shedder.MaxShare = sheddingDelay, maxRefusedShare
+	return s
 }
 
 // Acquire waits for a processor until ctx is canceled. It is for work that is never refused. The
@@ -62,7 +67,7 @@ func (s *Scheduler) Acquire(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, false)
 }
 
-// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, or after maxStandingDelay
+// Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, or at once
 // if it is part of an excess that has lasted for sheddingDelay. The node's limit of connections bounds the waiting requests.
 func (s *Scheduler) Admit(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, true)
@@ -75,6 +80,11 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 	arrival := time.Since(s.origin)
 	s.mu.Lock()
 	s.recordEvent(arrival)
+	if queueLength, isLong := s.machine.CompareTenant(key); isRequest && s.shedder.RefusesArrival(arrival, queueLength, isLong) {
+		s.totals[key.Class].refusalCount++
+		s.mu.Unlock()
+		return Ticket{}, ErrOverloaded
+	}
 	if grant, ok := s.machine.TryStart(key, s.probe.measureDelay(arrival)); ok {
 		s.mu.Unlock()
 		return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival, isRequest: isRequest}, nil
@@ -88,9 +98,6 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 		timeout = expired
 	}
 	entry := s.machine.Enqueue(key, make(chan Grant, 1))
-	if isRequest {
-		s.shedder.addRequest(entry, arrival)
-	}
 	s.scheduleTick()
 	s.mu.Unlock()
 
@@ -103,8 +110,8 @@ func (s *Scheduler) acquire(ctx context.Context, key Key, isRequest bool) (Ticke
 
 func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], timeout <-chan struct{}) (Grant, error) {
 	select {
-	case grant, isGranted := <-entry.Value:
-		return checkGrant(grant, isGranted)
+	case grant := <-entry.Value:
+		return grant, nil
 	case <-ctx.Done():
 	case <-timeout:
 	}
@@ -113,26 +120,13 @@ func (s *Scheduler) awaitGrant(ctx context.Context, entry *Entry[chan Grant], ti
 	if err := ctx.Err(); err != nil && s.machine.Remove(entry) {
 		return Grant{}, err
 	}
-	if s.machine.Expire(entry) {
-		s.refuseWaiter(entry)
+	if !s.machine.Expire(entry) {
+		return <-entry.Value, nil // It was sent while this goroutine waited for the mutex.
 	}
-	grant, isGranted := <-entry.Value // A grant may have been sent while this goroutine waited for the mutex.
-	return checkGrant(grant, isGranted)
-}
-
-func checkGrant(grant Grant, isGranted bool) (Grant, error) {
-	if !isGranted {
-		return Grant{}, ErrOverloaded
-	}
-	return grant, nil
-}
-
-// refuseWaiter requires s.mu.
-func (s *Scheduler) refuseWaiter(entry *Entry[chan Grant]) {
-	s.machine.Remove(entry)
 	s.totals[entry.Key.Class].refusalCount++
+	s.shedder.RecordWait(RequestTimeout)
 	s.observeWait(entry.Key.Class, RequestTimeout, time.Since(s.origin))
-	close(entry.Value)
+	return Grant{}, ErrOverloaded
 }
 
 // recordEvent requires s.mu. Ticks continue while work waits, so during a long interval without an event either
@@ -169,7 +163,6 @@ func (s *Scheduler) scheduleTick() {
 		s.recordEvent(now)
 		s.machine.Tick()
 		s.startWaiters(now)
-		s.shedder.shedExcess(now, s.refuseWaiter)
 		s.scheduleTick()
 	})
 }
@@ -204,12 +197,9 @@ func (t *Ticket) Release() {
 	totals.turnCount++
 	totals.waitTime += t.start - t.arrival
 	totals.runTime += now - t.start
-	if t.grant.key.Class == Read {
-		s.machine.ObserveReadDelay(t.start - t.arrival)
-	}
 	s.observeWait(t.grant.key.Class, t.start-t.arrival, now)
 	if t.isRequest {
-		s.shedder.recordTurn()
+		s.shedder.RecordWait(t.start - t.arrival)
 	}
 	s.recordEvent(now)
 	activeTime := max(now-max(t.start, s.resumedAt), 0)

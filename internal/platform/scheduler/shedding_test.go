@@ -1,15 +1,12 @@
 package scheduler
 
 import (
-	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // pooledClient sends reads that each take a Slice through a bounded connection pool. Its results are valid after reads.Wait.
@@ -134,14 +131,11 @@ func TestNoRequestIsRefusedOnArrival(t *testing.T) {
 	})
 }
 
-// The node cannot tell this pool from a client that sends its next read when it has a response, and needs no refusal.
-func TestKnownIssueReadsBehindASmallConnectionPoolAreNotRefused(t *testing.T) {
-	var violation error
+func TestExcessBehindASmallConnectionPoolIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client := newPooledClient(New(1), maxStandingRequests)
+		client := newPooledClient(New(1), 128)
 		if client.offerTwiceTheCapacity(t, 4*time.Second, 1); client.maxLatency > 2*RequestTimeout {
-			violation = fmt.Errorf("a read was neither answered nor refused for %v", client.maxLatency)
+			t.Errorf("a read was neither answered nor refused for %v", client.maxLatency)
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
 }

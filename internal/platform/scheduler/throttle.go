@@ -13,7 +13,7 @@ const pausePerBusyTime = 2
 // costs more after its turn than during it should then have little in progress.
 func (t *Ticket) IsThrottled() bool { return t.grant.usesCredit }
 
-// HasLateReads reports whether a read or a fill has just waited longer than readLatencyTarget for its turn.
+// HasLateReads reports whether a read or a fill has just waited longer than readLatencyTarget for a processor.
 func (s *Scheduler) HasLateReads() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -22,6 +22,9 @@ func (s *Scheduler) HasLateReads() bool {
 
 // observeWait takes the time for which work of class waited. It requires s.mu.
 func (s *Scheduler) observeWait(class Class, waitTime, now time.Duration) {
+	if class == Read {
+		s.machine.ObserveReadDelay(waitTime)
+	}
 	if class <= Fill && waitTime > readLatencyTarget {
 		s.lateReadsUntil = now + readLatencyTarget
 	}

@@ -2,7 +2,6 @@ package query
 
 import (
 	"bufio"
-	"context"
 	"io"
 	"net"
 	"net/http"
@@ -13,7 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
-	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/querytest"
@@ -29,7 +28,7 @@ func TestQueuedReadOfADisconnectedClientIsNotAssembled(t *testing.T) {
 		if err != nil {
 			return nil, err
 		}
-		server.limits.processors = scheduler.New(1)
+		server.limits.gate = readgate.New(&manualPoller{delay: time.Second}, 1000)
 		handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(*endpoint.Call) error {
 			assemblyCount.Add(1)
 			return nil
@@ -39,9 +38,6 @@ func TestQueuedReadOfADisconnectedClientIsNotAssembled(t *testing.T) {
 				for !daemon.HasClientDisconnected(r.Context()) {
 					time.Sleep(time.Millisecond)
 				}
-				// The read waits for two ticks, after which this turn counts as blocked.
-				ticket, _ := server.limits.processors.Acquire(context.Background(), scheduler.Key{})
-				defer ticket.Release()
 			}
 			handler(w, r)
 			return nil

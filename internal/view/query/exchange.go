@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/cache"
@@ -61,17 +62,21 @@ type exchange struct {
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
-// admitExchange waits for the request's turn. A verified viewer has a share of its own, since a host
-// proxies many. Other requests share that of their address, which is divided among the methods.
+// admitExchange passes the gate. A verified viewer has a share of its own, since a host proxies many. Other requests
+// have one for each address and method. A read with a minimum revision follows a write, so it is refused last.
 func (s *Server) admitExchange(ctx context.Context, method *endpoint.Endpoint, request request) (*exchange, error) {
-	held := permits{limits: &s.limits, key: scheduler.Key{Class: scheduler.Read, Tenant: request.client, Account: method.NSID}}
+	held := permits{limits: &s.limits, key: scheduler.Key{Tenant: request.client, Account: method.NSID}}
 	var token *verifiedToken
 	if request.authorization != "" {
-		if token, _ = s.tokens.GetIfPresent(cache.HashString(request.authorization)); token != nil {
-			held.key.Tenant = string(token.claims.Issuer)
-		}
+		token, _ = s.tokens.GetIfPresent(cache.HashString(request.authorization))
 	}
-	if err := held.beginFirstTurn(ctx); err != nil {
+	if token != nil {
+		held.key.Tenant = string(token.claims.Issuer)
+		held.tenant = readgate.HashTenant(held.key.Tenant, "")
+	} else {
+		held.tenant = readgate.HashTenant(request.client, method.NSID)
+	}
+	if err := held.beginFirstTurn(ctx, request.minRev != ""); err != nil {
 		return nil, err
 	}
 	x := exchangePool.Get().(*exchange)
@@ -196,9 +201,7 @@ func (x *exchange) loadUncached(ctx context.Context) (err error) {
 }
 
 func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
-	if err := x.beginLaterTurn(ctx); err != nil {
-		return err
-	}
+	x.beginLaterTurn()
 	defer x.endFilling()
 	return x.server.cache.Read(ctx, &x.reader, assembler)
 }
@@ -210,7 +213,10 @@ func (x *exchange) PrepareToWait(ctx context.Context) error {
 }
 
 // FinishWait implements cache.Assembler.
-func (x *exchange) FinishWait(ctx context.Context) error { return x.beginLaterTurn(ctx) }
+func (x *exchange) FinishWait(context.Context) error {
+	x.beginLaterTurn()
+	return nil
+}
 
 // Assemble implements cache.Assembler.
 func (x *exchange) Assemble(reader *cache.Reader) error {

@@ -84,7 +84,7 @@ func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
 	if isCompressed {
 		x.call.Body = x.server.encoder.CompressInPlace(x.call.Body, x.call.SegmentEnds)
 	}
-	if x.limits.responses.Used() > shrinkThresholdBytes {
+	if x.limits.unsentBytes.Load() > shrinkThresholdBytes {
 		x.shrinkBody()
 	}
 	if err := x.beginSending(x.call.Body); err != nil {

@@ -2,12 +2,15 @@ package query
 
 import (
 	"context"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -28,28 +31,33 @@ const (
 	// Above shrinkThresholdBytes of unsent responses, a small one is copied out of its buffer. Otherwise
 	// the buffers of the maxWaitingReads that one commit can release could fill the budget.
 	shrinkThresholdBytes = daemon.MinBufferBytes / 4
-	// sendCostPerByte is about what the kernel needs, after the turn has ended.
-	sendCostPerByte = time.Nanosecond
+	// Unsent responses are charged to their clients only above unchargedBytes, so that prompt clients take no lock.
+	unchargedBytes = 4 << 20
+	// sendCost and sendCostPerByte are about what the kernel needs for a response.
+	sendCost, sendCostPerByte = 10 * time.Microsecond, time.Nanosecond
 )
 
 // limits bounds the resources that reads use.
 type limits struct {
-	processors *scheduler.Scheduler
+	gate *readgate.Gate
 	// smallFills and fills have a turn for each read that may wait for the indexers.
 	smallFills, fills *scheduler.Scheduler
 	waiting           *semaphore.Weighted
 	// responses holds the bytes that are being sent, by client.
 	responses *scheduler.Budget
+	// unsentBytes includes those that responses does not hold.
+	unsentBytes *atomic.Int64
 }
 
 func newLimits(node *daemon.Node, cacheBytes int64) limits {
 	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
 	return limits{
-		processors: node.Scheduler,
-		smallFills: scheduler.New(min(fillingReads*smallFillsPerFillingRead, maxFillingReads)),
-		fills:      scheduler.New(fillingReads),
-		waiting:    semaphore.NewWeighted(maxWaitingReads),
-		responses:  node.Memory.NewShare(),
+		gate:        readgate.New(node.Scheduler, runtime.GOMAXPROCS(0)),
+		unsentBytes: new(atomic.Int64),
+		smallFills:  scheduler.New(min(fillingReads*smallFillsPerFillingRead, maxFillingReads)),
+		fills:       scheduler.New(fillingReads),
+		waiting:     semaphore.NewWeighted(maxWaitingReads),
+		responses:   node.Memory.NewShare(),
 	}
 }
 
@@ -66,14 +74,16 @@ var refusalCauses = map[*xrpc.Error]string{
 	errOverloaded: "processors", errTooManyFills: "fills", errTooManyWaits: "waits", errTooManySlowClients: "sending", errClientDisconnected: "disconnected",
 }
 
-// permits is what one exchange holds of the limits. A read computes only during a turn on a processor,
-// whose duration is charged to key. It ends the turn before any wait, and before it sends.
+// permits is what one exchange holds of the limits. A turn is an interval in which the read computes, and its duration
+// is charged to tenant. It ends before any wait, and before the response is sent.
 type permits struct {
 	limits                                      *limits
 	key                                         scheduler.Key
-	turn, smallFilling, filling                 scheduler.Ticket
+	tenant                                      readgate.Tenant
+	arrival, turnStart                          time.Duration
+	smallFilling, filling                       scheduler.Ticket
 	hasTurn, hasSmallFill, isFilling, isWaiting bool
-	sendingBytes                                int64
+	unsentBytes, chargedBytes                   int64
 }
 
 // admitRead returns refusal if queue has no turn for the read. A turn is not spent on a client that left during the wait.
@@ -89,28 +99,44 @@ func (p *permits) admitRead(ctx context.Context, queue *scheduler.Scheduler, key
 	return ticket, nil
 }
 
-func (p *permits) beginFirstTurn(ctx context.Context) (err error) {
-	p.turn, err = p.admitRead(ctx, p.limits.processors, p.key, errOverloaded)
-	p.hasTurn = err == nil
-	return err
-}
-
-// beginLaterTurn does nothing during a turn. It is not refused for overload, and does not queue behind
-// new requests: the read holds a turn for fills, and would wait once more in each of its rounds.
-func (p *permits) beginLaterTurn(ctx context.Context) (err error) {
-	if p.hasTurn {
-		return nil
-	}
-	if p.turn, err = p.limits.processors.Acquire(ctx, scheduler.Key{Class: scheduler.Fill, Tenant: "resumed reads", Account: p.key.Tenant}); err != nil {
+// beginFirstTurn is the only step that is refused for a lack of processors.
+func (p *permits) beginFirstTurn(ctx context.Context, isUrgent bool) error {
+	gate := p.limits.gate
+	p.arrival = gate.GetTime()
+	p.turnStart = p.arrival
+	verdict := gate.Enter(p.arrival, p.tenant, isUrgent)
+	switch verdict {
+	case readgate.RefuseLater:
+		time.Sleep(readgate.HoldTime)
 		return errOverloaded
+	case readgate.Refuse:
+		return errOverloaded
+	case readgate.Defer:
+		if !gate.Wait(ctx, p.tenant, p.key) {
+			return errOverloaded
+		}
+		p.turnStart = gate.GetTime()
+	}
+	if gate.MayBeStale(p.turnStart-p.arrival) && daemon.HasClientDisconnected(ctx) {
+		return errClientDisconnected
 	}
 	p.hasTurn = true
 	return nil
 }
 
+// beginLaterTurn does nothing during a turn.
+func (p *permits) beginLaterTurn() {
+	if !p.hasTurn {
+		p.hasTurn, p.turnStart = true, p.limits.gate.GetTime()
+	}
+}
+
 func (p *permits) endTurn() {
-	p.turn.Release()
-	p.hasTurn = false
+	if p.hasTurn {
+		now := p.limits.gate.GetTime()
+		p.limits.gate.Charge(now, p.tenant, now-p.turnStart)
+		p.hasTurn = false
+	}
 }
 
 // getFillKey has a background class, because only such a turn keeps counting while its holder is blocked.
@@ -168,19 +194,22 @@ func (p *permits) beginWaiting() error {
 }
 
 func (p *permits) beginSending(body []byte) error {
-	p.turn.Charge(time.Duration(len(body)) * sendCostPerByte)
+	p.beginLaterTurn()
+	p.turnStart -= sendCost + time.Duration(len(body))*sendCostPerByte
 	p.endTurn()
-	byteCount := cap(body)
-	if !p.limits.responses.TryAcquire(p.key.Tenant, int64(byteCount)) {
+	if p.unsentBytes = int64(cap(body)); p.limits.unsentBytes.Add(p.unsentBytes) <= unchargedBytes {
+		return nil
+	}
+	if !p.limits.responses.TryAcquire(p.key.Tenant, p.unsentBytes) {
 		return errTooManySlowClients
 	}
-	p.sendingBytes = int64(byteCount)
+	p.chargedBytes = p.unsentBytes
 	return nil
 }
 
 func (p *permits) releaseAll() {
-	if p.sendingBytes > 0 {
-		p.limits.responses.Release(p.key.Tenant, p.sendingBytes)
+	if p.limits.unsentBytes.Add(-p.unsentBytes); p.chargedBytes > 0 {
+		p.limits.responses.Release(p.key.Tenant, p.chargedBytes)
 	}
 	p.endTurn()
 	p.endFilling()

@@ -17,6 +17,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/endpoint"
@@ -162,7 +163,6 @@ func TestUnsentResponseLimit(t *testing.T) {
 		startSizedRead := func(body []byte, received <-chan struct{}) *recordedResponse {
 			response := startRead(t, newSizedHandler(body), newRequest(""), received)
 			synctest.Wait()
-			time.Sleep(20 * time.Millisecond) // The scheduler stops counting a blocked read after two ticks.
 			return response
 		}
 
@@ -188,41 +188,45 @@ func TestUnsentResponseLimit(t *testing.T) {
 	})
 }
 
+// manualPoller reports a constant delay, and completes a poll when the test closes polled.
+type manualPoller struct {
+	delay  time.Duration
+	polled chan struct{}
+}
+
+func (p *manualPoller) MeasureReadDelay() time.Duration { return p.delay }
+
+func (p *manualPoller) AfterPoll(resume func()) {
+	go func() {
+		<-p.polled
+		resume()
+	}()
+}
+
 func TestProcessorWaitLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit = time.Second
-		network := querytest.NewNetwork(t, 1, bsky.Indexes())
-		alice := network.CreateAccount("alice")
-		server := startBubbleServer(t, Config{Routing: network.Routing})
-		handler := newStandardHandler(t, server, "app.bsky.actor.getProfile")
-		request := newRequest("actor=" + string(alice.DID))
-		// The client's earlier work occupies every processor for twice the limit.
-		var tickets sync.WaitGroup
-		defer tickets.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		for range int(2 * processorCount * limit / scheduler.Slice) {
-			tickets.Go(func() {
-				ticket, _ := server.node.Scheduler.Acquire(ctx, scheduler.Key{Tenant: "192.0.2.1", Account: "app.bsky.actor.getProfile"})
-				time.Sleep(scheduler.Slice)
-				ticket.Release()
-			})
-		}
-		synctest.Wait()
-
-		start := time.Now()
-		refused, other := startRead(t, handler, request, nil), request
+		server := startBubbleServer(t, Config{Routing: querytest.NewNetwork(t, 1, bsky.Indexes()).Routing})
+		poller := &manualPoller{delay: 20 * time.Millisecond, polled: make(chan struct{})}
+		server.limits.gate = readgate.New(poller, 1)
+		handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.expensive", Viewer: endpoint.ViewerUnused, Handle: func(*endpoint.Call) error {
+			time.Sleep(limit / 20)
+			return nil
+		}})
+		request, other := newRequest(""), newRequest("")
 		other.RemoteAddr = "192.0.2.2:1"
-		startRead(t, handler, other, nil).expectResult(t, http.StatusOK, alice.Handle)
-		if elapsed := time.Since(start); elapsed > limit/10 {
-			t.Fatalf("the read of another client took %v, expected at most %v", elapsed, limit/10)
+		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, "")
+
+		// The client is now heavy, and no processor becomes free for it within the limit.
+		start, refused := time.Now(), startRead(t, handler, request, nil)
+		startRead(t, handler, other, nil).expectResult(t, http.StatusOK, "")
+		if elapsed := time.Since(start); elapsed > limit/10 || refused.isDone() {
+			t.Fatalf("the read of another client took %v, expected at most %v and before that of the heavy one", elapsed, limit/10)
 		}
+		time.Sleep(time.Until(start.Add(limit)))
+		close(poller.polled)
 		refused.expectResult(t, http.StatusServiceUnavailable, "this node is overloaded")
-		if elapsed := time.Since(start); elapsed != limit {
-			t.Fatalf("the read was refused after %v, expected %v", elapsed, limit)
-		}
-		cancel()
-		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, alice.Handle)
+		startRead(t, handler, request, nil).expectResult(t, http.StatusOK, "")
 	})
 }
 
