@@ -8,12 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -40,8 +36,9 @@ func (s *Server) AdoptConnections(handler http.Handler, paths []string) http.Han
 	if len(paths) == 0 {
 		return handler
 	}
+	pathSet := newPathSet(paths)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if countRequest(r, paths) < adoptionRequestCount {
+		if countRequest(r, pathSet) < adoptionRequestCount {
 			handler.ServeHTTP(w, r)
 			return
 		}
@@ -58,16 +55,24 @@ func (s *Server) AdoptConnections(handler http.Handler, paths []string) http.Han
 			return
 		}
 		defer s.forget(adopted)
-		adopted.exchange = newExchange(handler, paths, first)
+		adopted.exchange = newExchange(handler, pathSet, first)
 		adopted.serve(r.Context())
 	})
 }
 
+func newPathSet(paths []string) map[string]bool {
+	set := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		set[path] = true
+	}
+	return set
+}
+
 // countRequest returns the number of consecutive small requests on the connection, up to and including r.
-func countRequest(r *http.Request, paths []string) int {
+func countRequest(r *http.Request, paths map[string]bool) int {
 	count := r.Context().Value(requestCounterKey{}).(*int)
 	isSmall := isSmallRequest(r.Method == http.MethodGet, r.Method == http.MethodPost, r.ContentLength, maxAdoptionBodyBytes)
-	if isSmall && r.Header["Expect"] == nil && slices.Contains(paths, r.URL.Path) {
+	if isSmall && r.Header["Expect"] == nil && paths[r.URL.Path] {
 		*count++
 	} else {
 		*count = 0
@@ -81,7 +86,7 @@ func isSmallRequest(isGet, isPost bool, bodyLength, maxBodyLength int64) bool {
 
 // exchange is the current request of a connection that AdoptConnections adopted, and its http.ResponseWriter.
 type exchange struct {
-	paths   []string
+	paths   map[string]bool
 	handler http.Handler
 	// request keeps the context, Host and RemoteAddr of the first request. It refers to url and values.
 	request *http.Request
@@ -93,14 +98,16 @@ type exchange struct {
 	responseHeader http.Header
 	status         int
 	responseBody   bytes.Buffer
+	// sendTimeout is zero unless the handler has set a write deadline.
+	sendTimeout time.Duration
 }
 
-func newExchange(handler http.Handler, paths []string, first *http.Request) *exchange {
+func newExchange(handler http.Handler, paths map[string]bool, first *http.Request) *exchange {
 	return &exchange{paths: paths, handler: handler, request: first, responseHeader: make(http.Header)}
 }
 
 func (x *exchange) serve(ctx context.Context, c *connection) {
-	x.connection, x.isSent, x.status, c.handlerDeadline = c, false, 0, time.Time{}
+	x.connection, x.isSent, x.status, x.sendTimeout = c, false, 0, 0
 	clear(x.responseHeader)
 	request := x.request
 	if request.Method == http.MethodPost {
@@ -110,53 +117,6 @@ func (x *exchange) serve(ctx context.Context, c *connection) {
 	if !x.isSent {
 		x.sendResponse(x.responseBody.Bytes())
 	}
-}
-
-// consumeRequest consumes the request that has header, unless it needs net/http. It requires the whole body.
-func (c *connection) consumeRequest(header *fasthttp.RequestHeader, headLength int) bool {
-	x, bodyLength := c.exchange, max(header.ContentLength(), 0)
-	if !isSmallRequest(header.IsGet(), header.IsPost(), int64(bodyLength), int64(len(c.unread)-headLength)) {
-		return false
-	}
-	var text strings.Builder
-	text.Grow(headLength)
-	request := x.request
-	request.RequestURI = copyText(&text, header.RequestURI())
-	path, query, hasQuery := strings.Cut(request.RequestURI, "?")
-	if !slices.Contains(x.paths, path) || strings.Contains(query, " ") || !x.copyHeaders(&text, header) {
-		return false
-	}
-	x.url = url.URL{Path: path, RawQuery: query, ForceQuery: hasQuery && query == ""}
-	request.Method, request.URL, request.Body, request.ContentLength = http.MethodGet, &x.url, http.NoBody, int64(bodyLength)
-	if bodyLength > 0 {
-		// A proxy's transport can read a body after its handler has returned, so requests share no memory.
-		request.Method, request.Body = http.MethodPost, io.NopCloser(bytes.NewReader(bytes.Clone(c.unread[headLength:][:bodyLength])))
-	}
-	c.discardBytes(headLength + bodyLength)
-	return true
-}
-
-// copyText returns data as a string in the memory of text, so that a head takes one allocation.
-func copyText(text *strings.Builder, data []byte) string {
-	text.Write(data)
-	return text.String()[text.Len()-len(data):]
-}
-
-// copyHeaders returns false for a repeated header, for one that net/http interprets, and for another Host.
-func (x *exchange) copyHeaders(text *strings.Builder, header *fasthttp.RequestHeader) bool {
-	copied := x.request.Header
-	clear(copied)
-	x.values = x.values[:0]
-	for name, value := range header.AllInOrder() {
-		if changesProtocol(name, value) || string(name) == "Pragma" {
-			return false
-		}
-		x.values = append(x.values, copyText(text, value))
-		copied[copyText(text, name)] = slices.Clip(x.values[len(x.values)-1:])
-	}
-	host, isUnique := copied["Host"], len(copied) == len(x.values)
-	delete(copied, "Host")
-	return isUnique && host != nil && host[0] == x.request.Host
 }
 
 func (x *exchange) Header() http.Header { return x.responseHeader }
@@ -169,7 +129,9 @@ func (x *exchange) WriteHeader(status int) {
 
 // SetWriteDeadline replaces Config.SendTimeout for one response. http.ResponseController calls it.
 func (x *exchange) SetWriteDeadline(deadline time.Time) error {
-	x.connection.handlerDeadline = deadline
+	if x.sendTimeout = 0; !deadline.IsZero() {
+		x.sendTimeout = max(time.Until(deadline), 1)
+	}
 	return nil
 }
 
@@ -187,7 +149,7 @@ func (x *exchange) Write(data []byte) (int, error) {
 }
 
 func (x *exchange) sendResponse(body []byte) {
-	x.connection.writeResponse(cmp.Or(x.status, http.StatusOK), x.responseHeader, body)
+	x.connection.writeResponse(cmp.Or(x.status, http.StatusOK), x.responseHeader, nil, body, x.sendTimeout)
 	x.isSent = true
 	x.responseBody.Reset()
 }

@@ -187,7 +187,7 @@ func FuzzParseRequest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input string) {
 		c := &connection{unread: []byte(input)}
-		c.exchange = newExchange(nil, postPaths, &http.Request{Header: http.Header{}, Host: "node.test"})
+		c.exchange = newExchange(nil, newPathSet(postPaths), &http.Request{Header: http.Header{}, Host: "node.test"})
 		if !c.parseRequest() {
 			return
 		}

@@ -1,4 +1,4 @@
-// Package fastconn serves the small requests on a persistent connection with fasthttp's header codec
+// Package fastconn serves the small requests on a persistent connection with one pass over the head
 // and one write per response, instead of net/http's goroutine handoffs and allocations. See
 // journal/response-compression.md and journal/host-cost-per-commit.md for the gain.
 //

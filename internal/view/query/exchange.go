@@ -9,6 +9,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/labels"
@@ -27,7 +29,6 @@ type request struct {
 	minRev        string
 	minRevTimeout string
 	minPosition   string
-	client        string
 	header        http.Header
 }
 
@@ -56,29 +57,31 @@ type exchange struct {
 	call        endpoint.Call
 	viewerRev   ids.TID
 	identityAge time.Duration
-	pooledBody  *[]byte   // The pool's reference to the buffer of call.Body.
-	headerValue [128]byte // Scratch space.
+	pooledBody  *[]byte // The pool's reference to the buffer of call.Body.
+	fields      fastconn.Fields
 }
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
 // admitExchange passes the gate. A verified viewer has a share of its own, since a host proxies many. Other requests
 // have one for each address and method. A read with a minimum revision follows a write, so it is refused last.
-func (s *Server) admitExchange(ctx context.Context, method *endpoint.Endpoint, request request) (*exchange, error) {
-	held := permits{limits: &s.limits, key: scheduler.Key{Tenant: request.client, Account: method.NSID}}
+func (s *Server) admitExchange(r *http.Request, method *endpoint.Endpoint) (*exchange, error) {
+	request := request{header: r.Header, params: endpoint.Params(r.URL.RawQuery), authorization: getHeader(r, "Authorization"), minRev: getHeader(r, headerMinRev)}
+	held := permits{limits: &s.limits, key: scheduler.Key{Account: method.NSID}}
 	var token *verifiedToken
 	if request.authorization != "" {
 		token, _ = s.tokens.GetIfPresent(cache.HashString(request.authorization))
 	}
 	if token != nil {
-		held.key.Tenant = string(token.claims.Issuer)
-		held.tenant = readgate.HashTenant(held.key.Tenant, "")
+		held.key.Tenant, held.tenant = string(token.claims.Issuer), token.tenant
 	} else {
-		held.tenant = readgate.HashTenant(request.client, method.NSID)
+		held.key.Tenant = ratelimit.GetClientKey(r)
+		held.tenant = readgate.HashTenant(held.key.Tenant, method.NSID)
 	}
-	if err := held.beginFirstTurn(ctx, request.minRev != ""); err != nil {
+	if err := held.beginFirstTurn(r.Context(), request.minRev != ""); err != nil {
 		return nil, err
 	}
+	request.minPosition, request.minRevTimeout = getHeader(r, headerMinPosition), getHeader(r, headerMinRevTimeout)
 	x := exchangePool.Get().(*exchange)
 	x.server, x.endpoint, x.request, x.permits = s, method, request, held
 	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = token, x.minRevs[:0], false, 0, -1

@@ -3,12 +3,15 @@ package query
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/fastconn"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
@@ -36,51 +39,34 @@ func (s *Server) registerEndpoint(method endpoint.Endpoint) {
 // getHeader joins the values of a repeated header. name must be in canonical form.
 func getHeader(r *http.Request, name string) string { return strings.Join(r.Header[name], ",") }
 
-// setHeader requires name in canonical form.
-func setHeader(w http.ResponseWriter, name, value string) { w.Header()[name] = []string{value} }
-
-// sendJSON reports no failure, because that means that the client is gone.
-func sendJSON(w http.ResponseWriter, status int, body []byte) {
-	// The server clears the deadline after the response.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
-	setHeader(w, "Content-Type", "application/json; charset=utf-8")
-	setHeader(w, "Content-Length", strconv.Itoa(len(body)))
-	w.WriteHeader(status)
-	_, _ = w.Write(body)
-}
+const jsonField = "Content-Type: application/json; charset=utf-8\r\n"
 
 func (s *Server) newHandler(method endpoint.Endpoint) http.HandlerFunc {
-	durations := s.metrics.durations.WithLabelValues(method.NSID)
+	durations, sendRefusal := s.metrics.durations.WithLabelValues(method.NSID), s.prepareRefusal(method.NSID)
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx := r.Context()
-		start := time.Now()
-		x, err := s.admitExchange(ctx, &method, request{
-			client:        ratelimit.GetClientKey(r),
-			header:        r.Header,
-			minPosition:   getHeader(r, headerMinPosition),
-			params:        endpoint.Params(r.URL.RawQuery),
-			authorization: getHeader(r, "Authorization"),
-			minRev:        getHeader(r, headerMinRev),
-			minRevTimeout: getHeader(r, headerMinRevTimeout),
-		})
-		if err == nil {
-			defer x.release()
-			err = x.respond(ctx)
-			x.setHeaders(w)
+		x, err := s.admitExchange(r, &method)
+		if err == errOverloaded {
+			sendRefusal(w)
+			return
+		} else if err != nil {
+			s.sendError(w, method.NSID, nil, err)
+			return
 		}
-		durations.Observe(time.Since(start).Seconds())
+		defer x.release()
+		err = x.respond(r.Context())
+		x.buildFields()
+		durations.Observe((s.limits.gate.GetTime() - x.arrival).Seconds())
 		if err == nil {
-			err = x.sendBody(w, s.compression.appliesTo(r) && acceptsGzip(getHeader(r, "Accept-Encoding")))
+			err = x.sendBody(w, len(x.call.Body) >= minCompressedBytes && acceptsGzip(getHeader(r, "Accept-Encoding")) && s.compression.appliesTo(r))
 		}
 		if err != nil {
-			s.sendError(w, method.NSID, err)
+			s.sendError(w, method.NSID, x.fields, err)
 		}
 	}
 }
 
 // sendBody sends the successful response, or returns an error and sends nothing.
-func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
-	isCompressed := mayCompress && len(x.call.Body) >= minCompressedBytes
+func (x *exchange) sendBody(w http.ResponseWriter, isCompressed bool) error {
 	if isCompressed {
 		x.call.Body = x.server.encoder.CompressInPlace(x.call.Body, x.call.SegmentEnds)
 	}
@@ -90,49 +76,67 @@ func (x *exchange) sendBody(w http.ResponseWriter, mayCompress bool) error {
 	if err := x.beginSending(x.call.Body); err != nil {
 		return err
 	}
-	if isCompressed {
-		setHeader(w, "Content-Encoding", "gzip")
-		setHeader(w, "Vary", "Accept-Encoding")
+	if x.fields = append(x.fields, jsonField...); isCompressed {
+		x.fields = append(x.fields, "Content-Encoding: gzip\r\nVary: Accept-Encoding\r\n"...)
 	}
 	if x.call.IsIncomplete || x.call.OmitsGatedCount {
-		setHeader(w, headerIncomplete, "counts")
+		x.fields = x.fields.Add(headerIncomplete, "counts")
 	}
 	if x.call.OmitsRecords {
-		w.Header().Add(headerIncomplete, "records")
+		x.fields = x.fields.Add(headerIncomplete, "records")
 	} else if x.call.HasPartialTotals {
-		w.Header().Add(headerIncomplete, "totals")
+		x.fields = x.fields.Add(headerIncomplete, "totals")
 	}
-	sendJSON(w, http.StatusOK, x.call.Body)
+	fastconn.Send(w, http.StatusOK, x.fields, x.call.Body, sendTimeout)
 	return nil
 }
 
-func (s *Server) sendError(w http.ResponseWriter, nsid string, err error) {
+func encodeError(fields fastconn.Fields, response *xrpc.Error) (_ fastconn.Fields, body []byte) {
+	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
+		fields = fields.Add("Retry-After", retryAfter)
+	}
+	body, _ = response.MarshalJSON() // Its fields are strings and revisions.
+	return append(fields, jsonField...), body
+}
+
+func (s *Server) sendError(w http.ResponseWriter, nsid string, fields fastconn.Fields, err error) {
 	response := xrpc.ToError(err)
 	s.metrics.countFailure(nsid, response)
 	if response.Status == http.StatusInternalServerError {
 		s.node.Logger.Error("read failed", "method", nsid, "error", err)
 	}
-	if retryAfter := response.RetryAfterHeader(); retryAfter != "" {
-		setHeader(w, "Retry-After", retryAfter)
-	}
-	body, _ := response.MarshalJSON() // Its fields are strings and revisions.
-	sendJSON(w, response.Status, body)
+	fields, body := encodeError(fields, response)
+	fastconn.Send(w, response.Status, fields, body, sendTimeout)
 }
 
-func (x *exchange) setHeaders(w http.ResponseWriter) {
-	setHeader(w, headerIdentityAge, strconv.FormatInt(x.identityAge.Milliseconds(), 10))
+// prepareRefusal returns sendError for errOverloaded, with its work done in advance. The cost of a refusal is goodput.
+func (s *Server) prepareRefusal(nsid string) func(http.ResponseWriter) {
+	fields, body := encodeError(nil, errOverloaded)
+	getCounters := sync.OnceValue(func() []prometheus.Counter { return s.metrics.listFailureCounters(nsid, errOverloaded) })
+	return func(w http.ResponseWriter) {
+		for _, counter := range getCounters() {
+			counter.Inc()
+		}
+		fastconn.Send(w, errOverloaded.Status, fields, body, sendTimeout)
+	}
+}
+
+// buildFields sets the headers that a success and a failure have in common.
+func (x *exchange) buildFields() {
+	fields := fastconn.Fields(strconv.AppendInt(x.fields[:0].Begin(headerIdentityAge), x.identityAge.Milliseconds(), 10)).End()
 	if x.hasReachedPosition {
-		setHeader(w, headerPosition, x.server.cache.PositionToken())
+		fields = fields.Add(headerPosition, x.server.cache.PositionToken())
 	}
 	if x.labels != nil {
-		setHeader(w, labels.ContentHeader, x.labels.ContentHeader())
+		fields = fields.Add(labels.ContentHeader, x.labels.ContentHeader())
 	}
 	if x.viewerRev != 0 {
-		setHeader(w, headerViewerRev, x.viewerRev.String())
+		fields = fastconn.Fields(x.viewerRev.Append(fields.Begin(headerViewerRev))).End()
 	}
-	if value := appendRepoRevs(x.headerValue[:0], x.call.Revs); len(value) > 0 {
-		setHeader(w, headerRepoRev, string(value))
+	if slices.ContainsFunc(x.call.Revs, func(reported endpoint.RepoRev) bool { return reported.Rev != 0 }) {
+		fields = fastconn.Fields(appendRepoRevs(fields.Begin(headerRepoRev), x.call.Revs)).End()
 	}
+	x.fields = fields
 }
 
 // appendRepoRevs appends the value of the Mumble-Repo-Rev header, which omits the repositories that
@@ -163,7 +167,7 @@ func (s *Server) serveDIDDocument(w http.ResponseWriter, _ *http.Request) error 
 
 // serveOwnDID verifies the view's handle.
 func (s *Server) serveOwnDID(w http.ResponseWriter, _ *http.Request) error {
-	setHeader(w, "Content-Type", "text/plain")
+	w.Header().Set("Content-Type", "text/plain")
 	_, _ = io.WriteString(w, s.node.DID) // A failure means that the client is gone.
 	return nil
 }

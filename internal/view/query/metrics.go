@@ -35,9 +35,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) countFailure(nsid string, response *xrpc.Error) {
-	m.failures.WithLabelValues(nsid, strconv.Itoa(response.Status)).Inc()
+func (m *metrics) listFailureCounters(nsid string, response *xrpc.Error) []prometheus.Counter {
+	counters := []prometheus.Counter{m.failures.WithLabelValues(nsid, strconv.Itoa(response.Status))}
 	if limit, isRefusal := refusalCauses[response]; isRefusal {
-		m.refusals.WithLabelValues(limit).Inc()
+		counters = append(counters, m.refusals.WithLabelValues(limit))
+	}
+	return counters
+}
+
+func (m *metrics) countFailure(nsid string, response *xrpc.Error) {
+	for _, counter := range m.listFailureCounters(nsid, response) {
+		counter.Inc()
 	}
 }

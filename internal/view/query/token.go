@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/view/feedgen"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
@@ -38,6 +39,7 @@ var serviceIDs = []string{"#bsky_appview", "#bsky_fg"}
 type verifiedToken struct {
 	claims servicetoken.Claims
 	key    signing.PublicKey
+	tenant readgate.Tenant
 }
 
 // tokenCache maps the hash of an Authorization header to its verified token. Its admission policy
@@ -77,7 +79,7 @@ func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
 	if err != nil {
 		return nil, err
 	}
-	token := &verifiedToken{claims: parsed.Claims, key: key}
+	token := &verifiedToken{claims: parsed.Claims, key: key, tenant: readgate.HashTenant(string(parsed.Issuer), "")}
 	token.claims.Nonce = ""
 	x.server.tokens.Set(cache.HashString(x.request.authorization), token)
 	return token, nil
