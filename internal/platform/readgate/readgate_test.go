@@ -248,6 +248,15 @@ func TestClientsThatRetryAtOnceLeaveMostOfTheGoodput(t *testing.T) {
 	})
 }
 
+func TestFewConnectionsThatSaturateANodeAreNotRefused(t *testing.T) {
+	runModel(t, func(n *modelNode) {
+		client := n.startClient(&modelClient{connectionCount: 64, tenantCount: 1000}, 10*second)
+		n.clients.Wait()
+		actual := client.summarize(0, 10*second)
+		n.expect("all", actual, actual.refusalCount == 0 && actual.goodput > 0.99)
+	})
+}
+
 func TestRareAndUrgentReadsAreRefusedLast(t *testing.T) {
 	runModel(t, func(n *modelNode) {
 		n.startClient(&modelClient{name: "frequent", connectionCount: 1024, tenantCount: 100, load: 2}, 10*second)
