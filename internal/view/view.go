@@ -37,6 +37,7 @@ type Config struct {
 	DirectoryURL     string
 	DirectoryOptions identity.Options
 	Relays           []string
+	NamedViews       []string // That of indexer.Config.
 	// RetentionBytes and RetentionAge are those of the node's own indexer.
 	RetentionBytes int64
 	RetentionAge   time.Duration
@@ -91,7 +92,8 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		indexerCacheBytes := queryConfig.CacheBytes / 5 * 3
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
-			DirectoryURL: config.DirectoryURL, DirectoryOptions: config.DirectoryOptions, Relays: config.Relays, Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
+			DirectoryURL: config.DirectoryURL, DirectoryOptions: config.DirectoryOptions, Relays: config.Relays, NamedViews: config.NamedViews,
+			Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
 			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge,
 		})
 	}

@@ -84,10 +84,11 @@ func FetchHead(ctx context.Context, host *client.Client) (repo.Head, error) {
 		return repo.Head{}, err
 	}
 	defer export.Close()
-	return readHead(export)
+	return ReadExportHead(export)
 }
 
-func readHead(archive io.Reader) (repo.Head, error) {
+// ReadExportHead returns the commit at the start of an export, unverified.
+func ReadExportHead(archive io.Reader) (repo.Head, error) {
 	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{MaxBufferBytes: maxUnorderedBytes})
 	if err != nil {
 		return repo.Head{}, err
@@ -103,7 +104,7 @@ func ReadHead(directory string) (repo.Head, error) {
 		return repo.Head{}, err
 	}
 	defer file.Close()
-	head, err := readHead(file)
+	head, err := ReadExportHead(file)
 	if err != nil {
 		return head, fmt.Errorf("read %s: %w", path, err)
 	}

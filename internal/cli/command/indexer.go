@@ -34,6 +34,7 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 		DirectoryURL:     getURL(command, "directory"),
 		DirectoryOptions: getDirectoryOptions(command),
 		Relays:           getURLs(command, "relay"),
+		NamedViews:       getURLs(command, "import-from"),
 		Indexes:          apps.Indexes(),
 		Standby:          command.Bool("standby"),
 		GatewayURL:       getURL(command, "barrier-gateway"),

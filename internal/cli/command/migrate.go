@@ -21,7 +21,8 @@ func newMigrateCommand() *cli.Command {
 		Flags: append([]cli.Flag{
 			newURLFlag("to", "`URL` of the new host", false),
 			&cli.StringFlag{Name: "handle", Usage: "`HANDLE` on the new host (default: your own domain, else the same name under the new host's)"},
-			&cli.StringFlag{Name: "from-backup", Usage: "`DIRECTORY` of a backup to restore, without contacting the old host"},
+			&cli.StringFlag{Name: "from-backup", Usage: "`PATH` of a backup directory or of an exported repository to restore, without contacting the old host"},
+			newURLListFlag("from-view", "`URL` of a view whose export to restore, without contacting the old host; the highest revision counts", false),
 			&cli.StringFlag{Name: "rotation-key-file", Usage: "`FILE` with your rotation key, if the credentials file lacks it"},
 			&cli.StringSliceFlag{Name: "keep-rotation-key", Usage: "another `DID-KEY` of yours that stays a rotation key"},
 			&cli.BoolFlag{Name: "abort", Usage: "abandon an unfinished move, and stay on the old host"},
@@ -49,11 +50,14 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 	}
 	request := useraccount.MigrationRequest{
 		DestinationURL: getURL(command, "to"), InviteCode: command.String("invite-code"), PLCToken: command.String("plc-token"),
-		LateWrites: migration.LateWritePolicy(command.String("late-writes")),
+		ViewURLs: getURLs(command, "from-view"), LateWrites: migration.LateWritePolicy(command.String("late-writes")),
 		MigrationOptions: credentials.MigrationOptions{
 			BackupDirectory: command.String("from-backup"), Handle: command.String("handle"), Email: command.String("email"),
 			KeptRotationKeys: command.StringSlice("keep-rotation-key"), SkipOversizedBlobs: command.Bool("skip-oversized-blobs"),
 		},
+	}
+	if len(request.ViewURLs) > 0 && request.BackupDirectory != "" {
+		return newUsageError("--from-view and --from-backup exclude each other")
 	}
 	if policy := request.LateWrites; policy != "" && policy != migration.LateWritesKeep && policy != migration.LateWritesDiscard {
 		return newUsageError("--late-writes is %.100q, expected keep or discard", policy)

@@ -46,6 +46,7 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 	return newDirectoryOptionFlags(
 		newURLFlag("directory", "`URL` of the identity directory", requiresDirectory),
 		newURLListFlag("relay", "`URL` of a relay to read; two hide the failure of one", false),
+		newURLListFlag("import-from", "`URL` of a view that you trust to be current, whose exports stand in for hosts that are down", false),
 		newByteSizeFlag("cache-bytes", "total `SIZE` of the memory caches", "1GiB"),
 		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
@@ -69,6 +70,7 @@ func runView(ctx context.Context, command *cli.Command) error {
 		DirectoryURL:     getURL(command, "directory"),
 		DirectoryOptions: getDirectoryOptions(command),
 		Relays:           getURLs(command, "relay"),
+		NamedViews:       getURLs(command, "import-from"),
 		IndexerURLs:      getURLs(command, "indexer"),
 		CacheBytes:       getByteSize(command, "cache-bytes"),
 		RetentionBytes:   getByteSize(command, "retention-bytes"),
@@ -87,6 +89,8 @@ func runView(ctx context.Context, command *cli.Command) error {
 	switch isQueryNode := len(config.IndexerURLs) > 0; {
 	case !isQueryNode && config.DirectoryURL == "":
 		return newUsageError("--directory or --indexer is required; see `%s --help`", command.FullName())
+	case isQueryNode && len(config.NamedViews) > 0:
+		return newUsageError("--import-from belongs to the indexers, not to a query node")
 	case isQueryNode && (config.DirectoryURL != "" || len(config.Relays) > 0):
 		return newUsageError("--indexer excludes --directory and --relay, which belong to the indexers")
 	case isQueryNode && command.String("group-secret-file") == "":

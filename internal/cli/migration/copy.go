@@ -17,7 +17,7 @@ import (
 var ErrOversizedBlob = errors.New("a blob exceeds the new host's limit")
 
 func (m *migration) openBackup() backup.Backup {
-	return backup.Backup{Directory: m.BackupDirectory, Keys: listSigningKeys(m.observation.History), ReportProgress: m.ReportProgress, TruncatedBlobs: &m.truncatedBlobs}
+	return backup.Backup{Directory: m.BackupDirectory, Keys: ListSigningKeys(m.observation.History), ReportProgress: m.ReportProgress, TruncatedBlobs: &m.truncatedBlobs}
 }
 
 // copyData brings the new host up to date with the old one, or with the backup.

@@ -10,8 +10,8 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
-// listSigningKeys returns every key that has been the identity's, newest first.
-func listSigningKeys(history plc.History) (keys []signing.PublicKey) {
+// ListSigningKeys returns every key that has been the identity's, newest first.
+func ListSigningKeys(history plc.History) (keys []signing.PublicKey) {
 	for _, operation := range slices.Backward(history.Operations) {
 		if key, err := signing.ParseDIDKey(operation.Data.SigningKey()); err == nil && !slices.Contains(keys, key) {
 			keys = append(keys, key)

@@ -27,6 +27,8 @@ type MigrationRequest struct {
 	DestinationURL string
 	// BackupDirectory, if set, also selects the account.
 	credentials.MigrationOptions
+	// ViewURLs, if set, supply the repository in place of a backup.
+	ViewURLs             []string
 	InviteCode, PLCToken string
 	LateWrites           migration.LateWritePolicy
 }
@@ -61,6 +63,9 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		return MigrationResult{}, err
 	}
 	defer lock.Close()
+	if request.BackupDirectory, err = m.resolveBackupDirectory(ctx, request); err != nil {
+		return MigrationResult{}, err
+	}
 	if request.BackupDirectory != "" {
 		if request.BackupDirectory, err = filepath.Abs(request.BackupDirectory); err != nil {
 			return MigrationResult{}, err
@@ -131,6 +136,9 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	} else if source == nil {
 		state.Warnings = append(state.Warnings, "you are signed out of the old host, so its copy was neither compared nor deactivated")
 	}
+	if preferences, err := (backup.Backup{Directory: config.BackupDirectory}).ReadPreferences(); err == nil && preferences.Items == nil && source == nil && request.BackupDirectory != "" {
+		state.Warnings = append(state.Warnings, "the copy has no preferences, so settings, mutes, bookmarks and drafts were not recovered")
+	}
 	result := MigrationResult{FormerHost: account.Host, MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
 	if state.UnmovedRev != 0 {
 		result.UnmovedCopy = config.OtherCopyDirectory
@@ -145,7 +153,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err != nil {
 		return result, err
 	}
-	return result, os.RemoveAll(m.locateMigrationData(account))
+	return result, errors.Join(os.RemoveAll(m.locateMigrationData(account)), os.RemoveAll(m.locateExport(account)))
 }
 
 // isPublished reports whether an unfinished migration has changed the directory, and so can end without the old host.
@@ -162,11 +170,7 @@ func (m *Manager) findMigratingAccount(backupDirectory string) (*credentials.Acc
 	if err != nil {
 		return nil, fmt.Errorf("--from-backup must name a directory written by `mumble account backup`: %w", err)
 	}
-	file, err := m.Store.Read()
-	if err != nil {
-		return nil, err
-	}
-	return file.EnsureAccount(string(head.Commit.DID)), nil
+	return m.findOrDescribeAccount(head.Commit.DID)
 }
 
 // selectNewerBackup prefers what an interrupted move has downloaded to an earlier backup, which then completes it.

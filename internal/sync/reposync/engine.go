@@ -47,6 +47,8 @@ type Config struct {
 	// Relays are the normalized URLs that a view subscribes to. It discovers the
 	// hosts to audit in the directory. A relay follows the hosts given to SetHost.
 	Relays []string
+	// NamedViews are the normalized URLs of views whose exports replace the answers of a host that is down. They are trusted to be current.
+	NamedViews []string
 	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
 	CacheBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
@@ -116,7 +118,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	}
 	e := &Engine{config: config, monitor: env.NewMonitor()}
 	e.env = &env.Env{
-		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Relays: config.Relays, AuditInterval: config.AuditInterval,
+		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
 		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth,
 		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/identitysync"
 	"mumble.social/mumble/internal/sync/reposync/ingest"
+	"mumble.social/mumble/internal/sync/reposync/namedviews"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/readiness"
@@ -57,6 +58,13 @@ func (e *Engine) startParts() {
 	e.repairs.Start()
 	e.audit.Start()
 	e.env.Spawn(e.readiness.Run)
+	if len(e.env.NamedViews) > 0 {
+		importer := &namedviews.Importer{Env: e.env, Peers: e.peers, Repos: e.repos, Output: e.output, Confirmations: e.readiness}
+		for _, viewURL := range e.env.NamedViews {
+			importer.Views = append(importer.Views, e.repairs.StartNamedView(viewURL))
+		}
+		e.env.Spawn(importer.Run)
+	}
 	e.env.Spawn(e.peers.RunOmissionChecks)
 	e.spawnPeriodic(env.TickInterval, func(now time.Time) {
 		e.repos.ExpireUsage(now)

@@ -56,6 +56,8 @@ type Config struct {
 	Slots ids.SlotRange
 	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.
 	Standby bool
+	// NamedViews are the normalized URLs of views whose exports stand in for hosts that are down.
+	NamedViews []string
 	// GatewayURL, if set, is another indexer of the view whose identity barriers and head audit this one shares.
 	GatewayURL string
 	// CacheBytes is the memory for all caches.
@@ -111,6 +113,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	node.Network.Trust(config.Relays...)
+	node.Network.Trust(config.NamedViews...)
 	indexer := &Indexer{
 		node: node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: metrics, engineMetrics: reposync.NewMetrics(node),

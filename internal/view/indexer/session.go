@@ -146,7 +146,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	config := reposync.Config{Role: repostate.RoleView, Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
-	config.IsSinkCurrent = s.diskAge == diskCurrent
+	config.IsSinkCurrent, config.NamedViews = s.diskAge == diskCurrent, x.config.NamedViews
 	config.CheckGrowth = x.group.CheckGrowth
 	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
 	sink := newSink(s)

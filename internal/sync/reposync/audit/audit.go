@@ -198,6 +198,9 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 		a.cursor, a.storedCursor, a.isBackfill, a.isResumed = "", "", true, false
 		u.Output.Finish(checkpoint.Token{Span: h.Audit.Cursor.OpenSpan("")})
 	}
+	if h.Audit.NeedsRelisting {
+		a.cursor, a.storedCursor, h.Audit.NeedsRelisting = "", "", false
+	}
 	if !a.relistAt.IsZero() && time.Now().After(a.relistAt) && !a.hasMore {
 		a.cursor, a.relistAt, h.Audit.HasDroppedAccounts = "", time.Time{}, false
 	}

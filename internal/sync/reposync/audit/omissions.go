@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
-	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
@@ -115,27 +113,10 @@ func (u *Audit) runOmissionScans(ctx context.Context) error {
 
 // checkOmitted asks the hosts about each stored account that is missing from the listing of its host.
 func (u *Audit) checkOmitted(ctx context.Context, listings map[string]accountSet) error {
-	for seq, hasMore := int64(0), len(listings) > 0; hasMore && ctx.Err() == nil; {
-		identities, nextSeq, err := u.env.Identities.ChangesSince(seq, env.IdentityPageSize)
-		if err != nil {
-			return fmt.Errorf("read identities after seq=%d: %w", seq, err)
-		}
-		seq, hasMore = nextSeq, len(identities) == env.IdentityPageSize
-		if err := u.checkOmittedIdentities(listings, identities); err != nil {
-			return err
-		}
+	if len(listings) == 0 {
+		return nil
 	}
-	for after := ids.DID(""); len(listings) > 0 && ctx.Err() == nil; {
-		identities, err := u.env.Identities.ListWebIdentities(after, env.IdentityPageSize)
-		if err != nil {
-			return fmt.Errorf("read did:web identities after %q: %w", after, err)
-		}
-		if err := u.checkOmittedIdentities(listings, identities); err != nil || len(identities) < env.IdentityPageSize {
-			return err
-		}
-		after = identities[len(identities)-1].DID
-	}
-	return nil
+	return u.env.ScanIdentities(ctx, func(identities []identity.Identity) error { return u.checkOmittedIdentities(listings, identities) })
 }
 
 func (u *Audit) checkOmittedIdentities(listings map[string]accountSet, identities []identity.Identity) error {

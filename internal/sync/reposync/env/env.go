@@ -24,6 +24,7 @@ type Env struct {
 	Role          repostate.Role
 	Slots         ids.SlotRange // The accounts to follow.
 	Relays        []string      // The URLs that a view subscribes to.
+	NamedViews    []string      // The URLs of the views whose exports a view imports.
 	AuditInterval time.Duration
 	Timing        *delivery.Timing
 	IsSinkUnread  func() bool // May be nil.

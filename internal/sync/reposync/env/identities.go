@@ -1,8 +1,10 @@
 package env
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -56,6 +58,30 @@ func WaitForBarrier(ctx context.Context, barrier Barrier, dids ...ids.DID) (unco
 func (e *Env) HasIdentity(did ids.DID) bool {
 	_, found := e.Identities.Lookup(did)
 	return found
+}
+
+// ScanIdentities calls visit with pages of all identities in the replica. One that changes meanwhile can be visited twice.
+func (e *Env) ScanIdentities(ctx context.Context, visit func([]identity.Identity) error) error {
+	for seq, hasMore := int64(0), true; hasMore; {
+		identities, nextSeq, err := e.Identities.ChangesSince(seq, IdentityPageSize)
+		if err != nil {
+			return fmt.Errorf("read identities after seq=%d: %w", seq, err)
+		}
+		seq, hasMore = nextSeq, len(identities) == IdentityPageSize
+		if err := cmp.Or(ctx.Err(), visit(identities)); err != nil {
+			return err
+		}
+	}
+	for after := ids.DID(""); ; {
+		identities, err := e.Identities.ListWebIdentities(after, IdentityPageSize)
+		if err != nil {
+			return fmt.Errorf("read did:web identities after %q: %w", after, err)
+		}
+		if err := cmp.Or(ctx.Err(), visit(identities)); err != nil || len(identities) < IdentityPageSize {
+			return err
+		}
+		after = identities[len(identities)-1].DID
+	}
 }
 
 // MaxPacedWebTime is the duration above which the barrier of a did:web counts as slow.

@@ -50,6 +50,7 @@ type auditState struct {
 	Cursor          checkpoint.Window
 	Wake            syncutil.Signal
 	HasOmissions    bool // The first listing may have omitted stored accounts, which have not been looked for yet.
+	NeedsRelisting  bool // The next listing must be a complete one.
 	HasAnswered     bool
 	HasPartialSweep bool // The last sweep ended at a failing page, so it may have omitted any account.
 	// RetainedSpans keep the cursor from passing the complete listings that wait for a scan.
@@ -92,9 +93,10 @@ func (s *auditState) GetComparedTime() time.Time {
 type confirmationState struct {
 	IsStale bool // The stored accounts may come from an old disk.
 	// IsListed says that all of its accounts have been stored or found failing, by this engine or an earlier one.
-	IsListed   bool
-	IsCaughtUp bool // The same, since this engine started.
-	IsInitial  bool // The first backfill of the sink has included it.
+	IsListed     bool
+	IsCaughtUp   bool // The same, since this engine started.
+	IsInitial    bool // The first backfill of the sink has included it.
+	AwaitsImport bool // The named views have not been asked for its accounts yet.
 	// OutageStart is the wall time since which its listing fails, also across restarts, or zero.
 	OutageStart    time.Time
 	IsPresumedGone bool // That has lasted so long that its accounts that are not stored count as absent.
@@ -102,6 +104,11 @@ type confirmationState struct {
 	BehindAt time.Time
 	// ComparedAt is the wall time at which a complete listing began. That had every older account that still existed.
 	ComparedAt time.Time
+}
+
+// NeedsImport reports whether the named views should supply the host's accounts now.
+func (h *Host) NeedsImport() bool {
+	return h.Confirmation.AwaitsImport && !h.IsUnused && !h.Policy.Banned && (h.Audit.LastError != nil || h.IsStandard && !h.Confirmation.IsListed)
 }
 
 // HasTriedRepairs reports whether every known damage is repaired, or its repair has failed.

@@ -60,10 +60,10 @@ func (r *Tracker) resumeOutage(h *peer.Host) {
 	}
 }
 
-// isSeen is also true while the relays have yet to answer.
+// isSeen is also true while the relays or the named views have yet to answer.
 func (r *Tracker) isSeen(h *peer.Host) bool {
 	state, areRelaysSilent := &h.Confirmation, len(r.env.Relays) > 0 && !r.Peers.HasRelayHosts
-	return h.Audit.HasAnswered || state.IsListed || !state.ComparedAt.IsZero() || areRelaysSilent || r.Peers.IsListedByRelay(h.URL)
+	return h.Audit.HasAnswered || state.IsListed || !state.ComparedAt.IsZero() || state.AwaitsImport || areRelaysSilent || r.Peers.IsListedByRelay(h.URL)
 }
 
 // updateOutage sets h.Confirmation.IsPresumedGone, and suspends a failing host that is unseen.

@@ -59,22 +59,24 @@ type Tracker struct {
 	env    *env.Env
 	stored atomic.Pointer[repostate.Unconfirmed]
 
-	inherited       repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
-	queued          repostate.Unconfirmed
-	staleGoneHosts  map[string]bool                // By URL: the stale hosts that the set has omitted because they were declared gone.
-	outages         map[string]storedOutage        // By URL.
-	uncertainHosts  map[repostate.HostID]time.Time // The dormant hosts whose accounts are unconfirmed, until that wall time.
-	wasReady        bool                           // An earlier engine became ready with this sink.
-	mayBeOld        bool                           // The hosts that are added before the catch-up ends are stale.
-	needsRelayHosts bool                           // No relay had listed its hosts for this sink at the start.
-	waitStart       time.Time                      // When readiness last waited for anything but hosts.
-	isCaughtUp      bool                           // All that readiness needs is applied, but perhaps not stored.
-	reason          error                          // Nil once the engine is ready.
+	inherited        repostate.Unconfirmed // The set of the previous engine, until this one has caught up.
+	queued           repostate.Unconfirmed
+	staleGoneHosts   map[string]bool                // By URL: the stale hosts that the set has omitted because they were declared gone.
+	outages          map[string]storedOutage        // By URL.
+	uncertainHosts   map[repostate.HostID]time.Time // The dormant hosts whose accounts are unconfirmed, until that wall time.
+	importedHosts    map[string]bool                // By URL: the named views have been asked for their accounts.
+	importProgressAt time.Time
+	wasReady         bool      // An earlier engine became ready with this sink.
+	mayBeOld         bool      // The hosts that are added before the catch-up ends are stale.
+	needsRelayHosts  bool      // No relay had listed its hosts for this sink at the start.
+	waitStart        time.Time // When readiness last waited for anything but hosts.
+	isCaughtUp       bool      // All that readiness needs is applied, but perhaps not stored.
+	reason           error     // Nil once the engine is ready.
 }
 
 // NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
 func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent bool) (*Tracker, error) {
-	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool)}
+	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool), importedHosts: make(map[string]bool)}
 	var values [3]string
 	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, checkpoint.DirectoryCursorKey} {
 		var err error
@@ -110,6 +112,7 @@ func (r *Tracker) AddHost(h *peer.Host) {
 		h.Confirmation.BehindAt = r.env.StartedAt
 	}
 	h.Confirmation.IsInitial = !r.wasReady && !r.isCaughtUp || wasUnlisted && r.inherited.HasLostAccounts()
+	h.Confirmation.AwaitsImport = len(r.env.NamedViews) > 0 && !r.importedHosts[h.URL] && (!h.Confirmation.IsListed || h.Confirmation.IsStale)
 	r.resumeOutage(h)
 }
 
@@ -173,10 +176,10 @@ func (r *Tracker) confirmHost(h *peer.Host) {
 			r.Repos.Unconfirmed[entry.DID] = struct{}{}
 		}
 	}
-	state.IsStale, state.IsCaughtUp = false, true
+	state.IsStale, state.AwaitsImport, state.IsCaughtUp = false, false, true
 	if !state.IsListed {
-		state.IsListed, r.Peers.ListedHosts[h.URL] = true, true
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.ListedPrefix + h.URL, Value: []byte{1}}, nil)
+		state.IsListed = true
+		r.storeListed(h.URL)
 	}
 }
 
@@ -282,6 +285,8 @@ func (r *Tracker) isAwaited(h *peer.Host, now time.Time) bool {
 		progressAt = syncutil.SelectLatest(progressAt, r.Repairs.GetRepairedAt())
 	}
 	switch {
+	case r.isImportAwaited(h, now, baseTime):
+		return true
 	case state.IsCaughtUp || h.Policy.Banned || h.Policy.Gone || state.IsPresumedGone || h.IsUnused:
 		return false
 	case r.wasReady && !state.IsListed && !audit.HasAnswered && now.Sub(r.waitStart) > unseenHostTime:

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
+	"mumble.social/mumble/internal/sync/reposync/namedviews"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -43,6 +44,8 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 	for i, job := range r.jobs {
 		head, stored := &heads[i], &job.token.Head
 		switch {
+		case r.host.isNamedView && !namedviews.IsUsable(*head):
+			job.failure = fmt.Errorf("the view has no confirmed copy: status=%q", head.Status)
 		case !head.Active:
 		case head.Commit.Defined() && head.Commit == stored.Commit && stored.State != repostate.AwaitingHost && stored.Status != repostate.StatusDeleted:
 			results[i].Commit = &repostate.ProvenCommit{SignedCommit: repostate.SignedCommit{CID: stored.Commit, Rev: stored.Rev, Data: stored.Data}}
@@ -71,7 +74,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 		job.reportsInactivity = answer.Status != repostate.StatusActive
 		job.observe = func(now time.Time) {
 			_, isUnconfirmed := r.owner.Repos.Unconfirmed[job.entry.DID]
-			answer.IsHeadUnconfirmed = isUnconfirmed || r.host.Confirmation.IsStale
+			answer.IsHeadUnconfirmed = isUnconfirmed || r.host.Confirmation.IsStale || job.entry.NamedView.IsHeadUnconfirmed
 			job.entry.ObserveHostHead(job.token, answer, now)
 		}
 	}
@@ -92,7 +95,7 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 	r.owner.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String()).Add(float64(len(r.jobs)))
 	if !r.isStandard {
 		batch, err := r.client.GetHeads(ctx, r.listDIDs())
-		if !hostclient.MayBeUnsupported(err, r.jobs[0].token.Attempts) {
+		if r.host.isNamedView || !hostclient.MayBeUnsupported(err, r.jobs[0].token.Attempts) {
 			return batch, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
 	"mumble.social/mumble/internal/sync/reposync/env"
@@ -74,6 +75,7 @@ type hostQueues struct {
 	failedRepairs map[*repotable.Entry]struct{}
 	oldestFailure *repotable.Entry // Caches findOldestFailure.
 
+	isNamedView                 bool
 	isBackfillPaced             bool // It is a standard host that has refused a request without naming its rate limit.
 	nextBackfillAt, nextRetryAt time.Time
 }
@@ -104,6 +106,15 @@ func (p *Repairer) StartHost(lifetime context.Context, added *peer.Host) {
 		}
 		return err
 	})
+}
+
+// StartNamedView is StartHost for a view, which gets the repairs of the entries whose NamedView is the result.
+func (p *Repairer) StartNamedView(viewURL string) *peer.Host {
+	view := &peer.Host{URL: viewURL, ID: repostate.NewHostID(viewURL)}
+	view.Repairs.Wake = syncutil.NewSignal()
+	p.StartHost(context.Background(), view)
+	p.hosts[view].isNamedView = true
+	return view
 }
 
 // Prioritize says that a reader waits for did. It does not block, and drops the request if too many wait.

@@ -268,6 +268,9 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 	if job.export != nil {
 		entry.ChargeQuotas(r.host.Host, hostpolicy.MaxExportBytes-job.export.N, now)
 	}
+	if r.host.isNamedView {
+		entry.NamedView.AnswerCount++
+	}
 	p.Repos.RefreshIdentity(entry, now)
 	if r.route != nil && !r.route.coversEntry(entry) {
 		job.failure = &verify.Rejection{Reason: verify.ReasonUnconfirmedIdentity, Detail: "the identity has changed since the key of its host's member list was checked"}

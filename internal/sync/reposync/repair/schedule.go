@@ -26,6 +26,8 @@ const (
 	maxBatchedAttempts = 2
 	// Readiness waits for a repair until it has failed once, or this often if the repository is not stored yet.
 	minBackfillAttempts = 5
+	// A repair returns to the account's host after this many answers or failures of a named view.
+	maxNamedViewAnswers = 12
 )
 
 // requestKind is a kind of request to a host. Each has its own queue and limits, so that slow downloads do
@@ -110,13 +112,19 @@ func (p *Repairer) ScheduleRepair(entry *repotable.Entry, now time.Time) (suspen
 	if entry.BehindSince = (time.Time{}); previous != nil {
 		p.unschedule(previous)
 	}
+	if view := &entry.NamedView; view.Host != nil && (!entry.IsRepairActive() || view.Epoch != entry.Identity.Epoch || view.AnswerCount >= maxNamedViewAnswers) {
+		*view = repotable.NamedView{}
+	}
 	if !entry.IsRepairActive() {
 		entry.IsPrioritized = entry.IsPrioritized && previous != nil
 		return nil, false
 	}
-	h := p.Peers.FindHost(entry.GetHostURL())
+	h := entry.NamedView.Host
+	if h == nil {
+		h = p.Peers.FindHost(entry.GetHostURL())
+	}
 	step, dueAt := entry.GetNextStep()
-	isFull := h != nil && previous == nil && !entry.IsPrioritized && (h.Repairs.Count >= p.maxHostRepairs || len(p.Repos.Entries) >= maxEntries)
+	isFull := h != nil && previous == nil && !entry.IsPrioritized && entry.NamedView.Host == nil && (h.Repairs.Count >= p.maxHostRepairs || len(p.Repos.Entries) >= maxEntries)
 	if step != repostate.StepNone && (h == nil || isFull) {
 		return h, entry.SuspendRepair()
 	}
@@ -139,7 +147,7 @@ func (p *Repairer) ScheduleRepair(entry *repotable.Entry, now time.Time) (suspen
 			dueAt = now
 		}
 	}
-	if priority := getPriority(entry); priority != priorityUrgent && priority != priorityStatus && entry.GetAttempts() > 0 {
+	if priority := getPriority(entry); priority != priorityUrgent && priority != priorityStatus && entry.GetAttempts() > 0 && !task.host.isNamedView {
 		dueAt = syncutil.SelectLatest(dueAt, task.pacedUntil)
 	}
 	task.dueAt, task.requestKind = dueAt, task.host.selectKind(entry, step)
@@ -187,7 +195,7 @@ func (h *hostQueues) selectKind(entry *repotable.Entry, step repostate.Step) req
 		return kindHistory
 	case step == repostate.StepCommits:
 		return kindCommits
-	case step == repostate.StepPurge || h.IsStandard || entry.IsLarge || entry.GetAttempts() >= maxBatchedAttempts:
+	case step == repostate.StepPurge || h.IsStandard || h.isNamedView || entry.IsLarge || entry.GetAttempts() >= maxBatchedAttempts:
 		return kindDownload
 	default:
 		return kindSnapshots

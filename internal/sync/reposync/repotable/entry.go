@@ -3,6 +3,7 @@ package repotable
 import (
 	"time"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -35,6 +36,8 @@ type Entry struct {
 	IsMarked   bool
 	MarkedHost repostate.HostID
 
+	NamedView NamedView // Zero while the repair asks the account's host.
+
 	IsPrioritized     bool
 	IsLarge           bool // The host refused to export it in a batch.
 	IsDocumentMissing bool // The last barrier of this did:web failed.
@@ -43,6 +46,14 @@ type Entry struct {
 	BehindSince time.Time
 	// CancelSnapshot ends the request that has locked the records.
 	CancelSnapshot func()
+}
+
+// NamedView is a view that answers the steps of one repair in place of the account's host.
+type NamedView struct {
+	Host              *peer.Host
+	Epoch             cid.CID // It answers for no other.
+	IsHeadUnconfirmed bool    // That of repostate.HostHead.
+	AnswerCount       int
 }
 
 // SetStoredHead takes a head that was read while the entry existed.

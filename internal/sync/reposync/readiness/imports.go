@@ -1,0 +1,39 @@
+package readiness
+
+import (
+	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/peer"
+)
+
+// NoteImportProgress keeps readiness waiting for the named views. The engine's mutex is held.
+func (r *Tracker) NoteImportProgress() { r.importProgressAt = time.Now() }
+
+// FinishImport confirms a host whose accounts match the named views, or are in Repos.Unconfirmed. Those that no view
+// has stay unknown, like sign-ups during an outage. The engine's mutex is held.
+func (r *Tracker) FinishImport(hostURL string, hasAccounts bool) {
+	r.importedHosts[hostURL] = true
+	if hasAccounts {
+		r.storeListed(hostURL)
+	}
+	if h := r.Peers.ByURL[hostURL]; h != nil && h.Confirmation.AwaitsImport {
+		state := &h.Confirmation
+		state.AwaitsImport, state.IsStale, state.IsListed, state.BehindAt = false, false, state.IsListed || hasAccounts, time.Now()
+		state.IsInitial = state.IsInitial && h.Audit.HasAnswered
+	}
+}
+
+func (r *Tracker) storeListed(hostURL string) {
+	if !r.Peers.ListedHosts[hostURL] {
+		r.Peers.ListedHosts[hostURL] = true
+		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.ListedPrefix + hostURL, Value: []byte{1}}, nil)
+	}
+}
+
+// isImportAwaited reports whether readiness waits for the named views in place of h.
+func (r *Tracker) isImportAwaited(h *peer.Host, now time.Time, timeout time.Duration) bool {
+	return h.NeedsImport() && now.Sub(syncutil.SelectLatest(r.waitStart, r.importProgressAt, r.Repairs.GetRepairedAt())) <= timeout
+}

@@ -1,0 +1,130 @@
+package view
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+)
+
+// startOtherView starts another view of the network, without a stream.
+func (v *testView) startOtherView(namedViews ...string) *testView {
+	other := &testView{Network: v.Network, t: v.t, apps: v.apps, config: Config{DirectoryURL: v.Directory.URL, NamedViews: namedViews, CacheBytes: 64 << 20}}
+	other.startNode()
+	return other
+}
+
+// waitForHostExports waits until each of views has the host's export of every account, and returns those.
+func (v *testView) waitForHostExports(views ...*testView) (exports [][]byte) {
+	v.t.Helper()
+	for _, account := range v.Accounts {
+		export, err := v.downloadRepo(v.Host.URL, account.DID)
+		if err != nil {
+			v.t.Fatal(err)
+		}
+		for _, view := range views {
+			view.waitForExport(account.DID, export)
+		}
+		exports = append(exports, export)
+	}
+	return exports
+}
+
+func (v *testView) stopNodes(nodes ...interface{ Stop() error }) {
+	v.t.Helper()
+	for _, node := range nodes {
+		if err := node.Stop(); err != nil {
+			v.t.Fatal(err)
+		}
+	}
+}
+
+func TestNewViewImportsTheHighestRevisionsOfADeadHostAndComparesThemOnItsReturn(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(3)
+	current.WriteCommits(10)
+	lagging := current.startOtherView()
+	current.waitForHostExports(current, lagging)
+	current.stopNodes(lagging)
+	current.WriteCommits(10)
+	exports := current.waitForHostExports(current)
+	current.stopNodes(current)
+	current.WriteRecords(current.Accounts[0], 1, 100) // No view has it.
+	current.stopNodes(current.Host)
+	current.Start()
+	lagging.Start()
+	current.WaitUntilReady()
+	lagging.WaitUntilReady()
+
+	fresh := current.startOtherView(lagging.URL, current.URL)
+	for index, account := range current.Accounts {
+		if export, err := fresh.downloadRepo(fresh.URL, account.DID); err != nil || !bytes.Equal(export, exports[index]) {
+			t.Errorf("the ready view has %d bytes of account %d, error = %v; expected %d", len(export), index, err, len(exports[index]))
+		}
+	}
+	daemontest.WaitUntil(t, "no response is marked", func() error {
+		response, err := (xrpc.Client{HTTP: http.DefaultClient, BaseURL: fresh.URL}).Send(t.Context(), xrpc.Request{NSID: "social.mumble.view.getRepoStatus", Params: url.Values{"did": {string(current.Accounts[0].DID)}}})
+		if err == nil && response.Body.Close() == nil && response.Header.Get("Mumble-Incomplete") != "" {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	})
+	current.Host.Start()
+	current.waitForHostExports(fresh)
+}
+
+func TestNamedViewConfirmsAnOldDisk(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(4)
+	current.WriteCommits(10)
+	old, disk := current.startOtherView(current.URL), vfs.NewCrashableMem()
+	current.stopNodes(old)
+	old.Config.FS = disk
+	old.Start()
+	current.waitForHostExports(old)
+	current.stopNodes(old)
+	current.WriteRecords(current.Accounts[0], 5, 100)
+	exports := current.waitForHostExports(current)
+	current.DeleteAccount(current.Accounts[3])
+	current.waitForExportError(current.Accounts[3].DID, "RepoNotFound")
+	current.stopNodes(current.Host)
+	old.SimulateReboot()
+	old.Start()
+	for index, account := range current.Accounts[:3] {
+		old.waitForExport(account.DID, exports[index])
+	}
+	old.waitForExportError(current.Accounts[3].DID, "RepoNotFound")
+}
+
+func TestAlteredExportOfANamedViewIsNotImported(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(2)
+	current.WriteRecords(current.Accounts[0], 3, 100)
+	exports := current.waitForHostExports(current)
+	current.stopNodes(current.Host)
+	target, _ := url.Parse(current.URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if request := response.Request; strings.HasSuffix(request.URL.Path, "getRepo") && request.FormValue("did") == string(current.Accounts[0].DID) {
+			altered := bytes.Clone(exports[0])
+			altered[len(altered)-1]++
+			_ = response.Body.Close()
+			response.Body = io.NopCloser(bytes.NewReader(altered))
+		}
+		return nil
+	}
+	altering := httptest.NewServer(proxy)
+	t.Cleanup(altering.Close)
+	fresh := current.startOtherView(altering.URL)
+	fresh.waitForExport(current.Accounts[1].DID, exports[1])
+	fresh.waitForExportError(current.Accounts[0].DID, "ServiceUnavailable")
+}
