@@ -68,7 +68,11 @@ func (w *feedHeadWriter) Flush() error {
 func (s *server) newFeedHeadsHandler() xrpc.HandlerFunc {
 	streams := make(chan struct{}, maxFeedHeadStreams)
 	return func(w http.ResponseWriter, r *http.Request) error {
-		fingerprints, release, err := s.admit(r, streams)
+		fingerprints, err := s.checkCaller(r)
+		if err != nil {
+			return err
+		}
+		release, err := s.admit(streams)
 		if err != nil {
 			return err
 		}

@@ -75,16 +75,22 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 
 // openFillState returns the state that answers a fill. The caller calls release instead of closing it.
 func (x *Indexer) openFillState(ctx context.Context, minPosition viewstate.FeedPosition) (snapshot fillSnapshot, release func(), err error) {
+	isEarliest := viewstate.PrefersEarliestState(ctx)
+	if isEarliest {
+		if snapshot, release = x.retained.findState(minPosition, time.Now()); release != nil {
+			return snapshot, release, nil
+		}
+	}
 	if snapshot, err = x.openFillSnapshot(ctx, minPosition); err != nil {
 		return snapshot, nil, err
 	}
 	if snapshot.unconfirmed, err = repostore.LoadUnconfirmed(snapshot); err != nil {
 		return snapshot, nil, errors.Join(err, snapshot.Close())
 	}
-	if minPosition.FeedID != snapshot.position.FeedID || !viewstate.PrefersEarliestState(ctx) {
+	if minPosition.FeedID != snapshot.position.FeedID || !isEarliest {
 		return snapshot, func() { _ = snapshot.Close() }, nil // Closing a snapshot writes nothing.
 	}
-	snapshot, release = x.retained.selectState(snapshot, minPosition.Offset, time.Now())
+	snapshot, release = x.retained.selectState(snapshot, minPosition, time.Now())
 	return snapshot, release, nil
 }
 

@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ type retainedStates struct {
 	mu       sync.Mutex
 	states   []*retainedState // Oldest first.
 	isClosed bool
+	// checkTime is when the states were last compared with the current one.
+	checkTime time.Time
 }
 
 type retainedState struct {
@@ -31,9 +34,29 @@ type retainedState struct {
 	holderCount int
 }
 
+// findState is selectState without the current state. It returns a nil release unless that was seen just now.
+func (r *retainedStates) findState(minPosition viewstate.FeedPosition, now time.Time) (_ fillSnapshot, release func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if found := r.findEarliest(minPosition); found != nil && now.Sub(r.checkTime) < viewstate.RetainedStateInterval {
+		return r.holdState(found, now)
+	}
+	return fillSnapshot{}, nil
+}
+
+// findEarliest requires mu.
+func (r *retainedStates) findEarliest(minPosition viewstate.FeedPosition) *retainedState {
+	for _, state := range r.states {
+		if position := state.snapshot.position; position.FeedID == minPosition.FeedID && position.Offset >= minPosition.Offset {
+			return state
+		}
+	}
+	return nil
+}
+
 // selectState takes ownership of current, which the member may serve, and returns the earliest equivalent of it
-// at or after minOffset. The caller calls release instead of closing the result.
-func (r *retainedStates) selectState(current fillSnapshot, minOffset int64, now time.Time) (_ fillSnapshot, release func()) {
+// at or after minPosition. The caller calls release instead of closing the result.
+func (r *retainedStates) selectState(current fillSnapshot, minPosition viewstate.FeedPosition, now time.Time) (_ fillSnapshot, release func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// The change feed reports none of these differences.
@@ -43,15 +66,16 @@ func (r *retainedStates) selectState(current fillSnapshot, minOffset int64, now 
 	})
 	added := &retainedState{snapshot: current, openTime: now, lastUseTime: now, holderCount: 1}
 	defer added.release()
-	selected := added
-	if index := slices.IndexFunc(r.states, func(state *retainedState) bool { return state.snapshot.position.Offset >= minOffset }); index >= 0 {
-		selected = r.states[index]
-	}
-	if last := len(r.states) - 1; !r.isClosed && (selected == added || now.Sub(r.states[last].openTime) >= viewstate.RetainedStateInterval) &&
-		(last < 0 || r.states[last].snapshot.position.Offset < current.position.Offset) {
+	if last := len(r.states) - 1; !r.isClosed && (last < 0 || r.states[last].snapshot.position.Offset < current.position.Offset) {
 		added.holderCount++
 		r.states = append(r.states, added)
 	}
+	r.checkTime = now
+	return r.holdState(cmp.Or(r.findEarliest(minPosition), added), now)
+}
+
+// holdState requires mu.
+func (r *retainedStates) holdState(selected *retainedState, now time.Time) (_ fillSnapshot, release func()) {
 	selected.holderCount, selected.lastUseTime = selected.holderCount+1, now
 	return selected.snapshot, func() {
 		r.mu.Lock()

@@ -29,10 +29,14 @@ func TestRetainedStatesAnswerFromTheEarliestAndCloseEachOnce(t *testing.T) {
 	// A state is opened at as many milliseconds as its offset.
 	expectSelection := func(offset, minOffset int64, unconfirmed string, expected int64) (release func()) {
 		t.Helper()
-		selected, release := retained.selectState(fillSnapshot{
-			Snapshot: replication.Snapshot{Reader: closeRecorder{onClose: func() { closed = append(closed, offset) }}},
-			position: viewstate.FeedPosition{FeedID: 1, Offset: offset}, layout: new(repostore.Layout), unconfirmed: []byte(unconfirmed),
-		}, minOffset, start.Add(time.Duration(offset)*time.Millisecond))
+		minPosition, now := viewstate.FeedPosition{FeedID: 1, Offset: minOffset}, start.Add(time.Duration(offset)*time.Millisecond)
+		selected, release := retained.findState(minPosition, now)
+		if release == nil {
+			selected, release = retained.selectState(fillSnapshot{
+				Snapshot: replication.Snapshot{Reader: closeRecorder{onClose: func() { closed = append(closed, offset) }}},
+				position: viewstate.FeedPosition{FeedID: 1, Offset: offset}, layout: new(repostore.Layout), unconfirmed: []byte(unconfirmed),
+			}, minPosition, now)
+		}
 		if selected.position.Offset != expected {
 			t.Errorf("offset=%d, minOffset=%d: selected %d, expected %d", offset, minOffset, selected.position.Offset, expected)
 		}
@@ -48,7 +52,7 @@ func TestRetainedStatesAnswerFromTheEarliestAndCloseEachOnce(t *testing.T) {
 	expectSelection(10, 0, "", 10)()
 	expectSelection(20, 0, "", 10)()
 	expectSelection(200, 0, "", 10)()
-	expectClosed(20)
+	expectClosed()
 	release := expectSelection(900, 11, "", 200)
 	retained.expireStates(start.Add(1500*time.Millisecond), false)
 	expectClosed(10)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
-	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -22,6 +22,10 @@ const (
 	// maxFills bounds the fills that run or wait for the scheduler. More are refused.
 	maxFills       = 512
 	maxFeedStreams = 1024
+	// maxFillStreams bounds the connections that are upgraded. Further fills use ordinary requests.
+	maxFillStreams = 1024
+	// fillTimeout is the longest that a caller waits. On a stream, nothing else ends the fill of one that has left.
+	fillTimeout = 30 * time.Second
 	// feedWriteTimeout disconnects a reader that has stopped reading. It resumes at its position.
 	feedWriteTimeout = 30 * time.Second
 	maxJSONBodyBytes = 4 << 20
@@ -34,6 +38,8 @@ type server struct {
 	admittedFills chan struct{}
 	feedStreams   chan struct{}
 	versions      subjectVersions
+	// fillRequestCount includes the requests whose connections are upgraded.
+	fillRequestCount atomic.Int64
 }
 
 func (x *Indexer) newConnector() remote.Connector {
@@ -55,7 +61,7 @@ func (x *Indexer) registerRoutes() {
 		return s.authenticate(x.group.ForwardToLeader(convertErrors(handler)))
 	}
 	router.Query(remote.DescribeNSID, s.authenticate(s.serveDescription))
-	router.Procedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFill)))
+	router.Procedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFills)))
 	router.Query(remote.FollowNSID, s.authenticate(convertErrors(s.serveFeed)))
 	router.Query(remote.GetProgressNSID, onLeader(x.serveProgress))
 	router.Procedure(remote.BarrierNSID, onLeader(serveProcedure(func(ctx context.Context, input remote.BarrierInput) (viewstate.FeedPosition, error) {
@@ -114,17 +120,14 @@ func (s *server) checkCaller(r *http.Request) ([]string, error) {
 	return fingerprints, nil
 }
 
-// admit is checkCaller that also adds the request to a bounded set, without waiting.
-func (s *server) admit(r *http.Request, admitted chan struct{}) (fingerprints []string, release func(), err error) {
-	if fingerprints, err = s.checkCaller(r); err != nil {
-		return nil, nil, err
-	}
+// admit adds a request to a bounded set, without waiting.
+func (s *server) admit(admitted chan struct{}) (release func(), err error) {
 	select {
 	case admitted <- struct{}{}:
-		return fingerprints, func() { <-admitted }, nil
+		return func() { <-admitted }, nil
 	default:
 		s.metrics.refusals.WithLabelValues("overload").Inc()
-		return nil, nil, xrpc.Unavailable("the indexer already has %d such requests", cap(admitted))
+		return nil, xrpc.Unavailable("the indexer already has %d such requests", cap(admitted))
 	}
 }
 
@@ -149,42 +152,43 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 	return xrpc.WriteJSON(w, description)
 }
 
-func (s *server) serveFill(w http.ResponseWriter, r *http.Request) error {
-	fingerprints, release, err := s.admit(r, s.admittedFills)
+func (s *server) serveFills(w http.ResponseWriter, r *http.Request) error {
+	fingerprints, err := s.checkCaller(r)
 	if err != nil {
 		return err
+	}
+	defer s.fillRequestCount.Add(-1)
+	return remote.ServeFills(w, r, s.fillRequestCount.Add(1) <= maxFillStreams, func(ctx context.Context, request []byte) ([]byte, error) {
+		response, err := s.answerFill(ctx, request, fingerprints)
+		return response, remote.EncodeError(err)
+	})
+}
+
+func (s *server) answerFill(ctx context.Context, request []byte, fingerprints []string) ([]byte, error) {
+	release, err := s.admit(s.admittedFills)
+	if err != nil {
+		return nil, err
 	}
 	defer release()
-	body, err := xrpc.ReadBody(r, remote.MaxFillRequestBytes)
-	if err != nil {
-		return err
-	}
-	minPosition, queries, err := wire.DecodeFillRequest(body)
+	minPosition, queries, err := wire.DecodeFillRequest(request)
 	if err != nil {
 		s.metrics.refusals.WithLabelValues("invalid").Inc()
-		return fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
+		return nil, fmt.Errorf("%w: %w", viewstate.ErrInvalidQuery, err)
 	}
 	if err := s.translateQueries(queries, fingerprints); err != nil {
-		return err
+		return nil, err
 	}
-	maxBytes, err := xrpc.ParseInteger("maxBytes", r.URL.Query().Get("maxBytes"), math.MaxInt64, 0, math.MaxInt64)
-	if err != nil {
-		return err
-	}
-	ctx := viewstate.WithMaxFillBytes(r.Context(), maxBytes)
-	if r.URL.Query().Get(remote.EarliestParam) == "true" {
-		ctx = viewstate.WithEarliestState(ctx)
-	}
-	response, err := s.fillEncoded(ctx, minPosition, queries)
-	if err != nil {
-		return err
-	}
-	remote.WriteBinary(w, response)
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
+	defer cancel()
+	return s.fillEncoded(ctx, minPosition, queries)
 }
 
 func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
-	fingerprints, release, err := s.admit(r, s.feedStreams)
+	fingerprints, err := s.checkCaller(r)
+	if err != nil {
+		return err
+	}
+	release, err := s.admit(s.feedStreams)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,6 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
-	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -52,13 +51,14 @@ func NewConnector(network *netclient.Client, secret string, schema *repostore.Sc
 // indexer of the view named. It opens no connection yet.
 func (c Connector) Connect(memberURL string) Member {
 	c.network.Trust(memberURL)
-	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: http.Header{SchemaHeader: {FormatSchema(c.schema)}}}, c.schema}
+	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: http.Header{SchemaHeader: {FormatSchema(c.schema)}}}, c.schema, new(fillStreamPool)}
 }
 
 // Member calls one indexer process. The process forwards to its leader the calls that need it.
 type Member struct {
-	client xrpc.Client
-	schema *repostore.Schema
+	client      xrpc.Client
+	schema      *repostore.Schema
+	fillStreams *fillStreamPool
 }
 
 // URL returns the member's address.
@@ -117,12 +117,16 @@ func (m Member) fetchBinary(ctx context.Context, request xrpc.Request) ([]byte, 
 	if err != nil {
 		return nil, decodeError(err)
 	}
+	return readBinary(response)
+}
+
+func readBinary(response *http.Response) ([]byte, error) {
 	defer response.Body.Close()
 	if response.ContentLength < 0 || response.ContentLength > maxBinaryResponseBytes {
 		return nil, fmt.Errorf("response has Content-Length %d, expected 0 to %d", response.ContentLength, maxBinaryResponseBytes)
 	}
 	body := make([]byte, response.ContentLength)
-	_, err = io.ReadFull(response.Body, body)
+	_, err := io.ReadFull(response.Body, body)
 	return body, err
 }
 
@@ -131,15 +135,6 @@ func WriteBinary(w http.ResponseWriter, body []byte) {
 	w.Header().Set("Content-Type", binaryContentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = w.Write(body) // A caller that has disconnected needs no answer.
-}
-
-func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Query) (viewstate.FillResponse, error) {
-	params := url.Values{"maxBytes": {strconv.FormatInt(viewstate.GetMaxFillBytes(ctx), 10)}, EarliestParam: {strconv.FormatBool(viewstate.PrefersEarliestState(ctx))}}
-	body, err := m.fetchBinary(ctx, xrpc.Request{Method: http.MethodPost, NSID: FillNSID, Params: params, ContentType: binaryContentType, Body: bytes.NewReader(request)})
-	if err != nil {
-		return viewstate.FillResponse{}, err
-	}
-	return wire.DecodeFillResponse(body, queries)
 }
 
 // follow reads the feed over one connection. The time spent in apply does not count as idle.

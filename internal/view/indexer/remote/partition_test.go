@@ -21,7 +21,7 @@ import (
 )
 
 // startMembers serves handler as each member of a partition.
-func startMembers(t *testing.T, handler http.HandlerFunc) *Partition {
+func startMembers(t testing.TB, handler http.HandlerFunc) *Partition {
 	var memberURLs []string
 	for range 3 {
 		server := httptest.NewServer(handler)

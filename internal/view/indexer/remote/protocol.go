@@ -55,9 +55,6 @@ const (
 // StoredIDsHeader, in the response of a feed, has the number in its entries of each index in SchemaHeader.
 const StoredIDsHeader = "Mumble-Indexer-Stored-Ids"
 
-// EarliestParam is the parameter of FillNSID that is "true" for viewstate.WithEarliestState.
-const EarliestParam = "earliest"
-
 // MaxFillRequestBytes is the size limit of an encoded fill request.
 const MaxFillRequestBytes = 8 << 20
 
