@@ -18,6 +18,8 @@ const (
 	// The limits of a match in the format.
 	minMatchLength, maxMatchLength = 3, 258
 	maxDistance                    = 32768
+	// maxBlockBytes lets 16 bits hold a position.
+	maxBlockBytes = 1<<16 - 1
 
 	lowBits, highBits = 0x0101010101010101, 0x8080808080808080
 )
@@ -25,12 +27,24 @@ const (
 // AppendBlocks appends the encoding of input, which must not overlap the capacity of dst. The blocks refer
 // to no earlier data, end at a byte boundary, and do not end the stream.
 func AppendBlocks(dst, input []byte) []byte {
+	for blockCount := max(1, (len(input)+maxBlockBytes-1)/maxBlockBytes); blockCount > 0; blockCount-- {
+		length := len(input) / blockCount
+		dst, input = appendBlock(dst, input[:length]), input[length:]
+	}
+	return dst
+}
+
+func appendBlock(dst, input []byte) []byte {
 	const storedBlock, emptyLength = 0b000, "\x00\x00\xff\xff"
-	// No input byte takes more than two bytes.
+	// No input byte takes more than two bytes. The room that the header leaves covers the last whole vector.
 	dst = slices.Grow(dst, len(jsonCodes.header)+2*len(input))
 	output := dst[len(dst):cap(dst)]
 	copy(output, jsonCodes.header[:])
-	end := jsonCodes.writeTokens(output, input).addCode(jsonCodes.literals[endOfBlock]).addCode(newCode(storedBlock, 3)).flush(output)
+	writer, isWritten := jsonCodes.writeVectorTokens(output, input)
+	if !isWritten {
+		writer = jsonCodes.writeTokens(output, input)
+	}
+	end := writer.addCode(jsonCodes.literals[endOfBlock]).addCode(newCode(storedBlock, 3)).flush(output)
 	return append(dst[:len(dst)+end.length+int(end.pendingCount+7)/8], emptyLength...)
 }
 
@@ -51,7 +65,7 @@ func loadWord(input []byte, position int) uint64 {
 
 func (s *codeSet) writeTokens(output, input []byte) bitWriter {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	var positions [1 << hashBits]uint16 // The low 16 bits of the last position with each hash.
+	var positions [1 << hashBits]uint16 // The last position with each hash.
 	writer, written := s.headerEnd, 0
 	for position := 0; position+wordBytes <= len(input); {
 		word := loadWord(input, position)

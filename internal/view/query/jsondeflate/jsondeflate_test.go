@@ -40,13 +40,48 @@ func FuzzAppendBlocks(f *testing.F) {
 		member := []byte(`"repeated":`)
 		f.Add(slices.Concat(member, bytes.Repeat([]byte{0xff}, distance-len(member)), member))
 	}
-	f.Fuzz(func(t *testing.T, input []byte) {
-		const finalBlock = "\x03\x00"
-		decoded, err := io.ReadAll(flate.NewReader(bytes.NewReader(append(AppendBlocks(nil, input), finalBlock...))))
+	f.Fuzz(expectRoundTrip)
+}
+
+// expectRoundTrip encodes input without spare capacity, which selects the portable encoder, and with some.
+func expectRoundTrip(t *testing.T, input []byte) {
+	const finalBlock, spareBytes = "\x03\x00", 128
+	for _, buffer := range [][]byte{slices.Clip(input), slices.Concat(input, input, make([]byte, spareBytes))[:len(input)]} {
+		decoded, err := io.ReadAll(flate.NewReader(bytes.NewReader(append(AppendBlocks(nil, buffer), finalBlock...))))
 		if err != nil || !bytes.Equal(decoded, input) {
-			t.Fatalf("decoded %d bytes with error %v, expected the input of %d", len(decoded), err, len(input))
+			t.Fatalf("cap=%d: decoded %d bytes with error %v, expected the input of %d", cap(buffer), len(decoded), err, len(input))
 		}
-	})
+	}
+}
+
+// The inputs have no zero byte, so that the vector encoder takes them.
+func TestRandomRepetitionsDecodeToTheInput(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 3))
+	for range 1000 {
+		alphabet := []string{"\"", " \"", " aeio\"/.", "abcdefghijklmnopqrstuvwxyz234567\"", "\x01\x7f\x80\xff\""}[random.IntN(5)]
+		length, maxLiteralCount, maxMatchBytes := random.IntN(1<<random.IntN(18)), 1+random.IntN(1<<random.IntN(9)), 1+random.IntN(1<<random.IntN(10))
+		var input []byte
+		for len(input) < length {
+			for range 1 + random.IntN(maxLiteralCount) {
+				input = append(input, alphabet[random.IntN(len(alphabet))])
+			}
+			distance := 1 + random.IntN(min(len(input), 1<<random.IntN(17)))
+			for range random.IntN(maxMatchBytes) {
+				input = append(input, input[len(input)-distance])
+			}
+		}
+		expectRoundTrip(t, input)
+	}
+}
+
+// writeSlots passes an incomplete byte through at most one slot, and only a slot before a match has under four literals.
+func TestMatchesAndFullSlotsHaveAtLeastAByte(t *testing.T) {
+	findShortest := func(codes []code) int {
+		return slices.MinFunc(codes, func(a, b code) int { return a.getLength() - b.getLength() }).getLength()
+	}
+	if matchBits, slotBits := findShortest(jsonCodes.lengths[wordBytes:])+findShortest(jsonCodes.distances[:]), 4*findShortest(jsonCodes.literals[:endOfBlock]); min(matchBits, slotBits) < 8 {
+		t.Errorf("the shortest match has %d bits and the shortest full slot %d, expected at least 8", matchBits, slotBits)
+	}
 }
 
 func newLibraryEncoder() func(dst, input []byte) []byte {

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package jsondeflate
+
+var hasVectors = false
+
+func (s *codeSet) writeVectorTokens(_, _ []byte) (bitWriter, bool) { return bitWriter{}, false }
