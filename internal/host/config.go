@@ -19,6 +19,8 @@ type Config struct {
 	RelayURLs []string
 	// ViewURL receives the app.bsky requests that name no other service. A restore also asks it for commits.
 	ViewURL string
+	// ViewNodeURLs, if any, are the query nodes of that view. They get its proxied requests, divided by reader.
+	ViewNodeURLs []string
 	// HandleDomain is the domain under which the host assigns handles. Default: the public URL's
 	// host name, or a name under .test if that URL has a port or an IP address.
 	HandleDomain string

@@ -62,6 +62,9 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	if config.DirectoryURL == "" {
 		return nil, errors.New("a host requires a directory URL")
 	}
+	if config.ViewURL == "" && len(config.ViewNodeURLs) > 0 {
+		return nil, errors.New("--view-node requires --view, the public URL of that view")
+	}
 	handleDomain, err := selectHandleDomain(config.HandleDomain, node.PublicURL)
 	if err != nil {
 		return nil, err
@@ -85,6 +88,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		return nil, err
 	}
 	node.Network.Trust(config.RelayURLs...)
+	node.Network.Trust(config.ViewNodeURLs...)
 	if config.ViewURL != "" {
 		node.Network.Trust(config.ViewURL)
 	}
@@ -105,7 +109,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	if err := registerAccountServices(b, config); err != nil {
 		return nil, errors.Join(err, store.Group.Close())
 	}
-	proxy.Register(b, config.ViewURL)
+	proxy.Register(b, config.ViewURL, config.ViewNodeURLs)
 	node.Router.AddGuard(func(r *http.Request) error { return checkDiskSpace(b, r) })
 	records.Register(b)
 	blobs.Register(b)

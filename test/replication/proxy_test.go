@@ -3,8 +3,10 @@ package replication_test
 import (
 	"context"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -18,6 +20,9 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/servicetoken"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
@@ -154,4 +159,43 @@ func TestSuppliedProxySendsARetryToAnotherHostMember(t *testing.T) {
 	retryCtx, cancelRetry := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancelRetry()
 	requireNoError(t, proxy.Procedure(retryCtx, "com.atproto.repo.createRecord", nil, nil))
+}
+
+func TestSuppliedProxyDividesTheReadersOfOneHostByDID(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	var nodes []cluster.Node
+	for index := range 3 {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = xrpc.WriteJSON(w, index) }))
+		t.Cleanup(node.Close)
+		nodes = append(nodes, cluster.Node{Role: cluster.RoleView, URL: strings.Replace(node.URL, "127.0.0.1", "localhost", 1)})
+	}
+	proxy, key := startProxy(t, nodes), signing.GenerateK256()
+	for format, issueToken := range map[string]func(did ids.DID, method string, issuedAt int64) string{
+		"Mumble": func(did ids.DID, method string, issuedAt int64) string {
+			token, err := servicetoken.Sign(servicetoken.Claims{Issuer: did, Audience: "did:web:view.test", Method: method, IssuedAt: issuedAt}, key)
+			requireNoError(t, err)
+			return token
+		},
+		"reference PDS": func(did ids.DID, method string, issuedAt int64) string {
+			claims := fmt.Appendf(nil, `{"iat":%d,"iss":%q,"aud":"did:web:view.test","lxm":%q}`, issuedAt, did, method)
+			return "e30." + base64.RawURLEncoding.EncodeToString(claims) + ".signature"
+		},
+	} {
+		usedNodes := make(map[int]bool)
+		for reader := range 60 {
+			var indexes [2]int
+			for attempt, method := range []string{"app.bsky.feed.getTimeline", "app.bsky.actor.getProfile"} {
+				proxy.Token = issueToken(ids.DID(fmt.Sprintf("did:plc:%03daaaaaaaaaaaaaaaaaaaaa", reader)), method, 1_800_000_000+int64(1_234_567*attempt))
+				requireNoError(t, proxy.Query(t.Context(), method, nil, &indexes[attempt]))
+			}
+			if usedNodes[indexes[0]] = true; indexes[0] != indexes[1] {
+				t.Errorf("%s: two tokens of reader %d reached the nodes %v, expected one", format, reader, indexes)
+			}
+		}
+		if len(usedNodes) != len(nodes) {
+			t.Errorf("%s: the readers reached the nodes %v, expected all", format, usedNodes)
+		}
+	}
 }

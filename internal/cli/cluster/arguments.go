@@ -32,16 +32,25 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 	return slices.Concat(args, p.buildRoleArgs(node), buildAppArgs(node, extraArgs), extraArgs)
 }
 
-// buildEnvironment tells a directory its relays, and other nodes the members of a replicated directory. Unlike flags,
-// variables are ignored by the roles and the earlier versions that do not have the setting.
-func (p *Plan) buildEnvironment(node *NodeSpec) []string {
+// buildEnvironment tells a directory its relays, other nodes the members of a replicated directory, and a host the query
+// nodes of its view. Unlike flags, variables are ignored by the roles and the earlier versions that do not have the setting.
+func (p *Plan) buildEnvironment(node *NodeSpec) (variables []string) {
 	if node.Role == RoleDirectory {
 		return defineURLList("MUMBLE_RELAY", p.selectFirstNodes(RoleRelay, p.topology.Relays))
 	}
 	if members := p.services[RoleDirectory]; len(members) > 1 {
-		return defineURLList("MUMBLE_DIRECTORY_MEMBER", members)
+		variables = defineURLList("MUMBLE_DIRECTORY_MEMBER", members)
 	}
-	return nil
+	if node.Role == RoleHost && p.topology.Views > 0 {
+		if queryNodes := p.selectNodes(p.selectHostView(node), RoleView); len(queryNodes) > 1 {
+			variables = append(variables, defineURLList("MUMBLE_VIEW_NODE", queryNodes)...)
+		}
+	}
+	return variables
+}
+
+func (p *Plan) selectHostView(host *NodeSpec) (service string) {
+	return formatServiceName(RoleView, parseServiceIndex(host.Service)%p.topology.Views)
 }
 
 func defineURLList(variable string, nodes []*NodeSpec) []string {
@@ -107,8 +116,7 @@ func (p *Plan) buildMemberArgs(node *NodeSpec) []string {
 func (p *Plan) buildHostArgs(node *NodeSpec) []string {
 	args := append(repeatFlag("--relay", p.selectFirstNodes(RoleRelay, p.topology.Relays)), "--open-signup", "--no-rate-limits")
 	if p.topology.Views > 0 {
-		view := formatServiceName(RoleView, parseServiceIndex(node.Service)%p.topology.Views)
-		args = append(args, "--view", p.services[view][0].URL)
+		args = append(args, "--view", p.services[p.selectHostView(node)][0].URL)
 	}
 	return args
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,7 @@ import (
 	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 // Limits of proxied requests.
@@ -96,7 +98,8 @@ type tokenKey struct {
 
 type proxy struct {
 	*backend.Backend
-	view         target // Zero if there is no default view.
+	view         target    // Zero if there is no default view.
+	viewNodes    viewNodes // Empty if the view is reached at its URL.
 	tokens       *otter.Cache[tokenKey, string]
 	decodings    *semaphore.Weighted
 	services     *otter.Cache[string, target] // By the value of Atproto-Proxy.
@@ -105,10 +108,11 @@ type proxy struct {
 	largeViewResponses, largeServiceResponses *semaphore.Weighted
 }
 
-// Register routes unknown methods to the proxy. viewURL, the default target, may be empty.
-func Register(b *backend.Backend, viewURL string) {
+// Register routes unknown methods to the proxy. viewURL, the default target, may be empty. nodeURLs, if any,
+// are its query nodes.
+func Register(b *backend.Backend, viewURL string, nodeURLs []string) {
 	p := &proxy{
-		Backend: b, decodings: semaphore.NewWeighted(maxConcurrentDecodings),
+		Backend: b, viewNodes: newViewNodes(nodeURLs), decodings: semaphore.NewWeighted(maxConcurrentDecodings),
 		largeViewResponses: semaphore.NewWeighted(maxLargeResponses), largeServiceResponses: semaphore.NewWeighted(maxConcurrentDecodings * maxLargeResponses),
 		tokens: otter.Must(&otter.Options[tokenKey, string]{
 			MaximumSize: maxCachedTokens, ExpiryCalculator: otter.ExpiryWriting[tokenKey, string](tokenLifetime / 2),
@@ -242,39 +246,47 @@ func (p *proxy) issueToken(account *state.Repo, audience, method string, reusabl
 
 // sendRequest sends the service a request like r, with extraHeader.
 func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte, extraHeader http.Header) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, r.Method, x.service.url+r.URL.RequestURI(), bytes.NewReader(body))
-	if err != nil {
-		return nil, xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
-	}
-	copyHeaders(request.Header, r.Header, requestHeaders)
-	maps.Copy(request.Header, extraHeader)
 	// An account can name any service, which must not direct the host to another one, by a redirect or a list of members.
 	client := netclient.WithoutRedirects(x.Network.DirectHTTP())
 	if x.service == x.view {
 		client = x.Network.ProxyHTTP()
 	}
+	send := func(ctx context.Context, serviceURL string) (*http.Response, error) {
+		request, err := http.NewRequestWithContext(ctx, r.Method, serviceURL+r.URL.RequestURI(), bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		copyHeaders(request.Header, r.Header, requestHeaders)
+		maps.Copy(request.Header, extraHeader)
+		return client.Do(request)
+	}
+	if _, err := url.ParseRequestURI(r.URL.RequestURI()); err != nil {
+		return nil, xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
+	}
 	release, err := x.ReserveConnection()
 	if err != nil {
 		return nil, err
 	}
-	response, err := client.Do(request)
+	var response *http.Response
+	if x.service == x.view && len(x.viewNodes) > 0 {
+		response, err = x.viewNodes.sendToNode(ctx, x.getReader(), r.Method == http.MethodGet, send)
+	} else {
+		response, err = send(ctx, x.service.url)
+	}
 	if err != nil {
 		release()
 		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", x.service.did, err)
 	}
-	response.Body = reservedBody{response.Body, sync.OnceFunc(release)}
+	response.Body = releasingBody{response.Body, sync.OnceFunc(release)}
 	return response, nil
 }
 
-// reservedBody releases the reservation of its connection when it is closed.
-type reservedBody struct {
-	io.ReadCloser
-	release func()
-}
-
-func (b reservedBody) Close() error {
-	defer b.release()
-	return b.ReadCloser.Close()
+// getReader returns the account's DID, or else the client's address.
+func (x exchange) getReader() string {
+	if x.account != nil {
+		return string(x.account.DID)
+	}
+	return ratelimit.GetClientKey(x.r)
 }
 
 func (x exchange) forward(ctx context.Context, method string) error {
