@@ -34,6 +34,9 @@ func startBenchmarkNode(b *testing.B) *benchmarkNode {
 		node.Server, err = Open(environment, Config{Routing: routing, CacheBytes: cacheBytes})
 		return node.Server, err
 	})
+	for node.Ready() != nil {
+		time.Sleep(10 * time.Millisecond)
+	}
 	return node
 }
 

@@ -329,8 +329,10 @@ func TestReadThatExceedsTheCacheIsRefused(t *testing.T) {
 	network, client := startNode(t, 1, query.MinCacheBytes)
 	viewer := network.CreateAccount("viewer")
 	var writes []querytest.Write
-	for index := range 500 {
-		writes = append(writes, viewer.NewWrite(bsky.FollowCollection, object{"subject": string(querytest.FormatDID(strconv.Itoa(index)))}))
+	for index := range 500 { // The feed index has no item whose key is not a TID, and any of these can be first.
+		author := network.CreateAccount("author" + strconv.Itoa(index))
+		author.Commit(querytest.Write{Path: bsky.PostCollection + "/first", Value: author.NewWrite(bsky.PostCollection, object{"text": "post"}).Value, SortTime: 1})
+		writes = append(writes, viewer.NewWrite(bsky.FollowCollection, object{"subject": string(author.DID)}))
 	}
 	viewer.Commit(writes...)
 	refusal := client.As(viewer).ExpectError(http.StatusServiceUnavailable, "ServiceUnavailable", getTimeline)

@@ -59,8 +59,7 @@ func TestTimelineFollowLimit(t *testing.T) {
 		cacheBytes          int64
 		bodyPart            string
 	}{
-		// A cold read may miss one cell per 512 bytes of cache, so DefaultCacheBytes is too small here.
-		{"at the limit", 1_000_000, http.StatusOK, 640 << 20, "post of a followed account"},
+		{"at the limit", 1_000_000, http.StatusOK, DefaultCacheBytes, "post of a followed account"},
 		{"above the limit", 1_000_001, http.StatusBadRequest, DefaultCacheBytes, "follows more than 1000000 accounts"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -5,16 +5,21 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/feedhead"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -126,6 +131,33 @@ func (p *syntheticPartition) Fill(_ context.Context, minPosition viewstate.FeedP
 	return response, nil
 }
 
+// ReadFeedHeads computes the chunks on every processor.
+func (p *syntheticPartition) ReadFeedHeads(_ context.Context, minPosition viewstate.FeedPosition, visit func([]byte) error) (viewstate.FeedPosition, error) {
+	const accountsPerChunk = 1000
+	var mu sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for first := 0; first < syntheticAccountCount; first += accountsPerChunk {
+		workers.Go(func() error {
+			var chunk []byte
+			var head feedhead.Head
+			for account := first; account < min(first+accountsPerChunk, syntheticAccountCount); account++ {
+				did, list := formatAccount(account), newSyntheticList(account, bsky.IndexAuthorFeed, countFeedItems(account))
+				head = feedhead.NewEmpty(head)
+				for number := 0; number < list.length && head.RestBound() == 0; number++ {
+					entry := list.getEntry(number)
+					head = head.Apply(entry.SortTime, entry.Path, entry.Value, false)
+				}
+				chunk = feedhead.AppendAccount(chunk, did, head)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			return visit(chunk)
+		})
+	}
+	return minPosition, workers.Wait()
+}
+
 // notifyingPostPath is the post that the likes in an account's notifications are of. Their key is the number of that account.
 var notifyingPostPath = formatPath(bsky.PostCollection, 1<<21)
 
@@ -161,7 +193,7 @@ func countList(query viewstate.Query) int {
 	}
 	switch query.Index {
 	case bsky.IndexAuthorFeed, bsky.IndexPosts:
-		return 1 + drawLength(account, bsky.IndexAuthorFeed, 20, 100_000)
+		return countFeedItems(account)
 	case bsky.IndexFollows:
 		return drawLength(account+1, query.Index, 30, 0) + drawLength(account, query.Index, 0, 8_000_000)
 	case bsky.IndexLikes, bsky.IndexNotifications:
@@ -172,32 +204,52 @@ func countList(query viewstate.Query) int {
 	return 0
 }
 
-// listByKey spaces a list's entries evenly in time. A tenth of an author feed is reposts.
+func countFeedItems(account int) int {
+	return 1 + drawLength(account, bsky.IndexAuthorFeed, 20, 100_000)
+}
+
+// syntheticList spaces its entries evenly in time. A tenth of an author feed is reposts.
+type syntheticList struct {
+	account, length      int
+	did                  ids.DID
+	index                viewstate.IndexID
+	newestTime, interval int64
+}
+
+func newSyntheticList(account int, index viewstate.IndexID, length int) syntheticList {
+	interval := 24 * postInterval / int64(length+1)
+	return syntheticList{account, length, formatAccount(account), index, syntheticEpoch - newRandom(account, -1).Int64N(interval), interval}
+}
+
+func (l *syntheticList) getEntry(number int) viewstate.Entry {
+	entry := viewstate.Entry{Index: l.index}
+	entry.Position = viewstate.Position{SortTime: l.newestTime - int64(number)*l.interval, Source: l.did, Path: formatPath(bsky.PostCollection, number)}
+	if l.index != bsky.IndexAuthorFeed && l.index != bsky.IndexPosts {
+		entry.Source, entry.Path = formatAccount((l.account*31+number+8)%syntheticAccountCount), formatPath(bsky.PostCollection, 1<<20+number)
+	} else if l.index == bsky.IndexAuthorFeed && (l.account+number)%10 == 0 {
+		entry.Path, entry.Value = formatPath(bsky.RepostCollection, number), append([]byte{byte(bsky.FeedRepost)}, drawPostURI(newRandom(l.account, number))...)
+	}
+	if l.index == bsky.IndexNotifications {
+		entry.Path = formatPath(bsky.LikeCollection, l.account)
+	}
+	return entry
+}
+
 func listByKey(query viewstate.Query) (result viewstate.Result) {
 	if query.Index == bsky.IndexLatest { // Its key names no account.
 		query.Index, query.Key = bsky.IndexFollows, string(formatAccount(heavyAccount))
 	}
 	did, _ := bsky.SplitURI(query.Key)
-	account, length := parseAccount(string(did)), countList(query)
-	interval := 24 * postInterval / int64(length+1)
-	newestTime, first := syntheticEpoch-newRandom(account, -1).Int64N(interval), 0
-	if !query.After.IsZero() && query.After.SortTime <= newestTime {
-		first = int((newestTime-query.After.SortTime)/interval) + 1
+	list, first := newSyntheticList(parseAccount(string(did)), query.Index, countList(query)), 0
+	if !query.After.IsZero() && query.After.SortTime <= list.newestTime {
+		first = int((list.newestTime-query.After.SortTime)/list.interval) + 1
 	}
-	for number := first; number < min(length, first+query.Limit); number++ {
-		entry := viewstate.Entry{Index: query.Index, Key: query.Key}
-		entry.Position = viewstate.Position{SortTime: newestTime - int64(number)*interval, Source: did, Path: formatPath(bsky.PostCollection, number)}
-		if query.Index != bsky.IndexAuthorFeed && query.Index != bsky.IndexPosts {
-			entry.Source, entry.Path = formatAccount((account*31+number+8)%syntheticAccountCount), formatPath(bsky.PostCollection, 1<<20+number)
-		} else if query.Index == bsky.IndexAuthorFeed && (account+number)%10 == 0 {
-			entry.Value = append([]byte{byte(bsky.FeedRepost)}, drawPostURI(newRandom(account, number))...)
-		}
-		if query.Index == bsky.IndexNotifications {
-			entry.Path = formatPath(bsky.LikeCollection, account)
-		}
+	for number := first; number < min(list.length, first+query.Limit); number++ {
+		entry := list.getEntry(number)
+		entry.Key = query.Key
 		result.Entries = append(result.Entries, entry)
 	}
-	result.More = first+query.Limit < length
+	result.More = first+query.Limit < list.length
 	return result
 }
 
@@ -254,7 +306,7 @@ func newSyntheticCommit(random *rand.Rand, offset int64) viewstate.Change {
 	account := newSyntheticAccount(random.IntN(syntheticAccountCount))
 	account.Rev += ids.TID(offset)
 	entry := viewstate.Entry{Index: bsky.IndexLikes, Key: drawPostURI(random)}
-	entry.Position = viewstate.Position{SortTime: syntheticEpoch + offset, Source: account.DID, Path: formatPath(bsky.LikeCollection, int(1<<30+offset))}
+	entry.Position = viewstate.Position{SortTime: syntheticEpoch + offset*125, Source: account.DID, Path: formatPath(bsky.LikeCollection, int(1<<30+offset))}
 	if random.IntN(9) == 0 {
 		entry.Index, entry.Key, entry.Path = bsky.IndexAuthorFeed, string(account.DID), formatPath(bsky.PostCollection, int(1<<30+offset))
 	}

@@ -23,6 +23,8 @@ const (
 	maxHotKeys = 1 << 20
 	// maxWarmingTime bounds how long the keys delay readiness. Reads are served meanwhile.
 	maxWarmingTime = 10 * time.Second
+	// maxFeedIndexTime is the same for the feed index, without which a first timeline costs hundreds of queries.
+	maxFeedIndexTime = time.Minute
 	// A cell stays hot for one to two agingIntervals after a read. The keys are saved at that interval,
 	// at shutdown, and after minSaveInterval if the cache has grown by a quarter.
 	minSaveInterval, agingInterval = 10 * time.Second, 2 * time.Minute
@@ -45,6 +47,9 @@ func (s *Server) keepCacheWarm(ctx context.Context) {
 	}
 	if err := s.loadHotKeys(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.node.Logger.Info("some saved hot keys were not loaded", "error", err)
+	}
+	for deadline := time.Now().Add(maxFeedIndexTime); s.cache.IsLoadingFeeds() && time.Now().Before(deadline) && ctx.Err() == nil; {
+		time.Sleep(viewstate.HeartbeatInterval / 10)
 	}
 	s.isWarm.Store(true)
 	for agedAt, savedBytes := time.Now(), s.cache.UsedBytes(); ctx.Err() == nil; {

@@ -128,7 +128,7 @@ func (r *reader) Scan(list app.List, asOf time.Time, limit int) []app.Entry {
 		return nil
 	}
 	var merger cache.Merger
-	merger.Reset(r.call.Reader, endpoint.GetPositionBefore(max(asOf.UnixMicro(), 0)+1))
+	merger.Reset(r.call.Reader, cache.GetPositionBefore(max(asOf.UnixMicro(), 0)+1))
 	r.addLists(&merger, list)
 	var entries []app.Entry
 	r.call.VisitItems(&merger, limit, func(item *cache.Item) bool {

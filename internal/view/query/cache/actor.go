@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/accountid"
 	"mumble.social/mumble/internal/view/query/render"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -16,6 +17,8 @@ import (
 type Actor struct {
 	Profile render.Profile
 	Key     Key // HashDID of the account.
+	// id is zero unless the account was Found when it was loaded. Any DID can be asked for, and no ID is ever freed.
+	id accountid.ID
 	// RevText is Account.Rev as text, if HasRev.
 	RevText [ids.TIDLength]byte
 	// HasRev reports that the stored state is a verified revision of the current identity epoch.
@@ -105,6 +108,12 @@ func (a *Actor) loadResult(query *viewstate.Query, result *viewstate.Result) {
 		a.renderProfile()
 	default:
 		a.addToCount(query.Index, result.Count)
+	}
+}
+
+func (a *Actor) finishLoad(accounts *accountid.Table) {
+	if a.Found {
+		a.id = accounts.Intern(a.Account.DID)
 	}
 }
 

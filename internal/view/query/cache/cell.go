@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/accountid"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -26,12 +27,18 @@ type partialCell interface {
 	omitResult(query *viewstate.Query) bool
 }
 
+// finishedCell is a cell that has work to do between its last loadResult and its publication.
+type finishedCell interface {
+	finishLoad(accounts *accountid.Table)
+}
+
 // event is the part of a change that concerns one cell. With neither record nor entry, it is the
 // account and its profile.
 type event struct {
-	change *viewstate.Change
-	record *viewstate.RecordChange
-	entry  *viewstate.EntryChange
+	change   *viewstate.Change
+	record   *viewstate.RecordChange
+	entry    *viewstate.EntryChange
+	accounts *accountid.Table
 }
 
 // getCountDelta returns the effect of entry on a count.

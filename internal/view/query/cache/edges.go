@@ -1,13 +1,12 @@
 package cache
 
 import (
-	"cmp"
-	"math/bits"
 	"slices"
-	"unsafe"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/accountid"
+	"mumble.social/mumble/internal/view/query/relation"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -19,28 +18,27 @@ const (
 	maxEdges = 1000
 )
 
-// edge is one entry of a Distinct index, seen from one of its ends.
-type edge struct {
-	// key stands for the other end: the entry's key if outbound, its source if inbound.
-	key Key
-	// The text at textOffset is the record key, and then, for a follow, the followed DID.
-	textOffset      uint32
-	recordKeyLength uint16
-	didLength       uint16
-}
-
-// edgeSet holds all entries of one Distinct index whose source (outbound) or key (inbound) is one
-// account. It is two allocations without pointers, whatever its size.
+// edgeSet holds all entries of one Distinct index whose source (outbound) or key (inbound) is one account.
 type edgeSet struct {
-	edges []edge // Sorted by key.
-	text  []byte
-	// overflowed means that the set was too large or could not be loaded whole, and that edges is empty.
+	// follows is for the outbound follows, and others for any other set. It has 64 bits of the Key of the other end
+	// of each entry. Both are nil in a set that has always been empty.
+	follows *relation.Set[accountid.ID]
+	others  *relation.Set[uint64]
+	// overflowed means that the set was too large or could not be loaded whole, and so has no entries.
 	overflowed bool
 	inbound    bool
 	index      viewstate.IndexID
-	unusedText int
 	owner      ids.DID
-	// nextPath is the cursor of the next page, while the follows of owner are being loaded.
+	// load is an *edgeLoad until finishLoad. A stored cell must not have a pointer to one.
+	load any
+}
+
+// edgeLoad collects the results of an edgeSet.
+type edgeLoad struct {
+	accounts *accountid.Table
+	follows  []relation.Edge[accountid.ID]
+	others   []relation.Edge[uint64]
+	// nextPath is the cursor of the next page of follows.
 	nextPath string
 }
 
@@ -61,72 +59,66 @@ func (r *Reader) Inbound(index viewstate.IndexID, did ids.DID, didKey Key) Relat
 func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbound bool) Relation {
 	set := find[edgeSet](r, key)
 	if set == nil {
-		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound})
-		return Relation{}
-	}
-	prefetchSlice(set.edges)
-	if len(set.text) <= maxPrefetchBytes {
-		prefetchSlice(set.text)
+		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound, load: &edgeLoad{accounts: r.generation.accounts}})
+	} else if set.others != nil {
+		subjects, _ := set.others.GetArrays()
+		prefetchSlice(subjects)
+	} else if set.follows != nil {
+		subjects, _ := set.follows.GetArrays()
+		prefetchSlice(subjects)
 	}
 	return Relation{set}
 }
 
 // IsEmpty reports whether the relation is known to have no entry, or is a miss.
-func (relation Relation) IsEmpty() bool {
-	return relation.set == nil || (len(relation.set.edges) == 0 && !relation.set.overflowed)
+func (r Relation) IsEmpty() bool {
+	return r.set == nil || r.set.countEdges() == 0 && !r.set.overflowed
 }
 
 // FindRecordKey returns the record key of the entry whose other end is other, which hashes to
-// otherKey. It returns "" if there is none, and on a miss.
-func (r *Reader) FindRecordKey(relation Relation, otherKey Key, other string) string {
-	set := relation.set
-	switch {
-	case relation.IsEmpty():
-		return ""
+// otherKey. It returns the zero value if there is none, and on a miss.
+func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relation.RecordKey {
+	switch set := edges.set; {
+	case set == nil:
+	case set.others != nil:
+		return set.others.Find(otherKey.high)
+	case set.follows != nil:
+		return set.findFollow(r.generation.accounts.Find(ids.DID(other)))
 	case set.overflowed && set.inbound:
-		return getRecordKey(r.Lookup(set.index, string(set.owner), ids.DID(other)))
+		return parseRecordKey(r.Lookup(set.index, string(set.owner), ids.DID(other)))
 	case set.overflowed:
-		return getRecordKey(r.Lookup(set.index, other, set.owner))
+		return parseRecordKey(r.Lookup(set.index, other, set.owner))
 	}
-	if index, isFound := set.search(otherKey); isFound {
-		return set.getRecordKey(&set.edges[index])
-	}
-	return ""
+	return relation.RecordKey{}
 }
 
-// getText returns a view of the arena, whose bytes are never overwritten.
-func (s *edgeSet) getText(offset uint32, length uint16) string {
-	return unsafe.String(unsafe.SliceData(s.text[offset:]), length)
+// FindActorRecordKey is FindRecordKey for an account.
+func (r *Reader) FindActorRecordKey(edges Relation, other *Actor) relation.RecordKey {
+	if set := edges.set; set != nil && set.follows != nil && other.id != 0 {
+		return set.findFollow(other.id)
+	}
+	return r.FindRecordKey(edges, other.Key, string(other.Account.DID))
 }
 
-func (s *edgeSet) getRecordKey(e *edge) string { return s.getText(e.textOffset, e.recordKeyLength) }
-
-func (s *edgeSet) getDID(e *edge) string {
-	return s.getText(e.textOffset+uint32(e.recordKeyLength), e.didLength)
+func parseRecordKey(path string) relation.RecordKey {
+	return relation.ParseRecordKey(getRecordKey(path))
 }
 
-// search returns the index of key, or that at which to insert it. Keys are uniformly distributed,
-// so two interpolation steps land within a few elements of the result.
-func (s *edgeSet) search(key Key) (index int, isFound bool) {
-	edges := s.edges
-	if len(edges) == 0 {
-		return 0, false
+func (s *edgeSet) findFollow(account accountid.ID) relation.RecordKey {
+	if account == 0 {
+		return relation.RecordKey{}
 	}
-	interpolate := func(high uint64) int {
-		position, _ := bits.Mul64(high, uint64(len(edges)))
-		return int(position)
+	return s.follows.Find(account)
+}
+
+func (s *edgeSet) countEdges() int {
+	switch {
+	case s.follows != nil:
+		return s.follows.Len()
+	case s.others != nil:
+		return s.others.Len()
 	}
-	index = interpolate(key.high)
-	index = min(max(2*index-interpolate(edges[index].key.high), 0), len(edges))
-	for index > 0 && edges[index-1].key.high >= key.high {
-		index--
-	}
-	for ; index < len(edges) && edges[index].key.high <= key.high; index++ {
-		if edges[index].key == key {
-			return index, true
-		}
-	}
-	return index, false
+	return 0
 }
 
 func (s *edgeSet) isFollowList() bool { return s.index == bsky.IndexFollows && !s.inbound }
@@ -135,9 +127,20 @@ func (s *edgeSet) kind() kind { return kindEdges }
 
 func (s *edgeSet) clone() cell {
 	cloned := *s
-	cloned.edges = append(make([]edge, 0, len(s.edges)+1), s.edges...)
+	if s.follows != nil {
+		cloned.follows = new(s.follows.Clone())
+	}
+	if s.others != nil {
+		cloned.others = new(s.others.Clone())
+	}
 	return &cloned
 }
+
+// getNextPath returns the cursor of the page that is still to be loaded, or "".
+func (s *edgeSet) getNextPath() string { return s.load.(*edgeLoad).nextPath }
+
+// restartLoad discards the results so far.
+func (s *edgeSet) restartLoad() { s.load = &edgeLoad{accounts: s.load.(*edgeLoad).accounts} }
 
 func (s *edgeSet) planQueries(plan *planner) {
 	if s.inbound {
@@ -145,41 +148,48 @@ func (s *edgeSet) planQueries(plan *planner) {
 		return
 	}
 	query := viewstate.Query{Kind: viewstate.QuerySourceEntries, Index: s.index, DID: s.owner, Limit: maxEdges}
-	if s.nextPath != "" {
-		query.Path, query.Limit = s.nextPath, viewstate.MaxQueryLimit
+	if query.Path = s.getNextPath(); query.Path != "" {
+		query.Limit = viewstate.MaxQueryLimit
 	}
 	plan.queryOwner(s.owner, query)
 }
 
 func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
-	s.nextPath = ""
-	if s.overflowed || (result.More && !s.isFollowList()) || s.exceedsLimit(len(result.Entries)) {
+	load := s.load.(*edgeLoad)
+	load.nextPath = ""
+	if s.overflowed || result.More && !s.isFollowList() || len(load.follows)+len(load.others)+len(result.Entries) > s.getMaxEdges() {
 		s.markOverflowed()
 		return
 	}
-	textLength := 0
-	for index := range result.Entries {
-		_, recordKey, did := s.describeEntry(&result.Entries[index])
-		textLength += len(recordKey) + len(did)
-	}
-	s.edges, s.text = slices.Grow(s.edges, len(result.Entries)), slices.Grow(s.text, textLength)
-	for index := range result.Entries {
-		other, recordKey, did := s.describeEntry(&result.Entries[index])
-		s.edges = append(s.edges, s.appendText(HashString(other), recordKey, did))
-	}
 	if result.More {
-		s.nextPath = result.Cursor
+		load.nextPath = result.Cursor
+	}
+	if s.isFollowList() {
+		load.follows = slices.Grow(load.follows, len(result.Entries))
+		for index := range result.Entries {
+			entry := &result.Entries[index]
+			load.follows = append(load.follows, relation.Edge[accountid.ID]{Subject: load.accounts.Intern(ids.DID(entry.Key)), RecordKey: parseRecordKey(entry.Path)})
+		}
+		return
+	}
+	load.others = slices.Grow(load.others, len(result.Entries))
+	for index := range result.Entries {
+		entry := &result.Entries[index]
+		load.others = append(load.others, relation.Edge[uint64]{Subject: s.hashOtherEnd(entry), RecordKey: parseRecordKey(entry.Path)})
 	}
 }
 
-// sortEdges must be called after the last loadResult.
-func (s *edgeSet) sortEdges() {
-	// Pages come from different snapshots, so a key can occur twice. The changes that are replayed
-	// from the first snapshot then set its record key.
-	slices.SortFunc(s.edges, func(a, b edge) int {
-		return cmp.Or(cmp.Compare(a.key.high, b.key.high), cmp.Compare(a.key.low, b.key.low))
-	})
-	s.edges = slices.CompactFunc(s.edges, func(a, b edge) bool { return a.key == b.key })
+// finishLoad keeps any one record key of an account that is on two pages, which came from different states. The changes
+// that are replayed from the first of those then set it.
+func (s *edgeSet) finishLoad(*accountid.Table) {
+	switch load := s.load.(*edgeLoad); {
+	case s.overflowed:
+	case len(load.follows) > 0:
+		s.follows = new(relation.NewSet(load.follows))
+	case len(load.others) > 0:
+		s.others = new(relation.NewSet(load.others))
+	}
+	s.load = nil
 }
 
 // omitResult makes an inbound set ask for each source, which needs only that source's partition.
@@ -188,64 +198,44 @@ func (s *edgeSet) omitResult(*viewstate.Query) bool {
 	return s.inbound
 }
 
-func (s *edgeSet) exceedsLimit(addedCount int) bool {
+func (s *edgeSet) getMaxEdges() int {
 	if s.isFollowList() {
-		return len(s.edges)+addedCount > MaxFollows
+		return MaxFollows
 	}
-	return len(s.edges)+addedCount > maxEdges
+	return maxEdges
 }
 
-func (s *edgeSet) markOverflowed() { s.edges, s.text, s.overflowed = nil, nil, true }
+func (s *edgeSet) markOverflowed() { s.follows, s.others, s.overflowed = nil, nil, true }
 
-// describeEntry returns the other end of entry, and the text to store for it.
-func (s *edgeSet) describeEntry(entry *viewstate.Entry) (other, recordKey, did string) {
-	switch recordKey = getRecordKey(entry.Path); {
-	case s.inbound:
-		return string(entry.Source), recordKey, ""
-	case s.isFollowList():
-		return entry.Key, recordKey, entry.Key
+func (s *edgeSet) hashOtherEnd(entry *viewstate.Entry) uint64 {
+	if s.inbound {
+		return HashDID(entry.Source).high
 	}
-	return entry.Key, recordKey, ""
-}
-
-func (s *edgeSet) appendText(key Key, recordKey, did string) edge {
-	offset := len(s.text)
-	s.text = append(append(s.text, recordKey...), did...)
-	return edge{key: key, textOffset: uint32(offset), recordKeyLength: uint16(len(recordKey)), didLength: uint16(len(did))}
+	return HashString(entry.Key).high
 }
 
 // applyEvent is idempotent, which lets a set be loaded from several snapshots.
 func (s *edgeSet) applyEvent(event event) {
-	if s.overflowed {
-		return
-	}
-	other, recordKey, did := s.describeEntry(&event.entry.Entry)
-	key := HashString(other)
-	index, isFound := s.search(key)
-	if isFound {
-		s.unusedText += int(s.edges[index].recordKeyLength + s.edges[index].didLength)
+	var recordKey relation.RecordKey
+	if !event.entry.Removed {
+		recordKey = parseRecordKey(event.entry.Path)
 	}
 	switch {
-	case event.entry.Removed && isFound:
-		s.edges = slices.Delete(s.edges, index, index+1)
-	case event.entry.Removed:
-	case isFound:
-		s.edges[index] = s.appendText(key, recordKey, did)
-	case s.exceedsLimit(1):
-		s.markOverflowed()
+	case s.overflowed:
+	case s.isFollowList():
+		s.follows = putEdge(s.follows, event.accounts.Intern(ids.DID(event.entry.Key)), recordKey)
 	default:
-		s.edges = slices.Insert(s.edges, index, s.appendText(key, recordKey, did))
+		s.others = putEdge(s.others, s.hashOtherEnd(&event.entry.Entry), recordKey)
 	}
-	if s.unusedText > len(s.text)/2 {
-		s.compactText()
+	if s.countEdges() > s.getMaxEdges() {
+		s.markOverflowed()
 	}
 }
 
-func (s *edgeSet) compactText() {
-	previous := *s
-	s.edges, s.text, s.unusedText = make([]edge, len(previous.edges)), nil, 0
-	for index := range previous.edges {
-		old := &previous.edges[index]
-		s.edges[index] = s.appendText(old.key, previous.getRecordKey(old), previous.getDID(old))
+func putEdge[S relation.Subject](set *relation.Set[S], subject S, recordKey relation.RecordKey) *relation.Set[S] {
+	if set == nil {
+		set = new(relation.Set[S])
 	}
+	set.Put(subject, recordKey)
+	return set
 }

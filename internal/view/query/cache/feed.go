@@ -112,6 +112,7 @@ func (f *feed) reset() {
 	g.cache.metrics.resets.Inc()
 	g.writeMu.Lock()
 	f.applied = feedSnapshot{startVersion: g.latest.Load().version + 1}
+	g.feedIndex.Reset(f.index)
 	g.publishSnapshot(nil)
 	f.publishState(feedState{feedSnapshot: f.applied, updatedAt: time.Now()})
 	g.writeMu.Unlock()

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/query/accountid"
+	"mumble.social/mumble/internal/view/query/feedindex"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -24,6 +26,8 @@ type generation struct {
 	feeds     []*feed // Parallel to table.Partitions.
 	filler    *filler
 	preloader preloader
+	accounts  *accountid.Table
+	feedIndex *feedindex.Index
 
 	// latest is the snapshot that a new read pins. fillStart is the earliest from which a new fill may be answered.
 	latest, fillStart atomic.Pointer[snapshot]
@@ -47,6 +51,8 @@ type generation struct {
 
 func newGeneration(cache *Cache) *generation {
 	g := &generation{cache: cache, table: cache.config.Routing.Table()}
+	g.accounts = accountid.NewTable()
+	g.feedIndex = feedindex.New(g.accounts, g.table.Partitions(), cache.config.Logger)
 	g.tableErr = g.table.CheckComplete()
 	g.ended, g.end = context.WithCancelCause(context.Background())
 	for index, partition := range g.table.Partitions() {
@@ -70,6 +76,10 @@ func (g *generation) run(ctx context.Context) error {
 		}
 	}
 	group.Go(func() error { return g.preloader.run(ctx) })
+	group.Go(func() error {
+		g.feedIndex.Run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		g.filler.run(ctx)
 		return nil
@@ -103,6 +113,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	firstEvent := store.log.count + 1
 	logEvent := func(key Key, event event) {
 		store.directory.prefetchEntry(key)
+		event.accounts = g.accounts
 		store.log.addEvent(loggedEvent{event: event, key: key, version: version, partition: feed.index})
 	}
 	for index := range batch.Changes {
@@ -114,6 +125,7 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 			store.applyEvent(stored, logged.event, version)
 		}
 	}
+	g.feedIndex.Apply(feed.index, &batch, version, store.pins.getOldest())
 	if feed.applied.position.IsZero() {
 		feed.applied.startVersion, feed.startPosition = version, batch.Position
 	}

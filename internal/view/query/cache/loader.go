@@ -144,7 +144,7 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 	}
 	l.loadResults()
 	for _, loaded := range flights {
-		if set, isSet := loaded.cell.(*edgeSet); isSet && set.nextPath != "" {
+		if set, isSet := loaded.cell.(*edgeSet); isSet && set.getNextPath() != "" {
 			loaded.isLarge = true
 		}
 		if handle, isHandle := loaded.cell.(*handleCell); isHandle && len(handle.owners) > 1 {
@@ -163,11 +163,11 @@ func (l *loader) loadFollowList(ctx context.Context, large *flight) {
 	start := l.holdFillStart()
 	defer start.fillCount.Add(-1)
 	set, flights := large.cell.(*edgeSet), []*flight{large}
-	*set = edgeSet{index: set.index, owner: set.owner}
+	set.restartLoad()
 	fill := &l.fills[l.generation.table.IndexOfSlot(set.owner.Slot())]
 	var first partitionFill
 	var lastOffset int64
-	for large.err == nil && (first.before == nil || set.nextPath != "") {
+	for large.err == nil && (first.before == nil || set.getNextPath() != "") {
 		l.resetFills()
 		l.planFills(flights)
 		l.executeFills(ctx, start)
@@ -275,8 +275,8 @@ func (l *loader) publishFlights(flights []*flight) {
 	g := l.generation
 	isPublished := func(f *flight) bool { return f.err == nil && !f.isLarge }
 	for _, loaded := range flights {
-		if set, isSet := loaded.cell.(*edgeSet); isSet && isPublished(loaded) {
-			set.sortEdges()
+		if value, hasWork := loaded.cell.(finishedCell); hasWork && isPublished(loaded) {
+			value.finishLoad(g.accounts)
 		}
 	}
 	g.writeMu.Lock()

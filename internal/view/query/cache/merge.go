@@ -1,27 +1,10 @@
 package cache
 
 import (
-	"errors"
-	"slices"
-
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/feedindex"
 	"mumble.social/mumble/internal/view/viewstate"
 )
-
-const (
-	// longMergeLists is the number of lists above which a merge is a long read.
-	longMergeLists = 2000
-	// followBatchLength is the number of followed feeds that are prefetched together.
-	followBatchLength = 64
-	// minPromotedLists is enough lists for the usual page.
-	minPromotedLists = 32
-	// maxCheckedEmptyFeeds bounds the accounts that a merge loads for OmitsUnknownFeed. MaxFollows of them would exceed a cache.
-	maxCheckedEmptyFeeds = 2000
-)
-
-// ErrTooManyFollows means that an account follows more than MaxFollows others.
-var ErrTooManyFollows = errors.New("too many follows")
 
 // mergeSource is the state of one list in a Merger.
 type mergeSource struct {
@@ -73,17 +56,15 @@ type Merger struct {
 	after  viewstate.Position
 	heap   []mergeSource
 	isHeap bool
-	// deferred holds the followed feeds that are not in heap yet.
-	deferred deferredLists
-	// OmitsUnknownFeed reports that a followed account IsUnknown and has no entries, so that no item reveals the omission.
-	OmitsUnknownFeed bool
+	// indexed has the author feeds that the feed index covers. Each continues in heap once its head is exhausted.
+	indexed feedindex.Merge
 }
 
 // Reset empties the merger, which will return the items that follow the cursor after.
 func (m *Merger) Reset(reader *Reader, after viewstate.Position) {
 	clear(m.heap)
-	clear(m.deferred)
-	*m = Merger{reader: reader, after: after, heap: m.heap[:0], deferred: m.deferred[:0]}
+	m.reader, m.after, m.heap, m.isHeap = reader, after, m.heap[:0], false
+	m.indexed.Clear()
 }
 
 // AddList adds a list, unless it is nil. It must not be called after Next.
@@ -93,85 +74,10 @@ func (m *Merger) AddList(list *List) {
 	}
 	source := mergeSource{time: list.newestTime, list: list}
 	// Such a list must be searched in any case, which is cheaper before it is in the heap.
-	if m.startsBeforeCursor(list) && !(m.seek(&source) && source.updateTime()) {
+	if !m.after.IsZero() && list.newestTime >= m.after.SortTime && !(m.seek(&source, m.after) && source.updateTime()) {
 		return
 	}
 	m.heap = append(m.heap, source)
-}
-
-func (m *Merger) startsBeforeCursor(list *List) bool {
-	return m.after.Source != "" && list.newestTime >= m.after.SortTime
-}
-
-// AddFollowedFeeds adds the author feed of each account in an outbound relation of follows, except
-// that of the follower. It must not be called after Next.
-func (m *Merger) AddFollowedFeeds(follows Relation) error {
-	set, reader := follows.set, m.reader
-	switch {
-	case set == nil:
-		return nil
-	case set.overflowed:
-		return ErrTooManyFollows
-	case len(set.edges) > longMergeLists && !reader.RequireLongRead():
-		return nil
-	}
-	follower, emptyFeedCount := HashDID(set.owner), 0
-	var buffer [followBatchLength]*List
-	for edges := range slices.Chunk(set.edges, followBatchLength) {
-		if len(reader.misses) >= maxMissesPerRound {
-			break
-		}
-		for index := range edges {
-			reader.store.directory.prefetchEntry(edges[index].key.derive(roleList, bsky.IndexAuthorFeed))
-		}
-		for index := range edges {
-			reader.store.prefetchBlock(edges[index].key.derive(roleList, bsky.IndexAuthorFeed), listPrefetchBytes)
-		}
-		lists := buffer[:0]
-		for index := range edges {
-			if edges[index].key == follower {
-				continue
-			}
-			switch list := m.resolveFeed(set, &edges[index]); {
-			case list == nil:
-			case list.newestTime == emptyListTime:
-				if emptyFeedCount++; emptyFeedCount > maxCheckedEmptyFeeds {
-					reader.NoteUseOfAllAccounts()
-				} else if !m.OmitsUnknownFeed {
-					m.OmitsUnknownFeed = m.isFollowedUnknown(set, &edges[index])
-				}
-			case m.startsBeforeCursor(list):
-				prefetchHead(list)
-				lists = append(lists, list)
-			default:
-				m.deferred = append(m.deferred, deferredList{list.newestTime, list})
-			}
-		}
-		for _, list := range lists {
-			prefetchSlice(list.head.items)
-		}
-		for _, list := range lists {
-			m.AddList(list)
-		}
-	}
-	return nil
-}
-
-func (m *Merger) isFollowedUnknown(follows *edgeSet, edge *edge) bool {
-	actor := find[Actor](m.reader, edge.key.derive(roleActor, 0))
-	if actor == nil {
-		actor = m.reader.Actor(ids.DID(follows.getDID(edge)))
-	}
-	return actor != nil && actor.IsUnknown()
-}
-
-func (m *Merger) resolveFeed(follows *edgeSet, edge *edge) *List {
-	reader := m.reader
-	list := find[List](reader, edge.key.derive(roleList, bsky.IndexAuthorFeed))
-	if list == nil {
-		return reader.List(bsky.IndexAuthorFeed, follows.getDID(edge))
-	}
-	return list
 }
 
 // Next returns the next item, or nil at the end.
@@ -179,17 +85,22 @@ func (m *Merger) Next() *Item {
 	if !m.isHeap {
 		m.isHeap = true
 		m.buildHeap()
-		m.deferred.buildHeap()
 	}
-	for len(m.heap) > 0 || len(m.deferred) > 0 {
-		if len(m.deferred) > 0 && (len(m.heap) == 0 || m.deferred[0].time >= m.heap[0].time) {
-			m.promoteLists()
+	for {
+		if feed := m.indexed.Peek(); feed != nil && (len(m.heap) == 0 || m.precedesHeap(feed)) {
+			if item := m.takeIndexed(feed); item != nil {
+				return item
+			}
+			continue
+		}
+		if len(m.heap) == 0 {
+			return nil
 		}
 		source := &m.heap[0]
 		item := source.getItem()
 		if item != nil {
 			source.index++
-		} else if !m.seek(source) {
+		} else if !m.seek(source, m.after) {
 			m.removeFirst()
 			continue
 		}
@@ -202,7 +113,6 @@ func (m *Merger) Next() *Item {
 			return item
 		}
 	}
-	return nil
 }
 
 func (m *Merger) buildHeap() {
@@ -211,19 +121,11 @@ func (m *Merger) buildHeap() {
 	}
 }
 
-// promoteLists moves the newest deferred lists to the heap, and starts loading their first items.
-func (m *Merger) promoteLists() {
-	start := len(m.heap)
-	for range min(max(minPromotedLists, start), len(m.deferred)) {
-		newest := m.deferred.removeFirst()
-		prefetchHead(newest.list)
-		m.heap = append(m.heap, mergeSource{time: newest.time, list: newest.list})
+func (m *Merger) push(source mergeSource) {
+	m.heap = append(m.heap, source)
+	for index := len(m.heap) - 1; index > 0 && m.heap[index].precedes(&m.heap[(index-1)/2]); index = (index - 1) / 2 {
+		m.heap[index], m.heap[(index-1)/2] = m.heap[(index-1)/2], m.heap[index]
 	}
-	for _, source := range m.heap[start:] {
-		items := source.list.head.items
-		prefetchSlice(items[:min(len(items), 2)])
-	}
-	m.buildHeap()
 }
 
 // Take fills buffer with the next items, and returns the part that it filled.
@@ -236,9 +138,8 @@ func (m *Merger) Take(buffer []*Item) []*Item {
 	return buffer
 }
 
-// seek moves source to the window that holds its next item, and returns false on a miss.
-func (m *Merger) seek(source *mergeSource) bool {
-	cursor := m.after
+// seek moves source to the window that holds its next item, and returns false on a miss. Its first item follows cursor.
+func (m *Merger) seek(source *mergeSource, cursor viewstate.Position) bool {
 	if source.window != nil {
 		cursor = source.window.end
 	} else if source.list.bySource && !cursor.IsZero() {

@@ -20,6 +20,8 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_cache_used_bytes", Help: "Memory occupied by cached cells."},
 		func() float64 { return float64(cache.UsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_feed_index_bytes", Help: "Memory of the newest feed items of all accounts, in addition to the cache."},
+		func() float64 { return float64(cache.current.Load().feedIndex.CountBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_identity_age_seconds", Help: "Age of the oldest partition's last identity barrier."},
 		func() float64 { return cache.IdentityAge().Seconds() })
 	return metrics{

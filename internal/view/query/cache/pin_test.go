@@ -57,7 +57,7 @@ func checkAuthor(reader *cache.Reader, did ids.DID, postsByRev *sync.Map) (err e
 		uri := item.URI()
 		post, record, path := reader.Post(item.Post()), reader.Record(uri), reader.Lookup(bsky.IndexLikes, uri, did)
 		likeCount, recordKey := reader.Count(bsky.IndexLikes, uri), reader.FindRecordKey(likes, cache.HashString(uri), uri)
-		if uris = append(uris, uri); !reader.HasMissed() && !(post.Found && post.Counts[bsky.IndexLikes] == 1 && record.Found && likeCount == 1 && path == bsky.LikeCollection+"/"+recordKey) {
+		if uris = append(uris, uri); !reader.HasMissed() && !(post.Found && post.Counts[bsky.IndexLikes] == 1 && record.Found && likeCount == 1 && path == bsky.LikeCollection+"/"+string(recordKey.Append(nil))) {
 			err = fmt.Errorf("%s: post %+v, record %+v, %d likes, like at %q and at %q", uri, post, record, likeCount, path, recordKey)
 		}
 	}

@@ -21,7 +21,6 @@ const (
 	// These are the sizes of the leading parts of blocks that a page reads.
 	actorPrefetchBytes = headerBytes + unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
 	postPrefetchBytes  = headerBytes + unsafe.Sizeof(Post{})
-	listPrefetchBytes  = headerBytes + unsafe.Offsetof(List{}.head)
 )
 
 func prefetchString(text string) {
@@ -135,9 +134,4 @@ func (r *Reader) PrefetchRelations(didKey Key, outbound, inbound []viewstate.Ind
 		r.store.directory.prefetchEntry(didKey.derive(roleInbound, index))
 	}
 	r.store.directory.prefetchEntry(didKey.derive(roleActor, 0))
-	r.store.directory.prefetchEntry(didKey.derive(roleList, bsky.IndexAuthorFeed))
-}
-
-func prefetchHead(list *List) {
-	prefetch(unsafe.Pointer(&list.head), int(unsafe.Sizeof(list.head)))
 }

@@ -46,6 +46,7 @@ type Reader struct {
 	isLong        bool
 	needsLong     bool
 	prefetching   prefetchState
+	items         itemBuffer
 	unknown       readerUnknowns
 	// err fails the read, whatever the assembly returns.
 	err error
@@ -168,6 +169,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 
 func (r *Reader) assemble(assembler Assembler) error {
 	clear(r.misses)
+	r.items.reset()
 	r.misses, r.needsLong, r.needsLaterPin, r.unknown, r.err = r.misses[:0], false, false, readerUnknowns{}, nil
 	return assembler.Assemble(r)
 }

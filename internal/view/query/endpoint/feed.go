@@ -51,11 +51,11 @@ func (c *Call) appendMergedFeed(merger *cache.Merger, limit int) error {
 
 // AddTimeline adds the author feeds of the viewer and of the accounts that the viewer follows.
 func (c *Call) AddTimeline(merger *cache.Merger) error {
-	merger.AddList(c.Reader.List(bsky.IndexAuthorFeed, string(c.Viewer())))
-	if err := merger.AddFollowedFeeds(c.ViewerFollows()); err != nil {
+	omitsUnknownFeed, err := merger.AddTimeline(c.Viewer(), c.ViewerFollows())
+	if err != nil {
 		return xrpc.InvalidRequest("%s follows more than %d accounts, the limit for a timeline", c.Viewer(), cache.MaxFollows)
 	}
-	c.OmitsRecords = c.OmitsRecords || merger.OmitsUnknownFeed
+	c.OmitsRecords = c.OmitsRecords || omitsUnknownFeed
 	return nil
 }
 

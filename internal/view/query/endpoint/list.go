@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 
@@ -68,9 +69,7 @@ func getListFeed(c *Call) error {
 		return err
 	}
 	c.Reader.NoteUseOfAllAccounts()
-	for member := range members {
-		merger.AddList(c.Reader.List(bsky.IndexAuthorFeed, member))
-	}
+	merger.AddAuthorFeeds(maps.Keys(members))
 	return c.appendMergedFeed(merger, limit)
 }
 

@@ -164,9 +164,3 @@ func (c *Call) listNewest(list *cache.List, limit int) (items []*cache.Item) {
 	})
 	return items
 }
-
-// GetPositionBefore returns a cursor that precedes exactly the entries whose sort time is below sortTime.
-func GetPositionBefore(sortTime int64) viewstate.Position {
-	const smallestDID, smallestPath = "did:a:-", "a.a.a/-"
-	return viewstate.Position{SortTime: max(sortTime, 0), Source: smallestDID, Path: smallestPath}
-}

@@ -241,7 +241,7 @@ func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch
 		return
 	}
 	if cursor.after.IsZero() { // Later pages then omit the records that are newer than the first page.
-		cursor.after = GetPositionBefore(window.Positions[0].SortTime + 1)
+		cursor.after = cache.GetPositionBefore(window.Positions[0].SortTime + 1)
 	}
 	for _, cursor.after = range window.Positions[:finishedCount] {
 		if index := slices.Index(cursor.served, fingerprintPosition(cursor.after)); index >= 0 {

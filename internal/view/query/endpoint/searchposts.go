@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -100,7 +101,7 @@ func (c *Call) finishPostSearch(filter *postFilter, isFollowedOnly bool) error {
 		return newQueryError("the search needs a word or a filter that is neither an exclusion nor a limit of time")
 	}
 	if filter.untilTime < math.MaxInt64 {
-		tier.start = GetPositionBefore(filter.untilTime)
+		tier.start = cache.GetPositionBefore(filter.untilTime)
 	}
 	tier.evaluate = func(position viewstate.Position) (score int64, isMatch bool) {
 		uri := bsky.FormatURI(position.Source, position.Path)

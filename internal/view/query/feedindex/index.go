@@ -8,6 +8,7 @@ package feedindex
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -159,4 +160,11 @@ type Snapshot struct {
 func (x *Index) GetSnapshot(version uint64) (_ Snapshot, isComplete bool) {
 	s := x.store.Load()
 	return Snapshot{x.accounts, s, version}, s.firstVersion.Load() <= version
+}
+
+// HasItems reports whether the head of account has an item.
+func (s Snapshot) HasItems(account accountid.ID) bool {
+	defer runtime.KeepAlive(s.store)
+	found := s.store.findBlock(blockRef(s.store.keys.Load(uint64(account))), s.version)
+	return found != nil && len(found.getHead().Items()) > 0
 }

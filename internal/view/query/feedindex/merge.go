@@ -61,7 +61,10 @@ func (m *Merge) Clear() {
 	*m = Merge{keys: m.keys[:0], feeds: m.feeds[:0], heap: m.heap[:0]}
 }
 
-// Start selects the items that follow the cursor after in the feeds of accounts, which must be distinct, and of owner,
+// IsStarted reports whether Start was called after Clear.
+func (m *Merge) IsStarted() bool { return m.snapshot.store != nil }
+
+// Start selects the items that follow the cursor after in the feeds of accounts, which must be distinct or zero, and of owner,
 // which may be among them or be zero.
 func (m *Merge) Start(snapshot Snapshot, accounts []accountid.ID, owner accountid.ID, after viewstate.Position) {
 	m.Clear()

@@ -39,7 +39,7 @@ func (l listBlock) isUnknown() bool { return l.unconfirmedOwner != nil || l.exce
 
 // IsBlocking reports whether the viewer blocks another account, directly or through a list.
 func (b *Builder) IsBlocking(actor *cache.Actor) bool {
-	return actor.Key != b.viewer.key && (b.findOutbound(b.viewer.blocks, actor) != "" || b.findBlockingList(actor) != "")
+	return actor.Key != b.viewer.key && (!b.findOutbound(b.viewer.blocks, actor).IsZero() || b.findBlockingList(actor) != "")
 }
 
 // IsBlockedBy reports whether another account blocks the viewer, directly or through a list.
@@ -47,7 +47,7 @@ func (b *Builder) IsBlockedBy(actor *cache.Actor) (isBlocked, isKnown bool) {
 	if b.viewer.did == "" || actor.Key == b.viewer.key || !actor.Visible {
 		return false, true
 	}
-	if isBlocked = b.findInbound(b.viewer.blockers, actor) != ""; isBlocked || actor.ListBlockCount == 0 {
+	if isBlocked = !b.findInbound(b.viewer.blockers, actor).IsZero(); isBlocked || actor.ListBlockCount == 0 {
 		return isBlocked, true
 	}
 	found := b.findBlockedList(actor, b.viewer.did)
@@ -81,7 +81,7 @@ func (b *Builder) HideIfBlockedFrom(post Post, neighbor *Post) Post {
 
 // isKnownToBlock ignores the list of an unconfirmed owner, which would otherwise hide every conversation of blocker.
 func (b *Builder) isKnownToBlock(blocker, subject *cache.Actor) bool {
-	if blocker.BlockCount > 0 && b.findOutbound(b.Reader.Outbound(bsky.IndexBlocks, blocker.Account.DID, blocker.Key), subject) != "" {
+	if blocker.BlockCount > 0 && !b.findOutbound(b.Reader.Outbound(bsky.IndexBlocks, blocker.Account.DID, blocker.Key), subject).IsZero() {
 		return true
 	}
 	if blocker.ListBlockCount == 0 {

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/relation"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -143,12 +144,12 @@ func (b *Builder) AppendSeparator() {
 
 // appendRecordURI appends the member `"name":"at://did/collection/recordKey"` unless recordKey is
 // empty. prefix is the quoted name and the colon.
-func (b *Builder) appendRecordURI(prefix string, did ids.DID, collection, recordKey string) {
-	if recordKey == "" {
+func (b *Builder) appendRecordURI(prefix string, did ids.DID, collection string, recordKey relation.RecordKey) {
+	if recordKey.IsZero() {
 		return
 	}
 	b.AppendSeparator()
 	body := append(append(append(b.Body, prefix...), `"at://`...), did...)
 	body = append(append(append(body, '/'), collection...), '/')
-	b.Body = append(append(body, recordKey...), '"')
+	b.Body = append(recordKey.Append(body), '"')
 }

@@ -33,7 +33,7 @@ func (b *Builder) checkBlock(blocker *cache.Actor, did ids.DID) (isBlocked, isKn
 		b.lastBlocker, b.lastBlocks = blocker.Key, b.RequestBlocks(blocker.Account.DID)
 	}
 	blocks := b.lastBlocks
-	if isBlocked = !blocks.IsEmpty() && b.Reader.FindRecordKey(blocks, cache.HashDID(did), string(did)) != ""; isBlocked || blocker.ListBlockCount == 0 {
+	if isBlocked = !blocks.IsEmpty() && !b.Reader.FindRecordKey(blocks, cache.HashDID(did), string(did)).IsZero(); isBlocked || blocker.ListBlockCount == 0 {
 		return isBlocked, true
 	}
 	found := b.findBlockedList(blocker, did)

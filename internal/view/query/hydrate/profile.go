@@ -4,27 +4,25 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/query/relation"
 )
 
-// findOutbound returns the record key of the viewer's follow or block of actor, or "".
-func (b *Builder) findOutbound(relation cache.Relation, actor *cache.Actor) string {
-	if relation.IsEmpty() {
-		return ""
-	}
-	return b.Reader.FindRecordKey(relation, actor.Key, string(actor.Account.DID))
+// findOutbound returns the record key of the viewer's follow or block of actor.
+func (b *Builder) findOutbound(edges cache.Relation, actor *cache.Actor) relation.RecordKey {
+	return b.Reader.FindActorRecordKey(edges, actor)
 }
 
-// findInbound returns the record key of actor's follow or block of the viewer, or "".
-func (b *Builder) findInbound(relation cache.Relation, actor *cache.Actor) string {
+// findInbound returns the record key of actor's follow or block of the viewer.
+func (b *Builder) findInbound(edges cache.Relation, actor *cache.Actor) relation.RecordKey {
 	if !actor.Visible {
-		return ""
+		return relation.RecordKey{}
 	}
-	return b.findOutbound(relation, actor)
+	return b.findOutbound(edges, actor)
 }
 
 // IsFollowing reports whether the viewer follows actor.
 func (b *Builder) IsFollowing(actor *cache.Actor) bool {
-	return b.findOutbound(b.viewer.follows, actor) != ""
+	return !b.findOutbound(b.viewer.follows, actor).IsZero()
 }
 
 // AppendProfileBasic appends a profileViewBasic.
@@ -99,7 +97,7 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	}
 	b.appendListMute(actor)
 	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
-	if recordKey := b.findInbound(viewer.followers, actor); recordKey != "" && !b.IsBlocking(actor) {
+	if recordKey := b.findInbound(viewer.followers, actor); !recordKey.IsZero() && !b.IsBlocking(actor) {
 		b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, recordKey)
 	}
 	b.Append("}")
@@ -107,7 +105,7 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 
 // appendListBlock appends the members of a viewerState for the viewer's block through the list at uri.
 func (b *Builder) appendListBlock(actor *cache.Actor, uri string) {
-	if b.findOutbound(b.viewer.blocks, actor) == "" {
+	if b.findOutbound(b.viewer.blocks, actor).IsZero() {
 		b.AppendSeparator()
 		b.AppendIdentifier(`"blocking":`, uri)
 	}

@@ -31,6 +31,14 @@ func ParseRecordKey(text string) RecordKey {
 // IsZero reports whether k stands for no record.
 func (k RecordKey) IsZero() bool { return k.TID == 0 && k.Text == "" }
 
+// Append appends the text form to dst.
+func (k RecordKey) Append(dst []byte) []byte {
+	if k.TID != 0 {
+		return k.TID.Append(dst)
+	}
+	return append(dst, k.Text...)
+}
+
 // Subject identifies what a record refers to.
 type Subject interface{ ~uint32 | ~uint64 }
 

@@ -1,0 +1,191 @@
+package cache
+
+import (
+	"errors"
+	"iter"
+	"unsafe"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/accountid"
+	"mumble.social/mumble/internal/view/query/feedindex"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// Author feeds are merged from the feed index. What that lacks comes from their lists: older items, and everything
+// while the index is being loaded. See journal/timeline-index.md.
+
+const (
+	// These are the numbers of feeds above which a merge is a long read, with and without the index.
+	longIndexedFeeds, longListedFeeds = 10_000, 2000
+	// maxCheckedEmptyFeeds bounds the accounts that a timeline loads to find an unknown one. MaxFollows of them would exceed a cache.
+	maxCheckedEmptyFeeds = 2000
+	// textChunkBytes holds the items of a few pages. maxItemTextBytes is above the text of any indexed item.
+	textChunkBytes, maxItemTextBytes = 16 << 10, 512
+)
+
+// ErrTooManyFollows means that an account follows more than MaxFollows others.
+var ErrTooManyFollows = errors.New("too many follows")
+
+// IsLoadingFeeds reports whether the feed index is expected to become complete soon.
+func (c *Cache) IsLoadingFeeds() bool { return c.current.Load().feedIndex.IsLoading() }
+
+// AddTimeline adds the author feeds of viewer and of the accounts in its outbound relation of follows. omitsUnknownFeed
+// reports that one of those IsUnknown and has no entries, so that no item reveals the omission. It must not be called after Next.
+func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed bool, err error) {
+	r := m.reader
+	var followed []accountid.ID
+	switch set := follows.set; {
+	case set == nil:
+	case set.overflowed:
+		return false, ErrTooManyFollows
+	case set.follows != nil:
+		followed = set.follows.ListSubjects()
+		_, recordKeys := set.follows.GetArrays()
+		defer prefetchSlice(recordKeys) // The views of the items need these next.
+	}
+	index, isComplete := r.generation.feedIndex.GetSnapshot(r.pin.version)
+	if !isComplete || m.indexed.IsStarted() {
+		m.AddList(r.List(bsky.IndexAuthorFeed, string(viewer)))
+		return m.addListedFeeds(followed, viewer), nil
+	}
+	if len(followed) > longIndexedFeeds && !r.RequireLongRead() {
+		return false, nil
+	}
+	m.indexed.Start(index, followed, r.findAccountID(viewer), m.after)
+	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || !r.HasUnknownAccounts() {
+		return m.indexed.HasUnknownEmptyFeed, nil
+	}
+	// No change announces an account that the view has lost.
+	finder := unknownFinder{reader: r}
+	for _, account := range followed {
+		if account != 0 && !index.HasItems(account) {
+			finder.checkEmptyFeed(r.generation.accounts.GetDID(account))
+		}
+	}
+	return finder.hasUnknown, nil
+}
+
+func (r *Reader) findAccountID(did ids.DID) accountid.ID {
+	if actor := find[Actor](r, HashDID(did).derive(roleActor, 0)); actor != nil && actor.id != 0 {
+		return actor.id
+	}
+	return r.generation.accounts.Find(did)
+}
+
+// addListedFeeds adds the lists of accounts, except that of excluded, and reports whether an empty one IsUnknown.
+func (m *Merger) addListedFeeds(accounts []accountid.ID, excluded ids.DID) bool {
+	r, finder := m.reader, unknownFinder{reader: m.reader}
+	if len(accounts) > longListedFeeds && !r.RequireLongRead() {
+		return false
+	}
+	for _, account := range accounts {
+		if account == 0 || len(r.misses) >= maxMissesPerRound {
+			continue
+		}
+		if did := r.generation.accounts.GetDID(account); did != excluded {
+			list := r.List(bsky.IndexAuthorFeed, string(did))
+			if m.AddList(list); list != nil && list.newestTime == emptyListTime {
+				finder.checkEmptyFeed(did)
+			}
+		}
+	}
+	return finder.hasUnknown
+}
+
+// unknownFinder looks for an account that IsUnknown among those whose feeds are empty.
+type unknownFinder struct {
+	reader       *Reader
+	checkedCount int
+	hasUnknown   bool
+}
+
+func (f *unknownFinder) checkEmptyFeed(did ids.DID) {
+	if f.checkedCount++; f.checkedCount > maxCheckedEmptyFeeds {
+		f.reader.NoteUseOfAllAccounts()
+	} else if !f.hasUnknown {
+		actor := f.reader.Actor(did)
+		f.hasUnknown = actor != nil && actor.IsUnknown()
+	}
+}
+
+// AddAuthorFeeds adds the feeds of distinct DIDs. It must not be called after Next.
+func (m *Merger) AddAuthorFeeds(dids iter.Seq[string]) {
+	r := m.reader
+	index, isComplete := r.generation.feedIndex.GetSnapshot(r.pin.version)
+	if !isComplete || m.indexed.IsStarted() {
+		for did := range dids {
+			m.AddList(r.List(bsky.IndexAuthorFeed, did))
+		}
+		return
+	}
+	var accounts []accountid.ID
+	for did := range dids {
+		accounts = append(accounts, r.generation.accounts.Find(ids.DID(did)))
+	}
+	m.indexed.Start(index, accounts, 0, m.after)
+}
+
+// precedesHeap reports whether feed must be used before the first source of the heap.
+func (m *Merger) precedesHeap(feed *feedindex.Feed) bool {
+	first := &m.heap[0]
+	if len(feed.Items) == 0 {
+		return feed.RestBound > first.time
+	}
+	if sortTime := feed.Items.SortTime(); sortTime != first.time || first.getItem() == nil {
+		return sortTime > first.time
+	}
+	return m.reader.newIndexedItem(feed).Position().Compare(first.getItem().Position()) < 0
+}
+
+// takeIndexed returns the next item of feed. If its head is exhausted, it moves the feed to the heap, and returns nil.
+func (m *Merger) takeIndexed(feed *feedindex.Feed) *Item {
+	defer m.indexed.Advance()
+	if len(feed.Items) > 0 {
+		return m.reader.newIndexedItem(feed)
+	}
+	cursor := GetPositionBefore(feed.RestBound)
+	if !m.after.IsZero() && m.after.SortTime < feed.RestBound {
+		cursor = m.after
+	}
+	source := mergeSource{list: m.reader.List(bsky.IndexAuthorFeed, string(m.reader.generation.accounts.GetDID(feed.Account)))}
+	if source.list != nil && m.seek(&source, cursor) && source.updateTime() {
+		m.push(source)
+	}
+	return nil
+}
+
+// GetPositionBefore returns a cursor that precedes exactly the entries whose sort time is below sortTime.
+func GetPositionBefore(sortTime int64) viewstate.Position {
+	const smallestDID, smallestPath = "did:a:-", "a.a.a/-"
+	return viewstate.Position{SortTime: max(sortTime, 0), Source: smallestDID, Path: smallestPath}
+}
+
+// itemBuffer holds the items of one assembly that are in no cell. Their text is never overwritten, because strings may outlive it.
+type itemBuffer struct {
+	items []Item
+	text  []byte
+}
+
+func (b *itemBuffer) reset() { b.items = b.items[:0] }
+
+func (r *Reader) newIndexedItem(feed *feedindex.Feed) *Item {
+	b := &r.items
+	if cap(b.text)-len(b.text) < maxItemTextBytes {
+		b.text = make([]byte, 0, textChunkBytes)
+	}
+	start := len(b.text)
+	text := r.generation.accounts.AppendDID(append(b.text, "at://"...), feed.Account)
+	didLength := len(text) - start - len("at://")
+	text = feed.Items.AppendPath(append(text, '/'))
+	uriLength := len(text) - start
+	b.text = feed.Items.AppendRepostedURI(text)
+	b.items = append(b.items, Item{
+		SortTime: feed.Items.SortTime(), Flags: feed.Items.Flags(), text: unsafe.String(&b.text[start], len(b.text)-start),
+		didLength: uint16(didLength), uriLength: uint16(uriLength),
+	})
+	item := &b.items[len(b.items)-1]
+	_, uri := item.Post()
+	item.post.Key = HashString(uri)
+	return item
+}
