@@ -20,7 +20,7 @@ type unpublishedRequests struct {
 
 func (u *unpublishedRequests) loadRow(store *state.Store, did ids.DID) (err error) {
 	if !u.isLoaded {
-		u.digests, err = store.ReadRow(state.BuildUnpublishedRequestsKey(did))
+		u.digests, err = store.ReadUnpublishedRequests(did)
 		u.isLoaded = err == nil
 	}
 	return err

@@ -41,6 +41,7 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any
 	}
 	for _, row := range command.Rows {
 		m.noteRow(row)
+		m.requests.Load().noteRow(row)
 		if err := writeRow(tx, row); err != nil {
 			return nil, err
 		}

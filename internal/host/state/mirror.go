@@ -19,6 +19,7 @@ type mirror struct {
 	terms      []term
 	// supersedingPeer is the row at supersededKey. It needs no lock.
 	supersedingPeer atomic.Pointer[string]
+	requests        atomic.Pointer[requestFilter]
 }
 
 // didHash is long enough that nobody can find a DID with the hash of another's.

@@ -27,6 +27,7 @@ type loadedRepo struct {
 
 // Reload implements replication.StateMachine.
 func (m *mirror) Reload(reader pebble.Reader) error {
+	m.requests.Store(newRequestFilter())
 	ranges := make([][]loadedRepo, len(rangeBounds)-1)
 	err := parallel.Run(len(ranges), func(index int) (err error) {
 		ranges[index], err = loadRepos(reader, rangeBounds[index], rangeBounds[index+1])

@@ -28,7 +28,19 @@ func buildRequestPrefix(now time.Time) []byte {
 
 // BuildUnpublishedRequestsKey returns the key of the concatenated digests of the account's requests that have changed nothing
 // since its last commit.
-func BuildUnpublishedRequestsKey(did ids.DID) []byte { return append(DetailsKey(did), 'q') }
+func BuildUnpublishedRequestsKey(did ids.DID) []byte {
+	return append(DetailsKey(did), unpublishedRequestsSuffix...)
+}
+
+const unpublishedRequestsSuffix = "q"
+
+// ReadUnpublishedRequests returns the row at BuildUnpublishedRequestsKey, or nil.
+func (s *Store) ReadUnpublishedRequests(did ids.DID) ([]byte, error) {
+	if !s.machine.requests.Load().mayHaveUnpublished(did) {
+		return nil, nil
+	}
+	return s.ReadRow(BuildUnpublishedRequestsKey(did))
+}
 
 // MarkExecuted makes HasExecuted true for RequestRetention after now.
 func (c *Command) MarkExecuted(digest RequestDigest, now time.Time) {
@@ -64,7 +76,11 @@ func (c *Command) MarkRequestGap(gap RequestGap) {
 
 // FindRequestGap returns the account's latest gap, or the zero value.
 func (s *Store) FindRequestGap(did ids.DID, now time.Time) (RequestGap, error) {
-	row, err := findRequestRow(s.Group.Reader(), computeGapDigest(did), now)
+	digest := computeGapDigest(did)
+	if !s.machine.requests.Load().mayHaveDigest(digest) {
+		return RequestGap{}, nil
+	}
+	row, err := findRequestRow(s.Group.Reader(), digest, now)
 	if row == nil {
 		return RequestGap{}, err
 	}
@@ -78,6 +94,9 @@ func (s *Store) FindRequestGap(did ids.DID, now time.Time) (RequestGap, error) {
 
 // HasExecuted reports whether a command with MarkExecuted has been applied.
 func (s *Store) HasExecuted(digest RequestDigest, now time.Time) (bool, error) {
+	if !s.machine.requests.Load().mayHaveDigest(digest) {
+		return false, nil
+	}
 	return hasExecuted(s.Group.Reader(), digest, now)
 }
 
