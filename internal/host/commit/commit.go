@@ -189,6 +189,7 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 		proposal, result, rejection := c.propose(p, request, isBusy)
 		p.changeGate.RUnlock()
 		ticket.Release()
+		c.store.Advance(proposal)
 		err := p.waitForProposal(proposal)
 		p.forgetRequests(proposal, request.listParts())
 		if err == nil {
@@ -206,7 +207,7 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 	}
 }
 
-// propose proposes the commit. If there is none, it proposes only the preconditions, because a
+// propose proposes the commit, for which Store.Advance must follow. If there is none, it proposes only the preconditions, because a
 // rejection is right only if the state that caused it becomes current.
 func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.Proposal, _ Result, rejection error) {
 	p.mutex.Lock()
@@ -238,7 +239,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 		built, rejection = c.build(p.tree, base, Request{}, buffers) // An empty commit publishes the digests.
 	}
 	if rejection != nil {
-		return c.store.Propose(command), unchanged, rejection
+		return c.store.ProposeDeferred(command), unchanged, rejection
 	}
 	for _, part := range parts { // Also a write that changes nothing must end an earlier one.
 		c.changedPaths.add(p.did, part.Writes, part.Origin.ArrivalSeq+1, c.getFirstTime(part.Origin.Ticket))
@@ -246,7 +247,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	if built == nil {
 		c.markExecuted(command, parts)
 		p.unpublished.addParts(command, parts)
-		return p.trackRequests(c.store.Propose(command), parts), unchanged, nil
+		return p.trackRequests(c.store.ProposeDeferred(command), parts), unchanged, nil
 	}
 	command.Conditions = request.Conditions
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)

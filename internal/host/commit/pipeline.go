@@ -70,13 +70,13 @@ func (p *pipeline) waitForProposal(proposal state.Proposal) error {
 	return err
 }
 
-// propose appends a command with a Head, which was built on base. It requires p.mutex.
+// propose calls Store.ProposeDeferred for a command with a Head, which was built on base. It requires p.mutex.
 func (p *pipeline) propose(store *state.Store, base *state.Repo, command *state.Command) state.Proposal {
 	p.proposed = &state.Repo{Account: base.Account, Head: *command.Head}
 	if command.Account != nil {
 		p.proposed.Account, command.Account.Version = command.Account, base.Version+1
 	}
-	p.latest = store.Propose(command)
+	p.latest = store.ProposeDeferred(command)
 	return p.latest
 }
 

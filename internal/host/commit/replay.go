@@ -61,6 +61,7 @@ func (r *Replayer) Add(frame []byte) error {
 		cache.release(p)
 		return err
 	}
+	r.Committer.store.Group.Submit()
 	r.inFlight, r.byteCount = append(r.inFlight, replayedCommit{p, proposal}), r.byteCount+len(frame)
 	if r.byteCount >= maxReplayBytesInFlight {
 		return r.Flush()

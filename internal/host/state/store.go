@@ -38,7 +38,6 @@ type Store struct {
 	WaitForDepartures func(*http.Request) (hasWaited bool, _ error)
 
 	machine       *machine
-	proposer      proposer
 	secrets       atomic.Pointer[Secrets]
 	lastStorageID atomic.Uint64
 	// writable is set while this member leads and has started its term.
@@ -50,7 +49,6 @@ func Open(node *daemon.Node, config replication.Config) (*Store, error) {
 	s := &Store{machine: &machine{uncommitted: make(map[ids.DID]encodedRepo)}}
 	var err error
 	s.Group, err = replication.Open(node, config, s.machine)
-	s.proposer.group = s.Group
 	return s, err
 }
 

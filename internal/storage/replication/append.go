@@ -1,8 +1,8 @@
 package replication
 
 import (
-	"context"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,13 +15,11 @@ const maxCachedBytes = maxPendingBytes
 
 // appendMessages writes a batch of MsgStorageAppend messages as one commit, and then releases the acknowledgements
 // and votes that depended on them.
-func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) error {
+func (g *Group) appendMessages(messages []*raftpb.Message) error {
 	g.appendStartedAt.Store(new(time.Now())) // The disk can also block another holder of the mutex.
 	defer g.appendStartedAt.Store(nil)
 	g.logWriteMutex.Lock()
 	defer g.logWriteMutex.Unlock()
-	// A sole voter can do nothing with a proposal before this fsync ends, and Raft's cost is mostly per message.
-	g.submitsAfterAppend.Store(g.isSoleLeader.Load())
 	needsSync := false
 	for _, message := range messages {
 		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
@@ -54,7 +52,13 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
 		g.log.EvictCache(math.MaxUint64, maxCachedBytes)
 	}
-	g.updateRaft(func() {
+	if !needsSync && !slices.ContainsFunc(messages, func(message *raftpb.Message) bool { return len(message.GetResponses()) > 0 }) {
+		return nil
+	}
+	g.advanceRaft(func() {
+		if inFlight := &g.proposals.inFlight; inFlight.lastIndex != 0 && inFlight.syncedAt.IsZero() {
+			inFlight.syncedAt = time.Now()
+		}
 		if !g.log.GetDurableID().IsBefore(g.voteFloor) {
 			g.voteFloor = entryID{}
 		}
@@ -62,9 +66,6 @@ func (g *Group) appendMessages(_ context.Context, messages []*raftpb.Message) er
 			for _, response := range message.GetResponses() {
 				g.dispatchMessage(response)
 			}
-		}
-		if g.submitsAfterAppend.Swap(false) {
-			g.submitProposals()
 		}
 	})
 	return nil

@@ -79,10 +79,11 @@ func (g *Group) ApplyLocally(ctx context.Context, change func(tx *Transaction) e
 		return err
 	}
 	committed := make(chan struct{})
-	g.applyQueue.push(applyTask{localChange: func(tx *Transaction) error {
+	g.pipeline.addApply(applyTask{localChange: func(tx *Transaction) error {
 		defer tx.AfterCommit(func() { close(committed) })
 		return change(tx)
 	}})
+	g.pipeline.wakeWorker()
 	select {
 	case <-committed:
 		return nil

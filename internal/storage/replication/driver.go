@@ -42,7 +42,7 @@ func (g *Group) suspendRaft(ctx context.Context) error {
 	g.startTerm, g.startupErr = max(g.startTerm, g.status.GetTerm()), errDecideAgain
 	g.mutex.Unlock()
 	g.stopRaft()
-	for ctx.Err() == nil && !(g.appendQueue.isIdle() && g.applyQueue.isIdle()) {
+	for ctx.Err() == nil && !g.pipeline.isIdle() {
 		sleep(ctx, time.Millisecond)
 	}
 	g.mutex.Lock()
@@ -70,7 +70,7 @@ func (g *Group) driveRaft(ctx context.Context) error {
 		ticks, isRecoveryDue := clock.ticker.C, false
 		g.updateRaft(func() {
 			isRecoveryDue = g.archiver.isRecoveryDue
-			g.submitProposals()
+			g.submitProposals() // The append stage usually does, but followers must receive them if it is stalled.
 			g.submitReads()
 			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
 				ticks = nil // Nothing can time out, so an idle member does not wake.
@@ -133,6 +133,7 @@ func (g *Group) stopRaft() {
 	defer g.mutex.Unlock()
 	g.raft, g.status = nil, raft.BasicStatus{}
 	g.updateLeadership()
+	g.updateBatchInFlight()
 	g.failProposals(ErrOutcomeUnknown)
 	g.reads.setStalled(false)
 }
@@ -140,6 +141,12 @@ func (g *Group) stopRaft() {
 // updateRaft runs change under mutex and dispatches the work that Raft produces as a result.
 // It does nothing unless Raft is running.
 func (g *Group) updateRaft(change func()) {
+	g.advanceRaft(change)
+	g.pipeline.wakeWorker()
+}
+
+// advanceRaft is updateRaft for a stage of the pipeline, whose goroutine continues with that work.
+func (g *Group) advanceRaft(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.raft == nil {
@@ -178,9 +185,9 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 		if entries := message.GetEntries(); len(entries) > 0 {
 			g.lastID = raftlog.GetEntryID(entries[len(entries)-1])
 		}
-		g.appendQueue.push(message)
+		g.pipeline.addAppend(message)
 	case raft.LocalApplyThread:
-		g.applyQueue.push(applyTask{message: message})
+		g.pipeline.addApply(applyTask{message: message})
 	case g.id:
 		if message.GetType() == raftpb.MsgVoteResp && message.GetTerm() == g.status.GetTerm() {
 			g.campaignAt = time.Now()
@@ -226,6 +233,7 @@ func (g *Group) refreshStatus() {
 	if g.reads.isStalled {
 		g.handleStall() // The sync may have ended.
 	}
+	g.updateBatchInFlight()
 	if g.reads.completeRounds(g.applied.Index) {
 		g.driverSignal.notify()
 	}

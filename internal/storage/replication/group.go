@@ -2,8 +2,8 @@
 // Pebble. A command is applied once a majority has it on disk. Only the Raft log is synced on the write path: the
 // store and the emitted event log are written lazily, and a restart reproduces their lost tail from the Raft log.
 //
-// Three goroutines form a pipeline, each taking all the work that has accumulated: the driver proposes commands and
-// keeps time, the appender writes the Raft log, and the applier runs the state machine. They share the Raft node
+// The driver keeps time. Two stages each take all the work that has accumulated: the appender writes the Raft log, and
+// the applier runs the state machine. See pipeline.go for the goroutines that run them. They share the Raft node
 // under Group.mutex, which is never held during a write to disk or to the network. Exported methods are safe for
 // concurrent use. Only the monotonic clock is relied on.
 package replication
@@ -66,8 +66,7 @@ type Group struct {
 	maintenanceSignal signal
 	eventSignal       signal
 	rollbacksSignal   signal
-	appendQueue       *workQueue[*raftpb.Message]
-	applyQueue        *workQueue[applyTask]
+	pipeline          pipeline
 	isLeading         atomic.Bool                 // Whether leadership is set.
 	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
 	hasDamagedEvents  atomic.Bool                 // A snapshot has failed for that reason.
@@ -77,11 +76,9 @@ type Group struct {
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader    atomic.Bool
 	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
-	// submitsAfterAppend is set while the appender is certain to submit the queued proposals after its batch.
-	submitsAfterAppend atomic.Bool
-	advertised         atomic.Pointer[responseHeaders]
-	formatVersion      atomic.Int64 // As of applied.
-	continuity         atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
+	advertised      atomic.Pointer[responseHeaders]
+	formatVersion   atomic.Int64 // As of applied.
+	continuity      atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
 
 	rollbacksFileMutex sync.Mutex
 	savedRollbacks     rollbackRecord // Protected by rollbacksFileMutex.
@@ -121,7 +118,7 @@ type Group struct {
 	reads         readQueue
 	peers         map[uint64]*peer
 	isDraining    bool
-	isDownloading bool // A snapshot offer is in applyQueue or in progress.
+	isDownloading bool // A snapshot offer is queued or in progress.
 	suspicion     suspicion
 	silentRoute   *leaderRoute // To a leader that was lost by its silence, until the next one is known.
 }
@@ -145,8 +142,8 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
 		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
-		appendQueue: newWorkQueue[*raftpb.Message](), applyQueue: newWorkQueue[applyTask](),
-		peers: make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
+		pipeline: pipeline{wakeups: newSignal()},
+		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		callerURLs: make(map[string]bool),
 		reads:      readQueue{lastID: rand.Uint64() >> 1, stalled: make(chan struct{})}, // No response to an earlier process matches a request of this one.
 	}
@@ -233,8 +230,9 @@ func (g *Group) writeInitialState(initial membership) error {
 func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.stop(errStopped) })()
 	g.startTask(g.runDriver)
-	g.startTask(func(ctx context.Context) error { return g.appendQueue.consume(ctx, g.appendMessages) })
-	g.startTask(func(ctx context.Context) error { return g.applyQueue.consume(ctx, g.applyTasks) })
+	for range pipelineWorkerCount {
+		g.startTask(g.runWorker)
+	}
 	g.startTask(g.runMaintenance)
 	g.startTask(g.runEventWriter)
 	g.startTask(g.runRollbackWriter)

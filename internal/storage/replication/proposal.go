@@ -21,11 +21,12 @@ const (
 
 // Proposal is a command on its way through the log.
 type Proposal struct {
-	entryType raftpb.EntryType
-	command   []byte  // Only its length is used once it is in the log.
-	buffer    *[]byte // Holds command, if it is from commandBuffers.
-	local     any
-	id        entryID // Set when the command enters the log.
+	entryType  raftpb.EntryType
+	command    []byte  // Only its length is used once it is in the log.
+	buffer     *[]byte // Holds command, if it is from commandBuffers.
+	local      any
+	id         entryID // Set when the command enters the log.
+	isDeferred bool    // See ProposeDeferred.
 
 	done   chan struct{} // Closed after result and err are set.
 	result any
@@ -51,6 +52,15 @@ func (p *Proposal) Done() <-chan struct{} {
 	return p.done
 }
 
+func (p *Proposal) isResolved() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
 func (p *Proposal) finish(err error) {
 	p.err, p.command, p.local = err, nil, nil
 	close(p.done)
@@ -68,12 +78,16 @@ func (g *Group) Propose(command []byte, local any) *Proposal {
 // commandBuffers holds *[]byte. Raft copies a command as it appends it, so the buffer is free from then on.
 var commandBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// ProposeEncoded is Propose for the command that appendCommand appends to a reused buffer, which it must not retain.
-func (g *Group) ProposeEncoded(appendCommand func(buffer []byte) []byte) *Proposal {
+// ProposeDeferred is Propose for the command that appendCommand appends to a reused buffer, which it must not retain.
+// It wakes no goroutine, so Advance or Submit must follow soon.
+func (g *Group) ProposeDeferred(appendCommand func(buffer []byte) []byte) *Proposal {
 	buffer := commandBuffers.Get().(*[]byte)
 	*buffer = appendCommand((*buffer)[:0])
-	return g.enqueueProposal(&Proposal{entryType: raftpb.EntryNormal, command: *buffer, buffer: buffer})
+	return g.enqueueProposal(&Proposal{entryType: raftpb.EntryNormal, command: *buffer, buffer: buffer, isDeferred: true})
 }
+
+// Submit has the commands of ProposeDeferred appended in the background.
+func (g *Group) Submit() { g.pipeline.wakeWorker() }
 
 func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 	proposal.done = make(chan struct{})
@@ -87,6 +101,7 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
 	isQueued := g.proposals.tryEnqueue(proposal)
 	if !isQueued {
+		g.pipeline.wakeWorker()                             // The pending proposals may all be deferred.
 		_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
 			if g.leadership == nil {
 				isForming := g.raft == nil && len(g.config.Members) == 1
@@ -98,8 +113,8 @@ func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
 	}
 	if !isQueued {
 		proposal.finish(ErrNotLeader)
-	} else if !g.submitsAfterAppend.Load() {
-		g.driverSignal.notify()
+	} else if g.pipeline.addProposal(); !proposal.isDeferred {
+		g.pipeline.wakeWorker()
 	}
 	return proposal
 }
@@ -127,6 +142,26 @@ func (g *Group) submitProposals() {
 		proposal.buffer = nil
 	}
 	g.proposals.submitted = append(g.proposals.submitted, queued...)
+	if inFlight := &g.proposals.inFlight; inFlight.lastIndex == 0 && !g.isSoleLeader.Load() {
+		inFlight.lastIndex = queued[len(queued)-1].id.Index
+		g.pipeline.setAwaitsCommit(!inFlight.isDistant)
+	}
+}
+
+// batchInFlight lets a batch grow for as long as the previous one takes to commit. Every batch costs each member an fsync,
+// messages and wake-ups, whatever its size.
+type batchInFlight struct {
+	lastIndex uint64    // Zero once the batch is committed.
+	syncedAt  time.Time // Zero until the leader's fsync has ended.
+	isDistant bool      // The previous batch exceeded maxSharedCommitDelay.
+}
+
+// updateBatchInFlight requires mutex.
+func (g *Group) updateBatchInFlight() {
+	if inFlight := &g.proposals.inFlight; inFlight.lastIndex != 0 && (g.status.GetCommit() >= inFlight.lastIndex || g.leadership == nil) {
+		*inFlight = batchInFlight{isDistant: !inFlight.syncedAt.IsZero() && time.Since(inFlight.syncedAt) > maxSharedCommitDelay}
+		g.pipeline.setAwaitsCommit(false)
+	}
 }
 
 // expireProposals gives up on a former leader's proposals when no new leader has decided them. It requires mutex.
@@ -146,7 +181,8 @@ type proposalQueue struct {
 	pendingBytes atomic.Int64
 
 	// Protected by Group.mutex.
-	submitted    []*Proposal   // In the log, and not yet claimed by the applier.
+	submitted    []*Proposal // In the log, and not yet claimed by the applier.
+	inFlight     batchInFlight
 	orphanedTime time.Duration // On Raft's clock, since this member last stopped accepting proposals.
 }
 

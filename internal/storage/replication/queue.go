@@ -23,7 +23,6 @@ func (s signal) notify() {
 type workQueue[T any] struct {
 	mutex    sync.Mutex
 	items    []T
-	isBusy   bool // The consumer has a batch.
 	nonEmpty signal
 }
 
@@ -42,7 +41,7 @@ func (q *workQueue[T]) takeAll() []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	items := q.items
-	q.items, q.isBusy = nil, len(items) > 0
+	q.items = nil
 	return items
 }
 
@@ -60,12 +59,6 @@ func (q *workQueue[T]) consume(ctx context.Context, process func(context.Context
 		}
 	}
 	return nil
-}
-
-func (q *workQueue[T]) isIdle() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.items) == 0 && !q.isBusy
 }
 
 func (q *workQueue[T]) length() int {

@@ -96,7 +96,8 @@ func TestReusedCommandBuffersDoNotChangePendingCommands(t *testing.T) {
 	var last *replication.Proposal
 	expected := ""
 	for index := range 3000 {
-		last = instance.Service.ProposeEncoded(func(buffer []byte) []byte { return fmt.Appendf(buffer, "a=%d,", index) })
+		last = instance.Service.ProposeDeferred(func(buffer []byte) []byte { return fmt.Appendf(buffer, "a=%d,", index) })
+		instance.Service.Submit()
 		expected += fmt.Sprintf("%d,", index)
 		runtime.Gosched()
 	}
