@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/cli/useraccount"
 	"mumble.social/mumble/internal/platform/daemon"
 	_ "mumble.social/mumble/internal/platform/glibcmalloc" // Configures the C allocator.
+	_ "mumble.social/mumble/internal/platform/timerslack"  // Slows the polling of the runtime's monitor.
 )
 
 // Exit statuses other than success.
