@@ -60,6 +60,7 @@ func (g *Group) registerPeerRoutes() (err error) {
 	g.forwarder = forward.New(g.lifetime, g.node.Router, g.tunnels, g.getPeerTimeout(), g.logger)
 	for path, serve := range map[string]func(context.Context, net.Conn) error{
 		messagesPath: g.receiveMessages, statusPath: g.serveStatus, snapshotPath: g.serveSnapshot, forward.Path: g.forwarder.ServeTunnel,
+		forward.SmallWritesPath: g.forwarder.ServeSmallWrites,
 	} {
 		g.node.Router.HandleFunc("GET "+path, g.tunnels.NewHandler(func(ctx context.Context, conn net.Conn) {
 			if err := serve(ctx, conn); err != nil {

@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/storage/replication/forward/multiplex"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -64,7 +65,7 @@ const (
 // They share one HTTP/2 connection: a handshake per concurrent request would starve a busy member.
 type Forwarder struct {
 	lifetime    context.Context
-	handler     http.Handler
+	router      *xrpc.Router
 	tunnels     *transport.Endpoint
 	peerTimeout time.Duration
 	logger      *slog.Logger
@@ -75,6 +76,9 @@ type Forwarder struct {
 	uploads     *scheduler.StallPool
 	tunnelCount atomic.Int64 // Inbound tunnels.
 	handlers    sync.RWMutex // Held for reading by each handler, which can outlive its connection.
+
+	smallWrites      smallWriteTunnels
+	smallWriteServer multiplex.Server
 }
 
 type forwardedKey struct{}
@@ -85,12 +89,14 @@ func IsForwarded(r *http.Request) bool {
 }
 
 // New returns a Forwarder whose handlers are canceled with lifetime. peerTimeout is how long a tunnel may be silent.
-func New(lifetime context.Context, handler http.Handler, tunnels *transport.Endpoint, peerTimeout time.Duration, logger *slog.Logger) *Forwarder {
+func New(lifetime context.Context, router *xrpc.Router, tunnels *transport.Endpoint, peerTimeout time.Duration, logger *slog.Logger) *Forwarder {
 	f := &Forwarder{
-		lifetime: lifetime, handler: handler, tunnels: tunnels, peerTimeout: peerTimeout, logger: logger,
+		lifetime: lifetime, router: router, tunnels: tunnels, peerTimeout: peerTimeout, logger: logger,
 		listener: tunnelListener{conns: make(chan net.Conn), closed: make(chan struct{})},
 		uploads:  scheduler.NewStallPool(maxUploadMemoryBytes),
 	}
+	f.smallWrites.clients = make(map[string]*multiplex.Client)
+	f.smallWriteServer.Handler, f.smallWriteServer.Logger = http.HandlerFunc(f.serveRequest), logger
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	f.transport = &http.Transport{
@@ -99,7 +105,10 @@ func New(lifetime context.Context, handler http.Handler, tunnels *transport.Endp
 		HTTP2: &http.HTTP2Config{SendPingTimeout: peerTimeout, PingTimeout: math.MaxInt64},
 	}
 	f.server = &http.Server{
-		Handler:     http.HandlerFunc(f.serveRequest),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.RemoteAddr = r.Header.Get(clientAddressHeader)
+			f.serveRequest(w, r)
+		}),
 		Protocols:   protocols,
 		ReadTimeout: readTimeout,
 		IdleTimeout: -1,
@@ -123,8 +132,7 @@ func (f *Forwarder) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if f.lifetime.Err() != nil {
 		xrpc.AbortResponse()
 	}
-	r.RemoteAddr = r.Header.Get(clientAddressHeader)
-	f.handler.ServeHTTP(w, r)
+	f.router.ServeHTTP(w, r)
 }
 
 // Run serves forwarded requests until ctx ends or Shutdown is called, and returns after their handlers.
@@ -137,6 +145,7 @@ func (f *Forwarder) Run(ctx context.Context) error {
 		return err
 	}
 	<-ctx.Done()
+	f.smallWrites.close()
 	f.handlers.Lock()
 	defer f.handlers.Unlock()
 	return nil
@@ -144,6 +153,7 @@ func (f *Forwarder) Run(ctx context.Context) error {
 
 // Shutdown refuses new requests, and waits for those in progress until ctx ends.
 func (f *Forwarder) Shutdown(ctx context.Context) error {
+	f.smallWriteServer.Shutdown(ctx)
 	return f.server.Shutdown(ctx)
 }
 
@@ -173,9 +183,13 @@ func (f *Forwarder) dialTunnel(ctx context.Context, _, address string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
+	return f.dial(ctx, string(url), Path)
+}
+
+func (f *Forwarder) dial(ctx context.Context, memberURL, path string) (net.Conn, error) {
 	ctx, cancel := activetime.WithTimeout(ctx, f.peerTimeout)
 	defer cancel()
-	conn, err := f.tunnels.Dial(ctx, string(url), Path)
+	conn, err := f.tunnels.Dial(ctx, memberURL, path)
 	if err != nil {
 		return nil, err
 	}
@@ -206,6 +220,12 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 		}
 		return errLeaderOverloaded
 	}
+	if client := f.findSmallWriteClient(r, leaderURL); client != nil {
+		startedAt := time.Now()
+		status, err := forwardSmallWrite(routeCtx, client, w, r)
+		window.release(caller, time.Since(startedAt), status != 0 && status != http.StatusServiceUnavailable)
+		return err
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	body := &upload{ReadCloser: r.Body, transfer: f.uploads.Begin(cancel), controller: http.NewResponseController(w), readAt: time.Now()}
@@ -219,11 +239,8 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 		ErrorLog:   f.server.ErrorLog,
 		Rewrite:    func(request *httputil.ProxyRequest) { rewriteRequest(request, leaderURL) },
 		ModifyResponse: func(response *http.Response) error {
-			if response.Header.Get(NotLeaderHeader) != "" {
-				if ticket := response.Header.Get(TicketHeader); ticket != "" {
-					return &OvertakenError{ticket}
-				}
-				return ErrNotLeader
+			if err := checkRefusal(response.Header); err != nil {
+				return err
 			}
 			isCompleted = response.StatusCode != http.StatusServiceUnavailable
 			for name := range response.Header {
@@ -245,6 +262,17 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 	r.Body = body
 	proxy.ServeHTTP(w, r)
 	return result
+}
+
+// checkRefusal returns an ErrNotLeader if header is that of a response without an effect.
+func checkRefusal(header http.Header) error {
+	if header.Get(NotLeaderHeader) == "" {
+		return nil
+	}
+	if ticket := header.Get(TicketHeader); ticket != "" {
+		return &OvertakenError{ticket}
+	}
+	return ErrNotLeader
 }
 
 func rewriteRequest(request *httputil.ProxyRequest, leaderURL string) {
