@@ -163,6 +163,9 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	} else {
 		return scheduler.Ticket{}, errOverloaded
 	}
+	if ticket, isAdmitted := c.tryAdmit(ctx, p, key); isAdmitted {
+		return ticket, nil
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.admissionTimeout.start(), func() { cancel(errOverloaded) })()
@@ -175,6 +178,21 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	case <-ctx.Done():
 	}
 	return scheduler.Ticket{}, context.Cause(ctx)
+}
+
+// tryAdmit is admit for a write that need not wait, and so needs no timeout.
+func (c *Committer) tryAdmit(ctx context.Context, p *pipeline, key scheduler.Key) (ticket scheduler.Ticket, isAdmitted bool) {
+	if key.Class != scheduler.Live || ctx.Err() != nil {
+		return ticket, false
+	}
+	select {
+	case p.pendingCommits <- struct{}{}:
+		if ticket, isAdmitted = c.scheduler.TryAcquire(key); !isAdmitted {
+			<-p.pendingCommits
+		}
+	default:
+	}
+	return ticket, isAdmitted
 }
 
 // execute releases ticket once the commit is built, and waits until it is durable.

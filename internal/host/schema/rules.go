@@ -199,8 +199,8 @@ func parseATURI(text string) (syntax.ATURI, error) {
 
 // parseDatetime accepts the same strings as syntax.ParseDatetime, and the usual form without regular expressions.
 func parseDatetime(text string) (syntax.Datetime, error) {
-	const usualLayout = "2006-01-02T15:04:05.000Z"
-	if len(text) == len(usualLayout) && text[0] == '2' && text[19] == '.' && text[23] == 'Z' {
+	const shortest, longest = "2006-01-02T15:04:05.0Z", "2006-01-02T15:04:05.000000000Z"
+	if len(text) >= len(shortest) && len(text) <= len(longest) && text[0] == '2' && text[19] == '.' && text[len(text)-1] == 'Z' {
 		if _, err := time.Parse(time.RFC3339, text); err == nil {
 			return syntax.Datetime(text), nil
 		}

@@ -47,6 +47,7 @@ type Scheduler struct {
 	probe     pollProbe
 	shedder   overload.QueueShedder
 	isTicking bool
+	tryCount  uint64 // Calls of TryAcquire.
 	totals    [classCount]classTotals
 	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
 	// followed stallThreshold without any.
@@ -65,6 +66,25 @@ func New(processorCount int) *Scheduler {
 // caller bounds the number of its goroutines.
 func (s *Scheduler) Acquire(ctx context.Context, key Key) (Ticket, error) {
 	return s.acquire(ctx, key, false)
+}
+
+// TryAcquire is Acquire for short work that need not wait. Its turns share the probes of the poll delay, each of which
+// costs a wake-up: the delay is long only if many turns come in a row.
+func (s *Scheduler) TryAcquire(key Key) (_ Ticket, isAcquired bool) {
+	const turnsPerProbe = 16
+	arrival := time.Since(s.origin)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recordEvent(arrival)
+	var pollDelay time.Duration
+	if s.tryCount++; s.tryCount%turnsPerProbe == 0 || s.probe.isOutstanding {
+		pollDelay = s.probe.measureDelay(arrival)
+	}
+	grant, isAcquired := s.machine.TryStart(key, pollDelay)
+	if !isAcquired {
+		return Ticket{}, false
+	}
+	return Ticket{scheduler: s, grant: grant, arrival: arrival, start: arrival}, true
 }
 
 // Admit is Acquire for a client's request. It returns ErrOverloaded after RequestTimeout, or at once
