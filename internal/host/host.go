@@ -222,14 +222,14 @@ func (h *Host) markOrphanedBlobs(ctx context.Context) error {
 
 // repeat calls run at once and then every interval, until ctx is canceled. It logs at most one failure a minute.
 func (h *Host) repeat(ctx context.Context, name string, interval time.Duration, run func(context.Context) error) error {
-	ticker, logging := time.NewTicker(interval), rate.Sometimes{Interval: time.Minute}
-	defer ticker.Stop()
+	logging := rate.Sometimes{Interval: time.Minute}
 	for {
+		tick := h.backend.AfterTick(interval)
 		if err := run(ctx); err != nil && ctx.Err() == nil {
 			logging.Do(func() { h.backend.Logger.Warn("a periodic task failed and will run again", "task", name, "error", err) })
 		}
 		select {
-		case <-ticker.C:
+		case <-tick:
 		case <-ctx.Done():
 			return nil
 		}

@@ -162,9 +162,9 @@ func (s *Service) checkNotSuperseded() error {
 
 // StopWhenSuperseded runs on every member, and fails once that has applied the mark of a replaced group.
 func (s *Service) StopWhenSuperseded(ctx context.Context) error {
-	for ticks := time.Tick(incarnationCheckInterval); ; {
+	for {
 		select {
-		case <-ticks:
+		case <-s.AfterTick(incarnationCheckInterval):
 		case <-ctx.Done():
 			return nil
 		}
@@ -176,15 +176,14 @@ func (s *Service) StopWhenSuperseded(ctx context.Context) error {
 
 // WatchIncarnation runs on the leader until ctx ends, or until the group is known to be replaced.
 func (s *Service) WatchIncarnation(ctx context.Context) error {
-	ticker := time.NewTicker(incarnationCheckInterval)
-	defer ticker.Stop()
 	for {
+		tick := s.AfterTick(incarnationCheckInterval)
 		err := s.checkIncarnation(ctx, relays.FetchStatuses(ctx, s.Node, s.relayURLs, nil))
 		if isFatal(err) {
 			return err
 		}
 		select {
-		case <-ticker.C:
+		case <-tick:
 		case <-ctx.Done():
 			return nil
 		}

@@ -98,6 +98,7 @@ type Node struct {
 	// LongRequests may be set while the service is opened.
 	LongRequests LongRequests
 
+	startedAt   time.Time
 	sockets     socketLimits
 	adminTokens []string
 	witnessDir  string

@@ -129,6 +129,7 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 		Now:       config.Now,
 		identity:  publicURL + " " + address.String(),
 		sockets:   sockets,
+		startedAt: time.Now(),
 
 		Archive: config.Archive, IsNewService: config.IsNewService,
 	}

@@ -165,7 +165,7 @@ func (g *Group) runArchiver(ctx context.Context) error {
 // watchRecord answers challenges of the lease, and notices a restore elsewhere or the loss of a majority.
 func (g *Group) watchRecord(ctx context.Context) error {
 	warnings, leaderlessCount := rate.Sometimes{Interval: time.Minute}, 0
-	for ; ctx.Err() == nil; sleep(ctx, g.config.Archive.PollInterval) {
+	for ; ctx.Err() == nil; g.sleepUntilTick(ctx, g.config.Archive.PollInterval) {
 		err := g.waitUntil(ctx, func() bool {
 			if leaderlessCount++; g.status.Lead != raft.None || g.isSoleVoter() {
 				leaderlessCount = 0

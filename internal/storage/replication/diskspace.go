@@ -7,7 +7,7 @@ import (
 	"mumble.social/mumble/internal/platform/diskspace"
 )
 
-const diskWatchInterval = 200 * time.Millisecond
+const diskWatchInterval = 250 * time.Millisecond
 
 // CheckGrowth returns diskspace.ErrFull if the disk of this member or of a responsive one is full. Every member stores every
 // command, so the fullest disk decides. Only a role that has called daemon.Node.GuardDiskSpace can fail it.
@@ -20,7 +20,7 @@ func (g *Group) CheckGrowth() error {
 
 // runDiskWatch announces whether this member's disk is full, and follows the others' announcements.
 func (g *Group) runDiskWatch(ctx context.Context) error {
-	for wasFull := false; g.node.Disk != nil && len(g.config.Members) > 0 && ctx.Err() == nil; sleep(ctx, diskWatchInterval) {
+	for wasFull := false; g.node.Disk != nil && len(g.config.Members) > 0 && ctx.Err() == nil; g.sleepUntilTick(ctx, diskWatchInterval) {
 		if isFull := g.node.Disk.CheckGrowth() != nil; isFull != wasFull {
 			wasFull = isFull
 			g.isDiskFull.Store(isFull)

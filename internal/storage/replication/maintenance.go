@@ -118,3 +118,11 @@ func (g *Group) findIndexUnneededByFollowers() uint64 {
 	}
 	return index
 }
+
+// sleepUntilTick waits for daemon.Node.AfterTick, or until ctx ends.
+func (g *Group) sleepUntilTick(ctx context.Context, interval time.Duration) {
+	select {
+	case <-g.node.AfterTick(interval):
+	case <-ctx.Done():
+	}
+}

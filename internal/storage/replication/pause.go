@@ -49,7 +49,7 @@ func (g *Group) waitForPauseCheck(ctx context.Context) error {
 // watchPauses advances archiver.pauseDeadline while the process runs, and after each check of the record.
 func (g *Group) watchPauses(ctx context.Context) error {
 	interval, timeout := g.config.Archive.PollInterval/2, archiveGracePolls*g.config.Archive.PollInterval
-	for ticks := time.Tick(interval); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		previous, now := g.archiver.pauseDeadline.Load(), readClocks()
 		for deadline := previous; now.hasReached(deadline); now = readClocks() {
 			deadline = now.add(timeout + interval) // Another pause would outdate the result.
@@ -67,7 +67,7 @@ func (g *Group) watchPauses(ctx context.Context) error {
 			g.mutex.Unlock()
 		}
 		select {
-		case <-ticks:
+		case <-g.node.AfterTick(interval):
 		case <-g.archiver.pauseSignal:
 		case <-ctx.Done():
 		}
