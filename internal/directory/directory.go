@@ -62,6 +62,7 @@ type Directory struct {
 	isClockConfirmed atomic.Bool // By a relay.
 
 	lastCheckpoint atomic.Pointer[plc.Checkpoint]
+	lastPage       atomic.Pointer[localPage]
 	witnessError   atomic.Pointer[error] // Of this leader's last poll of the witnesses.
 	recovery       recoveryProgress
 	restoreMutex   sync.Mutex // Held from the verification of restored entries until they are applied.
@@ -162,15 +163,21 @@ func (d *Directory) getBackupOrigin() (string, error) {
 
 // readLatest calls read with a state that includes every operation acknowledged before the call.
 func (d *Directory) readLatest(ctx context.Context, read func(state) error) error {
+	if err := d.waitUntilLatest(ctx); err != nil {
+		return err
+	}
+	return d.readLocal(read)
+}
+
+// waitUntilLatest returns once this member has every operation acknowledged before the call.
+func (d *Directory) waitUntilLatest(ctx context.Context) error {
 	for {
 		if err := d.waitUntilCurrent(ctx, maxRecoveryWait); err != nil {
 			return err
 		}
-		if err := d.ReadBarrier(ctx); err != nil {
+		// A member with an empty disk learns of a rebuild only during the barrier.
+		if err := d.ReadBarrier(ctx); err != nil || d.isCurrent() {
 			return err
-		}
-		if d.isCurrent() { // A member with an empty disk learns of a rebuild only during the barrier.
-			return d.readLocal(read)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -20,32 +21,53 @@ import (
 )
 
 func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
-	query := r.URL.Query()
-	if after := query.Get("after"); after == "" || strings.Trim(after, "0123456789") != "" {
+	if after := r.URL.Query().Get("after"); (after == "" || strings.Trim(after, "0123456789") != "") && !plc.IsChannelRequest(r) {
 		return d.exportByTime(w, r)
 	}
-	request, err := plc.ParseExportRequest(query)
-	if err != nil {
-		return err
-	}
+	return plc.ServeExport(w, r, d.readExport)
+}
+
+func (d *Directory) readExport(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
 	if request.Signed || request.AcceptsVote {
-		if err := d.waitUntilCurrent(r.Context(), maxMirrorRecoveryWait); err != nil {
-			return err
+		if err := d.waitUntilCurrent(ctx, maxMirrorRecoveryWait); err != nil {
+			return plc.ExportPage{}, err
 		}
 	}
-	var page plc.ExportPage
 	if request.AcceptsVote && d.CountMembers() > 1 {
-		page, err = d.readVote(r.Context(), request)
-	} else {
-		err = d.readLatest(r.Context(), func(current state) (err error) {
-			page, err = d.readExportPage(current, request)
-			return err
-		})
+		return d.readVote(ctx, request)
 	}
-	if err == nil {
-		page.Write(w, r)
+	if err := d.waitUntilLatest(ctx); err != nil {
+		return plc.ExportPage{}, err
 	}
-	return err
+	local, err := d.readLocalPage(request)
+	return local.page, err
+}
+
+// localPage is a page and the witnesses' state, from one state of this member.
+type localPage struct {
+	request   plc.ExportRequest
+	page      plc.ExportPage
+	witnessed witnessState
+	applied   <-chan struct{} // That of the machine before the read.
+}
+
+// readLocalPage answers from memory while nothing has been applied since an equal request, as most barriers find.
+func (d *Directory) readLocalPage(request plc.ExportRequest) (localPage, error) {
+	isApplying := d.machine.isApplying.Load()
+	local := localPage{request: request, applied: d.machine.getAppliedChannel()}
+	if cached := d.lastPage.Load(); !isApplying && cached != nil && cached.applied == local.applied && cached.request == request {
+		return *cached, nil
+	}
+	err := d.readLocal(func(current state) (err error) {
+		if local.witnessed, err = current.getWitnessState(); err == nil {
+			local.page, err = d.readExportPage(current, request)
+		}
+		return err
+	})
+	if err == nil && len(local.page.Lines) <= 1 {
+		d.lastPage.Store(new(local))
+	}
+	return local, err
 }
 
 func (d *Directory) readExportPage(current state, request plc.ExportRequest) (plc.ExportPage, error) {

@@ -53,6 +53,8 @@ type machine struct {
 	// signer and isRebuilding reflect the store. isRebuilding is set first.
 	signer       atomic.Pointer[plc.CheckpointSigner]
 	isRebuilding atomic.Bool
+	// isApplying is set from before a change is visible in the store until applied has been replaced.
+	isApplying atomic.Bool
 
 	mutex   sync.Mutex
 	applied chan struct{} // Closed and replaced when the state changes.
@@ -73,6 +75,7 @@ func (m *machine) notifySubscribers() {
 	defer m.mutex.Unlock()
 	close(m.applied)
 	m.applied = make(chan struct{})
+	m.isApplying.Store(false)
 }
 
 // Reload implements replication.StateMachine.
@@ -107,6 +110,7 @@ func (m *machine) Apply(tx *replication.Transaction, encoded []byte, local any) 
 			return nil, err
 		}
 	}
+	m.isApplying.Store(true)
 	defer tx.AfterCommit(m.notifySubscribers)
 	switch {
 	case proposed.parsed != nil:

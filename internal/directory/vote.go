@@ -9,7 +9,7 @@ import (
 
 // readVote returns this member's part of a quorum read, or its answer as a witness.
 func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
-	if witnessed, err := (state{d.Reader()}).getWitnessState(); err == nil && witnessed.getMode() == witnessesOn {
+	if local, err := d.readLocalPage(request); err == nil && local.witnessed.getMode() == witnessesOn {
 		if page, err := d.readVoteAfter(ctx, d.WaitForElectorate, request); err != nil || page.Vote.IsSufficient {
 			return page, err
 		}
@@ -25,13 +25,8 @@ func (d *Directory) readVoteAfter(ctx context.Context, wait func(context.Context
 	if !d.isCurrent() {
 		return page, d.newRecoveringError()
 	}
-	var witnessed witnessState
-	err = d.readLocal(func(current state) (err error) {
-		if witnessed, err = current.getWitnessState(); err == nil {
-			page, err = d.readExportPage(current, request)
-		}
-		return err
-	})
+	local, err := d.readLocalPage(request)
+	page, witnessed := local.page, local.witnessed
 	page.Linearizable = false
 	page.Vote = &plc.Vote{
 		ElectorateID: electorate.ID, MemberURL: electorate.MemberURL, VoterURLs: electorate.VoterURLs, HeadSeq: page.HeadSeq,

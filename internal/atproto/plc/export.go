@@ -73,40 +73,54 @@ type ExportPage struct {
 	// OmittedLeaves stand for the entries between the lines of a page with a Checkpoint, in order.
 	// They are sent as a last line, which is a JSON string in base64.
 	OmittedLeaves []Leaf
+	// OffersChannel says, to a client, that OpenExportChannel can be used.
+	OffersChannel bool
 }
 
 // Export returns a page of operations in sequence order.
 func (c Client) Export(ctx context.Context, request ExportRequest) (ExportPage, error) {
-	path := fmt.Sprintf("/export?after=%d&count=%d", request.After, request.Count)
-	if request.Slots != nil {
-		path += "&slots=" + request.Slots.String()
-	}
-	if request.Signed {
-		path += "&signed=true"
-	}
-	if request.AcceptsVote {
-		path += "&vote=true"
-	}
-	body, header, err := c.send(ctx, http.MethodGet, path, nil)
+	body, header, err := c.send(ctx, http.MethodGet, "/export?"+request.formatQuery(), nil)
 	if err != nil {
 		return ExportPage{}, err
 	}
-	var page ExportPage
+	page, err := parseExportPage(header, body, request)
+	if err != nil {
+		return ExportPage{}, fmt.Errorf("%s/export: %w", c.BaseURL, err)
+	}
+	return page, nil
+}
+
+func (r ExportRequest) formatQuery() string {
+	query := fmt.Sprintf("after=%d&count=%d", r.After, r.Count)
+	if r.Slots != nil {
+		query += "&slots=" + r.Slots.String()
+	}
+	if r.Signed {
+		query += "&signed=true"
+	}
+	if r.AcceptsVote {
+		query += "&vote=true"
+	}
+	return query
+}
+
+func parseExportPage(header http.Header, body []byte, request ExportRequest) (page ExportPage, err error) {
 	for line := range bytes.Lines(body) {
 		if line = bytes.TrimSpace(line); request.Signed && bytes.HasPrefix(line, []byte(`"`)) {
 			if page.OmittedLeaves, err = decodeLeaves(line); err != nil {
-				return ExportPage{}, fmt.Errorf("omitted leaves of %s/export: %w", c.BaseURL, err)
+				return ExportPage{}, fmt.Errorf("omitted leaves: %w", err)
 			}
 		} else if len(line) > 0 {
 			page.Lines = append(page.Lines, line)
 		}
 		if len(page.Lines) > request.Count {
-			return ExportPage{}, fmt.Errorf("%s/export returned more than count=%d entries", c.BaseURL, request.Count)
+			return ExportPage{}, fmt.Errorf("the page has more than count=%d entries", request.Count)
 		}
 	}
 	if err := page.parseHeaders(header, request.Known); err != nil {
-		return ExportPage{}, fmt.Errorf("headers of %s/export: %w", c.BaseURL, err)
+		return ExportPage{}, fmt.Errorf("headers: %w", err)
 	}
+	page.OffersChannel = header.Get(channelHeader) != ""
 	return page, nil
 }
 
@@ -169,22 +183,27 @@ func ParseExportRequest(query url.Values) (request ExportRequest, err error) {
 
 // Write sends the page as the response to r.
 func (p ExportPage) Write(w http.ResponseWriter, r *http.Request) {
+	body := encodeBody(w.Header(), r, p.encode(w.Header()))
+	w.Header().Set("Content-Type", "application/jsonlines")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = w.Write(body) // A failure means that the client has gone.
+}
+
+// encode reverses parseExportPage.
+func (p ExportPage) encode(header http.Header) (body []byte) {
 	if len(p.OmittedLeaves) > 0 {
 		p.Lines = append(slices.Clip(p.Lines), encodeLeaves(p.OmittedLeaves))
 	}
 	if p.Vote != nil {
 		encoded, _ := json.Marshal(p.Vote) // Strings and integers always encode.
-		w.Header().Set(VoteHeader, string(encoded))
+		header.Set(VoteHeader, string(encoded))
 	}
 	if p.Checkpoint.Defined() {
-		w.Header().Set(CheckpointHeader, base64.StdEncoding.EncodeToString([]byte(p.Checkpoint.text)))
+		header.Set(CheckpointHeader, base64.StdEncoding.EncodeToString([]byte(p.Checkpoint.text)))
 	}
-	body := encodeBody(w.Header(), r, bytes.Join(p.Lines, []byte("\n")))
-	w.Header().Set("Content-Type", "application/jsonlines")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	w.Header().Set("Cache-Control", "no-store")
 	if p.Linearizable {
-		w.Header().Set(HeadSeqHeader, strconv.FormatInt(p.HeadSeq, 10))
+		header.Set(HeadSeqHeader, strconv.FormatInt(p.HeadSeq, 10))
 	}
-	_, _ = w.Write(body) // A failure means that the client has gone.
+	return bytes.Join(p.Lines, []byte("\n"))
 }

@@ -11,7 +11,11 @@ import (
 )
 
 const (
-	minReadInterval  = 10 * time.Millisecond // Between the starts of two reads.
+	// Reads start latencyMultiple times their recent latency apart. That latency grows with the load of this machine and
+	// of the directory, and with it the batches of everything that waits for a barrier. See journal/barrier-pacing.md.
+	latencyMultiple  = 4
+	minReadInterval  = 500 * time.Microsecond
+	maxReadInterval  = 10 * time.Millisecond
 	idleReadInterval = time.Second
 	readRetryDelay   = 50 * time.Millisecond
 	maxReadsInFlight = 128
@@ -24,7 +28,9 @@ type barrierState struct {
 	requested chan struct{} // Holds a value while some ticket needs a read that has not started.
 
 	mutex   sync.Mutex
-	started uint64 // Number of the last read that started.
+	started uint64        // Number of the last read that started.
+	latency time.Duration // A moving average.
+	onStart func()        // May be nil.
 	status  barrierStatus
 }
 
@@ -66,17 +72,36 @@ func (b *barrierState) beginRead() uint64 {
 	case <-b.requested:
 	default:
 	}
-	b.started++
+	if b.started++; b.onStart != nil {
+		b.onStart()
+	}
 	return b.started
 }
 
 func (b *barrierState) completeRead(number uint64, start time.Time, isLinearizable bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.latency = averageLatency(b.latency, time.Since(start))
 	if number > b.status.completed {
 		close(b.status.advanced)
 		b.status = barrierStatus{completed: number, completedStart: start, isLinearizable: isLinearizable, advanced: make(chan struct{})}
 	}
+}
+
+// averageLatency limits each sample, so that one stall does not lengthen many intervals.
+func averageLatency(average, sample time.Duration) time.Duration {
+	const sampleCount = 8
+	return average + (min(sample, maxReadInterval/latencyMultiple)-average)/sampleCount
+}
+
+// getReadInterval returns the time between the starts of two reads.
+func (b *barrierState) getReadInterval() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.status.lastError != nil || b.started > b.status.completed+1 { // No latency is measured while reads hang.
+		return maxReadInterval
+	}
+	return max(minReadInterval, b.latency*latencyMultiple)
 }
 
 // failRead reports whether the read must be retried, which is so if no later one has started.
@@ -111,7 +136,7 @@ func (m *Mirror) scheduleReads(ctx context.Context) {
 			defer func() { <-slots }()
 			m.runRead(ctx, number, start)
 		})
-		if !sleep(ctx, minReadInterval) {
+		if !sleep(ctx, m.barrier.getReadInterval()) {
 			return
 		}
 		if m.isBusy() || m.barrier.getStatus().completed == 0 {
@@ -172,6 +197,13 @@ func (m *Mirror) LastBarrierStart() time.Time {
 	return m.barrier.getStatus().completedStart
 }
 
+// SetReadObserver makes each read call onStart, which must not block or call the mirror, in place of an earlier observer.
+func (m *Mirror) SetReadObserver(onStart func()) {
+	m.barrier.mutex.Lock()
+	defer m.barrier.mutex.Unlock()
+	m.barrier.onStart = onStart
+}
+
 // Ticket is a pending identity barrier. It is a small value that several
 // goroutines may wait for, and it needs no release.
 type Ticket struct {
@@ -190,6 +222,12 @@ func (m *Mirror) StartBarrier() Ticket {
 // IssuedAt returns the time of StartBarrier, on the monotonic clock.
 func (t Ticket) IssuedAt() time.Time {
 	return t.issuedAt
+}
+
+// HasPassed reports whether Wait would return nil at once, for any did:plc.
+func (t Ticket) HasPassed() bool {
+	status := t.mirror.barrier.getStatus()
+	return t.mirror.standard == nil && status.completed >= t.readNumber && status.isLinearizable
 }
 
 // Wait blocks until the mirror has merged every operation that the directory

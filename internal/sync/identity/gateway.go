@@ -124,28 +124,25 @@ func (t *logTail) findLastIndex(start int, request plc.ExportRequest) int {
 // this mirror, so it is as fresh as a read of the directory, and the caller
 // still validates every entry. This mirror must have no GatewayURL itself.
 func (m *Mirror) ServeGateway(router *xrpc.Router) {
-	router.HandleFunc("GET "+gatewayPathPrefix+"/export", m.serveGatewayExport)
+	router.HandleFunc("GET "+gatewayPathPrefix+"/export", func(w http.ResponseWriter, r *http.Request) error {
+		return plc.ServeExport(w, r, m.readGatewayPage)
+	})
 }
 
-func (m *Mirror) serveGatewayExport(w http.ResponseWriter, r *http.Request) error {
-	request, err := plc.ParseExportRequest(r.URL.Query())
-	if err != nil {
-		return err
-	}
+func (m *Mirror) readGatewayPage(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
 	if err := m.Ready(); err != nil {
-		return xrpc.Unavailable("%v", err)
+		return plc.ExportPage{}, xrpc.Unavailable("%v", err)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), maxBarrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
 	isLinearizable, err := m.StartBarrier().waitForRead(ctx)
 	if err != nil {
-		return xrpc.Unavailable("%v", err)
+		return plc.ExportPage{}, xrpc.Unavailable("%v", err)
 	}
 	page, ok := m.tail.read(request)
 	if !ok {
-		return xrpc.NewError(http.StatusGone, "OutdatedCursor", "after=%d precedes the gateway's entries; read the directory", request.After)
+		return page, xrpc.NewError(http.StatusGone, "OutdatedCursor", "after=%d precedes the gateway's entries; read the directory", request.After)
 	}
 	page.Linearizable = isLinearizable
-	page.Write(w, r)
-	return nil
+	return page, nil
 }

@@ -148,6 +148,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 // Run follows the directory until ctx is canceled or storage fails.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	defer m.upstream.channels.stop()
 	defer m.upstream.quorumReader.stop()
 	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.assistRecoveries, m.resolveContradictions)
 	if m.standard == nil {

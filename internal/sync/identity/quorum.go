@@ -21,6 +21,7 @@ var errNoQuorum = errors.New("no majority of the directory's members has answere
 type quorumReader struct {
 	network    *netclient.Client
 	serviceURL string
+	channels   *channelPool
 	// Requests outlive their read, because canceling one would close its connection. They end with lifetime.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -40,8 +41,8 @@ type voterAnswer struct {
 	err  error
 }
 
-func newQuorumReader(network *netclient.Client, serviceURL string) *quorumReader {
-	reader := &quorumReader{network: network, serviceURL: serviceURL, voters: make(map[string]*voterState)}
+func newQuorumReader(network *netclient.Client, serviceURL string, channels *channelPool) *quorumReader {
+	reader := &quorumReader{network: network, serviceURL: serviceURL, channels: channels, voters: make(map[string]*voterState)}
 	reader.lifetime, reader.cancel = context.WithCancel(context.Background())
 	return reader
 }
@@ -138,7 +139,7 @@ func (q *quorumReader) askVoters(ctx context.Context, request plc.ExportRequest)
 		q.requests.Go(func() {
 			ctx, cancel := context.WithDeadline(q.lifetime, deadline)
 			defer cancel()
-			page, err := plc.Client{HTTP: q.network.DirectHTTP(), BaseURL: url}.Export(ctx, request)
+			page, err := q.channels.export(ctx, plc.Client{HTTP: q.network.DirectHTTP(), BaseURL: url}, url, request)
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
 			voter.pendingCount, voter.isFailing = voter.pendingCount-1, err != nil

@@ -89,6 +89,7 @@ func newSource(name string, export exportFunc, metrics *mirrorMetrics, minTimeou
 // upstream chooses between the sources of a mirror.
 type upstream struct {
 	client       plc.Client // Of the directory.
+	channels     *channelPool
 	quorumReader *quorumReader
 	relayReader  relayReader
 
@@ -101,9 +102,10 @@ type upstream struct {
 }
 
 func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics, getTree func() signedTree) *upstream {
-	u := &upstream{client: plc.Client{HTTP: network.HTTP(), BaseURL: config.DirectoryURL}, quorumReader: newQuorumReader(network, config.DirectoryURL)}
+	u := &upstream{client: plc.Client{HTTP: network.HTTP(), BaseURL: config.DirectoryURL}, channels: newChannelPool(network)}
+	u.quorumReader = newQuorumReader(network, config.DirectoryURL, u.channels)
 	anyMember := plc.Client{HTTP: network.SpreadHTTP(), BaseURL: config.DirectoryURL}
-	u.directory = newSource("directory", u.client.Export, metrics, minBarrierTimeout, maxBarrierTimeout)
+	u.directory = newSource("directory", u.channels.bindService(u.client, config.DirectoryURL), metrics, minBarrierTimeout, maxBarrierTimeout)
 	u.quorum = newSource("quorum", u.quorumReader.export, metrics, minBarrierTimeout, maxBarrierTimeout)
 	u.relay = newSource("relay", u.relayReader.export, metrics, 2*minBarrierTimeout, maxBarrierTimeout)
 	u.quorum.lastError, u.relay.lastError, u.relayReader.getTree = errNotProbed, errNotProbed, getTree
@@ -116,7 +118,7 @@ func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetric
 	if config.GatewayURL != "" {
 		network.Trust(config.GatewayURL)
 		gateway := plc.Client{HTTP: network.HTTP(), BaseURL: config.GatewayURL + gatewayPathPrefix}
-		u.gateway = newSource("gateway", gateway.Export, metrics, minBarrierTimeout, maxBarrierTimeout)
+		u.gateway = newSource("gateway", u.channels.bindService(gateway, config.GatewayURL), metrics, minBarrierTimeout, maxBarrierTimeout)
 	}
 	return u
 }

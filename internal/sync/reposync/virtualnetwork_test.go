@@ -177,6 +177,8 @@ func (d *virtualDirectory) StartBarrier() env.Barrier {
 	return virtualTicket(syncutil.SelectLatest(time.Now(), d.downUntil).Add(virtualRoundTrip))
 }
 
+func (d *virtualDirectory) SetReadObserver(func()) {}
+
 func (d *virtualDirectory) stopFor(duration time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -185,6 +187,8 @@ func (d *virtualDirectory) stopFor(duration time.Duration) {
 
 // virtualTicket is the time at which a barrier completes.
 type virtualTicket time.Time
+
+func (t virtualTicket) HasPassed() bool { return !time.Now().Before(time.Time(t)) }
 
 func (t virtualTicket) Wait(ctx context.Context, _ ...ids.DID) error {
 	return syncutil.Sleep(ctx, time.Until(time.Time(t)), nil)

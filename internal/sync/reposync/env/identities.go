@@ -30,11 +30,13 @@ type identitySource interface {
 	LastBarrierStart() time.Time
 	CountAccountsByHost() map[string]int64
 	StartBarrier() Barrier
+	SetReadObserver(onStart func())
 }
 
 // Barrier is an identity.Ticket.
 type Barrier interface {
 	Wait(ctx context.Context, dids ...ids.DID) error
+	HasPassed() bool
 }
 
 type replicaSource struct{ *identity.Mirror }

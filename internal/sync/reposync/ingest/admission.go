@@ -9,7 +9,6 @@ import (
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
-	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 	"mumble.social/mumble/internal/sync/reposync/verify"
@@ -28,16 +27,10 @@ func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames 
 	if err := g.env.Memory.Acquire(ctx, src.URL, int64(batch.byteCount)); err != nil {
 		return err
 	}
-	barrier := g.env.Identities.StartBarrier()
-	admitted := g.admitFrames(src, &batch, barrier)
+	admitted := g.admitFrames(src, &batch)
 	if admitted.writeOverflow != nil {
 		admitted.writeOverflow()
-	}
-	if len(admitted.inputs)+len(admitted.deferred) > 0 {
-		select {
-		case src.barriers <- &admitted.pendingBarrier:
-		case <-g.env.Done(): // Not ctx: inputs without a barrier would block their repositories.
-		}
+		g.env.WithLock(func() { g.barriers.push(admitted.pendingBarrier) })
 	}
 	if batch.streamError != nil {
 		return batch.streamError
@@ -63,7 +56,7 @@ type admission struct {
 }
 
 // admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
-func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames, barrier env.Barrier) (admitted admission) {
+func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitted admission) {
 	now, wallTime := time.Now(), g.env.WallClock()
 	g.env.Lock()
 	defer g.env.Unlock()
@@ -74,9 +67,9 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames, barrier
 	}
 	// What no input takes over from this token is released at the end.
 	remainder := checkpoint.Token{Span: src.Cursor.OpenSpan(cursor), Tenant: &src.Memory, ByteCount: batch.byteCount}
-	remainder.Span.OpenedAt, remainder.Span.Barrier, src.Memory.ByteCount = now, barrier, src.Memory.ByteCount+batch.byteCount
+	remainder.Span.OpenedAt, src.Memory.ByteCount = now, src.Memory.ByteCount+batch.byteCount
 	remainder.Span.InputBytes = batch.byteCount
-	admitted.barrier, admitted.span = barrier, remainder.Span
+	admitted.source, admitted.span = src, remainder.Span
 	duplicateCount, hasReaders := 0, g.env.HasReaders()
 	for i := range batch.events {
 		event := &batch.events[i]
@@ -113,6 +106,12 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames, barrier
 	g.output.Finish(remainder)
 	if len(admitted.deferred) > 0 {
 		admitted.writeOverflow = g.backlog.TakeOverflow(src.Source)
+	}
+	if len(admitted.inputs)+len(admitted.deferred) > 0 {
+		admitted.barrier = g.env.Identities.StartBarrier()
+		if admitted.span.Barrier = admitted.barrier; admitted.writeOverflow == nil {
+			g.barriers.push(admitted.pendingBarrier)
+		}
 	}
 	g.env.Metrics.Duplicates.Add(float64(duplicateCount))
 	batch.newCommitCount = batch.commitCount - duplicateCount

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
@@ -26,41 +27,88 @@ const (
 type pendingBarrier struct {
 	barrier  env.Barrier
 	inputs   []*repotable.Input
-	span     *checkpoint.Span   // Nil for a did:web.
+	source   *subscription // Nil for a did:web, like span.
+	span     *checkpoint.Span
 	deferred []*repotable.Entry // Those with deferred frames in span.
 }
 
-// passBarriers waits for the barriers of one source in order, while its inputs are being verified.
-func (g *Pipeline) passBarriers(ctx context.Context, src *subscription) error {
-	var dids []ids.DID
+// barrierQueue has one consumer. The memory budget of its inputs bounds it, and the engine's mutex guards it.
+type barrierQueue struct {
+	pending syncutil.Queue[pendingBarrier]
+	wake    syncutil.Signal
+}
+
+func (q *barrierQueue) push(pending pendingBarrier) {
+	if q.pending.Push(pending); q.pending.Len() == 1 {
+		q.wake.Notify()
+	}
+}
+
+// take removes the oldest element, once there is one. The engine's mutex is not held.
+func (q *barrierQueue) take(ctx context.Context, monitor *env.Monitor) (pendingBarrier, error) {
+	monitor.Lock()
+	defer monitor.Unlock()
+	if err := monitor.WaitForSignal(ctx, q.wake, func() bool { return q.pending.Len() > 0 }); err != nil {
+		return pendingBarrier{}, err
+	}
+	return q.pending.Pop(), nil
+}
+
+// passBarriers delivers everything that one read of the directory covers in one step, so that it forms one batch of output.
+func (g *Pipeline) passBarriers(ctx context.Context) error {
 	for {
-		select {
-		case pending := <-src.barriers:
-			dids = dids[:0]
-			for _, in := range pending.inputs {
-				dids = append(dids, in.Summary.DID)
+		oldest, err := g.barriers.take(ctx, g.env.Monitor)
+		if err == nil {
+			_, err = env.WaitForBarrier(ctx, oldest.barrier)
+		}
+		if err != nil {
+			return err
+		}
+		g.env.WithLock(func() {
+			if !oldest.barrier.HasPassed() {
+				oldest.source.confirmations.push(oldest)
+				return
 			}
-			if err := g.passBarrier(ctx, *pending, dids); err != nil {
-				return err
+			now := time.Now()
+			g.releaseInputs(oldest, nil, now)
+			for waiting := &g.barriers.pending; waiting.Len() > 0 && waiting.Front().barrier.HasPassed(); {
+				g.releaseInputs(waiting.Pop(), nil, now)
 			}
-		case <-ctx.Done():
-			return ctx.Err()
+		})
+	}
+}
+
+// confirmAccounts serves a source while the directory's log alone passes no barrier. Its requests delay no other source.
+func (g *Pipeline) confirmAccounts(ctx context.Context, src *subscription) error {
+	for {
+		pending, err := src.confirmations.take(ctx, g.env.Monitor)
+		if err != nil {
+			return err
+		}
+		dids := make([]ids.DID, len(pending.inputs))
+		for index, in := range pending.inputs {
+			dids[index] = in.Summary.DID
+		}
+		if err := g.passBarrier(ctx, pending, dids); err != nil {
+			return err
 		}
 	}
 }
 
 func (g *Pipeline) passBarrier(ctx context.Context, pending pendingBarrier, dids []ids.DID) error {
 	unconfirmed, err := env.WaitForBarrier(ctx, pending.barrier, dids...)
-	if err != nil {
-		return err
+	if err == nil {
+		g.env.WithLock(func() { g.releaseInputs(pending, unconfirmed, time.Now()) })
 	}
-	g.env.Lock()
-	defer g.env.Unlock()
-	now := time.Now()
+	return err
+}
+
+// releaseInputs delivers the inputs of a barrier that has passed, except for the DIDs in unconfirmed.
+func (g *Pipeline) releaseInputs(pending pendingBarrier, unconfirmed map[ids.DID]error, now time.Time) {
 	for _, in := range pending.inputs {
 		in.HasPassedBarrier, in.BarrierError = true, unconfirmed[in.Summary.DID]
 		if in.State == repotable.InputQueued {
-			g.verifyQueue.overdueCount++
+			g.verifyQueue.isFlushing.Store(true)
 		}
 		if in.Entry != nil {
 			g.DeliverInputs(in.Entry, now)
@@ -69,10 +117,9 @@ func (g *Pipeline) passBarrier(ctx context.Context, pending pendingBarrier, dids
 	if len(pending.deferred) > 0 {
 		g.backlog.Schedule(pending.span, pending.deferred)
 	}
-	if g.verifyQueue.overdueCount > 0 {
+	if g.verifyQueue.isDue() {
 		g.verifierWake.Notify()
 	}
-	return nil
 }
 
 // admitWebInput reports whether an input may wait for its did:web's document. If so, that will be fetched.

@@ -47,6 +47,7 @@ type Pipeline struct {
 	firstCopies  map[cid.CID]*repotable.Input
 	verifyQueue  verifyQueue
 	verifierWake syncutil.Signal
+	barriers     barrierQueue      // Of all sources, in order of admission.
 	WebBarriers  *scheduler.Budget // did:web barriers in progress, by source.
 	initialSeqs  map[string]int64  // See GetInitialSeq. It is keyed by URL.
 	dirtySources []*subscription   // Those whose seq is in no batch yet.
@@ -55,11 +56,11 @@ type Pipeline struct {
 // subscription is the reader of one source, and its inputs that wait.
 type subscription struct {
 	*peer.Source
-	barriers   chan *pendingBarrier             // Of pointers, because even an idle source has the whole buffer.
-	unverified syncutil.Queue[*repotable.Input] // Inputs that wait for a verifier.
-	isPaused   bool                             // Its reader waits for resumed.
-	resumed    syncutil.Signal
-	isSeqDirty bool // It is in Pipeline.dirtySources.
+	confirmations barrierQueue                     // Its batches whose accounts need a request each.
+	unverified    syncutil.Queue[*repotable.Input] // Inputs that wait for a verifier.
+	isPaused      bool                             // Its reader waits for resumed.
+	resumed       syncutil.Signal
+	isSeqDirty    bool // It is in Pipeline.dirtySources.
 
 	webBarrierCount, webBytes int
 	webDelayedAt              time.Time // When one of its did:web barriers last exceeded MaxPacedWebTime.
@@ -70,13 +71,15 @@ func New(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer
 	g := &Pipeline{
 		env: environment, peers: peers, repos: repos, output: writer, limiter: limiter, backlog: deferred,
 		subscriptions: make(map[*peer.Source]*subscription), firstCopies: make(map[cid.CID]*repotable.Input),
-		verifierWake: syncutil.NewSignal(), WebBarriers: scheduler.NewBudget(maxWebBarriers),
+		verifierWake: syncutil.NewSignal(), barriers: barrierQueue{wake: syncutil.NewSignal()}, WebBarriers: scheduler.NewBudget(maxWebBarriers),
 	}
 	return g, g.loadInitialSeqs()
 }
 
-// Start spawns the verifiers. The engine's mutex is held.
+// Start spawns the tasks that serve all sources. The engine's mutex is held.
 func (g *Pipeline) Start() {
+	g.env.Identities.SetReadObserver(g.observeReadStart)
+	g.env.Spawn(g.passBarriers)
 	for range g.env.ProcessorCount {
 		g.env.Spawn(g.runVerifier)
 	}
@@ -85,9 +88,9 @@ func (g *Pipeline) Start() {
 // Subscribe spawns the reader of origin. The engine's mutex is held.
 func (g *Pipeline) Subscribe(origin *peer.Source) {
 	src := g.findSubscription(origin)
-	src.barriers = make(chan *pendingBarrier, maxPendingBarriers)
+	src.confirmations.wake = syncutil.NewSignal()
 	g.env.Spawn(func(ctx context.Context) error { return g.runSource(ctx, src) })
-	g.env.Spawn(func(ctx context.Context) error { return g.passBarriers(ctx, src) })
+	g.env.Spawn(func(ctx context.Context) error { return g.confirmAccounts(ctx, src) })
 }
 
 // findSubscription also accepts the source of restored frames, which has no reader.

@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	maxPendingBarriers = 1024
-
 	maxReconnectDelay = 2 * time.Second
 	// Another member of a replicated source is tried quickly, for the time that an election takes.
 	failoverDelay       = 50 * time.Millisecond

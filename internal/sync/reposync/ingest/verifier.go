@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/signing"
@@ -20,9 +21,11 @@ const (
 
 // verifyQueue holds the live inputs. It serves the sources in turn, so that none can starve another.
 type verifyQueue struct {
-	sources      syncutil.Queue[*subscription] // Those with waiting inputs.
-	count        int
-	overdueCount int // Those of count that have passed their barrier.
+	sources syncutil.Queue[*subscription] // Those with waiting inputs.
+	count   int
+	// isFlushing is set from when a barrier has started or passed until the queue is empty. It needs no lock.
+	isFlushing atomic.Bool
+	hasInputs  atomic.Bool // It says that count is positive.
 }
 
 func (g *Pipeline) queueVerification(in *repotable.Input) {
@@ -32,18 +35,30 @@ func (g *Pipeline) queueVerification(in *repotable.Input) {
 		waiting.sources.Push(src)
 	}
 	src.unverified.Push(in)
-	if waiting.count++; in.HasPassedBarrier {
-		waiting.overdueCount++
+	if waiting.count++; waiting.count == 1 {
+		waiting.hasInputs.Store(true)
+	}
+	if in.HasPassedBarrier {
+		waiting.isFlushing.Store(true)
 	}
 	if waiting.isDue() {
 		g.verifierWake.Notify()
 	}
 }
 
-// isDue reports whether inputs should be verified now. They wait until they fill a batch or
-// one has passed its barrier: none can be delivered before that anyway, and a signature in a full
-// batch costs a fraction of a single one.
-func (q *verifyQueue) isDue() bool { return q.overdueCount > 0 || q.count >= maxVerifyBatchSize }
+// isDue reports whether inputs should be verified now. They wait until they fill a batch or their barrier's read starts:
+// none can be delivered before that anyway, and a signature in a full batch costs a fraction of a single one.
+func (q *verifyQueue) isDue() bool {
+	return q.count > 0 && q.isFlushing.Load() || q.count >= maxVerifyBatchSize
+}
+
+// observeReadStart is called without the engine's mutex.
+func (g *Pipeline) observeReadStart() {
+	if g.verifyQueue.hasInputs.Load() {
+		g.verifyQueue.isFlushing.Store(true)
+		g.verifierWake.Notify()
+	}
+}
 
 // verifyTask is an input with a copy of its repository's head, which is used without the engine's mutex.
 type verifyTask struct {
@@ -100,8 +115,9 @@ func (v *verifier) exchangeTasks() bool {
 		if src.unverified.Len() > 0 {
 			waiting.sources.Push(src)
 		}
-		if waiting.count--; in.HasPassedBarrier {
-			waiting.overdueCount--
+		if waiting.count--; waiting.count == 0 {
+			waiting.hasInputs.Store(false)
+			waiting.isFlushing.Store(false)
 		}
 		v.Add(in, len(in.Frame))
 		g.resumeIfDrained(src)
