@@ -74,7 +74,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.engine, err = reposync.NewEngine(node, reposync.Config{
 		Role: repostate.RoleRelay, Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
-		IsSinkCurrent: r.storage.isCurrent,
+		IsSinkCurrent: r.storage.isCurrent, Forward: func(commits []stream.ProvisionalCommit) { r.stream.Forward(commits) },
 	}, r.storage)
 	if err == nil {
 		r.hosts, err = loadHostTable(node, r.storage.db, r.engine, config)

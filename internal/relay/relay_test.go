@@ -27,14 +27,15 @@ import (
 
 // network is a directory, one host, and a relay that the host has asked to crawl it.
 type network struct {
-	t     *testing.T
-	host  *hosttest.Host
-	relay *daemontest.Instance[*relay.Relay]
+	t         *testing.T
+	directory *identitytest.Directory
+	host      *hosttest.Host
+	relay     *daemontest.Instance[*relay.Relay]
 }
 
 func startNetwork(t *testing.T, accountLimit int64) *network {
 	directory := identitytest.Start(t)
-	n := &network{t: t, host: hosttest.Start(t, directory.URL)}
+	n := &network{t: t, directory: directory, host: hosttest.Start(t, directory.URL)}
 	n.relay = daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
 		return relay.Open(node, relay.Config{DirectoryURL: directory.URL, DefaultAccountLimit: accountLimit})
 	})

@@ -41,10 +41,12 @@ func (c *Cursor) Next(ctx context.Context, maxBytes int) ([]Event, error) {
 }
 
 // Poll is like Next, but returns no events instead of blocking.
-func (c *Cursor) Poll(maxBytes int) ([]Event, error) {
+func (c *Cursor) Poll(maxBytes int) ([]Event, error) { return c.PollThrough(c.log.LastSeq(), maxBytes) }
+
+// PollThrough is Poll for the events up to lastSeq, which is an earlier result of Log.LastSeq.
+func (c *Cursor) PollThrough(lastSeq int64, maxBytes int) ([]Event, error) {
 	clear(c.events)
 	c.events = c.events[:0]
-	lastSeq := c.log.LastSeq()
 	for remainingBytes := max(maxBytes, 1); remainingBytes > 0 && c.afterSeq < lastSeq; {
 		block, err := c.readBlock(remainingBytes)
 		if err != nil {
@@ -139,26 +141,32 @@ func (l *Log) Read(seq int64) (Event, error) {
 // WaitForEvent blocks until an event whose sequence number exceeds afterSeq is published.
 func (l *Log) WaitForEvent(ctx context.Context, afterSeq int64) error {
 	for ctx.Err() == nil {
-		l.mutex.Lock()
-		if l.isClosed {
-			l.mutex.Unlock()
-			return ErrClosed
+		published, err := l.GetPublishedSignal(afterSeq)
+		if published == nil {
+			return err
 		}
-		if l.publishedSeq > afterSeq {
-			l.mutex.Unlock()
-			return nil
-		}
-		if l.published == nil {
-			l.published = make(chan struct{})
-		}
-		published := l.published
-		l.mutex.Unlock()
 		select {
 		case <-published:
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
+}
+
+// GetPublishedSignal returns nil if an event above afterSeq is published, and otherwise a channel that the next publication or Close closes.
+func (l *Log) GetPublishedSignal(afterSeq int64) (<-chan struct{}, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return nil, ErrClosed
+	}
+	if l.publishedSeq > afterSeq {
+		return nil, nil
+	}
+	if l.published == nil {
+		l.published = make(chan struct{})
+	}
+	return l.published, nil
 }
 
 // findSegment returns the segment of the first event above afterSeq, which must have been appended.

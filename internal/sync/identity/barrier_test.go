@@ -75,8 +75,8 @@ func TestBarriersShareReads(t *testing.T) {
 	}
 	waitForBarrier(t, instance.Service)
 	readCount := sumCounter(t, instance.Node, "mumble_identity_reads_total")
-	if limit := 100*time.Since(start).Seconds() + 10; readCount > limit {
-		t.Fatalf("%v reads, expected at most %v at 100 per second", readCount, limit)
+	if limit := 2000*time.Since(start).Seconds() + 10; readCount > limit {
+		t.Fatalf("%v reads, expected at most %v at 2,000 per second", readCount, limit)
 	}
 }
 

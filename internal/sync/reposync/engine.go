@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/readiness"
 	"mumble.social/mumble/internal/sync/reposync/repair"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 const (
@@ -63,6 +65,8 @@ type Config struct {
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
+	// Forward, if set, is offered the commits that a relay expects to apply, before their barrier. It must not block.
+	Forward func([]stream.ProvisionalCommit)
 	// CheckGrowth fails while a disk of the sink is full. No change is submitted then. Default: that of the node's disk.
 	CheckGrowth func() error
 	// RetainsSpool leaves the spool's files for the node's next engine. If none will follow, the caller calls RemoveSpool.
@@ -109,6 +113,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	if err := config.Timing.Validate(); err != nil {
 		return nil, fmt.Errorf("reposync.Config.Timing: %w", err)
 	}
+	config.Relays = slices.Compact(slices.Sorted(slices.Values(config.Relays)))
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.AuditInterval = cmp.Or(config.AuditInterval, DefaultAuditInterval)
 	config.MaxHostRepairs = cmp.Or(config.MaxHostRepairs, defaultMaxHostRepairs)
@@ -119,7 +124,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	e := &Engine{config: config, monitor: env.NewMonitor()}
 	e.env = &env.Env{
 		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
-		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth,
+		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, Forward: config.Forward,
 		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
 		WallClock: node.Now, StartedAt: time.Now(),
@@ -128,9 +133,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 		return nil, err
 	}
 	for _, relayURL := range config.Relays {
-		if e.peers.Sources[relayURL] == nil {
-			e.addSource(relayURL, nil)
-		}
+		e.addSource(relayURL, nil)
 	}
 	return e, nil
 }

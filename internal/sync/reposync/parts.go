@@ -69,6 +69,7 @@ func (e *Engine) startParts() {
 	e.spawnPeriodic(env.TickInterval, func(now time.Time) {
 		e.repos.ExpireUsage(now)
 		e.peers.SampleLoad(now)
+		e.ingest.SelectBlockSources(now)
 	})
 	e.spawnPeriodic(e.env.Timing.SampleInterval, func(now time.Time) {
 		e.backlog.DropObstructiveFrames(now)

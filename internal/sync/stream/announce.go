@@ -15,6 +15,7 @@ const (
 	// fields ops, rev, seq, repo, size and commit. A standard peer ignores the parameter. See journal/deferral.md.
 	announceParameter  = "announce"
 	announcementHeader = "\xa2\x61t\x6d#announcement\x62op\x01"
+	announcementBytes  = 160 // At most, for a did:plc.
 
 	// MaxLiveFrameBytes and MaxLiveOps are above what one action of a user commits. A larger commit is bulk.
 	MaxLiveFrameBytes = 20 << 10
@@ -77,12 +78,18 @@ func Peek(frame []byte) (summary firehose.Summary, announcedBytes int, err error
 
 // Announce returns the #announcement of a #commit that is bulk or late at wallTime, or any other frame itself.
 func Announce(frame []byte, wallTime time.Time) []byte {
+	if summary, isCommit := peekAnnounceable(frame); isCommit && mustAnnounce(summary, len(frame), wallTime) {
+		return AppendAnnouncement(nil, summary, len(frame))
+	}
+	return frame
+}
+
+// peekAnnounceable excludes the commits of a did:web, which are never deferred.
+func peekAnnounceable(frame []byte) (summary firehose.Summary, isCommit bool) {
 	summary, err := firehose.Peek(frame)
-	if err != nil || summary.Type != firehose.TypeCommit || !summary.DID.IsPLC() { // Those of a did:web are never deferred.
-		return frame
-	}
-	if !IsBulk(summary.OpCount, len(frame)) && wallTime.Sub(summary.Rev.Time()) <= MaxLiveAge {
-		return frame
-	}
-	return AppendAnnouncement(nil, summary, len(frame))
+	return summary, err == nil && summary.Type == firehose.TypeCommit && summary.DID.IsPLC()
+}
+
+func mustAnnounce(commit firehose.Summary, sizeBytes int, wallTime time.Time) bool {
+	return IsBulk(commit.OpCount, sizeBytes) || wallTime.Sub(commit.Rev.Time()) > MaxLiveAge
 }

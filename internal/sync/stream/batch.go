@@ -11,7 +11,6 @@ import (
 	"github.com/gobwas/ws"
 
 	"mumble.social/mumble/internal/atproto/firehose"
-	"mumble.social/mumble/internal/storage/eventlog"
 )
 
 // While a write blocks, a session holds unreservedBytes and what it has reserved of Server.memory. It never waits for
@@ -25,23 +24,30 @@ const (
 	maxUnreservedReads = 8
 
 	maxWebSocketHeaderBytes = 10
+	maxMessageOverheadBytes = maxWebSocketHeaderBytes + 8 // A seq can grow by that much.
 )
 
 var errWriteFailed = errors.New("the connection has ended")
 
+// message is a frame to send.
+type message struct {
+	frame []byte
+	seq   int64 // If not zero, it replaces that of frame.
+}
+
 // sendBatch waits for events, and writes the next ones.
 func (s *session) sendBatch(ctx context.Context) error {
-	log, memory := s.server.config.Log, s.server.memory
-	isBehind := s.cursor.Seq() < log.LastSeq()
-	if err := log.WaitForEvent(ctx, s.cursor.Seq()); err != nil {
+	s.messages = s.messages[:0]
+	if err := s.waitForWork(ctx); err != nil {
 		return err
 	}
+	memory := s.server.memory
 	limit, reservedBytes := minWriteBytes, 0
 	defer func() { memory.Release(s.client, int64(reservedBytes)) }()
 	if memory.TryAcquire(s.client, maxWriteBytes) {
 		limit, reservedBytes = maxWriteBytes, maxWriteBytes
 	}
-	if err := s.readMessages(ctx, limit, isBehind && reservedBytes == 0); err != nil {
+	if err := s.readMessages(ctx, limit, !s.isCaughtUp && reservedBytes == 0); err != nil {
 		return err
 	}
 	sizeBytes := measureMessages(s.messages)
@@ -54,15 +60,15 @@ func (s *session) sendBatch(ctx context.Context) error {
 	}
 	// Only the whole frame of the last event can take a batch this far beyond its limit.
 	last := len(s.messages) - 1
-	frameBytes := len(s.messages[last])
-	s.messages[last] = nil
+	frameBytes := len(s.messages[last].frame)
+	s.messages[last] = message{}
 	if err := s.sendMessages(s.messages[:last]); err != nil {
 		return err
 	}
 	return s.sendFragments(frameBytes)
 }
 
-// readMessages sets messages to those of the next events, up to the first one that reaches limit.
+// readMessages adds the next messages, up to the first one that reaches limit.
 func (s *session) readMessages(ctx context.Context, limit int, isQueued bool) error {
 	if isQueued {
 		if err := s.server.diskReads.Acquire(ctx, 1); err != nil {
@@ -70,42 +76,31 @@ func (s *session) readMessages(ctx context.Context, limit int, isQueued bool) er
 		}
 		defer s.server.diskReads.Release(1)
 	}
-	events, err := s.cursor.Poll(limit)
-	defer clear(events)
-	s.messages = s.messages[:0]
-	for _, event := range events {
-		if message := s.selectMessage(event); message != nil {
-			s.messages = append(s.messages, message)
-		}
+	if hasMore := s.selectProvisional(limit / 2); hasMore {
+		return nil
 	}
+	events, err := s.cursor.PollThrough(s.releasedSeq, limit-measureMessages(s.messages))
+	defer clear(events)
+	var wallTime time.Time
+	if s.isAnnouncing {
+		wallTime = s.server.node.Now()
+	}
+	for _, event := range events {
+		s.selectEvent(event, wallTime)
+	}
+	s.isCaughtUp = s.cursor.Seq() >= s.releasedSeq || s.isCaughtUp && s.unsentProgress.Seq == s.cursor.Seq() // A provisional commit is no backlog.
 	return err
 }
 
-// selectMessage returns nil if the subscriber does not get the event. No message is larger than its event.
-func (s *session) selectMessage(event eventlog.Event) []byte {
-	if !s.slots.Contains(int(event.Tag)) {
-		return nil
-	}
-	frame := s.server.config.ExtractFrame(event.Payload)
-	switch {
-	case len(frame) > firehose.MaxFrameSize:
-		return nil // No subscriber accepts it, and some would reconnect before it without end.
-	case s.isAnnouncing:
-		return Announce(frame, s.server.node.Now())
-	default:
-		return frame
-	}
-}
-
-func measureMessages(messages [][]byte) (sizeBytes int) {
-	for _, message := range messages {
-		sizeBytes += maxWebSocketHeaderBytes + len(message)
+func measureMessages(messages []message) (sizeBytes int) {
+	for _, next := range messages {
+		sizeBytes += maxMessageOverheadBytes + len(next.frame)
 	}
 	return sizeBytes
 }
 
 // sendMessages clears messages before the write, so that a blocked session retains no block of the log.
-func (s *session) sendMessages(messages [][]byte) error {
+func (s *session) sendMessages(messages []message) error {
 	if len(messages) == 0 {
 		return nil
 	}
@@ -119,11 +114,16 @@ func (s *session) sendMessages(messages [][]byte) error {
 	}
 	var encoder compressor
 	var byteCount int
-	for _, message := range messages {
-		if s.isCompressed {
-			message = encoder.compress(message)
+	for _, next := range messages {
+		frame := next.frame
+		if next.seq != 0 {
+			s.renumbered, _ = firehose.AppendWithSeq(s.renumbered[:0], frame, next.seq) // It has been decoded.
+			frame = s.renumbered
 		}
-		output, byteCount = appendWebSocketFrame(output, ws.OpBinary, true, message), byteCount+len(message)
+		if s.isCompressed {
+			frame = encoder.compress(frame)
+		}
+		output, byteCount = appendWebSocketFrame(output, ws.OpBinary, true, frame), byteCount+len(frame)
 	}
 	s.server.sentFrames.Add(float64(len(messages)))
 	s.server.sentBytes.Add(float64(byteCount))

@@ -23,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -35,6 +36,7 @@ const (
 	// member of a replicated service is abandoned quickly for another.
 	standardIdleTimeout        = 30 * time.Second
 	keepaliveIdleTimeout       = 12 * keepaliveInterval
+	slowKeepaliveIdleTimeout   = 4 * slowKeepaliveInterval
 	replicatedIdleTimeout      = 4 * keepaliveInterval
 	handshakeTimeout           = 5 * time.Second
 	replicatedHandshakeTimeout = 2 * time.Second
@@ -52,6 +54,12 @@ type Request struct {
 	Slots *ids.SlotRange
 	// AcceptsAnnouncements lets the server send only an announcement of a bulk or late #commit. See Peek and GetFrames.
 	AcceptsAnnouncements bool
+	// AcceptsProvisional lets the server also send a commit before it has passed the server's identity barrier. It needs AcceptsAnnouncements.
+	AcceptsProvisional bool
+	// Blocks, if set, can make a Server announce every commit. It needs AcceptsAnnouncements, and serves one subscription at a time.
+	Blocks *BlockSwitch
+	// AcceptsSlowKeepalives spares an idle server wake-ups, unless it is replicated. A dead connection is then noticed a second later.
+	AcceptsSlowKeepalives bool
 	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
 	AcceptsCompression bool
 	// Params holds further query parameters.
@@ -86,18 +94,27 @@ type subscription struct {
 	messages           *wsutil.Reader
 	lookahead          bytes.Reader
 	acceptsCompression bool
-	failed             bool // The connection, not the handler, ended the subscription.
+	hasExtensions      bool
+	blocks             *BlockSwitch // May be nil.
+	failed             bool         // The connection, not the handler, ended the subscription.
 }
 
-func selectTimeouts(network *netclient.Client, service string, sendsKeepalives bool) (handshake, idle time.Duration) {
-	switch _, memberCount := network.SelectMember(service); {
-	case memberCount > 1:
-		return replicatedHandshakeTimeout, replicatedIdleTimeout
+func selectIdleTimeout(request Request, isReplicated, sendsKeepalives bool) time.Duration {
+	switch {
+	case isReplicated: // A Server that names its members sends no slow keepalives.
+		return replicatedIdleTimeout
+	case sendsKeepalives && request.AcceptsSlowKeepalives:
+		return slowKeepaliveIdleTimeout
 	case sendsKeepalives:
-		return handshakeTimeout, keepaliveIdleTimeout
+		return keepaliveIdleTimeout
 	default:
-		return handshakeTimeout, standardIdleTimeout
+		return standardIdleTimeout
 	}
+}
+
+func isReplicated(network *netclient.Client, service string) bool {
+	_, memberCount := network.SelectMember(service)
+	return memberCount > 1
 }
 
 func connect(ctx context.Context, network *netclient.Client, request Request, member string) (*subscription, error) {
@@ -107,7 +124,10 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	}
 	header := make(http.Header)
 	var refusal error
-	timeout, _ := selectTimeouts(network, request.URL, false)
+	timeout := handshakeTimeout
+	if isReplicated(network, request.URL) {
+		timeout, request.AcceptsSlowKeepalives = replicatedHandshakeTimeout, false
+	}
 	dialer := ws.Dialer{
 		NetDial: dial,
 		Timeout: timeout,
@@ -140,9 +160,10 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	if request.OnConnect != nil {
 		request.OnConnect(window)
 	}
-	_, idleTimeout := selectTimeouts(network, request.URL, window != nil)
-	s := newSubscription(activetime.WrapConn(conn), early, idleTimeout)
-	s.acceptsCompression = request.AcceptsCompression && window != nil
+	s := newSubscription(activetime.WrapConn(conn), early, selectIdleTimeout(request, isReplicated(network, request.URL), window != nil))
+	if s.hasExtensions = window != nil; s.hasExtensions {
+		s.acceptsCompression, s.blocks = request.AcceptsCompression, request.Blocks
+	}
 	return s, nil
 }
 
@@ -158,8 +179,12 @@ func formatStreamURL(member string, request Request) string {
 	if request.AcceptsCompression {
 		params.Set(compressionParameter, compressionS2)
 	}
-	if request.AcceptsAnnouncements {
-		params.Set(announceParameter, "true")
+	for name, isAccepted := range map[string]bool{
+		announceParameter: request.AcceptsAnnouncements, provisionalParameter: request.AcceptsProvisional, slowKeepaliveParameter: request.AcceptsSlowKeepalives,
+	} {
+		if isAccepted {
+			params.Set(name, "true")
+		}
 	}
 	return "ws" + member[len("http"):] + xrpc.PathPrefix + cmp.Or(request.NSID, NSID) + "?" + params.Encode()
 }
@@ -181,7 +206,7 @@ func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) err
 	pingerExited := make(chan struct{})
 	go func() {
 		defer close(pingerExited)
-		s.sendPings(ctx)
+		s.sendControlMessages(ctx)
 	}()
 	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
 	defer func() { cancel(); <-pingerExited }()
@@ -256,16 +281,28 @@ func (s *subscription) handleControlFrame(header ws.Header, payload io.Reader) e
 
 var maskedPing = ws.MustCompileFrame(ws.MaskFrame(ws.NewPingFrame(nil)))
 
-func (s *subscription) sendPings(ctx context.Context) {
-	ticker := time.NewTicker(standardIdleTimeout / 3)
-	defer ticker.Stop()
+// sendControlMessages pings a standard peer, and tells a Server about each change of blocks.
+func (s *subscription) sendControlMessages(ctx context.Context) {
+	var pings <-chan time.Time
+	var changed syncutil.Signal
+	if !s.hasExtensions {
+		pings = time.Tick(standardIdleTimeout / 3)
+	}
+	if s.blocks != nil {
+		if changed = s.blocks.changed; !s.blocks.IsOn() {
+			changed.Notify()
+		}
+	}
 	for {
+		frame := maskedPing
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
-			_ = s.conn.SetWriteDeadline(time.Now().Add(standardIdleTimeout))
-			_, _ = s.conn.Write(maskedPing) // A broken connection also fails the next read.
+		case <-pings:
+		case <-changed:
+			frame = ws.MustCompileFrame(ws.MaskFrame(ws.NewTextFrame([]byte(s.blocks.getMessage()))))
 		}
+		_ = s.conn.SetWriteDeadline(time.Now().Add(standardIdleTimeout))
+		_, _ = s.conn.Write(frame) // A broken connection also fails the next read.
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
@@ -67,13 +69,15 @@ type Subscriber struct {
 
 // Server publishes one event log.
 type Server struct {
-	config     Config
-	node       *daemon.Node
-	shares     *scheduler.Budget
-	memory     *scheduler.Budget   // For the batches that exceed a session's own buffer.
-	diskReads  *semaphore.Weighted // Of the sessions that are behind and have none of memory.
-	sentFrames prometheus.Counter
-	sentBytes  prometheus.Counter
+	config      Config
+	node        *daemon.Node
+	shares      *scheduler.Budget
+	memory      *scheduler.Budget   // For the batches that exceed a session's own buffer.
+	diskReads   *semaphore.Weighted // Of the sessions that are behind and have none of memory.
+	startedAt   time.Time
+	provisional provisionalQueue
+	sentFrames  prometheus.Counter
+	sentBytes   prometheus.Counter
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -90,7 +94,7 @@ func NewServer(node *daemon.Node, config Config) *Server {
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
 		config: config, node: node, shares: scheduler.NewBudget(2 * MaxSubscribers), sessions: make(map[*session]struct{}),
-		memory: node.Memory.NewShare(), diskReads: semaphore.NewWeighted(maxUnreservedReads),
+		startedAt: time.Now(), memory: node.Memory.NewShare(), diskReads: semaphore.NewWeighted(maxUnreservedReads),
 		sentFrames: metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_frames_total", Help: "Frames written to subscribers."}),
 		sentBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_bytes_total", Help: "Bytes of those frames."}),
 	}
@@ -120,7 +124,7 @@ func (s *Server) ListSubscribers() []Subscriber {
 
 // Serve handles one subscription until it ends.
 func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
-	session, err := s.parseRequest(r)
+	session, err := s.parseRequest(r, w.Header().Get(netclient.MembersHeader) != "")
 	if err != nil {
 		return err
 	}
@@ -170,7 +174,7 @@ func (s *Server) admitClient(r *http.Request, seq int64) (release func(), err er
 	return func() { s.shares.Release(client, 1) }, nil
 }
 
-func (s *Server) parseRequest(r *http.Request) (*session, error) {
+func (s *Server) parseRequest(r *http.Request, isReplicated bool) (*session, error) {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
 		return nil, xrpc.NewError(http.StatusUpgradeRequired, "UpgradeRequired", "%s is a WebSocket endpoint", NSID)
 	}
@@ -182,6 +186,10 @@ func (s *Server) parseRequest(r *http.Request) (*session, error) {
 		return nil, err
 	}
 	result.isAnnouncing = s.config.AnnouncesFrames && query.Get(announceParameter) == "true"
+	result.acceptsProvisional = result.isAnnouncing && query.Get(provisionalParameter) == "true"
+	if query.Get(slowKeepaliveParameter) == "true" && !isReplicated {
+		result.keepaliveInterval = slowKeepaliveInterval
+	}
 	if text := query.Get("slots"); text != "" {
 		if result.slots, err = ids.ParseSlotRange(text); err != nil {
 			return nil, xrpc.InvalidRequest("slots: %v", err)

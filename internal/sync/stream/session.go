@@ -1,9 +1,11 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -23,7 +26,10 @@ const (
 	stalledWriteTimeout = 5 * time.Minute
 	// keepaliveInterval is how often an idle subscription gets a keepalive.
 	keepaliveInterval = 250 * time.Millisecond
-	closeTimeout      = 2 * time.Second
+	// slowKeepaliveParameter, set to true, selects slowKeepaliveInterval.
+	slowKeepaliveParameter = "slowKeepalives"
+	slowKeepaliveInterval  = time.Second
+	closeTimeout           = 2 * time.Second
 )
 
 // session is one subscription. Its goroutines write whole WebSocket frames in
@@ -36,24 +42,43 @@ type session struct {
 	requestedSeq       int64
 	isAnnouncing       bool
 	isCompressed       bool
+	acceptsProvisional bool
+	keepaliveInterval  time.Duration
 
-	conn       net.Conn
-	cursor     *eventlog.Cursor
-	messages   [][]byte // Those of the batch in progress.
-	buffer     []byte   // It has at most unreservedBytes.
+	conn   net.Conn
+	blocks *BlockSwitch
+	// These belong to the goroutine that sends events.
+	cursor      *eventlog.Cursor
+	releasedSeq int64 // The events up to here are due.
+	isCaughtUp  bool
+	timer       *time.Timer
+	messages    []message          // Those of the batch in progress.
+	buffer      []byte             // It has at most unreservedBytes.
+	provisional *provisionalReader // Nil unless acceptsProvisional.
+	commits     []ProvisionalCommit
+	renumbered  []byte
+	// unsentProgress is the cursor's last event if that was omitted as a provisional commit, and no message has had its seq.
+	unsentProgress      firehose.Summary
+	unsentProgressBytes int
+
 	sentSeq    atomic.Int64
 	hasWritten atomic.Bool // Since the last keepalive tick.
 	isFlushing atomic.Bool
 }
 
 func (s *session) run(ctx context.Context, conn net.Conn, window Window) {
-	s.conn = conn
+	s.conn, s.blocks, s.timer = conn, NewBlockSwitch(), time.NewTimer(0)
+	defer s.timer.Stop()
+	if s.acceptsProvisional {
+		s.provisional = s.server.provisional.openReader()
+		defer s.provisional.close()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	tasks.Go(func() { defer cancel(); s.discardIncomingFrames() })
+	tasks.Go(func() { defer cancel(); s.readIncomingFrames() })
 	tasks.Go(func() { defer cancel(); s.superviseConnection(ctx) })
 
 	if finalFrame := s.sendEvents(ctx, window); finalFrame != nil {
@@ -70,23 +95,26 @@ func (s *session) run(ctx context.Context, conn net.Conn, window Window) {
 // sendEvents returns the error frame that ends the stream, or nil if the connection has ended.
 func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []byte) {
 	afterSeq, trimmedSeq, lastSeq := s.requestedSeq, window.TrimmedSeq, window.LastSeq
-	var notices [][]byte
+	var notice *firehose.Info
 	switch {
 	case afterSeq == noCursor:
 		afterSeq = lastSeq
 	case afterSeq > lastSeq && afterSeq <= window.MaxIssuedSeq:
-		notices = append(notices, (&firehose.Info{Name: "OutdatedCursor", Message: fmt.Sprintf("the events after %d up to cursor=%d are lost", lastSeq, afterSeq)}).Append(nil))
+		notice = &firehose.Info{Name: "OutdatedCursor", Message: fmt.Sprintf("the events after %d up to cursor=%d are lost", lastSeq, afterSeq)}
 	case afterSeq > lastSeq:
 		return newErrorFrame("FutureCursor", "cursor=%d is above the last sequence number, %d", afterSeq, lastSeq)
 	case afterSeq > 0 && afterSeq < trimmedSeq:
-		notices = append(notices, (&firehose.Info{Name: "OutdatedCursor",
-			Message: fmt.Sprintf("cursor=%d is older than retention; events through %d are no longer available", afterSeq, trimmedSeq)}).Append(nil))
+		notice = &firehose.Info{Name: "OutdatedCursor",
+			Message: fmt.Sprintf("cursor=%d is older than retention; events through %d are no longer available", afterSeq, trimmedSeq)}
 	case afterSeq > trimmedSeq && afterSeq < lastSeq && s.isSkippedSeq(afterSeq):
-		notices = append(notices, (&firehose.Info{Name: "OutdatedCursor",
-			Message: fmt.Sprintf("no event has cursor=%d; it is from another service, or from events that were lost", afterSeq)}).Append(nil))
+		notice = &firehose.Info{Name: "OutdatedCursor",
+			Message: fmt.Sprintf("no event has cursor=%d; it is from another service, or from events that were lost", afterSeq)}
 	}
 	s.cursor = s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
-	err := s.sendMessages(notices)
+	if s.isCaughtUp = s.cursor.Seq() >= lastSeq; notice != nil {
+		s.messages = append(s.messages, message{frame: notice.Append(nil)})
+	}
+	err := s.sendMessages(s.messages)
 	for ; err == nil; err = s.sendBatch(ctx) {
 		s.sentSeq.Store(s.cursor.Seq())
 	}
@@ -111,9 +139,9 @@ func newErrorFrame(name, format string, args ...any) []byte {
 	return (&firehose.Error{Name: name, Message: fmt.Sprintf(format, args...)}).Append(nil)
 }
 
-// discardIncomingFrames answers pings and ignores data, as the specification
-// requires. It returns when the subscriber closes the connection.
-func (s *session) discardIncomingFrames() {
+// readIncomingFrames answers pings and ignores data, as the specification requires, except for the messages of a
+// BlockSwitch. It returns when the subscriber closes the connection.
+func (s *session) readIncomingFrames() {
 	handleControlFrame := wsutil.ControlFrameHandler(s.conn, ws.StateServerSide)
 	reader := &wsutil.Reader{Source: s.conn, State: ws.StateServerSide, OnIntermediate: handleControlFrame}
 	for {
@@ -121,7 +149,7 @@ func (s *session) discardIncomingFrames() {
 		if err == nil && header.OpCode.IsControl() {
 			err = handleControlFrame(header, reader)
 		} else if err == nil {
-			err = reader.Discard()
+			err = s.readIncomingMessage(reader)
 		}
 		if err != nil {
 			return
@@ -129,15 +157,24 @@ func (s *session) discardIncomingFrames() {
 	}
 }
 
+func (s *session) readIncomingMessage(reader *wsutil.Reader) error {
+	content, err := io.ReadAll(io.LimitReader(reader, int64(len(blocksOffMessage))+1))
+	if text := string(content); s.isAnnouncing && (text == blocksOnMessage || text == blocksOffMessage) {
+		s.blocks.Set(text == blocksOnMessage)
+	}
+	if err == nil && len(content) > len(blocksOffMessage) {
+		err = reader.Discard()
+	}
+	return err
+}
+
 // superviseConnection sends keepalives, and returns when the node is no longer ready.
 func (s *session) superviseConnection(ctx context.Context) {
-	ticker := time.NewTicker(keepaliveInterval)
-	defer ticker.Stop()
+	interval := cmp.Or(s.keepaliveInterval, keepaliveInterval)
 	for s.server.config.Ready() == nil {
-		select {
-		case <-ctx.Done():
+		// All sessions of a server wake together.
+		if syncutil.Sleep(ctx, interval-time.Since(s.server.startedAt)%interval, nil) != nil {
 			return
-		case <-ticker.C:
 		}
 		// A keepalive during a blocked flush would extend its write deadline.
 		if !s.hasWritten.Swap(false) && !s.isFlushing.Load() && s.write(ws.CompiledPong) != nil {

@@ -134,7 +134,7 @@ func (w *worker) addInput(entry *repotable.Entry, src *peer.Source, frame deferr
 	in := &repotable.Input{
 		PeekedEvent: repotable.PeekedEvent{Summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.DID, Rev: frame.rev, Commit: frame.commit}, Frame: frame.data},
 		Source:      src, ReceivedAt: span.OpenedAt, Entry: entry, Token: frame.token,
-		IsBulk: isBulk, HasPosition: true,
+		IsBulk: isBulk, HasPosition: true, WasDeferred: true,
 	}
 	if frame.spooled.file != nil {
 		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes, frame.data != nil})

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // TickInterval paces the barriers of an idle engine, host discovery and health checks.
@@ -36,7 +37,8 @@ type Env struct {
 	Logger         *slog.Logger
 	Scheduler      *scheduler.Scheduler
 	Memory         *scheduler.Budget
-	CheckGrowth    func() error // Fails while the sink's disk is full.
+	Forward        func([]stream.ProvisionalCommit) // May be nil.
+	CheckGrowth    func() error                     // Fails while the sink's disk is full.
 	ProcessorCount int
 	DataDirectory  string
 	WallClock      func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.

@@ -12,6 +12,7 @@ const MetricPrefix = "sync_"
 type Metrics struct {
 	AppliedCommits, Duplicates, DeferredCommits, EpochChanges prometheus.Counter
 	AuditedHeads, HostResets, FetchedRecords, PrefetchedBytes prometheus.Counter
+	MissedCommits                                             prometheus.Counter
 	Rejections, Repairs, Demotions, CursorLosses              *prometheus.CounterVec
 	FetchedRepos, FetchedBytes                                *prometheus.CounterVec
 	CommitAge, BatchChanges, SignatureBatchSizes              prometheus.Histogram
@@ -33,6 +34,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		AppliedCommits:  newCounter("commits_total", "Commits applied from streams."),
 		Duplicates:      newCounter("duplicates_total", "Commits dropped as copies of applied ones."),
 		DeferredCommits: newCounter("deferred_commits_total", "Copies of commits that gave way to live ones."),
+		MissedCommits:   newCounter("missed_commits_total", "Ordinary commits that one relay announced before another had sent them."),
 		PrefetchedBytes: newCounter("prefetched_bytes_total", "Bytes of announced commits that were fetched from relays."),
 		EpochChanges:    newCounter("epoch_changes_total", "Stored accounts whose key or host changed."),
 		AuditedHeads:    newCounter("audited_heads_total", "Heads that hosts listed."),

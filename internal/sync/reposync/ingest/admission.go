@@ -99,7 +99,7 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 				admitted.inputs = append(admitted.inputs, in)
 			}
 		default:
-			g.backlog.Add(src.Source, entry, event, token, isCatchUp)
+			g.deferCommit(src, entry, event, token, isCatchUp)
 			admitted.deferred = append(admitted.deferred, entry)
 		}
 	}
@@ -137,8 +137,11 @@ func (g *Pipeline) refusesUnread(src *subscription, entry *repotable.Entry) bool
 
 // shouldDefer reports whether a commit must give way to others.
 func (g *Pipeline) shouldDefer(src *subscription, entry *repotable.Entry, event *repotable.PeekedEvent) bool {
-	if stream.IsBulk(event.Summary.OpCount, len(event.Frame)) || event.ReferencedBytes > 0 || g.backlog.MustQueue(src.Source, entry) {
+	if event.HasBulkEnvelope() || g.backlog.MustQueue(src.Source, entry) {
 		return true
+	}
+	if first := g.firstCopies[event.Summary.Commit]; event.ReferencedBytes > 0 && (first == nil || first.Entry != entry) {
+		return true // Otherwise the announcement waits behind that copy.
 	}
 	if limit := backlog.MaxLiveInputs - entry.UnackedOutputs; entry.Inputs.Len() >= limit && countInputs(entry, src.Source) >= limit {
 		return true
@@ -146,6 +149,15 @@ func (g *Pipeline) shouldDefer(src *subscription, entry *repotable.Entry, event 
 	// Under congestion every commit takes the fair queue, or busy accounts would pass those that wait there.
 	isCongested := g.verifyQueue.count >= backlog.MaxLiveQueue || g.output.CountLiveItems() >= backlog.MaxLiveQueue || g.backlog.IsCongested()
 	return g.env.Role.ReadsAhead() && isCongested
+}
+
+// deferCommit gives a commit to the backlog, and counts a miss if no relay has sent the blocks of an ordinary one.
+func (g *Pipeline) deferCommit(src *subscription, entry *repotable.Entry, event *repotable.PeekedEvent, token checkpoint.Token, isCatchUp bool) {
+	if event.ReferencedBytes > 0 && src.Blocks.OnlyAnnounces && !event.HasBulkEnvelope() && !g.backlog.HasCommit(entry, event.Summary.Rev, event.Summary.Commit, time.Now()) {
+		src.Blocks.MissCount++
+		g.env.Metrics.MissedCommits.Inc()
+	}
+	g.backlog.Add(src.Source, entry, event, token, isCatchUp)
 }
 
 // GetPacingLimit returns the number of inputs that a host's stream may have waiting for a verifier:

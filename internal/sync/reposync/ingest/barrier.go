@@ -114,6 +114,7 @@ func (g *Pipeline) releaseInputs(pending pendingBarrier, unconfirmed map[ids.DID
 			g.DeliverInputs(in.Entry, now)
 		}
 	}
+	g.flushForwarded()
 	if len(pending.deferred) > 0 {
 		g.backlog.Schedule(pending.span, pending.deferred)
 	}

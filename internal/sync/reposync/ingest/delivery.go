@@ -30,6 +30,7 @@ func (g *Pipeline) releaseFrame(in *repotable.Input) {
 
 // DeliverInputs gives the entry's inputs to its machine in order, as far as they are ready.
 func (g *Pipeline) DeliverInputs(entry *repotable.Entry, now time.Time) {
+	g.forwardInputs(entry)
 	for entry.Inputs.Len() > 0 {
 		in := entry.Inputs.Front()
 		switch {
@@ -37,7 +38,12 @@ func (g *Pipeline) DeliverInputs(entry *repotable.Entry, now time.Time) {
 			return
 		case entry.IsLoaded && in.IsDuplicate(&entry.Head):
 			g.env.Metrics.Duplicates.Inc()
-		case in.State == repotable.InputStandby:
+		case in.ReferencedBytes > 0 && in.HasPassedBarrier: // The copy that it waited for was not applied.
+			g.deferCommit(g.findSubscription(in.Source), entry, &entry.Inputs.Pop().PeekedEvent, in.Token, false)
+			g.backlog.Schedule(in.Token.Span, []*repotable.Entry{entry})
+			in.Entry = nil
+			continue
+		case in.State == repotable.InputStandby && in.ReferencedBytes == 0:
 			g.queueVerification(in)
 			return
 		case !in.HasPassedBarrier:

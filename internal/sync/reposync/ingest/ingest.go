@@ -12,14 +12,17 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
+	"mumble.social/mumble/internal/sync/reposync/blocksource"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // Backlog takes the commits that must give way to others. See backlog.Backlog for its methods.
@@ -27,6 +30,7 @@ type Backlog interface {
 	Add(src *peer.Source, entry *repotable.Entry, event *repotable.PeekedEvent, token checkpoint.Token, isCatchUp bool)
 	TakeOverflow(src *peer.Source) (write func())
 	Schedule(span *checkpoint.Span, entries []*repotable.Entry)
+	HasCommit(entry *repotable.Entry, rev ids.TID, commit cid.CID, now time.Time) bool
 	MustQueue(src *peer.Source, entry *repotable.Entry) bool
 	IsFull(src *peer.Source, entry *repotable.Entry) bool
 	IsCongested() bool
@@ -44,13 +48,15 @@ type Pipeline struct {
 
 	subscriptions map[*peer.Source]*subscription
 	// firstCopies maps the claimed CID of each commit in the pipeline to its first copy.
-	firstCopies  map[cid.CID]*repotable.Input
-	verifyQueue  verifyQueue
-	verifierWake syncutil.Signal
-	barriers     barrierQueue      // Of all sources, in order of admission.
-	WebBarriers  *scheduler.Budget // did:web barriers in progress, by source.
-	initialSeqs  map[string]int64  // See GetInitialSeq. It is keyed by URL.
-	dirtySources []*subscription   // Those whose seq is in no batch yet.
+	firstCopies   map[cid.CID]*repotable.Input
+	verifyQueue   verifyQueue
+	verifierWake  syncutil.Signal
+	barriers      barrierQueue // Of all sources, in order of admission.
+	forwarded     []stream.ProvisionalCommit
+	blockSelector blocksource.Selector
+	WebBarriers   *scheduler.Budget // did:web barriers in progress, by source.
+	initialSeqs   map[string]int64  // See GetInitialSeq. It is keyed by URL.
+	dirtySources  []*subscription   // Those whose seq is in no batch yet.
 }
 
 // subscription is the reader of one source, and its inputs that wait.
@@ -60,6 +66,7 @@ type subscription struct {
 	unverified    syncutil.Queue[*repotable.Input] // Inputs that wait for a verifier.
 	isPaused      bool                             // Its reader waits for resumed.
 	resumed       syncutil.Signal
+	blockSwitch   *stream.BlockSwitch
 	isSeqDirty    bool // It is in Pipeline.dirtySources.
 
 	webBarrierCount, webBytes int
@@ -97,7 +104,7 @@ func (g *Pipeline) Subscribe(origin *peer.Source) {
 func (g *Pipeline) findSubscription(origin *peer.Source) *subscription {
 	src := g.subscriptions[origin]
 	if src == nil {
-		src = &subscription{Source: origin, resumed: syncutil.NewSignal()}
+		src = &subscription{Source: origin, resumed: syncutil.NewSignal(), blockSwitch: stream.NewBlockSwitch()}
 		g.subscriptions[origin] = src
 	}
 	return src

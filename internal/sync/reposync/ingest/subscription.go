@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/reposync/blocksource"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
@@ -22,6 +23,8 @@ import (
 
 const (
 	maxReconnectDelay = 2 * time.Second
+	// A host that has been down for long is tried after this part of its outage. It requests a crawl when it returns.
+	outageDivisor, maxOutageDelay = 30, time.Minute
 	// Another member of a replicated source is tried quickly, for the time that an election takes.
 	failoverDelay       = 50 * time.Millisecond
 	maxFailoverAttempts = 60
@@ -39,14 +42,14 @@ func (g *Pipeline) runSource(ctx context.Context, src *subscription) error {
 		return err
 	}
 	g.env.WithLock(func() { src.Seq, src.ResumedSeq = seq, seq })
-	for failureCount := 0; ; failureCount++ {
+	for failureCount, failingSince := 0, time.Now(); ; failureCount++ {
 		startedAt := time.Now()
 		err := g.subscribe(ctx, src)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if g.recordDisconnection(src, err) && time.Since(startedAt) > maxReconnectDelay {
-			failureCount = 0
+			failureCount, failingSince = 0, time.Now()
 		}
 		if failureCount == 0 {
 			g.env.Logger.Warn("subscription ended; retrying", "source", src.URL, "error", err)
@@ -54,6 +57,8 @@ func (g *Pipeline) runSource(ctx context.Context, src *subscription) error {
 		delay := syncutil.ComputeRetryDelay(failureCount, maxReconnectDelay)
 		if _, memberCount := g.env.Network.SelectMember(src.URL); memberCount > 1 && failureCount < maxFailoverAttempts {
 			delay = failoverDelay
+		} else if src.Host != nil {
+			delay = max(delay, min(time.Since(failingSince)/outageDivisor, maxOutageDelay))
 		}
 		if err := syncutil.Sleep(ctx, max(delay, hostclient.GetRetryAfter(err)), src.Wake); err != nil {
 			return err
@@ -66,7 +71,9 @@ func (g *Pipeline) subscribe(ctx context.Context, src *subscription) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
 	request := stream.Request{URL: src.URL, Slots: &g.env.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.URL)}
-	request.AcceptsAnnouncements = g.env.Role.ReadsAhead()
+	if request.AcceptsSlowKeepalives = g.env.Role.SubscribesToHosts(); g.env.Role.ReadsAhead() {
+		request.AcceptsAnnouncements, request.AcceptsProvisional, request.Blocks = true, true, src.blockSwitch
+	}
 	g.env.Lock()
 	err := g.env.WaitForSignal(ctx, src.Wake, func() bool { return src.Host == nil || !src.Host.Policy.Banned })
 	src.Disconnect, request.Cursor = disconnect, src.Seq
@@ -121,6 +128,9 @@ func (g *Pipeline) recordDisconnection(src *subscription, err error) (wasConnect
 		src.Health.DisconnectedAt = time.Now()
 	}
 	src.Health.IsConnected, src.Health.HasAttempted, src.Health.LastError = false, true, err
+	if wasConnected {
+		g.SelectBlockSources(time.Now())
+	}
 	networkError, isNetworkError := errors.AsType[net.Error](err)
 	src.Health.IsRefusing = !wasConnected && !(isNetworkError && networkError.Timeout())
 	if frameError, ok := errors.AsType[*firehose.Error](err); ok && frameError.Name == "FutureCursor" {
@@ -132,6 +142,20 @@ func (g *Pipeline) recordDisconnection(src *subscription, err error) (wasConnect
 		g.recordLostEvents(src, frameError.Name)
 	}
 	return wasConnected
+}
+
+// SelectBlockSources is called once in each TickInterval. The engine's mutex is held.
+func (g *Pipeline) SelectBlockSources(now time.Time) {
+	relays := make([]*blocksource.Relay, len(g.env.Relays))
+	for index, relayURL := range g.env.Relays {
+		src := g.peers.Sources[relayURL]
+		relays[index], src.Blocks.IsConnected = &src.Blocks, src.Health.IsConnected
+	}
+	g.blockSelector.Update(relays, now)
+	for _, relayURL := range g.env.Relays {
+		src := g.findSubscription(g.peers.Sources[relayURL])
+		src.blockSwitch.Set(!src.Blocks.OnlyAnnounces)
+	}
 }
 
 // recordLostEvents starts the audits that find what a source can no longer deliver.

@@ -147,6 +147,7 @@ func (v *verifier) Deliver(now time.Time) {
 		in.Entry.SetStoredHead(v.tasks[i].head)
 		v.pipeline.DeliverInputs(in.Entry, now)
 	}
+	v.pipeline.flushForwarded()
 	clear(v.tasks)
 	v.tasks, v.byteCount = v.tasks[:0], 0
 }
@@ -175,7 +176,7 @@ func (v *verifier) Verify(permit *scheduler.Ticket) error {
 		if !result.IsDecoded {
 			*result = verify.CheckFrame(in.Frame, g.env.Role, wallTime)
 		}
-		task.key, task.hasKey = id.SigningKey, found
+		task.key, task.hasKey, in.VerifiedEpoch = id.SigningKey, found, id.Epoch
 	}
 	for i := range v.tasks {
 		task := &v.tasks[i]

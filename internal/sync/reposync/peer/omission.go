@@ -96,6 +96,7 @@ func (t *Table) evaluateRelays(periodStart, now time.Time) {
 
 // RecordApplied counts a commit at rev that the source has supplied, and that is applied at that age.
 func (src *Source) RecordApplied(rev ids.TID, age time.Duration) {
+	src.Blocks.AppliedCount++
 	if src.Load.appliedCount++; age <= maxCurrentLag && rev.Time().After(src.Omissions.StartedAt) {
 		src.Omissions.appliedCount++
 	}

@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/blocksource"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
@@ -31,6 +32,7 @@ type Source struct {
 
 	Health           Health
 	Load             readerLoad
+	Blocks           blocksource.Relay
 	Omissions        omissionEvidence
 	DelayedAt        time.Time // When this node last kept it from delivering.
 	PrefetchFailedAt time.Time // When its referenced frames were last discarded.

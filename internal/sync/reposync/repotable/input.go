@@ -3,12 +3,14 @@ package repotable
 import (
 	"time"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/verify"
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 type inputState uint8
@@ -39,16 +41,24 @@ type Input struct {
 	Token       checkpoint.Token
 	IsBulk      bool
 	OnDelivered func(now time.Time) // May be nil.
-	HasPosition bool                // Its source's watermark includes it.
+	WasDeferred bool
+	IsForwarded bool
+	HasPosition bool // Its source's watermark includes it.
 
 	State            inputState
 	HasPassedBarrier bool
 	BarrierError     error // The barrier does not hold for this DID.
 	Verification     verify.Result
+	VerifiedEpoch    cid.CID // That of the identity with which it was verified.
 }
 
 // IsCommit reports whether the event is a #commit.
 func (p *PeekedEvent) IsCommit() bool { return p.Summary.Type == firehose.TypeCommit }
+
+// HasBulkEnvelope reports whether the envelope is that of a bulk commit.
+func (p *PeekedEvent) HasBulkEnvelope() bool {
+	return stream.IsBulk(p.Summary.OpCount, max(len(p.Frame), p.ReferencedBytes))
+}
 
 // IsDuplicate reports whether the envelope shows that the event cannot change head.
 func (p *PeekedEvent) IsDuplicate(head *repostate.Head) bool {

@@ -1,0 +1,99 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/storage/eventlog"
+)
+
+// What a session sends next, and when.
+
+// waitForWork returns once there may be something to send, and sets releasedSeq.
+func (s *session) waitForWork(ctx context.Context) error {
+	if s.cursor.Seq() < s.releasedSeq {
+		return ctx.Err()
+	}
+	published, err := s.server.config.Log.GetPublishedSignal(s.cursor.Seq())
+	if published != nil {
+		s.waitForSignal(ctx, published)
+	}
+	if s.releasedSeq = s.server.config.Log.LastSeq(); !s.blocks.IsOn() {
+		s.timer.Reset(announcementDelay)
+		select {
+		case <-s.timer.C:
+		case <-s.blocks.changed:
+		case <-ctx.Done():
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// waitForSignal also ends at a provisional commit, and after an idle keepaliveInterval with unsentProgress.
+func (s *session) waitForSignal(ctx context.Context, published <-chan struct{}) {
+	var forwarded <-chan struct{}
+	if s.provisional != nil && s.blocks.IsOn() {
+		if forwarded = s.provisional.getSignal(); forwarded == nil {
+			return
+		}
+	}
+	var idle <-chan time.Time
+	if s.unsentProgress.Seq != 0 {
+		s.timer.Reset(keepaliveInterval)
+		idle = s.timer.C
+	}
+	select {
+	case <-published:
+	case <-forwarded:
+	case <-s.blocks.changed:
+	case <-idle:
+		s.selectProgress()
+	case <-ctx.Done():
+	}
+}
+
+// selectProvisional adds the next provisional commits, of at most maxBytes. While more remain, the log must
+// wait, or its copies would be sent too.
+func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
+	if s.provisional == nil {
+		return false
+	}
+	// Ahead of a backlog they would open gaps. The size of one must not exceed maxBytes.
+	shouldSkip := !s.isCaughtUp || !s.blocks.IsOn() || s.cursor.Seq() == 0 || maxBytes < MaxLiveFrameBytes
+	s.commits, hasMore = s.provisional.read(s.commits[:0], maxBytes, shouldSkip)
+	defer clear(s.commits)
+	for _, commit := range s.commits {
+		if s.slots.Contains(commit.Slot) {
+			s.messages, s.unsentProgress = append(s.messages, message{frame: commit.Frame, seq: s.cursor.Seq()}), firehose.Summary{}
+		}
+	}
+	return hasMore
+}
+
+// selectEvent adds the message of an event, unless the subscriber does not need it. No message is larger than its event.
+func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
+	frame := s.server.config.ExtractFrame(event.Payload)
+	// No subscriber accepts an oversized frame, and some would reconnect before it without end.
+	if !s.slots.Contains(int(event.Tag)) || len(frame) > firehose.MaxFrameSize {
+		return
+	}
+	if s.isAnnouncing {
+		summary, isCommit := peekAnnounceable(frame)
+		switch {
+		case isCommit && s.provisional.hasRead(summary.Commit):
+			s.unsentProgress, s.unsentProgressBytes = summary, len(frame)
+			return
+		case isCommit && (!s.blocks.IsOn() || mustAnnounce(summary, len(frame), wallTime)):
+			frame = AppendAnnouncement(make([]byte, 0, announcementBytes), summary, len(frame))
+		}
+	}
+	s.messages, s.unsentProgress = append(s.messages, message{frame: frame}), firehose.Summary{}
+}
+
+// selectProgress announces the last event, which was sent as a provisional commit, so that the subscriber's cursor reaches it.
+func (s *session) selectProgress() {
+	s.messages = append(s.messages, message{frame: AppendAnnouncement(nil, s.unsentProgress, s.unsentProgressBytes)})
+	s.unsentProgress = firehose.Summary{}
+}
