@@ -131,6 +131,7 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	dialer := ws.Dialer{
 		NetDial: dial,
 		Timeout: timeout,
+		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {network.UserAgent()}},
 		OnHeader: func(key, value []byte) error {
 			header.Set(string(key), string(value))
 			return nil
