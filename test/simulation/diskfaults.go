@@ -198,6 +198,9 @@ func (w *world) recoverService(s *service) {
 		for _, m := range members {
 			w.cutPower(m)
 		}
+		for _, loss := range w.diskLosses { // The witnesses are gone now.
+			loss.hasUnmarkedDisk = loss.hasUnmarkedDisk || loss.service == s && loss.end == 0 && loss.hasOldDisk
+		}
 		w.startMachines(members)
 	}
 	w.waitUntil(s.name+" has recovered", func() (err error) {
