@@ -22,6 +22,9 @@ const localCatchUpTimeout = 100 * time.Millisecond
 // and in the class of reads they would get the share of one.
 const localFillClass = scheduler.Fill
 
+// A local fill within both limits takes no turn of the scheduler.
+const maxBriefQueries, maxBriefRows = 48, 512
+
 // fillSnapshot is a state that may be served.
 type fillSnapshot struct {
 	replication.Snapshot
@@ -100,8 +103,22 @@ func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, querie
 	}
 	x.metrics.storeQueries.Add(float64(len(queries)))
 	return x.reader.Fill(ctx, snapshot, snapshot.layout, queries, func(ctx context.Context) (scheduler.Ticket, error) {
+		if class == localFillClass && isBrief(queries) {
+			return scheduler.Ticket{}, nil
+		}
 		return x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: class, Tenant: "fills"})
 	})
+}
+
+// isBrief reports whether queries take about as long as a wait for a turn. The cache bounds how many run at once.
+func isBrief(queries []viewstate.Query) bool {
+	rowCount := 0
+	for index := range queries {
+		if rowCount += queries[index].RowCount(); queries[index].Kind == viewstate.QuerySearch {
+			return false
+		}
+	}
+	return len(queries) <= maxBriefQueries && rowCount <= maxBriefRows
 }
 
 // openFillSnapshot returns a state at or after minPosition. The caller closes it.

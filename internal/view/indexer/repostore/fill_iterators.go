@@ -55,6 +55,17 @@ func (r *iteratorReader) Close() (err error) {
 	return err
 }
 
+// getTableKind returns one kind for those that start with the same table.
+func getTableKind(kind viewstate.QueryKind) viewstate.QueryKind {
+	switch kind {
+	case viewstate.QuerySourceCount, viewstate.QuerySourceEntries:
+		return viewstate.QueryAccount
+	case viewstate.QueryCount, viewstate.QueryCounts:
+		return viewstate.QueryList
+	}
+	return kind
+}
+
 // orderQueries returns the indexes of queries in roughly the order of the keys that they read.
 func orderQueries(queries []viewstate.Query) []int {
 	order, hashPrefixes := make([]int, len(queries)), make([]uint64, len(queries))
@@ -66,7 +77,7 @@ func orderQueries(queries []viewstate.Query) []int {
 		}
 	}
 	slices.SortFunc(order, func(a, b int) int {
-		if result := cmp.Or(cmp.Compare(queries[a].Kind, queries[b].Kind), cmp.Compare(hashPrefixes[a], hashPrefixes[b])); result != 0 {
+		if result := cmp.Or(cmp.Compare(getTableKind(queries[a].Kind), getTableKind(queries[b].Kind)), cmp.Compare(hashPrefixes[a], hashPrefixes[b])); result != 0 {
 			return result
 		}
 		return cmp.Or(strings.Compare(string(queries[a].DID), string(queries[b].DID)), a-b)

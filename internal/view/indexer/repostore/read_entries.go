@@ -89,14 +89,14 @@ func (f *fill) readLookup(query *viewstate.Query, result *viewstate.Result) erro
 }
 
 func (f *fill) readSourceCount(query *viewstate.Query, result *viewstate.Result) error {
-	account, _, err := loadAccount(f.snapshot, query.DID)
+	account, _, err := f.loadAccount(query.DID)
 	result.Count = account.getEntryCount(f.storedIDs[query.Index])
 	return err
 }
 
 // readSourceEntries extracts entries from the source's records again, which needs no stored rows.
 func (f *fill) readSourceEntries(query *viewstate.Query, result *viewstate.Result) error {
-	account, _, err := loadAccount(f.snapshot, query.DID)
+	account, _, err := f.loadAccount(query.DID)
 	if err != nil || account.getEntryCount(f.storedIDs[query.Index]) == 0 {
 		return err
 	}

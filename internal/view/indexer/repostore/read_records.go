@@ -18,8 +18,16 @@ const maxPageBytes = 8 << 20
 // for as long as it does not read. Only the first of them is certain to have a record.
 const maxValuePageBytes = 512 << 10
 
+// loadAccount reads the row once for the adjacent queries of one account.
+func (f *fill) loadAccount(did ids.DID) (_ *account, found bool, err error) {
+	if f.lastAccount == nil || f.lastAccount.did != did {
+		f.lastAccount, f.hasLastAccount, err = loadAccount(f.snapshot, did)
+	}
+	return f.lastAccount, f.hasLastAccount, err
+}
+
 func (f *fill) readAccount(did ids.DID, result *viewstate.Result) error {
-	account, found, err := loadAccount(f.snapshot, did)
+	account, found, err := f.loadAccount(did)
 	if found && err == nil {
 		result.Found, result.Account = true, new(account.toPublic())
 	}

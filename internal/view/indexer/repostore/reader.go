@@ -168,6 +168,9 @@ type fill struct {
 	queries       []viewstate.Query
 	results       []viewstate.Result
 	responseBytes *atomic.Int64
+	// lastAccount is the last result of loadAccount.
+	lastAccount    *account
+	hasLastAccount bool
 }
 
 func (f *fill) answerQueries(ctx context.Context, ticket *scheduler.Ticket, indexes []int) error {

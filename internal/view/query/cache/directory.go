@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"iter"
 	"sync/atomic"
 	"unsafe"
 )
@@ -51,19 +52,17 @@ func (d *directory) prefetchEntry(key Key) {
 	}
 }
 
-// find calls isMatch with each location whose fingerprint is that of key, until it returns true.
-func (d *directory) find(key Key, isMatch func(location) bool) bool {
-	entries, fingerprint := d.getEntries(key), getFingerprint(key)
-	for step := range entries {
-		entry := entries[(int(fingerprint)+step)&(len(entries)-1)].Load()
-		if entry == 0 {
-			break
-		}
-		if uint32(entry>>locationBits) == fingerprint && isMatch(location(entry&(1<<locationBits-1))) {
-			return true
+// listCandidates yields each location whose fingerprint is that of key.
+func (d *directory) listCandidates(key Key) iter.Seq[location] {
+	return func(yield func(location) bool) {
+		entries, fingerprint := d.getEntries(key), getFingerprint(key)
+		for step := range entries {
+			entry := entries[(int(fingerprint)+step)&(len(entries)-1)].Load()
+			if entry == 0 || uint32(entry>>locationBits) == fingerprint && !yield(location(entry&(1<<locationBits-1))) {
+				return
+			}
 		}
 	}
-	return false
 }
 
 // add requires that key is absent.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -23,7 +24,7 @@ func TestDirectoryMatchesMap(t *testing.T) {
 		}
 		isPresent[toggled] = !isPresent[toggled]
 		for index, key := range keys {
-			if isFound := table.find(key, func(at location) bool { return at == location(index) }); isFound != isPresent[index] {
+			if isFound := slices.Contains(slices.Collect(table.listCandidates(key)), location(index)); isFound != isPresent[index] {
 				t.Fatalf("key %d found = %t, expected %t", index, isFound, isPresent[index])
 			}
 		}

@@ -37,12 +37,12 @@ func prefetchSlice[T any](values []T) {
 
 // prefetchBlock starts loading the first byteCount bytes of the block that probably has key. It returns that block, or nil.
 func (s *store) prefetchBlock(key Key, byteCount uintptr) (block unsafe.Pointer) {
-	s.directory.find(key, func(at location) bool {
+	for at := range s.directory.listCandidates(key) {
 		if block = s.arena.getBlock(at); block != nil {
 			prefetch(block, int(byteCount))
 		}
-		return true
-	})
+		break
+	}
 	return block
 }
 

@@ -134,23 +134,23 @@ type store struct {
 }
 
 // findHeader returns nil if key is not cached. A reader must check the result for the revision removed.
-func (s *store) findHeader(key Key) (found *header) {
-	s.directory.find(key, func(at location) bool {
-		if found = (*header)(s.arena.getBlock(at)); found != nil && found.key != key {
-			found = nil
+func (s *store) findHeader(key Key) *header {
+	for at := range s.directory.listCandidates(key) {
+		if found := (*header)(s.arena.getBlock(at)); found != nil && found.key == key {
+			return found
 		}
-		return found != nil
-	})
-	return found
+	}
+	return nil
 }
 
 // findLocation requires that the cell is in the directory.
-func (s *store) findLocation(stored *header) (found location) {
-	s.directory.find(stored.key, func(at location) bool {
-		found = at
-		return s.arena.getBlock(at) == unsafe.Pointer(stored)
-	})
-	return found
+func (s *store) findLocation(stored *header) (at location) {
+	for at = range s.directory.listCandidates(stored.key) {
+		if s.arena.getBlock(at) == unsafe.Pointer(stored) {
+			break
+		}
+	}
+	return at
 }
 
 // applyEvent changes a cell at a version that no reader has pinned yet, or a cell that is not published.
