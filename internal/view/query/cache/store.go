@@ -212,9 +212,12 @@ func (s *store) moveCell(stored *header, references uint32) {
 	s.putCell(stored.key, stored.getCell(valid.firstVersion), valid, references, stored)
 }
 
-// mergeRevisions makes the revisions up to version, which no pin precedes, the base values of their cells.
+// mergeRevisions makes the revisions up to version, which no pin precedes, the base values of their cells. It leaves
+// a part of a backlog, as the end of a slow read causes, to later calls.
 func (s *store) mergeRevisions(version uint64) {
-	for ; len(s.changed) > 0 && s.changed[0].version <= version; s.changed[0], s.changed = nil, s.changed[1:] {
+	const minMergeCount, backlogDivisor = 1024, 16
+	for remainingCount := max(minMergeCount, len(s.changed)/backlogDivisor); remainingCount > 0 && len(s.changed) > 0 && s.changed[0].version <= version; s.changed[0], s.changed = nil, s.changed[1:] {
+		remainingCount--
 		switch merged, stored := s.changed[0], s.changed[0].owner; {
 		case stored.latest.Load() != merged:
 			merged.previous.Store(nil)
