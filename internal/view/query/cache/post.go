@@ -106,6 +106,9 @@ func (p *Post) setRecord(record *viewstate.Record) {
 
 // Record is a record of any collection, as it is stored.
 type Record struct {
+	// These are set for a like, a repost or a follow, of which a page has many. Members is the result of
+	// render.AppendRecordMembers, CreatedAt that of render.AppendCreatedAt, and Subject that of bsky.ParseSubjectURI.
+	Members, CreatedAt, Subject string
 	viewstate.Record
 	Found bool
 }
@@ -141,4 +144,10 @@ func (c *Record) applyEvent(event event) {
 
 func (c *Record) setRecord(record *viewstate.Record, isFound bool) {
 	c.CID, c.Value, c.SortTime, c.Found = record.CID, record.Value, record.SortTime, isFound
+	switch c.Members, c.CreatedAt, c.Subject = "", "", ""; c.Collection() {
+	case bsky.LikeCollection, bsky.RepostCollection, bsky.FollowCollection:
+		var buffer [1024]byte
+		c.Members, c.Subject = string(render.AppendRecordMembers(buffer[:0], &c.Record)), bsky.ParseSubjectURI(c.Record)
+		c.CreatedAt = string(render.AppendCreatedAt(buffer[:0], &c.Record))
+	}
 }

@@ -57,7 +57,7 @@ func (c *Call) isListedReaction(item *cache.Item, index viewstate.IndexID) bool 
 	if record == nil {
 		return true
 	}
-	uri := bsky.ParseSubjectURI(record.Record)
+	uri := record.Subject
 	if uri == "" {
 		return false
 	}
@@ -150,31 +150,60 @@ func listNotifications(c *Call) error {
 }
 
 func (c *Call) appendNotification(item *cache.Item, reason string, isRead bool) bool {
-	author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
-	if isNotifying := c.isNotifying(item); !isNotifying || author == nil || record == nil {
+	author := c.Reader.Source(item)
+	members, subject := c.describeNotification(item, reason)
+	if isNotifying := c.isNotifying(item); !isNotifying || author == nil || members == "" {
 		return isNotifying
 	}
 	c.AppendSeparator()
-	c.AppendIdentifier(`{"uri":`, item.URI())
-	c.AppendIdentifier(`,"cid":`, record.CID.String())
+	c.Append("{")
+	c.Append(members)
+	c.MergeLabels(len(c.Body)-len(members), item.URI())
 	c.AppendIdentifier(`,"reason":`, reason)
-	if subject := c.getReasonSubject(record.Record, reason); subject != "" {
+	if subject != "" {
 		c.AppendIdentifier(`,"reasonSubject":`, subject)
-		if uri := bsky.ParseSubjectURI(record.Record); record.Collection() != bsky.PostCollection && bsky.IsPostURI(uri) {
-			c.appendThreadRoot(uri)
+	}
+	if collection := bsky.GetCollection(item.URI()); subject != "" && (collection == bsky.LikeCollection || collection == bsky.RepostCollection) {
+		if record := c.Reader.Record(item.URI()); record != nil && bsky.GetCollection(record.Subject) == bsky.PostCollection {
+			c.appendThreadRoot(record.Subject)
 		}
 	}
 	c.AppendBool(`,"isRead":`, isRead)
-	c.Body = render.AppendDatetime(append(c.Body, `,"indexedAt":`...), item.SortTime)
 	c.Append(`,"author":`)
 	c.AppendProfile(author)
-	c.Body = render.AppendRecordValue(append(c.Body, `,"record":`...), record.Value)
-	labelsStart := len(c.Body)
-	c.Body = render.AppendSelfLabels(c.Body, &record.Record)
-	c.MergeLabels(labelsStart, item.URI())
 	c.Append("}")
 	return true
 }
+
+// describeNotification returns the members that come from the record of item, or "" on a miss, and its reasonSubject.
+func (c *Call) describeNotification(item *cache.Item, reason string) (members, subject string) {
+	if bsky.GetCollection(item.URI()) == bsky.PostCollection {
+		if post := c.Reader.PartialPost(item.Post()); post == nil {
+			return "", ""
+		} else if links := cmp.Or(post.Links, &noLinks); post.Found {
+			return post.Fields, c.selectPostSubject(reason, links.Parent.URI, links.Root.URI, links.Quote.URI)
+		}
+	}
+	record := c.Reader.Record(item.URI())
+	if record == nil {
+		return "", ""
+	}
+	if members = record.Members; members == "" {
+		members = string(render.AppendRecordMembers(nil, &record.Record))
+	}
+	switch reason {
+	case bsky.ReasonReply, bsky.ReasonQuote, bsky.ReasonMention:
+		post, _ := bsky.ParsePost(record.Record)
+		return members, c.selectPostSubject(reason, post.Parent, post.Root, post.Quote)
+	case bsky.ReasonLikeViaRepost, bsky.ReasonRepostViaRepost:
+		return members, bsky.ParseViaURI(record.Record)
+	case bsky.ReasonStarterPackJoined:
+		return members, bsky.ParseJoinedPackURI(record.Value)
+	}
+	return members, record.Subject
+}
+
+var noLinks cache.Links
 
 // appendThreadRoot appends an extension, by which a host applies thread mutes to likes and reposts.
 func (c *Call) appendThreadRoot(uri string) {
@@ -183,24 +212,16 @@ func (c *Call) appendThreadRoot(uri string) {
 	}
 }
 
-func (c *Call) getReasonSubject(record viewstate.Record, reason string) string {
-	post, _ := bsky.ParsePost(record)
-	switch reason {
-	case bsky.ReasonReply:
-		if getAuthor(post.Parent) != c.Viewer() {
-			return post.Root
-		}
-		return post.Parent
-	case bsky.ReasonQuote:
-		return post.Quote
-	case bsky.ReasonMention:
+func (c *Call) selectPostSubject(reason, parent, root, quote string) string {
+	switch {
+	case reason == bsky.ReasonQuote:
+		return quote
+	case reason != bsky.ReasonReply:
 		return ""
-	case bsky.ReasonLikeViaRepost, bsky.ReasonRepostViaRepost:
-		return bsky.ParseViaURI(record)
-	case bsky.ReasonStarterPackJoined:
-		return bsky.ParseJoinedPackURI(record.Value)
+	case getAuthor(parent) != c.Viewer():
+		return root
 	}
-	return bsky.ParseSubjectURI(record)
+	return parent
 }
 
 // getUnreadCount ends at maxUnreadCount, or like a page. The response is then marked, and its extension "cursor" continues the count.

@@ -99,7 +99,7 @@ func getLikes(c *Call) error {
 		}
 		c.AppendSeparator()
 		c.Body = render.AppendDatetime(append(c.Body, `{"indexedAt":`...), item.SortTime)
-		c.Body = render.AppendCreatedAt(append(c.Body, `,"createdAt":`...), &like.Record)
+		c.Body = append(append(c.Body, `,"createdAt":`...), like.CreatedAt...)
 		c.Append(`,"actor":`)
 		c.AppendProfile(actor)
 		c.Append("}")

@@ -43,6 +43,12 @@ func appendRecordIdentity(dst []byte, uri string, record *viewstate.Record) []by
 	return AppendDatetime(append(record.CID.AppendString(dst), `","indexedAt":`...), record.SortTime)
 }
 
+// AppendRecordMembers appends the members of Post.Fields for a record of any collection.
+func AppendRecordMembers(dst []byte, record *viewstate.Record) []byte {
+	dst = AppendSelfLabels(appendRecordIdentity(dst, bsky.FormatURI(record.DID, record.Path), record), record)
+	return AppendRecordValue(append(dst, recordName...), record.Value)
+}
+
 // AppendRecordValue appends the JSON form of record, or an empty object if it has none.
 func AppendRecordValue(dst []byte, record dagcbor.Value) []byte {
 	if bsky.IsPresentable(record) {
