@@ -19,7 +19,7 @@ const (
 	// A call to a partition costs as much as many cells, on both sides, and most batches call every
 	// partition. Beyond a burst, batches that are not full are therefore paced. The square root of the
 	// partition count divides maxBatchesPerSecond and multiplies the size of a full batch. See journal/fill-cost.md.
-	maxBatchesPerSecond = 1500
+	maxBatchesPerSecond = 600
 	batchBurst          = 16
 	// largeFillWorkers load the cells that need several pages, so that those delay no batch.
 	largeFillWorkers = 2
