@@ -300,6 +300,38 @@ func BenchmarkLive(b *testing.B) {
 	p.measureFills("fill", random)
 }
 
+// BenchmarkSaturated is BenchmarkLive with the batches of an engine that has a backlog, and no pauses.
+func BenchmarkSaturated(b *testing.B) {
+	const commitsPerFullBatch = 1024
+	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
+	p.backfill()
+	p.waitForCompactions()
+	var commits []repostate.Change
+	for range 30 * b.N {
+		commits = append(commits, p.newLike(random))
+	}
+	p.submitGenerated("commit", len(commits), commitsPerFullBatch, len(commits), commits)
+}
+
+// BenchmarkSmallBatches submits one batch of four likes at a time, as an engine does that has spare processors.
+func BenchmarkSmallBatches(b *testing.B) {
+	const batchSize = 4
+	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
+	p.backfill()
+	p.waitForCompactions()
+	var commits []repostate.Change
+	for range batchSize * b.N {
+		commits = append(commits, p.newLike(random))
+	}
+	p.measure("batch", b.N, func() {
+		for changes := range slices.Chunk(commits, batchSize) {
+			wait, err := p.sink.Submit(b.Context(), &repostate.Batch{Changes: changes})
+			p.check(err)
+			p.check(wait(b.Context()))
+		}
+	})
+}
+
 // newSpamOperations returns the creations of an account's posts, one per second, and their deletions in random order.
 func newSpamOperations(account, postCount int, random *rand.Rand) (creations, deletions []repo.Op) {
 	for number := range postCount {
