@@ -19,8 +19,9 @@ the table of lists, so every compaction of likes rewrote them. A delete tokenize
 
 ## What had to be solved
 
-- **Finding the document to delete** needs a lookup in every segment that overlaps its time. So removals wait in a log until there is one for 64
-  documents, and are then joined with the sorted document keys. Until then the search checks each candidate against its record, as it did before.
+- **Finding the document to delete** needs a lookup in every segment that overlaps its time. So removals wait in a log until there is one for 8
+  documents, and are then joined with the sorted document keys. Until then the search checks each candidate against its record, as it did before, and
+  one that finds 100 removed candidates starts the join early. With one for 64 and no such signal, the join took 2 µs per delete.
 - **Order.** With tombstones, an update or a reactivation needs the order of an addition and a removal, which a merge forgets. The index is instead a
   multiset, keyed by position and a hash of the content. A removal deletes any one equal document, so no order is stored. The price is that applying one twice is
   wrong, so the bitmaps and the end of the log change in one commit.

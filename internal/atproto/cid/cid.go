@@ -9,6 +9,7 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"fmt"
+	"strings"
 )
 
 // Multicodec values.
@@ -77,16 +78,38 @@ func (c *CID) PutBytes(data *[Size]byte) {
 
 // Parse parses the canonical text form: "b" and lowercase base32.
 func Parse(text string) (CID, error) {
-	if len(text) == TextLength {
-		var decoded [Size]byte
-		var canonical [TextLength]byte
-		_, decodeErr := encoding.Decode(decoded[:], []byte(text[1:]))
-		parsed, err := FromBytes(decoded[:])
-		if decodeErr == nil && err == nil && string(parsed.AppendString(canonical[:0])) == text {
+	if decoded, isCanonical := decodeText(text); isCanonical {
+		if parsed, err := FromBytes(decoded[:]); err == nil {
 			return parsed, nil
 		}
 	}
 	return CID{}, fmt.Errorf("invalid CID %.80q: expected base32, version 1, DAG-CBOR or raw, SHA-256", text)
+}
+
+// base32Digits has 0xff for each byte that is not a digit.
+var base32Digits = func() (digits [256]byte) {
+	for character := range digits {
+		digits[character] = byte(strings.IndexByte("abcdefghijklmnopqrstuvwxyz234567", byte(character)))
+	}
+	return digits
+}()
+
+// decodeText is several times as fast as encoding/base32, whose result would need a second pass to prove it canonical.
+func decodeText(text string) (decoded [Size]byte, isCanonical bool) {
+	if len(text) != TextLength || text[0] != 'b' {
+		return decoded, false
+	}
+	var bits uint64
+	var allDigits byte
+	for index := range TextLength - 1 {
+		digit := base32Digits[text[1+index]]
+		bits, allDigits = bits<<5|uint64(digit), allDigits|digit
+		if bitCount := 5 * (index + 1); bitCount >= 8 {
+			decoded[bitCount/8-1] = byte(bits >> (bitCount % 8))
+		}
+	}
+	const paddingMask = 1<<(5*(TextLength-1)-8*Size) - 1
+	return decoded, allDigits < 32 && bits&paddingMask == 0
 }
 
 // Defined reports whether c is not the zero value.

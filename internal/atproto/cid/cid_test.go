@@ -51,3 +51,18 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestParseAgreesWithTheStandardDecoderOnEveryChangedCharacter(t *testing.T) {
+	for offset := range TextLength {
+		for character := range 256 {
+			text := []byte(SumCBOR([]byte{byte(offset)}).String())
+			text[offset] = byte(character)
+			decoded, _ := encoding.DecodeString(string(text[1:]))
+			expected, err := FromBytes(decoded)
+			isValid := err == nil && expected.String() == string(text)
+			if actual, err := Parse(string(text)); (err == nil) != isValid || isValid && actual != expected {
+				t.Fatalf("Parse(%q) = %v, %v; expected %v, isValid=%t", text, actual, err, expected, isValid)
+			}
+		}
+	}
+}

@@ -79,7 +79,10 @@ func Indexes() []viewstate.Index {
 // ForValidPaths skips a record whose path is valid in a repository's tree, but not in an AT URI.
 func ForValidPaths(extract func(viewstate.Record, emitFunc)) func(viewstate.Record, emitFunc) {
 	return func(record viewstate.Record, emit emitFunc) {
-		if ids.ValidatePath(record.Path) == nil {
+		if record.Memo != nil && record.Memo.HasValidPath || ids.ValidatePath(record.Path) == nil {
+			if record.Memo != nil {
+				record.Memo.HasValidPath = true
+			}
 			extract(record, emit)
 		}
 	}

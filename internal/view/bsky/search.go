@@ -3,6 +3,7 @@ package bsky
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"net/url"
 	"regexp"
 	"slices"
@@ -156,14 +157,36 @@ func ListTags(post dagcbor.Value) (tags []string) {
 	for tag := range post.Get("tags").Items() {
 		addTag(tag)
 	}
-	if text := post.Get("text").TextBytes(); bytes.IndexByte(text, '#') >= 0 {
-		for _, match := range hashtagPattern.FindAllSubmatchIndex(text, maxTags-len(tags)) {
-			if tag := string(text[match[2]:match[3]]); !slices.Contains(tags, tag) && !isInFacet(post, match[2]) {
+	matchLimit := maxTags - len(tags)
+	for offset, field := range listFields(post.Get("text").TextBytes(), "#") {
+		for _, match := range hashtagPattern.FindAllSubmatchIndex(field, matchLimit) {
+			matchLimit--
+			if tag := string(field[match[2]:match[3]]); !slices.Contains(tags, tag) && !isInFacet(post, offset+match[2]) {
 				tags = append(tags, tag)
 			}
 		}
 	}
 	return tags
+}
+
+// listFields yields the parts of text between spaces and line breaks that have one of markers, with their
+// offsets. The patterns are slow, and no match has a space or a line break.
+func listFields(text []byte, markers string) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for end := 0; ; {
+			distance := bytes.IndexAny(text[end:], markers)
+			if distance < 0 {
+				return
+			}
+			start := bytes.LastIndexAny(text[:end+distance], " \n") + 1
+			if end = len(text); bytes.ContainsAny(text[start:], " \n") {
+				end = start + bytes.IndexAny(text[start:], " \n")
+			}
+			if !yield(start, text[start:end]) {
+				return
+			}
+		}
+	}
 }
 
 // plainWordPattern matches a link or an @handle, without the punctuation that follows it.
@@ -173,12 +196,7 @@ var plainWordPattern = regexp.MustCompile(`(?i)\bhttps?://[^\s<>"]*[^\s<>".,;:!?
 func listPlainWords(post dagcbor.Value) (words []string) {
 	const maxTextBytes = 3000 // The lexicon's limit.
 	text := post.Get("text").TextBytes()
-	// The pattern is slow, and no match has a space or a line break.
-	for text, offset := text[:min(len(text), maxTextBytes)], 0; offset < len(text); {
-		field := text[offset:]
-		if end := bytes.IndexAny(field, " \n"); end >= 0 {
-			field = field[:end]
-		}
+	for offset, field := range listFields(text[:min(len(text), maxTextBytes)], "@:") {
 		mayMatch := bytes.IndexByte(field, '@') >= 0 || bytes.Contains(field, []byte("://"))
 		if mayMatch && !(isInFacet(post, offset) && isInFacet(post, offset+len(field)-1)) {
 			for _, match := range plainWordPattern.FindAllIndex(field, -1) {
@@ -187,7 +205,6 @@ func listPlainWords(post dagcbor.Value) (words []string) {
 				}
 			}
 		}
-		offset += len(field) + 1
 	}
 	return words
 }

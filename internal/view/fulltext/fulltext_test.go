@@ -1,6 +1,7 @@
 package fulltext
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,22 @@ func TestTokenize(t *testing.T) {
 	for text, expected := range tokenCases {
 		if actual := strings.Join(Tokenize(text), " "); actual != expected {
 			t.Errorf("Tokenize(%q) = %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestBothTokenizersAgreeOnASCII(t *testing.T) {
+	const frequent = "aZ19,;.' "
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 50_000 {
+		text := make([]byte, random.IntN(10))
+		for index := range text {
+			if text[index] = frequent[random.IntN(len(frequent))]; random.IntN(3) == 0 {
+				text[index] = byte(random.IntN(128))
+			}
+		}
+		if actual, expected := tokenizeASCII(string(text)), tokenizeUnicode(string(text)); !slices.Equal(actual, expected) {
+			t.Fatalf("tokenizeASCII(%q) = %q, expected %q", text, actual, expected)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func isUnspacedToken(token string) bool {
 
 // Normalize removes the differences of case, width, compatibility forms, optional marks and invisible controls.
 func Normalize(text string) string {
-	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+	if isASCII(text) {
 		return strings.ToLower(text)
 	}
 	folded := baseLetters.Replace(cases.Fold().String(norm.NFKD.String(text)))
@@ -104,7 +104,36 @@ func isSearchable(r rune) bool {
 // Tokenize returns the normalized words and emoji of text, in order. Each character of an unspaced
 // script is a token, so such text matches by substring and needs no dictionary.
 func Tokenize(text string) []string {
-	const usualWordBytes = 5
+	if isASCII(text) {
+		return tokenizeASCII(text)
+	}
+	return tokenizeUnicode(text)
+}
+
+const usualWordBytes = 5
+
+func isASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
+}
+
+// tokenizeASCII equals tokenizeUnicode, whose rules keep only a comma or a semicolon between digits within such a word.
+func tokenizeASCII(text string) []string {
+	text = strings.ToLower(text)
+	tokens, start := make([]string, 0, len(text)/usualWordBytes+1), 0
+	isDigit := func(offset int) bool { return 0 <= offset && offset < len(text) && text[offset]-'0' <= 9 }
+	for offset := 0; offset <= len(text); offset++ {
+		if offset < len(text) && (text[offset]-'a' < 26 || isDigit(offset) || (text[offset] == ',' || text[offset] == ';') && isDigit(offset-1) && isDigit(offset+1)) {
+			continue
+		}
+		if start < offset {
+			tokens = append(tokens, text[start:offset])
+		}
+		start = offset + 1
+	}
+	return tokens
+}
+
+func tokenizeUnicode(text string) []string {
 	tokens := make([]string, 0, len(text)/usualWordBytes+1)
 	addWord := func(word string) {
 		if strings.ContainsFunc(word, isSearchable) {

@@ -209,6 +209,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.retained.run(ctx) })
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
 	tasks.Go(func() error { return x.maintainText(ctx) })
+	tasks.Go(func() error { return x.applyTextRemovals(ctx) })
 	tasks.Go(func() error { return x.correctWebIdentities(ctx) })
 	tasks.Go(func() error { return x.trackUnfetchedClaims(ctx) })
 	tasks.Go(func() error { return x.maintainWithheldKeys(ctx) })

@@ -66,6 +66,23 @@ func (x *Indexer) maintainText(ctx context.Context) error {
 	}
 }
 
+// applyTextRemovals does that work early if searches need it, for a twentieth of the time at most, until ctx is canceled.
+func (x *Indexer) applyTextRemovals(ctx context.Context) error {
+	const pauseFactor = 19
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-x.reader.SlowSearchSignal():
+		}
+		start := time.Now()
+		if err := x.runInBackground(ctx, x.machine.ApplyTextRemovals); err != nil && ctx.Err() == nil {
+			return err
+		}
+		_ = sleep(ctx, min(pauseFactor*time.Since(start), time.Minute)) // The select checks ctx.
+	}
+}
+
 func (x *Indexer) reclaimEntriesIfDue(ctx context.Context, erased repostore.ErasedEntries) error {
 	if erased.Count == 0 {
 		return nil

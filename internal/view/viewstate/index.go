@@ -93,7 +93,8 @@ type Record struct {
 
 // Memo is shared by the Extract calls of one record, so that they parse it once.
 type Memo struct {
-	Value any // It starts as nil.
+	Value        any  // It starts as nil.
+	HasValidPath bool // It starts as false.
 	// Rejection may be set by an Extract call that skips an invalid record, for the indexer to log and count.
 	Rejection error
 }

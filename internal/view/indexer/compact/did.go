@@ -25,6 +25,13 @@ const (
 	tagAbovePLC = 2
 )
 
+var base32Digits = func() (digits [256]byte) {
+	for digit, character := range sortedBase32 {
+		digits[character] = byte(digit)
+	}
+	return digits
+}()
+
 // The form of a did:plc is PLCTag and 15 bytes that are uniformly distributed.
 const (
 	PLCTag      = tagPLC
@@ -82,11 +89,7 @@ func appendPLC(dst []byte, did ids.DID) []byte {
 	for start := len(plcPrefix); start < len(did); start += 8 {
 		var group uint64
 		for _, character := range []byte(did[start : start+8]) {
-			digit := character - '2'
-			if character >= 'a' {
-				digit = character - 'a' + 6
-			}
-			group = group<<5 | uint64(digit)
+			group = group<<5 | uint64(base32Digits[character])
 		}
 		dst = binary.BigEndian.AppendUint32(append(dst, byte(group>>32)), uint32(group))
 	}

@@ -20,7 +20,7 @@ const (
 	// mergeFactor segments of similar size are merged. It must be 4; see getTier.
 	mergeFactor = 4
 	// Removals are applied once there is one for removalDivisor documents, because that can read all document keys.
-	removalDivisor = 64
+	removalDivisor = 8
 	// commitBytes of a new segment are written at a time.
 	commitBytes = 256 << 10
 )
@@ -74,6 +74,15 @@ func (m *Maintainer) Maintain() (hasWorked bool, err error) {
 	return hasWorked, err
 }
 
+// ApplyRemovals marks logged removals in the segments before Maintain would.
+func (m *Maintainer) ApplyRemovals() error {
+	return m.runJob(func(j *job) {
+		if j.countRemovals() > j.appliedCount {
+			j.applyRemovals()
+		}
+	})
+}
+
 // Erase deletes every row that has a part of a document whose removal is in the store.
 func (m *Maintainer) Erase() error {
 	var removedCount uint64
@@ -117,7 +126,7 @@ func (j *job) findSegment(id uint64) int {
 
 func getTier(documentCount int) int { return bits.Len(uint(documentCount/(maintenanceItems/4))|1) / 2 }
 
-// selectMerge returns the smallest mergeFactor segments of one tier, or else one that is half deleted, or none.
+// selectMerge returns the smallest mergeFactor segments of one tier, or else one that is mostly deleted, or none.
 func selectMerge(segments []segment) []segment {
 	var tiers [documentBits][]segment
 	for _, candidate := range segments {
@@ -130,7 +139,7 @@ func selectMerge(segments []segment) []segment {
 			return tier[:mergeFactor]
 		}
 	}
-	if index := slices.IndexFunc(segments, func(other segment) bool { return other.deletedCount >= other.countLive() }); index >= 0 {
+	if index := slices.IndexFunc(segments, func(other segment) bool { return other.deletedCount >= 2*other.countLive() }); index >= 0 {
 		return []segment{segments[index]}
 	}
 	return nil

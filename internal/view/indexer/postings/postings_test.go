@@ -207,6 +207,7 @@ func TestLargeSegmentsApplyRemovalsAndSurviveAnInterruptedWrite(t *testing.T) {
 	for range 2 {
 		x.writeRandomChanges(5000, 90, positionCount)
 		x.finishMaintenance()
+		x.check(x.ApplyRemovals())
 		for range 3 {
 			x.checkRandomSearch(positionCount, true)
 		}

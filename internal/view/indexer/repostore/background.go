@@ -38,6 +38,16 @@ func (m *Machine) MaintainText(background Background) error {
 	})
 }
 
+// ApplyTextRemovals spares later searches the removed documents that Reader.SlowSearchSignal has reported.
+func (m *Machine) ApplyTextRemovals(background Background) error {
+	return m.runBackground(background, func(_ Background, maintainers []postings.Maintainer) (err error) {
+		for index := 0; index < len(maintainers) && err == nil; index++ {
+			err = maintainers[index].ApplyRemovals()
+		}
+		return err
+	})
+}
+
 // runBackground runs one work at a time. If a Reload interrupts it, its later changes and its error are dropped.
 func (m *Machine) runBackground(background Background, work func(Background, []postings.Maintainer) error) error {
 	m.backgroundMutex.Lock()

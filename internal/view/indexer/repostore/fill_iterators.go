@@ -19,11 +19,12 @@ import (
 type iteratorReader struct {
 	pebble.Reader
 	points, ranges *pebble.Iterator // Opened at first use.
+	expectsRows    bool             // Nearly every Get finds its key, so the filters of the last level are of no use.
 }
 
 func (r *iteratorReader) Get(key []byte) (value []byte, _ io.Closer, err error) {
 	if r.points == nil {
-		if r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: !r.expectsRows}); err != nil {
 			return nil, nil, err
 		}
 	}

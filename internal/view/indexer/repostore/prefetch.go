@@ -129,7 +129,7 @@ func (p *Prefetch) CountTasks() int { return max(0, len(p.tasks)-int(p.startedCo
 
 // RunTask runs the next task, if there is one, on the store to which the machine's commands are committed.
 func (p *Prefetch) RunTask(db pebble.Reader) error {
-	reader := &iteratorReader{Reader: db} // It opens its iterator at the first read.
+	reader := &iteratorReader{Reader: db, expectsRows: true} // It opens its iterator at the first read.
 	return errors.Join(p.runTask(reader), reader.Close())
 }
 

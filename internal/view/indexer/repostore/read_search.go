@@ -12,6 +12,12 @@ import (
 // maxSearchReads bounds the work of one QuerySearch, at about 10 ms. A candidate counts as one read.
 const maxSearchReads = 2000
 
+// maxRemovedCandidates is how many removed documents one search may check before it reports them.
+const maxRemovedCandidates = 100
+
+// SlowSearchSignal receives a value when Machine.ApplyTextRemovals would make a recent search faster.
+func (r *Reader) SlowSearchSignal() <-chan struct{} { return r.slowSearchSignal }
+
 func (f *fill) readSearch(query *viewstate.Query, result *viewstate.Result) error {
 	parsed, err := viewstate.ParseSearch(query.Key)
 	if err != nil || query.After.SortTime < 0 || parsed.MinSortTime > compact.MaxTime {
@@ -50,6 +56,7 @@ func newPostingsQuery(index *indexSchema, search viewstate.Search) postings.Quer
 func (f *fill) collectCandidates(search *postings.Search, start []byte, query *viewstate.Query, result *viewstate.Result) error {
 	index := f.schema.indexes[query.Index]
 	decoder := positionDecoder{reader: f.snapshot, index: index, owners: f.owners}
+	removedCount := 0
 	for encoded := search.FindNext(start); encoded != nil; encoded = search.FindNext(store.PrefixEnd(encoded)) {
 		if result.More = len(result.Entries) == query.Limit; result.More {
 			break
@@ -61,6 +68,11 @@ func (f *fill) collectCandidates(search *postings.Search, start []byte, query *v
 		isLive, err := f.isPositionLive(index, position)
 		if err != nil {
 			return err
+		}
+		if !isLive {
+			if removedCount++; removedCount == maxRemovedCandidates {
+				signal(f.slowSearchSignal)
+			}
 		}
 		if result.More = search.CountRead(); isLive || result.More {
 			result.Entries = append(result.Entries, viewstate.Entry{Index: index.id, Key: query.Key, Position: position})

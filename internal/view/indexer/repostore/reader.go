@@ -34,7 +34,8 @@ type Reader struct {
 	owners   *ownerCache
 	metadata atomic.Pointer[cachedMetadata]
 	// deletedRanges is unbuffered, so that a range is not compacted for an outdated report.
-	deletedRanges chan keyRange
+	deletedRanges    chan keyRange
+	slowSearchSignal chan struct{}
 }
 
 type cachedMetadata struct {
@@ -44,7 +45,7 @@ type cachedMetadata struct {
 
 // NewReader returns a reader for a store that a Machine with the same schema maintains.
 func NewReader(schema *Schema) *Reader {
-	return &Reader{schema: schema, owners: new(ownerCache), deletedRanges: make(chan keyRange)}
+	return &Reader{schema: schema, owners: new(ownerCache), deletedRanges: make(chan keyRange), slowSearchSignal: make(chan struct{}, 1)}
 }
 
 // LoadMetadata returns the stored metadata, which the caller must not modify.

@@ -202,7 +202,7 @@ func (s *Schema) extract(indexes []*indexSchema, record viewstate.Record, needsT
 	collector := collectorPool.Get().(*entryCollector)
 	defer collectorPool.Put(collector)
 	collector.entries = collector.entries[:0]
-	collector.memo.Value, record.Memo = nil, &collector.memo
+	collector.memo, record.Memo = viewstate.Memo{}, &collector.memo
 	for _, index := range indexes {
 		if index.Text && !needsTerms {
 			collector.entries = append(collector.entries, extractedEntry{index: index, version: hashRecordVersion(&record)})
@@ -234,12 +234,14 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 }
 
 type entryCollector struct {
-	entries []extractedEntry
-	terms   termCollector
-	memo    viewstate.Memo
-	index   *indexSchema
-	start   int                            // entries[start:] belong to index.
-	emit    func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
+	entries  []extractedEntry
+	terms    termCollector
+	memo     viewstate.Memo
+	lastKey  string // Consecutive indexes often have the author as their key.
+	lastList listHash
+	index    *indexSchema
+	start    int                            // entries[start:] belong to index.
+	emit     func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
 }
 
 var collectorPool = sync.Pool{New: func() any {
@@ -260,5 +262,8 @@ func (c *entryCollector) add(key string, value []byte) {
 	if slices.ContainsFunc(own, func(entry extractedEntry) bool { return entry.key == key }) {
 		return
 	}
-	c.entries = append(c.entries, extractedEntry{index: c.index, key: key, list: hashListKey(key), value: append([]byte(nil), value...)})
+	if key != c.lastKey || key == "" {
+		c.lastKey, c.lastList = key, hashListKey(key)
+	}
+	c.entries = append(c.entries, extractedEntry{index: c.index, key: key, list: c.lastList, value: append([]byte(nil), value...)})
 }

@@ -173,6 +173,13 @@ func TestSearchResumesAfterManyStalePostings(t *testing.T) {
 	if positions := h.search(bsky.IndexPostSearch, search, 10); len(positions) < 2 || len(positions) > 5 || positions[len(positions)-1].Path != puts[0].path {
 		t.Errorf("the candidates are %v, expected one for each truncated page, and then %s", positions, puts[0].path)
 	}
+	if len(h.reader.SlowSearchSignal()) == 0 {
+		t.Error("the search did not report its removed candidates")
+	}
+	h.check(h.machine.ApplyTextRemovals(h.newBackground()))
+	if positions := h.search(bsky.IndexPostSearch, search, 10); len(positions) != 1 {
+		t.Errorf("the candidates are %v after the removals, expected one", positions)
+	}
 	if count := h.countSettledPostings(bsky.IndexPostSearch, "word", bsky.AttributeAuthor.FormatTerm(string(alice))); count != 2 {
 		t.Errorf("the index has %d postings, expected those of one word and one author", count)
 	}
