@@ -69,6 +69,9 @@ var executors = map[string]func(*execution, context.Context) (evidence string, e
 	workload.FaultRestore:        (*execution).restoreBackup,
 	workload.FaultChangeStatus:   (*execution).changeStatuses,
 	workload.FaultRotateKey:      (*execution).rotateKeys,
+	workload.FaultDestroyHost:    (*execution).destroyHost,
+	workload.FaultMigrateClass:   (*execution).migrateClass,
+	workload.FaultRollingReboot:  (*execution).restartInTurn,
 }
 
 // Run executes the schedule, whose times count from start, and returns when every fault has ended.
@@ -97,7 +100,7 @@ func (e *execution) belongsToShare() bool {
 	switch e.Kind {
 	case workload.FaultWithhold:
 		return true
-	case workload.FaultMigrate, workload.FaultChangeStatus, workload.FaultRotateKey:
+	case workload.FaultMigrate, workload.FaultMigrateClass, workload.FaultDestroyHost, workload.FaultChangeStatus, workload.FaultRotateKey:
 		return len(e.Population.OwnedOfClass(e.Class)) > 0
 	}
 	return e.Population.Share.Index == 0

@@ -38,9 +38,7 @@ type move struct {
 	epochEnded atomic.Bool
 }
 
-func (e *execution) migrate(ctx context.Context) (string, error) {
-	e.subject = e.Class
-	id := e.Population.FirstOfClass(e.Class)
+func (e *execution) newMove(id population.ID) (*move, error) {
 	m := &move{execution: e, id: id, did: ids.DID(e.Population.DID(id)), oldHost: e.Host(id)}
 	e.Population.Account(id).SetDamaged()
 	httpClient := e.network.HTTP()
@@ -49,14 +47,22 @@ func (e *execution) migrate(ctx context.Context) (string, error) {
 		DID: string(m.did), Host: e.findNode(m.oldHost.Name, cluster.RoleHost).URL, AccessToken: e.Population.Account(id).Token(), RefreshToken: refreshToken.(string),
 	}, client.Options{HTTPClient: httpClient})
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	m.config = migration.Config{
 		DID: m.did, Directory: plc.Client{HTTP: httpClient, BaseURL: e.Network.Directory.Members[0].URL}, HTTP: httpClient,
-		Source: source, BackupDirectory: filepath.Join(e.workDir, "backup-"+e.Class), RotationKey: e.RecoveryKey,
+		Source: source, BackupDirectory: filepath.Join(e.workDir, fmt.Sprint("backup-", id)), RotationKey: e.RecoveryKey,
 		OnPublished: m.recordOperation,
 	}
+	return m, nil
+}
+
+func (e *execution) migrate(ctx context.Context) (string, error) {
+	e.subject = e.Class
+	m, err := e.newMove(e.Population.FirstOfClass(e.Class))
 	switch {
+	case err != nil:
+		return "", err
 	case e.Stale:
 		return m.moveFromStaleHost(ctx)
 	case e.Interruption == workload.InterruptionAbort:

@@ -115,7 +115,7 @@ func (e *execution) restartInTurn(ctx context.Context) (string, error) {
 	for index, target := range e.targets {
 		transport.Sleep(ctx, time.Until(e.started.Add(e.Duration*time.Duration(index)/time.Duration(len(e.targets)))))
 		single := execution{Injector: e.Injector, random: e.random, started: time.Now(), targets: []*node{target}}
-		if _, err := single.restart(ctx, e.Supervisor.Stop, keepDisk); err != nil {
+		if _, err := single.restart(ctx, e.Supervisor.Stop, e.prepareRestart); err != nil {
 			return "", err
 		}
 	}

@@ -184,7 +184,11 @@ func (p *Population) drawAttributes(hostCount int) {
 	popularity, writeActivity, readActivity := make([]float32, count), make([]float32, count), make([]float32, count)
 	for id := range ID(count) {
 		account, class, random := &p.accounts[id], p.Class(id), p.newRandom(saltAttributes, id, 0)
-		account.host.Store(uint32(hosts.Pick(random)))
+		hostIndex := hosts.Pick(random)
+		for p.definition.IsDestroyed(int(hostIndex)) {
+			hostIndex = hosts.Pick(random)
+		}
+		account.host.Store(uint32(hostIndex))
 		if class.Host != nil {
 			account.host.Store(uint32(*class.Host))
 		}

@@ -40,14 +40,15 @@ type Source interface {
 
 // Sender sends reads as the Reads, Checks and History of its session's workload describe them.
 type Sender struct {
-	shared  *session.Session
-	source  Source
-	checker *verify.Checker
+	shared               *session.Session
+	source               Source
+	checker              *verify.Checker
+	measuresCompleteness bool
 }
 
-// NewSender returns a Sender of reads about source. It does not use shared.Population.
+// NewSender returns a Sender of reads about source. It uses shared.Population only if the workload MeasuresCompleteness.
 func NewSender(shared *session.Session, source Source) *Sender {
-	return &Sender{shared: shared, source: source, checker: verify.NewChecker(source)}
+	return &Sender{shared: shared, source: source, checker: verify.NewChecker(source), measuresCompleteness: shared.Workload.MeasuresCompleteness()}
 }
 
 // Read is a sequence of pages of one list, or a single request.
@@ -165,6 +166,9 @@ func (s *Sender) readPage(next schedule.Arrival, request *Read, deep *verify.Req
 	if !isAnswered {
 		return false
 	}
+	if s.measuresCompleteness && exchange.OK() {
+		s.measureCompleteness(exchange, deep, next.Scheduled)
+	}
 	rev, err := s.checkEnvelope(exchange, request)
 	if err == nil && deep != nil && exchange.OK() {
 		recorder.Add("responses_checked_deeply", 1)
@@ -180,6 +184,22 @@ func (s *Sender) readPage(next schedule.Arrival, request *Read, deep *verify.Req
 	}
 	request.cursor = string(transport.FindString(exchange.Body(), "cursor"))
 	return request.cursor != ""
+}
+
+// measureCompleteness counts a marked response as a failure. An unmarked one must show the accounts that move or have lost their host.
+func (s *Sender) measureCompleteness(exchange *transport.Exchange, deep *verify.Request, scheduled time.Time) {
+	const metric = "completeness"
+	mark := string(exchange.Header("Mumble-Incomplete"))
+	if mark == "" {
+		s.shared.Recorder.Record(metric, scheduled, 0, 0)
+	} else {
+		s.shared.Recorder.RecordFailure(metric, scheduled, mark)
+	}
+	if deep != nil {
+		deep.MustShow = func(id population.ID) bool {
+			return (mark == "" || mark == "totals") && s.shared.Workload.KeepsRecords(s.shared.Population.Class(id).Name)
+		}
+	}
 }
 
 // measureResponse records the latency and the size of a response, or else a failure, for which it returns false.

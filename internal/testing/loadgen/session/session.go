@@ -29,8 +29,10 @@ type Session struct {
 	Progress   io.Writer
 	// MigratingRefreshTokens maps the population.ID of each account that a fault migrates to its refresh token.
 	MigratingRefreshTokens sync.Map
-	AdminToken             string // Set if the workload has faults or takedowns.
-	Password               string // Of the accounts that a fault names. The others have none, which saves hashing it.
+	// LastHeads maps the population.ID of each account of a destroyed host to the history.Receipt of its head there.
+	LastHeads  sync.Map
+	AdminToken string // Set if the workload has faults or takedowns.
+	Password   string // Of the accounts that a fault names. The others have none, which saves hashing it.
 }
 
 // Printf prints one line of progress.

@@ -111,7 +111,9 @@ type repository struct {
 // compareHeads reads the host each time, because a write of unknown outcome may take effect late.
 func (r *repository) compareHeads(ctx context.Context) (err error) {
 	account := r.Population.Account(r.id)
-	if account.Inactive() {
+	if head, isHostDestroyed := r.LastHeads.Load(r.id); isHostDestroyed {
+		r.head = head.(history.Receipt)
+	} else if account.Inactive() {
 		status, err := r.GetHostingStatus(ctx, r.Host(r.id), r.id)
 		if status.Active {
 			r.Recorder.RecordWrongAnswer("%s serves %s, after it acknowledged an inactive status", r.Host(r.id).Name, r.did)
@@ -231,7 +233,22 @@ func (r *repository) recordIdentity(ctx context.Context) error {
 	return nil
 }
 
+// RecordLastState keeps what CheckConvergence needs of an active account whose host is about to be destroyed.
+func RecordLastState(ctx context.Context, shared *session.Session, id population.ID) (err error) {
+	r := &repository{Session: shared, id: id, did: shared.Population.DID(id)}
+	if r.head, _, err = r.GetLatestCommit(ctx, id); err == nil && r.IsRecorded(id) {
+		err = r.recordExport(ctx)
+	}
+	if err == nil {
+		r.LastHeads.Store(id, r.head)
+	}
+	return err
+}
+
 func (r *repository) recordExport(ctx context.Context) error {
+	if _, isRecorded := r.LastHeads.Load(r.id); isRecorded {
+		return nil
+	}
 	export := &history.FinalExport{Time: history.Now(), DID: r.did, Node: r.Host(r.id).Members[0].Name}
 	status, err := r.GetHostingStatus(ctx, r.Host(r.id), r.id)
 	if err != nil {

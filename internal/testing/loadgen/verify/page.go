@@ -94,7 +94,7 @@ func (c *Checker) checkPage(request *Request, page *page, shown revisions) error
 		return err
 	}
 	subjectDID := c.model.DID(request.Subject)
-	isStable := !c.model.IsVolatile(request.Subject)
+	isStable := c.isStable(request, request.Subject)
 	switch request.NSID {
 	case "app.bsky.feed.getTimeline", "app.bsky.feed.getAuthorFeed":
 		return c.checkFeed(request, page, shown, isFirstPage)
@@ -133,6 +133,10 @@ func (c *Checker) checkPage(request *Request, page *page, shown revisions) error
 		}
 	}
 	return nil
+}
+
+func (c *Checker) isStable(request *Request, id population.ID) bool {
+	return !c.model.IsVolatile(id) || request.MustShow != nil && request.MustShow(id)
 }
 
 // checkPaging checks the page size, and that no item repeats. An account may rightly reappear on a later page once
@@ -238,7 +242,7 @@ func (c *Checker) checkCompleteness(request *Request, shown revisions, after, be
 		return nil
 	}
 	for _, source := range sources {
-		if c.model.IsVolatile(source) {
+		if !c.isStable(request, source) {
 			continue
 		}
 		for _, key := range c.model.ListPresent(source, population.Post, shown[source], after, before) {

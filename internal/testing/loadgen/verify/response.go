@@ -54,6 +54,9 @@ type Request struct {
 	Limit   int            // 0 if the request has none.
 	Public  bool           // No token was sent, so no block hides anything.
 
+	// MustShow, if set, selects the volatile accounts whose loaded records the current page cannot omit.
+	MustShow func(population.ID) bool
+
 	ItemCount int // CheckResponse sets it to the length of the page, or to the unread count.
 
 	seen map[string]bool // The items of the earlier pages.

@@ -50,6 +50,7 @@ var liesByKind = map[string][]string{
 	FaultKill: nil, FaultPause: nil, FaultPartition: nil, FaultDelay: nil, FaultOldDisk: nil, FaultEmptyDisk: nil,
 	FaultRollingRestart: nil, FaultReplay: nil, FaultWithhold: nil, FaultMigrate: nil,
 	FaultRestore: nil, FaultBlockedDisk: nil, FaultChangeStatus: nil, FaultRotateKey: nil,
+	FaultDestroyHost: nil, FaultMigrateClass: nil, FaultRollingReboot: nil,
 	FaultLyingRelay:     {"forge", "alter", "merge", "corrupt", "drop", "reorder", "account", "sync"},
 	FaultLyingHost:      {"truncate", "wrongSignature", "stall"},
 	FaultLyingDirectory: {"invalidOperation", "oldState"},
@@ -117,7 +118,7 @@ func (w *Workload) ListFaults() []Fault {
 
 // IsMigrated reports whether a fault migrates the class.
 func (w *Workload) IsMigrated(class string) bool {
-	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Kind == FaultMigrate && fault.Class == class })
+	return w.hasFaultOfClass(FaultMigrate, class) || w.hasFaultOfClass(FaultMigrateClass, class)
 }
 
 // IsFaultSubject reports whether a fault names the class.
@@ -175,6 +176,9 @@ func (v *validator) checkFault(field string, fault Fault, w *Workload) {
 			v.check(field+".interruption", checkChoice(fault.Interruption, InterruptionAbort, InterruptionReactivate))
 			v.check(field+".interruption", require(!fault.Stale, "a migration from a stale host cannot be interrupted"))
 		}
+		return
+	case FaultDestroyHost, FaultMigrateClass:
+		v.checkDeparture(field, fault, w)
 		return
 	case FaultChangeStatus:
 		v.checkStatuses(field+".statuses", fault)
