@@ -220,6 +220,20 @@ func (e *Engine) Ready() error {
 // GetUnconfirmed returns the set that the sink has stored under UnconfirmedKey.
 func (e *Engine) GetUnconfirmed() repostate.Unconfirmed { return e.readiness.GetUnconfirmed() }
 
+// ConfirmHosts says that the batches submitted so far restore everything that the sink ever had of these hosts.
+func (e *Engine) ConfirmHosts(hostIDs []repostate.HostID) {
+	for _, hostID := range hostIDs {
+		e.env.WithLock(func() { e.readiness.ConfirmHost(hostID) })
+	}
+}
+
+// ListUnconfirmedHosts returns the hosts of which some stored account may come from an old disk. The engine must have been ready.
+func (e *Engine) ListUnconfirmedHosts() map[repostate.HostID]bool {
+	e.env.Lock()
+	defer e.env.Unlock()
+	return e.readiness.ListUnconfirmedHosts()
+}
+
 // Rejection is the refusal of an input, or the failure of a repair.
 type Rejection = peer.Rejection
 

@@ -88,6 +88,7 @@ type Indexer struct {
 	auditGateway  *auditgateway.Gateway
 	archive       *archive.Archive // Nil without one.
 	viewArchive   *archive.Archive // Has the policies of all partitions. Nil without an archive or a secret.
+	finalDigests  atomic.Pointer[finalDigests]
 	archiveStatus archiveStatus
 	exports       *semaphore.Weighted
 	// newSnapshot is group.NewSnapshot, which a test wraps.

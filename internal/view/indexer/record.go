@@ -33,6 +33,8 @@ type recordedPosition struct {
 	FeedID uint64 `json:"feedId,string"`
 	Offset int64  `json:"offset"`
 	Time   int64  `json:"time"` // Of the writer's clock, in Unix microseconds.
+	// HostDigests, if set, is from hostDigests.encode, for this position or a later one.
+	HostDigests string `json:"hostDigests,omitempty"`
 }
 
 // isContainedIn reports whether the feed of metadata, which ends at lastOffset, has every change up to r.
@@ -140,7 +142,7 @@ func (s *session) restorePolicies(ctx context.Context, metadata *repostore.Metad
 func (s *session) maintainRecord(ctx context.Context) error {
 	x := s.indexer
 	defer x.archiveStatus.behindFrom.Store(nil)
-	var written viewstate.FeedPosition
+	var written recordedPosition
 	for hasFailed := false; ; {
 		start := time.Now()
 		x.archiveStatus.behindFrom.CompareAndSwap(nil, &start)
@@ -160,7 +162,7 @@ func (s *session) maintainRecord(ctx context.Context) error {
 	}
 }
 
-func (s *session) updateArchive(ctx context.Context, written *viewstate.FeedPosition) error {
+func (s *session) updateArchive(ctx context.Context, written *recordedPosition) error {
 	x := s.indexer
 	metadata, err := x.loadMetadata(x.group.Reader())
 	if err != nil {
@@ -175,10 +177,11 @@ func (s *session) updateArchive(ctx context.Context, written *viewstate.FeedPosi
 		}
 		s.isRecordChecked = true
 	}
-	if position := (viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}); position != *written {
+	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}
+	if position.HostDigests = s.encodeDigests(); position != *written {
 		// A record of another history is replaced, because this state has caught up from its sources since.
-		if err := x.writeRecord(ctx, metadata, position.Offset, func(stored recordedPosition) bool {
-			return stored.FeedID != position.FeedID || stored.Offset < position.Offset
+		if err := x.writeRecord(ctx, metadata, position, func(stored recordedPosition) bool {
+			return stored.FeedID != position.FeedID || stored.Offset < position.Offset || stored.Offset == position.Offset && position.HostDigests != "" && stored.HostDigests != position.HostDigests
 		}); err != nil {
 			return err
 		}
@@ -195,20 +198,27 @@ func (x *Indexer) writeFinalRecord() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), archiveGraceTime)
 	defer cancel()
-	offset := x.group.Events().LastSeq()
-	if err := x.writeRecord(ctx, metadata, offset, func(stored recordedPosition) bool { return stored.isContainedIn(metadata, offset) }); err != nil {
+	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}
+	if final := x.finalDigests.Load(); final != nil && final.offset == position.Offset {
+		position.HostDigests = final.encoded
+	}
+	if err := x.writeRecord(ctx, metadata, position, func(stored recordedPosition) bool { return stored.isContainedIn(metadata, position.Offset) }); err != nil {
 		x.node.Logger.Warn("the archive lacks the partition's last position", "error", err)
 	}
 }
 
-func (x *Indexer) writeRecord(ctx context.Context, metadata *repostore.Metadata, offset int64, canReplace func(stored recordedPosition) bool) error {
+func (x *Indexer) writeRecord(ctx context.Context, metadata *repostore.Metadata, position recordedPosition, canReplace func(stored recordedPosition) bool) error {
 	_, err := x.archive.UpdateRecord(ctx, func(record *archive.Record) error {
 		var stored recordedPosition
 		if err := record.GetSection(recordSection, &stored); err != nil || !canReplace(stored) {
 			return err
 		}
 		record.ServiceID = cmp.Or(record.ServiceID, strconv.FormatUint(metadata.ID, 16))
-		return record.SetSection(recordSection, recordedPosition{FeedID: metadata.FeedID, Offset: offset, Time: x.node.Now().UnixMicro()})
+		written := position
+		if written.Time = x.node.Now().UnixMicro(); stored.FeedID == position.FeedID && stored.Offset == position.Offset {
+			written.HostDigests = cmp.Or(position.HostDigests, stored.HostDigests)
+		}
+		return record.SetSection(recordSection, written)
 	})
 	return err
 }

@@ -49,6 +49,7 @@ type session struct {
 	handles     *handleVerifier
 	policies    *policyKeeper
 	diskAge     diskAge
+	digests     *hostDigests // Nil without an archive.
 	// isRecordChecked is false while the state may be behind a record that the archive has not returned yet.
 	isRecordChecked bool
 	// withdrawalCount is the number of commands of this session that removed the takedowns of a labeler.
@@ -121,6 +122,9 @@ func (s *session) beginTerm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if x.archive != nil {
+		s.digests = newHostDigests(recorded.HostDigests)
+	}
 	s.clock.continueAfter(x.leaderProgress.Load(), recorded.Time)
 	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCaughtUp()}
 	if x.config.Standby {
@@ -156,6 +160,14 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	}
 	s.engine.Store(engine)
 	tasks, ctx := errgroup.WithContext(ctx)
+	if s.digests != nil {
+		loadHeads, err := s.startDigests(ctx, engine)
+		if err != nil {
+			return err
+		}
+		tasks.Go(loadHeads)
+		defer func() { x.finalDigests.Store(&finalDigests{s.encodeDigests(), x.group.Events().LastSeq()}) }()
+	}
 	tasks.Go(func() error { return engine.Run(ctx) })
 	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })
 	tasks.Go(func() error { return s.runJobs(ctx) })
@@ -215,6 +227,9 @@ type pausableSink struct {
 func (p pausableSink) Submit(ctx context.Context, batch *repostate.Batch) (func(context.Context) error, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.digests != nil {
+		defer p.engine.Load().ConfirmHosts(p.digests.observeChanges(batch.Changes))
+	}
 	return p.sink.Submit(ctx, batch)
 }
 

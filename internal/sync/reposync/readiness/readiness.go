@@ -65,6 +65,7 @@ type Tracker struct {
 	outages          map[string]storedOutage        // By URL.
 	uncertainHosts   map[repostate.HostID]time.Time // The dormant hosts whose accounts are unconfirmed, until that wall time.
 	importedHosts    map[string]bool                // By URL: the named views have been asked for their accounts.
+	restoredHosts    map[repostate.HostID]bool      // Those of ConfirmHost.
 	importProgressAt time.Time
 	wasReady         bool      // An earlier engine became ready with this sink.
 	mayBeOld         bool      // The hosts that are added before the catch-up ends are stale.
@@ -76,7 +77,7 @@ type Tracker struct {
 
 // NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
 func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent bool) (*Tracker, error) {
-	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool), importedHosts: make(map[string]bool)}
+	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool), importedHosts: make(map[string]bool), restoredHosts: make(map[repostate.HostID]bool)}
 	var values [3]string
 	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, checkpoint.DirectoryCursorKey} {
 		var err error
@@ -167,6 +168,9 @@ func (r *Tracker) Update(now time.Time) {
 // confirmHost confirms h once its listing has revealed all damage, and each repair has been tried.
 func (r *Tracker) confirmHost(h *peer.Host) {
 	state := &h.Confirmation
+	if state.IsStale && h.Audit.LastError != nil && r.restoredHosts[h.ID] {
+		state.IsStale = false
+	}
 	isCompared := h.Audit.IsComplete && h.Audit.DeferredCount == 0 && !(h.Audit.HasOmissions && state.IsStale) && (h.Source == nil || h.Source.Health.HasAttempted)
 	if state.IsCaughtUp || !isCompared || !h.HasTriedRepairs() {
 		return

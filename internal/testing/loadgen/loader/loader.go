@@ -133,7 +133,7 @@ func (l *Loader) createAccount(ctx context.Context, id population.ID, domain str
 	if l.Workload.IsMigrated(l.Population.Class(id).Name) {
 		fields["recoveryKey"] = l.RecoveryKey
 	}
-	if l.Workload.IsFaultSubject(l.Population.Class(id).Name) {
+	if class := l.Population.Class(id).Name; l.Workload.IsFaultSubject(class) && !l.Workload.KeepsRecords(class) {
 		fields["password"] = l.Password
 	}
 	created, interval, err := signUp(ctx, l.Host(id), population.HandleLabel(l.RunID, id), domain, fields)

@@ -32,7 +32,7 @@ type Session struct {
 	// LastHeads maps the population.ID of each account of a destroyed host to the history.Receipt of its head there.
 	LastHeads  sync.Map
 	AdminToken string // Set if the workload has faults or takedowns.
-	Password   string // Of the accounts that a fault names. The others have none, which saves hashing it.
+	Password   string // Of the accounts that a fault names and may need it. The others have none, which saves hashing it.
 }
 
 // Printf prints one line of progress.

@@ -33,6 +33,11 @@ func FindWithholding(reader store.Iterable, unconfirmed repostate.Unconfirmed, i
 	})
 }
 
+// ScanHeads visits the head of every account.
+func ScanHeads(reader store.Iterable, visit func(ids.DID, repostate.Head) error) error {
+	return scanHeads(reader, store.PrefixBounds([]byte{tableAccount}), visit)
+}
+
 func (w *repoWriter) applyWithholding(withholding *Withholding) error {
 	for _, did := range withholding.DIDs {
 		if _, err := w.openAccount(did); err != nil {

@@ -9,6 +9,26 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/peer"
 )
 
+// A host that is down cannot confirm an old disk. A named view can, and so can the caller's own evidence.
+
+// ConfirmHost takes a host of which the sink has everything that it ever had. It counts if that host fails. The engine's mutex is held.
+func (r *Tracker) ConfirmHost(hostID repostate.HostID) { r.restoredHosts[hostID] = true }
+
+// ListUnconfirmedHosts returns the hosts of which some stored account may come from an old disk. The engine's mutex is held.
+func (r *Tracker) ListUnconfirmedHosts() map[repostate.HostID]bool {
+	hostIDs := make(map[repostate.HostID]bool)
+	for _, h := range r.Peers.ByURL {
+		if h.Confirmation.IsStale {
+			hostIDs[h.ID] = true
+		}
+	}
+	for did := range r.Repos.Unconfirmed {
+		id, _ := r.env.Identities.Lookup(did)
+		hostIDs[repostate.NewHostID(id.Host)] = true
+	}
+	return hostIDs
+}
+
 // NoteImportProgress keeps readiness waiting for the named views. The engine's mutex is held.
 func (r *Tracker) NoteImportProgress() { r.importProgressAt = time.Now() }
 

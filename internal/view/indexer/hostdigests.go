@@ -1,0 +1,151 @@
+package indexer
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+)
+
+// The record in the archive has a digest of each host's heads. An old disk that reaches the same digest, usually through a relay's
+// replay, has everything that the lost disk had of that host, whichever source lags or lies. See journal/replay-confirms-an-old-disk.md.
+
+const (
+	digestEntryBytes = 16
+	// maxRecordedHosts bounds the digests in a record at 87 kB.
+	maxRecordedHosts = 4096
+)
+
+// hostDigests follows the heads that a session has submitted, which include all that it has served. It is safe for concurrent use.
+type hostDigests struct {
+	mutex    sync.Mutex
+	sums     map[repostate.HostID]uint64 // Of hashHead.
+	isLoaded bool                        // Until then, sums has only the session's changes.
+	recorded map[repostate.HostID]uint64
+	awaited  map[repostate.HostID]uint64 // Those of recorded that sums has not reached yet.
+}
+
+func newHostDigests(recorded string) *hostDigests {
+	d := &hostDigests{sums: make(map[repostate.HostID]uint64), recorded: make(map[repostate.HostID]uint64)}
+	if entries, err := base64.StdEncoding.DecodeString(recorded); err == nil && len(entries)%digestEntryBytes == 0 {
+		for entry := range slices.Chunk(entries, digestEntryBytes) {
+			d.recorded[repostate.HostID(binary.BigEndian.Uint64(entry))] = binary.BigEndian.Uint64(entry[digestEntryBytes/2:])
+		}
+	}
+	d.awaited = maps.Clone(d.recorded)
+	return d
+}
+
+// hashHead covers what readers see of a head. It omits the sync state, which a replay can leave different.
+func hashHead(did ids.DID, head *repostate.Head) uint64 {
+	if !head.Exists() {
+		return 0
+	}
+	var buffer [256]byte
+	shown := repostate.Head{Rev: head.Rev, Commit: head.Commit, Epoch: head.Epoch, Status: head.Status}
+	return xxhash.Sum64(append(shown.Append(buffer[:0]), did...))
+}
+
+// loadHeads adds the state from before the session's first change, and returns the hosts that have reached their record.
+func (d *hostDigests) loadHeads(reader store.Iterable, checkCanceled func() error) (reached []repostate.HostID, err error) {
+	sums := make(map[repostate.HostID]uint64)
+	if err := repostore.ScanHeads(reader, func(did ids.DID, head repostate.Head) error {
+		sums[head.Host] += hashHead(did, &head)
+		return checkCanceled()
+	}); err != nil {
+		return nil, err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isLoaded = true
+	for hostID, sum := range sums {
+		reached = d.addToSum(reached, hostID, sum)
+	}
+	return reached, nil
+}
+
+// observeChanges returns the hosts that reach their record with one of changes.
+func (d *hostDigests) observeChanges(changes []repostate.Change) (reached []repostate.HostID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index := range changes {
+		change := &changes[index]
+		removed, added := hashHead(change.DID, &change.Previous), hashHead(change.DID, &change.Head)
+		if removed != 0 && change.Previous.Host != change.Head.Host {
+			reached, removed = d.addToSum(reached, change.Previous.Host, -removed), 0
+		}
+		reached = d.addToSum(reached, change.Head.Host, added-removed)
+	}
+	return reached
+}
+
+func (d *hostDigests) addToSum(reached []repostate.HostID, hostID repostate.HostID, delta uint64) []repostate.HostID {
+	d.sums[hostID] += delta
+	if expected, isAwaited := d.awaited[hostID]; isAwaited && d.isLoaded && d.sums[hostID] == expected {
+		delete(d.awaited, hostID)
+		return append(reached, hostID)
+	}
+	return reached
+}
+
+// encode returns the value for the record, which is empty until loadHeads has ended. An unconfirmed host keeps its recorded digest.
+func (d *hostDigests) encode(unconfirmed map[repostate.HostID]bool) string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var entries []byte
+	for _, hostID := range slices.Sorted(maps.Keys(d.sums)) {
+		sum := d.sums[hostID]
+		if unconfirmed[hostID] {
+			sum = d.recorded[hostID]
+		} else {
+			delete(d.recorded, hostID) // It would be outdated if the host became unconfirmed again.
+		}
+		if d.isLoaded && sum != 0 && len(entries) < maxRecordedHosts*digestEntryBytes {
+			entries = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, uint64(hostID)), sum)
+		}
+	}
+	return base64.StdEncoding.EncodeToString(entries)
+}
+
+// finalDigests are the digests of a session that has ended, and the offset up to which they are known to hold.
+type finalDigests struct {
+	encoded string
+	offset  int64
+}
+
+// startDigests must precede the engine. Its result loads the stored heads, which has already happened for an old disk,
+// so that its replay is compared from the start.
+func (s *session) startDigests(ctx context.Context, engine *reposync.Engine) (loadHeads func() error, err error) {
+	snapshot, err := s.indexer.group.NewSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	loadHeads = sync.OnceValue(func() error {
+		defer snapshot.Close()
+		reached, err := s.digests.loadHeads(snapshot, ctx.Err)
+		engine.ConfirmHosts(reached)
+		return err
+	})
+	if s.diskAge == diskOld {
+		err = loadHeads()
+	}
+	return loadHeads, err
+}
+
+// encodeDigests returns "" until the engine is ready, because it does not know every host before.
+func (s *session) encodeDigests() string {
+	if engine := s.engine.Load(); engine.Ready() == nil {
+		return s.digests.encode(engine.ListUnconfirmedHosts())
+	}
+	return ""
+}

@@ -1,0 +1,74 @@
+package indexer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/relay"
+)
+
+func TestReplayConfirmsAnOldDiskOnlyIfItRestoresEveryHead(t *testing.T) {
+	for _, isRelayBehind := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRelayBehind=", isRelayBehind), func(t *testing.T) {
+			view, _ := newArchivedView(t)
+			source := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+				return relay.Open(node, relay.Config{DirectoryURL: view.Directory.URL, HostURLs: []string{view.Host.URL}, CacheBytes: 16 << 20})
+			})
+			member := view.newStandalone()
+			member.Open = func(node *daemon.Node) (*Indexer, error) {
+				config := view.newConfig(ids.AllSlots)
+				config.Relays = []string{source.URL}
+				return Open(node, config)
+			}
+			member.Start()
+			view.CreateAccounts(3)
+			waitForRelayedCommits := func() {
+				earlierCount := sumCounter(t, member.Node, "sync_commits_total")
+				view.WriteCommits(5)
+				view.waitUntilMatching(member.Service)
+				if count := sumCounter(t, member.Node, "sync_commits_total"); count == earlierCount {
+					t.Fatal("the relay has delivered no commit")
+				}
+			}
+			view.waitUntilMatching(member.Service)
+			waitForRelayedCommits()
+			requireNoError(t, member.Stop())
+			oldDisk := copyDisk(t, member)
+			member.Start()
+			member.WaitUntilReady()
+			waitForRelayedCommits()
+			if isRelayBehind {
+				requireNoError(t, source.Stop())
+				view.WriteCommits(1)
+				view.waitUntilMatching(member.Service)
+			}
+			requireNoError(t, member.Stop(), view.Host.Stop())
+			if isRelayBehind {
+				source.Start()
+			}
+			member.Config.DataDir = oldDisk
+			member.Start()
+			member.WaitUntilReady()
+			if !isRelayBehind {
+				daemontest.WaitUntil(t, "the replay has confirmed the accounts", func() error { return view.CheckPartition(member.Service) })
+				return
+			}
+			for range 2 { // The record must not take the old disk's digest.
+				daemontest.WaitUntil(t, "the record has this disk's position", func() error {
+					if recorded, err := member.Service.readRecordedPosition(t.Context()); err != nil || recorded.Offset != member.Service.group.Events().LastSeq() {
+						return errors.Join(err, fmt.Errorf("record = %+v", recorded))
+					}
+					return nil
+				})
+				if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed {
+					t.Fatalf("a relay that lacks a commit has confirmed the account; error = %v", err)
+				}
+				member.Restart()
+			}
+		})
+	}
+}
