@@ -73,6 +73,9 @@ func Run(seed uint64, directory string) Result {
 		}
 		w.checkRegisters()
 		w.checkEncryption()
+		if len(w.result.Violations) == 0 && w.drawChance(40) {
+			w.destroyHost()
+		}
 	}
 	w.result.Counts["virtual seconds"] = int(time.Since(w.startedAt).Seconds())
 	w.result.Trace = w.trace.String()
