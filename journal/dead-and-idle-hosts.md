@@ -46,6 +46,18 @@ And with one request for each account, the lookups of `.test` handles would have
 
 The cost still grows with hosts times consumers. The gateway of a partitioned view lists every 2 s, as before.
 
+## Measurement
+
+One view of one process, with 3,000 mock hosts of one account, one of 7,000, and 20,000 addresses that refuse connections. The mocks have the reference's limits. One run, on a shared machine.
+
+| Figure | Result |
+|---|---|
+| Ready | Between 32 and 47 s after the start. Until then it dialed dead hosts 1,800 to 2,000 times a second, on 1.5 to 2 cores. |
+| 429 responses | 0 of 35,257 |
+| Idle, over four periods of 30 s | 53 to 71 requests a second to the small hosts and 8 to 11 dials of dead ones, on 0.10 to 0.13 cores |
+| Three takedowns, two on the large host while its backfill waited for the next window | 0.02 s each |
+| The large host's first window | 4,804 exports of the 6,000 that it allows |
+
 ## Tests
 
 `TestBackfillOfAStandardHostStaysWithinItsLimitsAndYieldsToATakedown`, `TestRefusedExportsAreRetriedAtOneRateForTheirHost`, `TestIdleAndDeadHostsGetFewRequests`,

@@ -39,6 +39,15 @@ A batch and a thread now omit what is unknown and are marked. An unknown gate st
 the alternative was 503 for each of its subscribers, for good. While the view has lost accounts, such a list still fails its subscribers' reads,
 because the view may have enforced that list before.
 
+## Measurement
+
+A scaled copy of `workloads/dead-hosts.yaml` on 12 processors: 20,000 accounts, 2,500 commits/s and 2,600 reads/s, one of 20 hosts destroyed, 5 moves a second, and eight reboots. One run each.
+
+| Nodes | Marked responses | Failed reads |
+|---|---|---|
+| Release 68e91c97 | 95.4% | 0 |
+| This design | 45 of 182,007, or 0.025% | 0 |
+
 ## Tests
 
 `TestSupersededAccountLeavesItsListsOnlyOnceTheyAreNamed`, `TestFeedNamesTheListsOfAnAccountWhoseHostDoesNotAnswerAfterARotation`,
