@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -33,6 +34,8 @@ const (
 	unknownPosition = 1<<64 - 1
 	lostPosition    = 1<<64 - 2
 	fileSuffix      = ".witness"
+	// oldMarkerSuffix names a file beside the token, which keeps the result of IsDiskOld through a reboot.
+	oldMarkerSuffix = ".old"
 	bootIDPath      = "/proc/sys/kernel/random/boot_id"
 )
 
@@ -53,9 +56,10 @@ type subject struct {
 
 // Witness records the position of one log or store. The zero value records and proves nothing.
 type Witness struct {
-	file          *os.File
-	isDiskCurrent atomic.Bool
-	isDiskOld     bool
+	file            *os.File
+	isDiskCurrent   atomic.Bool
+	isDiskOld       bool
+	removeOldMarker func() error // Set if isDiskOld. Only its first call has an effect.
 }
 
 // GetDefaultDirectory returns this user's directory in Linux's shared memory.
@@ -75,13 +79,25 @@ func Open(options Options, position uint64) (*Witness, error) {
 	own := subject{TokenPath: tokenPath, Identity: options.Identity, BootID: string(bytes.TrimSpace(bootID))}
 	recordedPosition, recorded, err := readWitness(findWitnessPath(options, tokenPath))
 	opened := new(Witness)
+	markerPath := tokenPath + oldMarkerSuffix
+	_, markerErr := options.DiskFS.Stat(markerPath)
 	switch {
+	case markerErr == nil:
+		position, opened.isDiskOld = lostPosition, true
 	case err != nil || recorded.BootID != own.BootID || recordedPosition == unknownPosition:
 		position = unknownPosition
 	case position < recordedPosition:
 		position, opened.isDiskOld = lostPosition, true
 	default:
 		opened.isDiskCurrent.Store(true)
+	}
+	if opened.isDiskOld {
+		if err := durable.WriteFile(options.DiskFS, markerPath, nil); err != nil {
+			return nil, err
+		}
+		opened.removeOldMarker = sync.OnceValue(func() error {
+			return errors.Join(options.DiskFS.RemoveAll(markerPath), durable.SyncDirectory(options.DiskFS, filepath.Dir(markerPath)))
+		})
 	}
 	token := rand.Text()
 	if err := durable.WriteFile(options.DiskFS, tokenPath, []byte(token)); err != nil {
@@ -107,8 +123,8 @@ func (w *Witness) IsDiskCurrent() bool {
 	return w.isDiskCurrent.Load()
 }
 
-// IsDiskOld reports whether the disk lacked, at Open, a position that a process had recorded for it. After a reboot, or
-// for a copy from an earlier start, neither this nor IsDiskCurrent is true.
+// IsDiskOld reports whether the disk lacked, at this Open or an earlier one, a position that a process had recorded for it, and has
+// not caught up since. Otherwise, after a reboot or for a copy from an earlier start, neither this nor IsDiskCurrent is true.
 func (w *Witness) IsDiskOld() bool { return w.isDiskOld }
 
 // Revoke withdraws the proof, for this start and the next, because the caller knows of a later run with another disk.
@@ -123,6 +139,11 @@ func (w *Witness) Revoke() error {
 func (w *Witness) Record(position uint64) error {
 	if w.file == nil {
 		return nil
+	}
+	if w.isDiskOld && position != unknownPosition {
+		if err := w.removeOldMarker(); err != nil {
+			return err
+		}
 	}
 	_, err := w.file.WriteAt(binary.BigEndian.AppendUint64(make([]byte, 0, positionBytes), position), 0)
 	return err

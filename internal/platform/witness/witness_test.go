@@ -60,6 +60,22 @@ func TestDiskBelowItsRecordedPositionIsOldUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestOldDiskStaysOldThroughARebootUntilItHasCaughtUp(t *testing.T) {
+	options := newOptions(t)
+	runProcess(t, options, 0, false, 5)
+	runProcess(t, options, 4, false)
+	for _, isOld := range []bool{true, false} {
+		requireNoError(t, os.RemoveAll(options.Directory))
+		opened, err := witness.Open(options, 4)
+		requireNoError(t, err)
+		if opened.IsDiskOld() != isOld {
+			t.Errorf("IsDiskOld() = %t after a reboot, expected %t", !isOld, isOld)
+		}
+		requireNoError(t, opened.Record(6))
+		requireNoError(t, opened.Close())
+	}
+}
+
 func TestCopyFromAnEarlierStartIsNotCurrent(t *testing.T) {
 	options := newOptions(t)
 	runProcess(t, options, 0, false, 5)
