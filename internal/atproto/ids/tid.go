@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 )
@@ -56,12 +57,19 @@ func (t TID) Time() time.Time { return time.UnixMicro(int64(t >> clockIDBits)).U
 
 // Append appends the text form to dst.
 func (t TID) Append(dst []byte) []byte {
-	var text [TIDLength]byte
-	for index := TIDLength - 1; index >= 0; index-- {
-		text[index] = base32Alphabet[t&31]
-		t >>= 5
-	}
-	return append(dst, text[:]...)
+	// The first word has three characters of padding, which the second overwrites.
+	dst = binary.BigEndian.AppendUint64(dst, encodeBase32Word(uint64(t)>>40)<<24)
+	return binary.BigEndian.AppendUint64(dst[:len(dst)-3], encodeBase32Word(uint64(t)))
+}
+
+// encodeBase32Word returns the eight characters of the low 40 bits of value.
+func encodeBase32Word(value uint64) uint64 {
+	const ones = 0x0101010101010101
+	value = value>>20&0xfffff<<32 | value&0xfffff
+	value = value<<6&0x03ff000003ff0000 | value&0x000003ff000003ff
+	value = value<<3&0x1f001f001f001f00 | value&0x001f001f001f001f
+	isLetter := (value + (0x80-6)*ones) >> 7 & ones
+	return value + '2'*ones + isLetter*('a'-'8')
 }
 
 // String returns the text form.

@@ -61,6 +61,14 @@ func (r *Reader) LinkAuthor(link *Link) *Actor {
 	return r.Actor(did)
 }
 
+// RootAuthor is LinkAuthor of the root of a reply, whose gates every view of the reply needs.
+func (r *Reader) RootAuthor(links *Links) *Actor {
+	if actor := find[Actor](r, links.rootAuthor.derive(roleActor, 0)); actor != nil {
+		return actor
+	}
+	return r.LinkAuthor(&links.Root)
+}
+
 // Author returns the account that wrote post, or nil on a miss. The post must be Found.
 func (r *Reader) Author(post *Post) *Actor {
 	if actor := find[Actor](r, post.author.derive(roleActor, 0)); actor != nil {

@@ -23,7 +23,10 @@ type Post struct {
 }
 
 // Links are the posts that a post refers to. An absent link has an empty URI.
-type Links struct{ Parent, Root, Quote Link }
+type Links struct {
+	Parent, Root, Quote Link
+	rootAuthor          Key
+}
 
 // Link is a weak reference to a post.
 type Link struct {
@@ -100,7 +103,8 @@ func (p *Post) setRecord(record *viewstate.Record) {
 	p.URI = p.Post.SliceURI(len(p.URI))
 	p.author, p.SortTime = HashDID(record.DID), record.SortTime
 	if parsed.Parent != "" || parsed.Quote != "" {
-		p.Links = &Links{NewLink(parsed.Parent), NewLink(parsed.Root), NewLink(parsed.Quote)}
+		rootAuthor, _ := bsky.SplitURI(parsed.Root)
+		p.Links = &Links{NewLink(parsed.Parent), NewLink(parsed.Root), NewLink(parsed.Quote), HashDID(rootAuthor)}
 	}
 }
 

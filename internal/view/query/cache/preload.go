@@ -16,6 +16,8 @@ import (
 const (
 	// maxPreloads bounds the cells of one batch of a feed, and those that are queued.
 	maxPreloads = 1024
+	// preloadLevels covers a reposted post, and the posts that it shows.
+	preloadLevels = 2
 	// maxPreloadAge excludes the old posts that a repair or a reactivation delivers.
 	maxPreloadAge = 30 * time.Second
 	// maxPreloadWait bounds how long a feed waits. It does not wait while preloads take half of that on average.
@@ -34,8 +36,7 @@ type preloader struct {
 }
 
 type preloadRound struct {
-	flights   []*flight
-	keys      map[Key]bool
+	preloadSet
 	startTime time.Time
 	// done is closed once waiting gains nothing more.
 	done chan struct{}
@@ -43,20 +44,18 @@ type preloadRound struct {
 
 // preloadBatch must be called before changes are applied.
 func (p *preloader) preloadBatch(changes []viewstate.Change) {
-	misses := p.generation.listPreloads(changes)
-	if len(misses) == 0 {
+	flights := p.generation.listPreloads(changes)
+	if len(flights) == 0 {
 		return
 	}
 	p.mu.Lock()
 	if p.next == nil {
-		p.next = &preloadRound{keys: make(map[Key]bool), startTime: time.Now(), done: make(chan struct{})}
+		p.next = &preloadRound{startTime: time.Now(), done: make(chan struct{})}
 		p.queued <- struct{}{}
 	}
 	round, isFast := p.next, p.meanDuration < maxPreloadWait/2
-	for _, missed := range misses {
-		if !round.keys[missed.key] && len(round.flights) < maxPreloads {
-			round.keys[missed.key], round.flights = true, append(round.flights, &flight{miss: missed, isPreload: true})
-		}
+	for _, added := range flights {
+		round.addFlight(added)
 	}
 	p.mu.Unlock()
 	if remaining := maxPreloadWait - time.Since(round.startTime); isFast && remaining > 0 {
@@ -86,49 +85,82 @@ func (p *preloader) run(ctx context.Context) error {
 			close(round.done)
 		})
 		loader.beforeFeedWait = finish // The feed must not wait for a fill that waits for the feed.
-		loader.loadBatch(ctx, round.flights)
+		for level, flights := 0, round.flights; level < preloadLevels && len(flights) > 0; level++ {
+			loader.loadBatch(ctx, flights)
+			p.generation.cache.metrics.preloadedCells.Add(float64(len(flights)))
+			flights = p.generation.listLinkedPreloads(flights)
+		}
 		finish()
-		p.generation.cache.metrics.preloadedCells.Add(float64(len(round.flights)))
+	}
+}
+
+// preloadSet has at most maxPreloads flights, of distinct cells.
+type preloadSet struct {
+	store   *store
+	flights []*flight
+	keys    map[Key]bool
+}
+
+func (s *preloadSet) addFlight(added *flight) {
+	if s.keys == nil {
+		s.keys = make(map[Key]bool)
+	}
+	if !s.keys[added.key] && len(s.flights) < maxPreloads {
+		s.keys[added.key], s.flights = true, append(s.flights, added)
+	}
+}
+
+func (s *preloadSet) isCached(key Key) bool { return s.store.findHeader(key) != nil }
+
+// addPost adds those of a post and its author that are missing. uri may be any text.
+func (s *preloadSet) addPost(uri string) {
+	if key := HashString(uri).derive(rolePost, 0); !s.isCached(key) && bsky.IsPostURI(uri) {
+		s.addFlight(&flight{miss: miss{key: key, cell: &Post{URI: uri}}, isPreload: true})
+		did, _ := bsky.SplitURI(uri)
+		if didKey := HashDID(did); !s.isCached(didKey.derive(roleActor, 0)) {
+			s.addFlight(&flight{miss: miss{key: didKey.derive(roleActor, 0), cell: newActor(didKey, did)}, isPreload: true})
+		}
 	}
 }
 
 // listPreloads returns the missing cells that changes make worth loading.
-func (g *generation) listPreloads(changes []viewstate.Change) (misses []miss) {
+func (g *generation) listPreloads(changes []viewstate.Change) []*flight {
 	if !g.latest.Load().areFeedsHealthy {
 		return nil
 	}
-	isCached := func(key Key) bool { return g.store.findHeader(key) != nil }
-	addPost := func(uri string) {
-		if key := HashString(uri).derive(rolePost, 0); uri != "" && !isCached(key) {
-			misses = append(misses, miss{key: key, cell: &Post{URI: uri}})
-			did, _ := bsky.SplitURI(uri)
-			if key := HashDID(did); !isCached(key.derive(roleActor, 0)) {
-				misses = append(misses, miss{key: key.derive(roleActor, 0), cell: newActor(key, did)})
-			}
-		}
-	}
-	minSortTime := time.Now().Add(-maxPreloadAge).UnixMicro()
-	for changeIndex := 0; changeIndex < len(changes) && len(misses) < maxPreloads; changeIndex++ {
+	set, minSortTime := preloadSet{store: g.store}, time.Now().Add(-maxPreloadAge).UnixMicro()
+	for changeIndex := 0; changeIndex < len(changes) && len(set.flights) < maxPreloads; changeIndex++ {
 		entries := changes[changeIndex].Entries
-		if len(entries) == 0 || !isCached(HashDID(changes[changeIndex].Account.DID).derive(roleActor, 0)) {
+		if len(entries) == 0 || !set.isCached(HashDID(changes[changeIndex].Account.DID).derive(roleActor, 0)) {
 			continue
 		}
 		for index := range entries {
 			switch entry := &entries[index]; {
 			case entry.Removed || entry.SortTime < minSortTime:
 			case entry.Index == bsky.IndexPosts:
-				addPost(bsky.FormatURI(entry.Source, entry.Path))
+				set.addPost(bsky.FormatURI(entry.Source, entry.Path))
 			case entry.Index == bsky.IndexReplies:
-				if key := getListKey(entry.Index, entry.Key, false); !isCached(key) && isCached(HashString(entry.Key).derive(rolePost, 0)) {
-					misses = append(misses, miss{key: key, cell: newList(entry.Index, entry.Key, false)})
+				if key := getListKey(entry.Index, entry.Key, false); !set.isCached(key) && set.isCached(HashString(entry.Key).derive(rolePost, 0)) {
+					set.addFlight(&flight{miss: miss{key: key, cell: newList(entry.Index, entry.Key, false)}, isPreload: true})
 				}
 				fallthrough
 			case entry.Index == bsky.IndexNestedReplies, entry.Index == bsky.IndexQuotes, entry.Index == bsky.IndexReposts:
-				if bsky.IsPostURI(entry.Key) {
-					addPost(entry.Key)
-				}
+				set.addPost(entry.Key)
 			}
 		}
 	}
-	return misses
+	return set.flights
+}
+
+// listLinkedPreloads returns the missing posts that those of loaded show.
+func (g *generation) listLinkedPreloads(loaded []*flight) []*flight {
+	set := preloadSet{store: g.store}
+	for _, preload := range loaded {
+		if post, isPost := preload.cell.(*Post); isPost && post.Links != nil {
+			set.addPost(post.Links.Parent.URI)
+			set.addPost(post.Links.Root.URI)
+			set.addPost(post.Links.Quote.URI)
+		}
+	}
+	return set.flights
 }

@@ -118,7 +118,11 @@ func (b *Builder) AppendIdentifier(prefix, identifier string) {
 
 // AppendInt appends prefix, and then value.
 func (b *Builder) AppendInt(prefix string, value int64) {
-	b.Body = strconv.AppendInt(append(b.Body, prefix...), value, 10)
+	if b.Body = append(b.Body, prefix...); uint64(value) < 10 {
+		b.Body = append(b.Body, '0'+byte(value))
+	} else {
+		b.Body = strconv.AppendInt(b.Body, value, 10)
+	}
 }
 
 // appendCount appends prefix, and then the length of the list of key in index, if that is known.

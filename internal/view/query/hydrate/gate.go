@@ -42,11 +42,12 @@ func isNeverFetched(actor *cache.Actor) bool {
 // findGate returns the record in collection that gates the post at uri, or nil. author may be nil.
 // The gate of an account that is inactive, or withheld after a change of its key or host, still applies, as it was last verified.
 func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
-	if author != nil && (author.IsUnconfirmed || isNeverFetched(author)) {
+	switch {
+	case author == nil || author.Visible && author.GateCount == 0: // GateCount covers only a visible account.
+		return nil
+	case author.IsUnconfirmed || isNeverFetched(author):
 		return newUnknownGate(uri, author)
-	}
-	// GateCount covers only a visible account.
-	if author == nil || !author.Found || author.IsDeleted() || author.GateCount == 0 && author.Visible {
+	case !author.Found || author.IsDeleted():
 		return nil
 	}
 	if record := b.Reader.Record(bsky.GetGateURI(collection, uri)); record != nil {
@@ -60,13 +61,13 @@ func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
 // FindThreadgate returns the gate of the thread that a visible post is in, or nil.
 func (b *Builder) FindThreadgate(post *Post) *Gate {
 	if post.ParentLink() != nil {
-		return b.findRootGate(&post.Content.Links.Root)
+		return b.findRootGate(post.Content.Links)
 	}
 	return b.findThreadgateOf(post.URI, post.Author)
 }
 
-func (b *Builder) findRootGate(root *cache.Link) *Gate {
-	return b.findThreadgateOf(root.URI, b.Reader.LinkAuthor(root))
+func (b *Builder) findRootGate(links *cache.Links) *Gate {
+	return b.findThreadgateOf(links.Root.URI, b.Reader.RootAuthor(links))
 }
 
 func (b *Builder) findThreadgateOf(rootURI string, author *cache.Actor) *Gate {
@@ -83,16 +84,17 @@ func (b *Builder) findReplyGate(reply *Post) *Gate {
 	if link == nil {
 		return nil
 	}
-	switch parent := b.Reader.PartialPost(&link.Ref, link.URI); {
+	parent := b.Reader.PartialPost(&link.Ref, link.URI)
+	switch {
 	case parent == nil || !parent.Found:
 		if author := b.Reader.LinkAuthor(link); author != nil && isNeverFetched(author) {
 			return newUnknownGate(link.URI, author)
 		}
 		return b.FindThreadgate(reply)
 	case parent.Links != nil && parent.Links.Parent.URI != "":
-		return b.findRootGate(&parent.Links.Root)
+		return b.findRootGate(parent.Links)
 	}
-	return b.findRootGate(link)
+	return b.findThreadgateOf(link.URI, b.Reader.Author(parent))
 }
 
 // NoteUnknownThreadgates marks the response if a gate of a visible post, or of the replies to it, is unknown. Such a gate refuses every reply.
