@@ -85,6 +85,10 @@ func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relat
 	case set.follows != nil:
 		return set.findFollow(r.generation.accounts.Find(ids.DID(other)))
 	case set.overflowed && set.inbound:
+		// An account that writes much usually reads too, so its own entries are often cached.
+		if opposite := find[edgeSet](r, otherKey.derive(roleOutbound, set.index)); opposite != nil && !opposite.overflowed {
+			return r.FindRecordKey(Relation{opposite}, HashDID(set.owner), string(set.owner))
+		}
 		return parseRecordKey(r.Lookup(set.index, string(set.owner), ids.DID(other)))
 	case set.overflowed:
 		return parseRecordKey(r.Lookup(set.index, other, set.owner))
