@@ -12,3 +12,8 @@ func (c *countingConn) SyscallConn() (syscall.RawConn, error) {
 	}
 	return nil, errors.ErrUnsupported
 }
+
+// CountReceivedBytes lets package fastconn read the descriptor.
+func (c *countingConn) CountReceivedBytes(byteCount int) {
+	c.traffic.receivedBytes.Add(int64(byteCount))
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -17,6 +18,7 @@ type connection struct {
 	server *Server
 	owner  *http.Server
 	socket net.Conn
+	raw    syscall.RawConn // Nil unless socket is a countingSocket.
 	// unread holds the received bytes of the next requests.
 	unread                      []byte
 	readDeadline, writeDeadline time.Time // As set on the socket.
@@ -32,6 +34,7 @@ func newConnection(server *Server, owner *http.Server, socket net.Conn, buffered
 	if returned, isReturned := socket.(*returnedSocket); isReturned {
 		c.socket, c.unread = returned.Conn, append(c.unread, returned.unread...)
 	}
+	c.raw = openRawSocket(c.socket)
 	return c
 }
 
@@ -53,7 +56,7 @@ func (c *connection) serve(ctx context.Context) {
 	}()
 	for isParsed := true; isParsed; isParsed = c.parseRequest() {
 		c.exchange.serve(ctx, c)
-		if c.mustClose.Load() || !c.receiveBytes() {
+		if c.mustClose.Load() || !c.receiveBytes(ctx) {
 			return
 		}
 	}
@@ -61,8 +64,13 @@ func (c *connection) serve(ctx context.Context) {
 	isReturned = returnSocket(c.owner, &returnedSocket{Conn: c.socket, unread: c.unread})
 }
 
-// receiveBytes returns false if the connection ends before any byte of another request.
-func (c *connection) receiveBytes() bool {
+// receiveBytes returns false if the connection ends before any byte of a request that is left to the caller.
+func (c *connection) receiveBytes(ctx context.Context) bool {
+	for c.raw != nil && len(c.unread) == 0 {
+		if !c.serveSingleRequests(ctx) {
+			return false
+		}
+	}
 	if len(c.unread) > 0 {
 		return true
 	}

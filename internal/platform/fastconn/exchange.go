@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -88,26 +89,41 @@ func isSmallRequest(isGet, isPost bool, bodyLength, maxBodyLength int64) bool {
 type exchange struct {
 	paths   map[string]bool
 	handler http.Handler
-	// request keeps the context, Host and RemoteAddr of the first request. It refers to url and values.
+	// request keeps the context, Host and RemoteAddr of the first request. It refers to url and scratch.
 	request *http.Request
 	url     url.URL
-	values  []string
+	// scratch is nil between requests.
+	*scratch
 
-	connection     *connection
-	isSent         bool
-	responseHeader http.Header
-	status         int
-	responseBody   bytes.Buffer
+	connection   *connection
+	isSent       bool
+	status       int
+	responseBody bytes.Buffer
 	// sendTimeout is zero unless the handler has set a write deadline.
 	sendTimeout time.Duration
 }
 
+// scratch is pooled, because the memory of one of a thousand connections is in no processor's cache.
+type scratch struct {
+	requestHeader, responseHeader http.Header
+	values                        []string
+}
+
+var scratchPool = sync.Pool{New: func() any { return &scratch{requestHeader: make(http.Header), responseHeader: make(http.Header)} }}
+
+func (x *exchange) acquireScratch() {
+	if x.scratch == nil {
+		x.scratch = scratchPool.Get().(*scratch)
+	}
+}
+
 func newExchange(handler http.Handler, paths map[string]bool, first *http.Request) *exchange {
-	return &exchange{paths: paths, handler: handler, request: first, responseHeader: make(http.Header)}
+	return &exchange{paths: paths, handler: handler, request: first}
 }
 
 func (x *exchange) serve(ctx context.Context, c *connection) {
 	x.connection, x.isSent, x.status, x.sendTimeout = c, false, 0, 0
+	x.acquireScratch()
 	clear(x.responseHeader)
 	request := x.request
 	if request.Method == http.MethodPost {
@@ -117,6 +133,8 @@ func (x *exchange) serve(ctx context.Context, c *connection) {
 	if !x.isSent {
 		x.sendResponse(x.responseBody.Bytes())
 	}
+	scratchPool.Put(x.scratch)
+	x.scratch, x.request.Header = nil, nil
 }
 
 func (x *exchange) Header() http.Header { return x.responseHeader }

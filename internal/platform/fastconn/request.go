@@ -87,7 +87,9 @@ func (x *exchange) parseRequestLine(line string) bool {
 
 // parseFields returns false for a repeated header, for one that net/http interprets, and for another Host.
 func (x *exchange) parseFields(lines string) (hasHost bool) {
-	header := x.request.Header
+	x.acquireScratch()
+	header := x.requestHeader
+	x.request.Header = header
 	clear(header)
 	x.values = x.values[:0]
 	for lines != "" {

@@ -7,16 +7,59 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
 
 var testConfig = Config{SendTimeout: time.Minute}
 
+// countingListener accepts sockets whose descriptors fastconn may read.
+type countingListener struct{ net.Listener }
+
+type countingTCPConn struct{ *net.TCPConn }
+
+func (countingTCPConn) CountReceivedBytes(int) {}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return countingTCPConn{socket.(*net.TCPConn)}, nil
+}
+
+const plainSocketsTestName = "TestSocketsWithoutADescriptorAreServed"
+
+func TestSocketsWithoutADescriptorAreServed(t *testing.T) {
+	TestPipelinedAndPartialPostsAreAnswered(t)
+	TestOtherRequestsReturnThePostConnection(t)
+	TestDrainClosesIdleConnections(t)
+}
+
+func TestRequestThatArrivesDuringAnotherIsAnswered(t *testing.T) {
+	client := make(chan net.Conn, 1)
+	sendNext := sync.OnceFunc(func() {
+		_, _ = io.WriteString(<-client, formatPost("second"))
+		time.Sleep(10 * time.Millisecond) // The poller reports it meanwhile.
+	})
+	c := newPostClient(t, func(*Server, http.ResponseWriter) { sendNext() })
+	client <- c.socket
+	c.exchange(formatPost("first"), "first")
+	c.exchange("", "second")
+	_ = c.socket.(*net.TCPConn).CloseWrite()
+	if _, err := c.responses.ReadByte(); err != io.EOF {
+		t.Errorf("error after the client's end of file = %v, expected %v", err, io.EOF)
+	}
+}
+
 // dialHandler starts a server of handler, and returns a connection to it.
 func dialHandler(t *testing.T, handler http.Handler) net.Conn {
 	listener := httptest.NewUnstartedServer(handler)
 	listener.Config.ConnContext = AddRequestCounter
+	if t.Name() != plainSocketsTestName {
+		listener.Listener = countingListener{listener.Listener}
+	}
 	listener.Start()
 	t.Cleanup(listener.Close)
 	socket, err := net.Dial("tcp", listener.Listener.Addr().String())
