@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -100,6 +99,7 @@ type proxy struct {
 	*backend.Backend
 	view         target    // Zero if there is no default view.
 	viewNodes    viewNodes // Empty if the view is reached at its URL.
+	userAgent    []string
 	tokens       *otter.Cache[tokenKey, string]
 	decodings    *semaphore.Weighted
 	services     *otter.Cache[string, target] // By the value of Atproto-Proxy.
@@ -112,7 +112,7 @@ type proxy struct {
 // are its query nodes.
 func Register(b *backend.Backend, viewURL string, nodeURLs []string) {
 	p := &proxy{
-		Backend: b, viewNodes: newViewNodes(nodeURLs), decodings: semaphore.NewWeighted(maxConcurrentDecodings),
+		Backend: b, userAgent: []string{b.Network.UserAgent()}, viewNodes: newViewNodes(nodeURLs), decodings: semaphore.NewWeighted(maxConcurrentDecodings),
 		largeViewResponses: semaphore.NewWeighted(maxLargeResponses), largeServiceResponses: semaphore.NewWeighted(maxConcurrentDecodings * maxLargeResponses),
 		tokens: otter.Must(&otter.Options[tokenKey, string]{
 			MaximumSize: maxCachedTokens, ExpiryCalculator: otter.ExpiryWriting[tokenKey, string](tokenLifetime / 2),
@@ -244,24 +244,25 @@ func (p *proxy) issueToken(account *state.Repo, audience, method string, reusabl
 	return token, err
 }
 
+var errInvalidTarget = xrpc.InvalidRequest("the request's URL cannot be forwarded")
+
 // sendRequest sends the service a request like r, with extraHeader.
 func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte, extraHeader http.Header) (*http.Response, error) {
 	// An account can name any service, which must not direct the host to another one, by a redirect or a list of members.
-	client := netclient.WithoutRedirects(x.Network.DirectHTTP())
-	if x.service == x.view {
-		client = x.Network.ProxyHTTP()
+	client := x.Network.ProxyHTTP()
+	if x.service != x.view {
+		client = netclient.WithoutRedirects(x.Network.DirectHTTP())
 	}
+	target := r.URL.RequestURI()
 	send := func(ctx context.Context, serviceURL string) (*http.Response, error) {
-		request, err := http.NewRequestWithContext(ctx, r.Method, serviceURL+r.URL.RequestURI(), bytes.NewReader(body))
+		request, err := http.NewRequestWithContext(ctx, r.Method, serviceURL+target, bytes.NewReader(body))
 		if err != nil {
-			return nil, err
+			return nil, errInvalidTarget
 		}
+		request.Header["User-Agent"] = x.userAgent // Otherwise the client copies the request to add it.
 		copyHeaders(request.Header, r.Header, requestHeaders)
 		maps.Copy(request.Header, extraHeader)
 		return client.Do(request)
-	}
-	if _, err := url.ParseRequestURI(r.URL.RequestURI()); err != nil {
-		return nil, xrpc.InvalidRequest("the request cannot be forwarded: %v", err)
 	}
 	release, err := x.ReserveConnection()
 	if err != nil {
@@ -274,7 +275,9 @@ func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte,
 		response, err = send(ctx, x.service.url)
 	}
 	if err != nil {
-		release()
+		if release(); err == errInvalidTarget {
+			return nil, err
+		}
 		return nil, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the service %s did not respond: %v", x.service.did, err)
 	}
 	response.Body = releasingBody{response.Body, sync.OnceFunc(release)}
@@ -303,10 +306,16 @@ func (x exchange) forward(ctx context.Context, method string) error {
 	x.w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	return admission.StreamResponse(x.w, x.Logger, response.Header.Get("Content-Type"), func(output io.Writer) error {
 		x.w.WriteHeader(response.StatusCode)
-		_, err := io.Copy(output, http.MaxBytesReader(nil, response.Body, MaxResponseBytes))
+		buffer := copyBufferPool.Get().(*[copyBufferBytes]byte)
+		defer copyBufferPool.Put(buffer)
+		_, err := io.CopyBuffer(output, http.MaxBytesReader(nil, response.Body, MaxResponseBytes), buffer[:])
 		return err
 	})
 }
+
+const copyBufferBytes = 32 << 10
+
+var copyBufferPool = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
 // copyHeaders leaves out the headers that name a service's members, which a client would take for the host's.
 func copyHeaders(destination, source http.Header, allowed []string) {

@@ -70,7 +70,7 @@ func (nodes viewNodes) sendToNode(ctx context.Context, reader string, isRead boo
 			response.Body = releasingBody{response.Body, cancel}
 			return response, nil
 		}
-		if cancel(); ctx.Err() != nil {
+		if cancel(); ctx.Err() != nil || err == errInvalidTarget {
 			return nil, err
 		}
 		if node.failedAt.Store(new(time.Now())); attempt == len(nodes) || !isRead && !netclient.IsDialError(err) {
