@@ -85,9 +85,11 @@ func (x *Index) loadPartition(ctx context.Context, p *partition) error {
 	p.load = l
 	x.mu.Unlock()
 
+	startTime := time.Now()
 	if position, err := l.readSnapshot(ctx, p.source, x.accounts); err != nil {
 		cancel(err)
 	} else {
+		x.logger.Info("loaded the feed heads", "slots", p.source.Slots(), "accounts", len(l.accounts), "duration", time.Since(startTime))
 		x.mu.Lock()
 		l.position = position
 		x.completeLoad(p)
