@@ -45,12 +45,12 @@ const LatestKey = "latest"
 func Indexes() []viewstate.Index {
 	posts := []string{PostCollection}
 	indexes := []viewstate.Index{
-		IndexLikes:      {Name: "likes", Collections: []string{LikeCollection}, Distinct: true, Extract: extractSubjectURI},
-		IndexReposts:    {Name: "reposts", Collections: []string{RepostCollection}, Distinct: true, Extract: extractSubjectURI},
+		IndexLikes:      {Name: "likes", Collections: []string{LikeCollection}, Distinct: true, HasSubjectKeys: true, Extract: extractSubjectURI},
+		IndexReposts:    {Name: "reposts", Collections: []string{RepostCollection}, Distinct: true, HasSubjectKeys: true, Extract: extractSubjectURI},
 		IndexReplies:    {Name: "replies", Collections: posts, Extract: forPosts(extractParent)},
 		IndexQuotes:     {Name: "quotes", Collections: posts, Extract: forPosts(extractQuote)},
-		IndexFollows:    {Name: "follows", Collections: []string{FollowCollection}, Distinct: true, Extract: extractSubjectDID},
-		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, Extract: extractSubjectDID},
+		IndexFollows:    {Name: "follows", Collections: []string{FollowCollection}, Distinct: true, HasSubjectKeys: true, Extract: extractSubjectDID},
+		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, HasSubjectKeys: true, Extract: extractSubjectDID},
 		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
 		IndexMediaFeed:  {Name: "mediaFeed", Version: 1, Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem)},
 		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},

@@ -121,3 +121,44 @@ func TestPagesOfATimelineAreItsSortedItemsWithAndWithoutTheFeedIndex(t *testing.
 		}
 	}
 }
+
+func TestViewerWithManyLikesNeedsLookupsOnlyForOldPosts(t *testing.T) {
+	t.Parallel()
+	network := querytest.NewNetwork(t, 1, bsky.Indexes())
+	viewer, author, other := network.CreateAccount("viewer"), network.CreateAccount("author"), network.CreateAccount("other")
+	oldPosts := []string{createPost(author, "liked"), createPost(author, "not liked")}
+	var writes []querytest.Write
+	for range 1500 {
+		uri := other.FormatURI(bsky.PostCollection + "/" + network.NextTID().String())
+		writes = append(writes, viewer.NewWrite(bsky.LikeCollection, object{"subject": querytest.NewReference(uri)}))
+	}
+	viewer.Commit(writes...)
+	newPosts, likes := []string{createPost(author, "liked"), createPost(author, "not liked")}, make(map[string]string)
+	for _, posts := range [][]string{oldPosts, newPosts} {
+		likes[posts[0]] = viewer.Create(bsky.LikeCollection, object{"subject": querytest.NewReference(posts[0])})
+		other.Create(bsky.LikeCollection, object{"subject": querytest.NewReference(posts[1])})
+	}
+	var lookupCount atomic.Int64
+	viewer.Partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
+		for _, filled := range queries {
+			if filled.Kind == viewstate.QueryLookup {
+				lookupCount.Add(1)
+			}
+		}
+	}})
+	client := startReadyNode(t, network, network.Routing).As(viewer)
+	checkLikes := func(posts []string) {
+		t.Helper()
+		expectFields(t, client.Get(getPosts, "uris", posts[0], "uris", posts[1]).JSON, map[string]string{"posts.0.viewer.like": likes[posts[0]], "posts.1.viewer.like": ""})
+	}
+	checkLikes(newPosts)
+	expectEqual(t, "lookups for new posts", lookupCount.Load(), 0)
+	checkLikes(oldPosts)
+	for _, posts := range [][]string{oldPosts, newPosts} {
+		viewer.Delete(likes[posts[0]])
+		other.Create(bsky.LikeCollection, object{"subject": querytest.NewReference(posts[0])})
+		delete(likes, posts[0])
+		client.Synchronize()
+		checkLikes(posts)
+	}
+}

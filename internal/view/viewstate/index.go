@@ -51,6 +51,9 @@ type Index struct {
 	Distinct bool
 	// DistinctByValue modifies Distinct to keep one entry per (source, key, value), without QueryLookup.
 	DistinctByValue bool
+	// HasSubjectKeys promises that the index has one collection, that of likes, reposts, follows or blocks, and that the only
+	// key of a record in the usual form is its subject. Partitions can then list its entries as Edges, without Extract.
+	HasSubjectKeys bool
 	// IncludesHidden keeps the entries of accounts that are inactive or withheld. Such an index has no QuerySourceEntries.
 	IncludesHidden bool
 	// ReadsSortTime lets Extract use Record.SortTime.

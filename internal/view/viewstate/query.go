@@ -40,6 +40,8 @@ const (
 	// QuerySourceEntries: DID, Index, Path (exclusive cursor), Limit. Entries in descending path
 	// order, More, Cursor. The entries of one record are never split across pages, so a page can
 	// exceed Limit. A page is shorter than Limit, with More set, if many records have no entry.
+	// With AllowsEdges, some entries may be in Edges instead. With AllowsOmission too, a first page may have
+	// OmittedPostKey instead of More.
 	QuerySourceEntries
 	// QuerySourceCount: DID, Index. Count: the number of entries whose source is DID.
 	QuerySourceCount
@@ -63,11 +65,13 @@ type Query struct {
 	Kind       QueryKind
 	Index      IndexID
 	WithValues bool
-	Limit      int
-	DID        ids.DID
-	Path       string
-	Key        string
-	After      Position
+	// A partition may ignore these two.
+	AllowsEdges, AllowsOmission bool
+	Limit                       int
+	DID                         ids.DID
+	Path                        string
+	Key                         string
+	After                       Position
 	// Encoding, if set, is shared by the equal queries that are sent to other partitions.
 	Encoding *SharedEncoding
 }
@@ -101,6 +105,28 @@ type Result struct {
 	Entries  []Entry
 	Records  []Record
 	Accounts []Account
+	Edges    []Edge
+	// OmittedPostKey, if set, means that the result lacks some edges, none of which has a higher PostKey.
+	OmittedPostKey ids.TID
+}
+
+// PostCollection is that of the post of an Edge.
+const PostCollection = "app.bsky.feed.post"
+
+// Edge is an entry without its time and value, in an index that HasSubjectKeys. Its key is Account or, with a
+// PostKey, the URI of that account's post.
+type Edge struct {
+	RecordKey ids.TID // Never zero, and below 2^62.
+	Account   ids.PackedPLC
+	PostKey   ids.TID
+}
+
+// AppendKey appends the entry's key.
+func (e *Edge) AppendKey(dst []byte) []byte {
+	if e.PostKey == 0 {
+		return e.Account.Append(dst)
+	}
+	return e.PostKey.Append(append(e.Account.Append(append(dst, "at://"...)), "/"+PostCollection+"/"...))
 }
 
 // FillResponse holds one result per query, all of which hold in the state at Position.

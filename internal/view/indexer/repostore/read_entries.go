@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -101,6 +102,10 @@ func (f *fill) readSourceEntries(query *viewstate.Query, result *viewstate.Resul
 		return err
 	}
 	scan := sourceScan{fill: f, account: account, index: f.schema.indexes[query.Index], limit: query.Limit, result: result}
+	if err := scan.prepareEdges(query); err != nil {
+		return err
+	}
+	defer scan.omitOldEdges(query)
 	for _, pathPrefix := range slices.Backward(scan.index.pathPrefixes) {
 		start, end := []byte(pathPrefix), store.PrefixEnd([]byte(pathPrefix))
 		if bytes.Compare(account.indexedFrom, start) > 0 {
@@ -116,7 +121,6 @@ func (f *fill) readSourceEntries(query *viewstate.Query, result *viewstate.Resul
 			return err
 		}
 	}
-	result.Cursor = ""
 	return nil
 }
 
@@ -129,6 +133,11 @@ type sourceScan struct {
 	result       *viewstate.Result
 	skippedCount int
 	pageBytes    int
+	// lastPath is the encoded path of the last record that was visited.
+	lastPath []byte
+	// edgeCollection is set if the page may have edges. duplicateKeys then has the record keys of the suppressed entries, sorted.
+	edgeCollection string
+	duplicateKeys  []ids.TID
 }
 
 // scanRange visits the records whose encoded path is in [start, end), in descending order.
@@ -136,11 +145,16 @@ func (s *sourceScan) scanRange(start, end []byte) error {
 	prefix := newDIDKey(tableRecord, s.account.did)
 	bounds := &pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: slices.Concat(prefix, end)}
 	return s.scanPage(bounds, true, func(key, value []byte) (bool, error) {
-		if len(s.result.Entries) >= s.limit || s.skippedCount >= maxSkippedRecords || s.pageBytes >= maxPageBytes {
+		if len(s.result.Entries)+len(s.result.Edges) >= s.limit || s.skippedCount >= maxSkippedRecords || s.pageBytes >= maxPageBytes {
+			var err error
 			s.result.More = true
-			return false, nil
+			s.result.Cursor, err = compact.DecodePath(s.lastPath)
+			return false, err
 		}
-		record, err := decodeRecord(s.account.did, key[len(prefix):], value)
+		if s.lastPath = append(s.lastPath[:0], key[len(prefix):]...); s.addEdge(s.lastPath, value) {
+			return true, nil
+		}
+		record, err := decodeRecord(s.account.did, s.lastPath, value)
 		if err != nil {
 			return false, err
 		}
@@ -165,6 +179,5 @@ func (s *sourceScan) addEntries(record *viewstate.Record) error {
 		s.skippedCount++
 	}
 	s.pageBytes += len(record.Value)
-	s.result.Cursor = record.Path
 	return nil
 }

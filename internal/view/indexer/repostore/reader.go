@@ -223,6 +223,7 @@ func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) err
 }
 
 func measureResult(result *viewstate.Result) (sizeBytes int) {
+	sizeBytes = len(result.Edges) * edgeBytes
 	if result.Record != nil {
 		sizeBytes += len(result.Record.Value)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -42,7 +43,7 @@ func AppendQuery(dst []byte, query *viewstate.Query) []byte {
 	e := Encoder{Buffer: dst}
 	e.PutByte(byte(query.Kind))
 	e.PutByte(byte(query.Index))
-	e.PutFlags(query.WithValues, !query.After.IsZero())
+	e.PutFlags(query.WithValues, !query.After.IsZero(), query.AllowsEdges, query.AllowsOmission)
 	e.PutInt(int64(query.Limit))
 	e.PutDID(query.DID)
 	e.PutString(query.Path)
@@ -66,7 +67,7 @@ func DecodeFillRequest(data []byte) (minPosition viewstate.FeedPosition, queries
 		query := &queries[index]
 		query.Kind, query.Index = viewstate.QueryKind(decoder.ReadUint8()), viewstate.IndexID(decoder.ReadUint8())
 		var hasCursor bool
-		decoder.ReadFlags(&query.WithValues, &hasCursor)
+		decoder.ReadFlags(&query.WithValues, &hasCursor, &query.AllowsEdges, &query.AllowsOmission)
 		query.Limit = int(decoder.ReadInt())
 		query.DID, query.Path, query.Key = decoder.ReadDID(), decoder.ReadString(), ReadWith(decoder, compact.DecodeKey)
 		if hasCursor {
@@ -102,7 +103,8 @@ func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) 
 	e := &Encoder{Buffer: dst}
 	hasCounts := result.Count != 0 || len(result.Counts) > 0
 	hasScan := result.Cursor != "" || len(result.Records) > 0 || len(result.Accounts) > 0
-	e.PutFlags(result.Found, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan, result.IsUnconfirmed)
+	hasEdges := len(result.Edges) > 0 || result.OmittedPostKey != 0 // It has the flag of Found, which QuerySourceEntries does not use.
+	e.PutFlags(result.Found || hasEdges, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan, result.IsUnconfirmed)
 	if result.Account != nil {
 		putAccount(e, result.Account)
 	}
@@ -120,6 +122,10 @@ func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) 
 		e.PutString(result.Cursor)
 		PutList(e, result.Records, putRecordContent)
 		PutList(e, result.Accounts, putAccount)
+	}
+	if hasEdges {
+		e.PutUint64(uint64(result.OmittedPostKey))
+		PutList(e, result.Edges, putEdge)
 	}
 	return e.Buffer
 }
@@ -171,6 +177,21 @@ func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 		result.Records = ReadList(d, readRecord)
 		result.Accounts = ReadList(d, readAccount)
 	}
+	if query.AllowsEdges && query.Kind == viewstate.QuerySourceEntries && result.Found {
+		result.Found, result.OmittedPostKey = false, ids.TID(d.ReadUint64())
+		result.Edges = ReadList(d, readEdge)
+	}
+}
+
+func putEdge(e *Encoder, edge *viewstate.Edge) {
+	e.PutUint64(uint64(edge.RecordKey))
+	e.PutUint64(edge.Account[0])
+	e.PutUint64(edge.Account[1])
+	e.PutInt(int64(edge.PostKey))
+}
+
+func readEdge(d *Decoder, edge *viewstate.Edge) {
+	*edge = viewstate.Edge{RecordKey: ids.TID(d.ReadUint64()), Account: ids.PackedPLC{d.ReadUint64(), d.ReadUint64()}, PostKey: ids.TID(d.ReadInt())}
 }
 
 // putEntries omits the source, and the start of the path, that an entry shares with the previous one.

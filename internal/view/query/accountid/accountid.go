@@ -38,16 +38,22 @@ type Table struct {
 	texts   []ids.DID
 }
 
-// shard is a hash table with linear probing. A slot has 32 bits of the hash of a did:plc above its ID, or is zero.
+// shard is a hash table with linear probing, whose readers take no lock. A slot has 32 bits of the hash of a did:plc above
+// its ID, or is zero.
 type shard struct {
+	slots     atomic.Pointer[[]uint64] // Its length is a power of two.
 	mu        sync.Mutex
-	slots     []uint64 // Its length is a power of two.
 	usedCount int
-	_         [24]byte // Completes a cache line.
 }
 
 // NewTable returns an empty table.
-func NewTable() *Table { return &Table{seed: maphash.MakeSeed(), textIDs: make(map[ids.DID]ID)} }
+func NewTable() *Table {
+	t, noSlots := &Table{seed: maphash.MakeSeed(), textIDs: make(map[ids.DID]ID)}, make([]uint64, 1)
+	for index := range t.shards {
+		t.shards[index].slots.Store(&noSlots)
+	}
+	return t
+}
 
 // Count returns the number of IDs.
 func (t *Table) Count() int { return int(t.lastID.Load()) }
@@ -63,47 +69,79 @@ func (t *Table) resolve(did ids.DID, mayAdd bool) ID {
 	if !isPLC {
 		return t.resolveText(did, mayAdd)
 	}
-	return t.resolvePLC(packed, mayAdd)
+	return t.resolvePLC(packed, maphash.Comparable(t.seed, packed), mayAdd)
 }
 
-// InternPLC is Intern for a did:plc.
-func (t *Table) InternPLC(packed ids.PackedPLC) ID { return t.resolvePLC(packed, true) }
+// InternAll is Intern for count did:plc, with overlapping cache misses. It calls setID in order.
+func (t *Table) InternAll(count int, getDID func(index int) ids.PackedPLC, setID func(index int, id ID)) {
+	const batchLength = 64
+	var hashes [batchLength]uint64
+	for start := 0; start < count; start += batchLength {
+		batch := hashes[:min(batchLength, count-start)]
+		for index := range batch {
+			batch[index] = maphash.Comparable(t.seed, getDID(start+index))
+		}
+		for _, hash := range batch { // No branch depends on these loads.
+			slots := *t.getShard(hash).slots.Load()
+			atomic.LoadUint64(&slots[hash>>32&uint64(len(slots)-1)])
+		}
+		for _, hash := range batch {
+			_, probable := t.getShard(hash).probe(hash, func(ID) bool { return true })
+			t.Prefetch(probable)
+		}
+		for index, hash := range batch {
+			setID(start+index, t.resolvePLC(getDID(start+index), hash, true))
+		}
+	}
+}
 
-func (t *Table) resolvePLC(packed ids.PackedPLC, mayAdd bool) ID {
-	hash := maphash.Comparable(t.seed, packed)
-	s := &t.shards[hash%(1<<shardBits)]
+func (t *Table) getShard(hash uint64) *shard { return &t.shards[hash%(1<<shardBits)] }
+
+// probe returns the first slot that is free, or whose hash is that of the argument and whose ID isMatch accepts.
+func (s *shard) probe(hash uint64, isMatch func(ID) bool) (*uint64, ID) {
+	slots := *s.slots.Load()
+	for index := hash >> 32; ; index++ {
+		slot := &slots[index&uint64(len(slots)-1)]
+		if value := atomic.LoadUint64(slot); value == 0 || value>>32 == hash>>32 && isMatch(ID(value)) {
+			return slot, ID(value)
+		}
+	}
+}
+
+func (t *Table) resolvePLC(packed ids.PackedPLC, hash uint64, mayAdd bool) ID {
+	s, isMatch := t.getShard(hash), func(id ID) bool { return t.getWords(id) == packed }
+	if _, id := s.probe(hash, isMatch); id != 0 || !mayAdd {
+		return id
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.usedCount >= len(s.slots)/4*3 {
+	if s.usedCount >= len(*s.slots.Load())/4*3 {
 		s.grow()
 	}
-	for index := hash >> 32; ; index++ {
-		slot := &s.slots[index&uint64(len(s.slots)-1)]
-		if *slot == 0 && mayAdd {
-			*slot = hash>>32<<32 | uint64(t.add(packed))
-			s.usedCount++
-			return ID(*slot)
-		}
-		if *slot == 0 || *slot>>32 == hash>>32 && t.getWords(ID(*slot)) == packed {
-			return ID(*slot)
-		}
+	slot, id := s.probe(hash, isMatch)
+	if id == 0 {
+		id = t.add(packed)
+		atomic.StoreUint64(slot, hash>>32<<32|uint64(id))
+		s.usedCount++
 	}
+	return id
 }
 
 func (s *shard) grow() {
-	slots := make([]uint64, max(8, 2*len(s.slots)))
+	old := *s.slots.Load()
+	slots := make([]uint64, max(8, 2*len(old)))
 	mask := uint64(len(slots) - 1)
-	for _, slot := range s.slots {
-		if slot == 0 {
+	for _, value := range old {
+		if value == 0 {
 			continue
 		}
-		index := slot >> 32 & mask
+		index := value >> 32 & mask
 		for slots[index] != 0 {
 			index = (index + 1) & mask
 		}
-		slots[index] = slot
+		slots[index] = value
 	}
-	s.slots = slots
+	s.slots.Store(&slots)
 }
 
 func (t *Table) resolveText(did ids.DID, mayAdd bool) ID {

@@ -33,6 +33,17 @@ func TestConcurrentCallersGetOneDenseIDForEachDID(t *testing.T) {
 			}
 		})
 	}
+	packed := make([]ids.PackedPLC, 0, len(dids))
+	for _, did := range dids {
+		if value, isPLC := did.Pack(); isPLC {
+			packed = append(packed, value)
+		}
+	}
+	table.InternAll(len(packed), func(index int) ids.PackedPLC { return packed[index] }, func(index int, id ID) {
+		if expected := ids.DID(packed[index].Append(nil)); table.GetDID(id) != expected {
+			t.Errorf("InternAll gave %s the ID of %s", expected, table.GetDID(id))
+		}
+	})
 	callers.Wait()
 	if table.Count() != len(dids) {
 		t.Errorf("Count = %d, expected %d", table.Count(), len(dids))

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -16,6 +17,8 @@ const (
 	// maxEdges is the size above which any other relation is not cached whole. Membership is then
 	// cached for each pair that is asked about.
 	maxEdges = 1000
+	// maxGrownEdges is the same for a set that is cached already.
+	maxGrownEdges = 4 * maxEdges
 )
 
 // edgeSet holds all entries of one Distinct index whose source (outbound) or key (inbound) is one account.
@@ -24,6 +27,8 @@ type edgeSet struct {
 	// of each entry. Both are nil in a set that has always been empty.
 	follows *relation.Set[accountid.ID]
 	others  *relation.Set[uint64]
+	// omittedPostKey, if set, means that others may lack the posts whose record keys are TIDs up to that one.
+	omittedPostKey ids.TID
 	// overflowed means that the set was too large or could not be loaded whole, and so has no entries.
 	overflowed bool
 	inbound    bool
@@ -72,7 +77,7 @@ func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbo
 
 // IsEmpty reports whether the relation is known to have no entry, or is a miss.
 func (r Relation) IsEmpty() bool {
-	return r.set == nil || r.set.countEdges() == 0 && !r.set.overflowed
+	return r.set == nil || r.set.countEdges() == 0 && !r.set.overflowed && r.set.omittedPostKey == 0
 }
 
 // FindRecordKey returns the record key of the entry whose other end is other, which hashes to
@@ -81,7 +86,10 @@ func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relat
 	switch set := edges.set; {
 	case set == nil:
 	case set.others != nil:
-		return set.others.Find(otherKey.high)
+		if recordKey := set.others.Find(otherKey.high); !recordKey.IsZero() || !set.mayOmit(other) {
+			return recordKey
+		}
+		return parseRecordKey(r.Lookup(set.index, other, set.owner))
 	case set.follows != nil:
 		return set.findFollow(r.generation.accounts.Find(ids.DID(other)))
 	case set.overflowed && set.inbound:
@@ -106,6 +114,14 @@ func (r *Reader) FindActorRecordKey(edges Relation, other *Actor) relation.Recor
 
 func parseRecordKey(path string) relation.RecordKey {
 	return relation.ParseRecordKey(getRecordKey(path))
+}
+
+func (s *edgeSet) mayOmit(uri string) bool {
+	if s.omittedPostKey == 0 {
+		return false
+	}
+	postKey, err := ids.ParseTID(uri[strings.LastIndexByte(uri, '/')+1:])
+	return err == nil && postKey <= s.omittedPostKey
 }
 
 func (s *edgeSet) findFollow(account accountid.ID) relation.RecordKey {
@@ -151,7 +167,8 @@ func (s *edgeSet) planQueries(plan *planner) {
 		plan.queryAll(viewstate.Query{Kind: viewstate.QueryList, Index: s.index, Key: string(s.owner), Limit: maxEdges})
 		return
 	}
-	query := viewstate.Query{Kind: viewstate.QuerySourceEntries, Index: s.index, DID: s.owner, Limit: maxEdges}
+	query := viewstate.Query{Kind: viewstate.QuerySourceEntries, Index: s.index, DID: s.owner, Limit: maxEdges, AllowsEdges: true}
+	query.AllowsOmission = s.index == bsky.IndexLikes || s.index == bsky.IndexReposts
 	if query.Path = s.getNextPath(); query.Path != "" {
 		query.Limit = viewstate.MaxQueryLimit
 	}
@@ -161,7 +178,7 @@ func (s *edgeSet) planQueries(plan *planner) {
 func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	load := s.load.(*edgeLoad)
 	load.nextPath = ""
-	if s.overflowed || result.More && !s.isFollowList() || len(load.follows)+len(load.others)+len(result.Entries) > s.getMaxEdges() {
+	if s.overflowed || result.More && !s.isFollowList() || len(load.follows)+len(load.others)+len(result.Entries)+len(result.Edges) > s.getMaxEdges(maxEdges) {
 		s.markOverflowed()
 		return
 	}
@@ -169,14 +186,22 @@ func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 		load.nextPath = result.Cursor
 	}
 	if s.isFollowList() {
-		load.follows = slices.Grow(load.follows, len(result.Entries))
+		load.follows = slices.Grow(load.follows, len(result.Entries)+len(result.Edges))
+		load.accounts.InternAll(len(result.Edges), func(index int) ids.PackedPLC { return result.Edges[index].Account }, func(index int, account accountid.ID) {
+			load.follows = append(load.follows, relation.Edge[accountid.ID]{Subject: account, RecordKey: relation.RecordKey{TID: result.Edges[index].RecordKey}})
+		})
 		for index := range result.Entries {
 			entry := &result.Entries[index]
 			load.follows = append(load.follows, relation.Edge[accountid.ID]{Subject: load.accounts.Intern(ids.DID(entry.Key)), RecordKey: parseRecordKey(entry.Path)})
 		}
 		return
 	}
-	load.others = slices.Grow(load.others, len(result.Entries))
+	load.others, s.omittedPostKey = slices.Grow(load.others, len(result.Entries)+len(result.Edges)), result.OmittedPostKey
+	for index := range result.Edges {
+		var buffer [128]byte
+		edge := &result.Edges[index]
+		load.others = append(load.others, relation.Edge[uint64]{Subject: hashBytes(edge.AppendKey(buffer[:0])).high, RecordKey: relation.RecordKey{TID: edge.RecordKey}})
+	}
 	for index := range result.Entries {
 		entry := &result.Entries[index]
 		load.others = append(load.others, relation.Edge[uint64]{Subject: s.hashOtherEnd(entry), RecordKey: parseRecordKey(entry.Path)})
@@ -202,11 +227,11 @@ func (s *edgeSet) omitResult(*viewstate.Query) bool {
 	return s.inbound
 }
 
-func (s *edgeSet) getMaxEdges() int {
+func (s *edgeSet) getMaxEdges(maxOthers int) int {
 	if s.isFollowList() {
 		return MaxFollows
 	}
-	return maxEdges
+	return maxOthers
 }
 
 func (s *edgeSet) markOverflowed() { s.follows, s.others, s.overflowed = nil, nil, true }
@@ -231,7 +256,7 @@ func (s *edgeSet) applyEvent(event event) {
 	default:
 		s.others = putEdge(s.others, s.hashOtherEnd(&event.entry.Entry), recordKey)
 	}
-	if s.countEdges() > s.getMaxEdges() {
+	if s.countEdges() > s.getMaxEdges(maxGrownEdges) {
 		s.markOverflowed()
 	}
 }

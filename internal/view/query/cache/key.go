@@ -28,7 +28,11 @@ func HashDID(did ids.DID) Key { return HashString(string(did)) }
 func hashRecordURI(did ids.DID, path string) Key {
 	var buffer [128]byte
 	uri := append(append(append(append(buffer[:0], "at://"...), did...), '/'), path...)
-	return Key{maphash.Bytes(lowSeed, uri) | 1, maphash.Bytes(highSeed, uri)}
+	return hashBytes(uri)
+}
+
+func hashBytes(text []byte) Key {
+	return Key{maphash.Bytes(lowSeed, text) | 1, maphash.Bytes(highSeed, text)}
 }
 
 // role separates the cells that are derived from one string.

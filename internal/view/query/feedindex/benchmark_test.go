@@ -28,7 +28,7 @@ func BenchmarkMerge(b *testing.B) {
 		heads[index] = head
 	}
 	for index := range accountCount {
-		snapshot.store.replaceHead(snapshot.accounts.InternPLC(ids.PackedPLC{random.Uint64() >> 4, 0}), 0, heads[index%len(heads)])
+		snapshot.store.replaceHead(snapshot.accounts.Intern(ids.DID(ids.PackedPLC{random.Uint64() >> 4, 0}.Append(nil))), 0, heads[index%len(heads)])
 		snapshot.store.reclaim(0)
 	}
 	for _, followCount := range []int{400, 50_000} {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/feedhead"
 	"mumble.social/mumble/internal/view/query/accountid"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -134,25 +135,29 @@ func (l *load) addChunk(chunk []byte, accounts *accountid.Table) (err error) {
 	buffer := blockBuffers.Get().(*[]uint64)
 	defer blockBuffers.Put(buffer)
 	blocks := (*buffer)[:0]
-	var added []accountid.ID
+	var added []accountid.ID // Zero until InternAll, for a did:plc.
+	var packedDIDs []ids.PackedPLC
+	var packedIndexes []int
 	for decoded := new(feedhead.Account); len(chunk) > 0; {
 		if chunk, err = decoded.Decode(chunk); err != nil {
 			return err
 		}
 		var account accountid.ID
 		if decoded.DID == "" {
-			account = accounts.InternPLC(decoded.PLC)
+			packedDIDs, packedIndexes = append(packedDIDs, decoded.PLC), append(packedIndexes, len(added))
 		} else if account = accounts.Intern(decoded.DID); account == 0 {
 			continue
 		}
-		blocks, added = appendBlock(blocks, account, 0, 0, decoded.Head), append(added, account)
+		blocks, added = appendBlock(blocks, 0, 0, 0, decoded.Head), append(added, account)
 	}
+	accounts.InternAll(len(packedDIDs), func(index int) ids.PackedPLC { return packedDIDs[index] }, func(index int, account accountid.ID) { added[packedIndexes[index]] = account })
 	if *buffer = blocks; len(blocks) == 0 {
 		return nil
 	}
 	ref := l.store.addBlocks(blocks)
 	for _, account := range added {
 		next := l.store.getBlock(ref)
+		next.setAccount(account)
 		l.store.keys.Store(uint64(account), makeKey(next.getHead().GetNewestBound(), ref))
 		ref += blockRef(next.countUnits())
 	}

@@ -37,6 +37,9 @@ func (b block) getPrevious() blockRef    { return blockRef(b[0]) }
 func (b block) getVersion() uint64       { return b[1] }
 func (b block) getHead() feedhead.Head   { return feedhead.Head(b[headerWords:]) }
 
+// setAccount is for a block that has no account or predecessor, and is not published.
+func (b block) setAccount(account accountid.ID) { b[0] = uint64(account) << 32 }
+
 func (b block) countUnits() int {
 	return (headerWords + b.getHead().CountWords() + wordsPerUnit - 1) / wordsPerUnit
 }

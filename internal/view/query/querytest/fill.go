@@ -156,6 +156,9 @@ func (r *repository) answerQuery(query viewstate.Query) (result viewstate.Result
 	case viewstate.QuerySourceCount:
 		result.Count = int64(len(r.selectEntries(query.Index, func(viewstate.Entry) bool { return true })))
 	case viewstate.QuerySourceEntries:
+		if query.AllowsEdges {
+			return r.answerWithEdges(query)
+		}
 		entries := r.selectEntries(query.Index, func(entry viewstate.Entry) bool { return query.Path == "" || entry.Path < query.Path })
 		slices.SortFunc(entries, func(a, b viewstate.Entry) int { return cmp.Compare(b.Path, a.Path) })
 		if result.More = len(entries) > query.Limit; result.More {
