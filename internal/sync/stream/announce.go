@@ -15,7 +15,6 @@ const (
 	// fields ops, rev, seq, repo, size and commit. A standard peer ignores the parameter. See journal/deferral.md.
 	announceParameter  = "announce"
 	announcementHeader = "\xa2\x61t\x6d#announcement\x62op\x01"
-	announcementBytes  = 160 // At most, for a did:plc.
 
 	// MaxLiveFrameBytes and MaxLiveOps are above what one action of a user commits. A larger commit is bulk.
 	MaxLiveFrameBytes = 20 << 10
@@ -44,6 +43,9 @@ func AppendAnnouncement(dst []byte, commit firehose.Summary, sizeBytes int) []by
 // Peek is firehose.Peek for a stream with announcements. For one, it returns the summary and the size of
 // the #commit that it stands for. Otherwise announcedBytes is 0.
 func Peek(frame []byte) (summary firehose.Summary, announcedBytes int, err error) {
+	if len(frame) > 0 && frame[0] == compactPrefix {
+		return peekCompact(frame)
+	}
 	if !bytes.HasPrefix(frame, []byte(announcementHeader)) {
 		summary, err = firehose.Peek(frame)
 		return summary, 0, err
@@ -61,8 +63,8 @@ func Peek(frame []byte) (summary firehose.Summary, announcedBytes int, err error
 	size := reader.ReadInt()
 	reader.Expect("\x66commit")
 	summary.Commit = reader.ReadLink()
-	if err = reader.Finish(); err == nil && (summary.Seq < 1 || summary.Seq > firehose.MaxSeq || size < 1 || size > firehose.MaxFrameSize) {
-		err = fmt.Errorf("seq=%d or size=%d is out of range", summary.Seq, size)
+	if err = reader.Finish(); err == nil {
+		err = checkAnnouncedRange(summary.Seq, size)
 	}
 	if err == nil {
 		summary.Rev, err = ids.ParseTID(rev)

@@ -8,7 +8,7 @@ import (
 )
 
 // A subscriber that accepts announcements may send these messages. After blocksOffMessage, every #commit of a did:plc
-// is announced, and every event is at least announcementDelay late, so that another server's copy normally precedes it.
+// is announced in the compact form, and every event is at least announcementDelay late, so that another server's copy normally precedes it.
 // Any other server ignores them. See journal/one-copy-of-each-frame.md.
 const (
 	blocksOnMessage   = "blocks=true"

@@ -85,8 +85,10 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 		case isCommit && s.provisional.hasRead(summary.Commit):
 			s.unsentProgress, s.unsentProgressBytes = summary, len(frame)
 			return
-		case isCommit && (!s.blocks.IsOn() || mustAnnounce(summary, len(frame), wallTime)):
-			frame = AppendAnnouncement(make([]byte, 0, announcementBytes), summary, len(frame))
+		case isCommit && !s.blocks.IsOn():
+			frame = encodeCompact(summary, len(frame))
+		case isCommit && mustAnnounce(summary, len(frame), wallTime):
+			frame = AppendAnnouncement(nil, summary, len(frame))
 		}
 	}
 	s.messages, s.unsentProgress = append(s.messages, message{frame: frame}), firehose.Summary{}

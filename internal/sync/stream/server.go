@@ -14,7 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,7 +73,6 @@ type Server struct {
 	shares      *scheduler.Budget
 	memory      *scheduler.Budget   // For the batches that exceed a session's own buffer.
 	diskReads   *semaphore.Weighted // Of the sessions that are behind and have none of memory.
-	startedAt   time.Time
 	provisional provisionalQueue
 	sentFrames  prometheus.Counter
 	sentBytes   prometheus.Counter
@@ -94,7 +92,7 @@ func NewServer(node *daemon.Node, config Config) *Server {
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
 		config: config, node: node, shares: scheduler.NewBudget(2 * MaxSubscribers), sessions: make(map[*session]struct{}),
-		startedAt: time.Now(), memory: node.Memory.NewShare(), diskReads: semaphore.NewWeighted(maxUnreservedReads),
+		memory: node.Memory.NewShare(), diskReads: semaphore.NewWeighted(maxUnreservedReads),
 		sentFrames: metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_frames_total", Help: "Frames written to subscribers."}),
 		sentBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_bytes_total", Help: "Bytes of those frames."}),
 	}

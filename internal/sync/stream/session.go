@@ -16,7 +16,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -172,9 +171,10 @@ func (s *session) readIncomingMessage(reader *wsutil.Reader) error {
 func (s *session) superviseConnection(ctx context.Context) {
 	interval := cmp.Or(s.keepaliveInterval, keepaliveInterval)
 	for s.server.config.Ready() == nil {
-		// All sessions of a server wake together.
-		if syncutil.Sleep(ctx, interval-time.Since(s.server.startedAt)%interval, nil) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-s.server.node.AfterTick(interval):
 		}
 		// A keepalive during a blocked flush would extend its write deadline.
 		if !s.hasWritten.Swap(false) && !s.isFlushing.Load() && s.write(ws.CompiledPong) != nil {
