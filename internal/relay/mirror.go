@@ -51,7 +51,7 @@ type Mirror struct {
 func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	node.GuardDiskSpace()
 	node.Network.Trust(config.RelayURL)
-	log, err := openLog(node, config.Retention)
+	log, err := openLog(node, config.Retention, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 func (m *Mirror) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	// A failed write to the log also fails the next Sync in expireEvents, which ends Run.
-	tasks.Go(func() error { return expireEvents(ctx, m.node, m.log, func() error { return nil }) })
+	tasks.Go(func() error { return expireEvents(ctx, m.node, m.log) })
 	tasks.Go(func() error { return m.probeLag(ctx) })
 	tasks.Go(func() error {
 		for {

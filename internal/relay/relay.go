@@ -116,7 +116,8 @@ func (r *Relay) Run(ctx context.Context) error {
 		})
 	})
 	tasks.Go(func() error { return r.expireSeals(ctx) })
-	tasks.Go(func() error { return expireEvents(ctx, r.node, r.storage.log, r.storage.syncUpdates) })
+	tasks.Go(func() error { return expireEvents(ctx, r.node, r.storage.log) })
+	tasks.Go(func() error { return r.storage.runFlushes(ctx) })
 	tasks.Go(func() error {
 		select {
 		case <-ctx.Done():

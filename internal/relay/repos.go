@@ -13,6 +13,8 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/sync/repostate"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // crawlWaitTime is how long a relay that has started empty expects the hosts that it had to request a crawl again.
@@ -136,6 +138,9 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 		bounds.LowerBound = []byte(headPrefix + cursor + "\x00")
 	}
 	page, unconfirmed := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}, r.engine.GetUnconfirmed()
+	if err := r.storage.overlay.flush(pebble.NoSync); err != nil {
+		return err
+	}
 	err = store.Scan(r.storage.db, bounds, func(key, value []byte) error {
 		head, _, err := repostate.DecodeHead(value)
 		if err != nil || !head.Commit.Defined() {

@@ -31,10 +31,11 @@ type Retention struct {
 	Age   time.Duration
 }
 
-func openLog(node *daemon.Node, retention Retention) (*eventlog.Log, error) {
+// openLog takes eventlog.Options.BeforeTrim.
+func openLog(node *daemon.Node, retention Retention, beforeTrim func(seq int64) error) (*eventlog.Log, error) {
 	log, err := eventlog.Open(eventlog.Options{
 		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "events"),
-		RetentionBytes: retention.Bytes, RetentionAge: retention.Age, TailBytes: tailBytes,
+		RetentionBytes: retention.Bytes, RetentionAge: retention.Age, TailBytes: tailBytes, BeforeTrim: beforeTrim,
 	})
 	if err != nil {
 		return nil, err
@@ -57,16 +58,9 @@ func computeReplayDuration(capacityBytes int64, maxAge time.Duration) time.Durat
 }
 
 // expireEvents applies the age bound while no event arrives, and gives up the oldest events while the disk is full.
-// prepareTrim is called before that.
-func expireEvents(ctx context.Context, node *daemon.Node, log *eventlog.Log, prepareTrim func() error) error {
+func expireEvents(ctx context.Context, node *daemon.Node, log *eventlog.Log) error {
 	for syncutil.Sleep(ctx, expiryInterval, nil) == nil {
 		if err := log.Sync(); err != nil {
-			return err
-		}
-		if node.Disk.CheckGrowth() == nil {
-			continue
-		}
-		if err := prepareTrim(); err != nil {
 			return err
 		}
 		for isTrimmed := true; isTrimmed && node.Disk.CheckGrowth() != nil; {

@@ -16,7 +16,7 @@ func TestShortRetentionIsReportedAtTheStart(t *testing.T) {
 		{}: "", {Bytes: DefaultRetentionBytes, Age: 72 * time.Hour}: "", {Bytes: 16 << 30}: "duration=10m31s", {Age: time.Minute}: "duration=1m0s",
 	} {
 		var output bytes.Buffer
-		log, err := openLog(&daemon.Node{FS: vfs.NewMem(), Logger: slog.New(slog.NewTextHandler(&output, nil))}, retention)
+		log, err := openLog(&daemon.Node{FS: vfs.NewMem(), Logger: slog.New(slog.NewTextHandler(&output, nil))}, retention, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

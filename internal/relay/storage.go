@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/store"
@@ -37,15 +38,23 @@ const (
 	reservedSeqKey    = "R" // recordKeeper.reservedSeq.
 )
 
-const scanBatchBytes = 1 << 20
+const (
+	scanBatchBytes = 1 << 20
+	// The overlay is flushed after flushInterval, and at flushBytes.
+	flushInterval = 10 * time.Second
+	flushBytes    = 32 << 20
+)
 
 // storage is the relay's repostate.Sink: an event log of frames, and a store of
 // heads and cursors that never gets ahead of the log.
 type storage struct {
 	log       *eventlog.Log
 	db        *pebble.DB
-	failures  chan error // Receives the store's first background error.
-	createdAt time.Time  // Of the store; zero if an earlier release created it.
+	overlay   overlay // Of db.
+	flushWake syncutil.Signal
+	syncedSeq atomic.Int64 // db durably has the updates of the events up to here.
+	failures  chan error   // Receives the store's first background error.
+	createdAt time.Time    // Of the store; zero if an earlier release created it.
 	witness   *witness.Witness
 	wasEmpty  bool // At Open.
 	published publishedRevs
@@ -63,12 +72,12 @@ type storage struct {
 }
 
 func openStorage(node *daemon.Node, config Config) (*storage, error) {
-	s := &storage{failures: make(chan error, 1)}
+	s := &storage{failures: make(chan error, 1), flushWake: syncutil.NewSignal()}
 	err := node.MigrateFormat("store")
 	if err != nil {
 		return nil, err
 	}
-	if s.log, err = openLog(node, config.Retention); err != nil {
+	if s.log, err = openLog(node, config.Retention, s.prepareTrim); err != nil {
 		return nil, err
 	}
 	s.db, err = store.Open(store.Options{
@@ -84,6 +93,7 @@ func openStorage(node *daemon.Node, config Config) (*storage, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.log.Close())
 	}
+	s.overlay.db = s.db
 	if s.witness, err = node.OpenWitness("events", uint64(s.log.LastSeq())); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.db.Close())
 	}
@@ -185,18 +195,54 @@ func (s *storage) scanLog(ctx context.Context, afterSeq int64, visit func(eventl
 	return nil
 }
 
-// syncUpdates makes the store durable, so that it no longer needs the updates in the log.
-func (s *storage) syncUpdates() error { return s.db.LogData(nil, pebble.Sync) }
+// prepareTrim makes the updates of the events through seq durable in the store, before the log loses them.
+func (s *storage) prepareTrim(seq int64) error {
+	if s.overlay.db == nil || seq <= s.syncedSeq.Load() { // The log is trimmed while it is opened, too.
+		return nil
+	}
+	return s.syncUpdates()
+}
+
+// syncUpdates makes the updates that have been committed durable in the store.
+func (s *storage) syncUpdates() error {
+	var appliedSeq int64
+	_, err := s.overlay.view([]byte(appliedSeqKey), func(value []byte) error {
+		appliedSeq, _ = binary.Varint(value)
+		return nil
+	})
+	if err = errors.Join(err, s.overlay.flush(pebble.Sync)); err == nil {
+		s.syncedSeq.Store(appliedSeq)
+	}
+	return err
+}
+
+// runFlushes returns when ctx ends or the store fails.
+func (s *storage) runFlushes(ctx context.Context) error {
+	for syncutil.Sleep(ctx, flushInterval, s.flushWake) == nil {
+		if err := s.flushIfChanged(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// flushIfChanged syncs, so that prepareTrim rarely has to. An idle relay writes nothing.
+func (s *storage) flushIfChanged() error {
+	if s.log.LastSeq() <= s.syncedSeq.Load() {
+		return nil
+	}
+	return s.syncUpdates()
+}
 
 func (s *storage) close() error {
-	return errors.Join(s.log.Close(), s.db.Close(), s.witness.Close())
+	return errors.Join(s.overlay.flush(pebble.NoSync), s.log.Close(), s.db.Close(), s.witness.Close())
 }
 
 // LoadHead implements repostate.Sink.
-func (s *storage) LoadHead(did ids.DID) (repostate.Head, error) { return readHead(s.db, did) }
+func (s *storage) LoadHead(did ids.DID) (repostate.Head, error) { return readHead(s.overlay.view, did) }
 
-func readHead(reader pebble.Reader, did ids.DID) (head repostate.Head, err error) {
-	_, err = store.View(reader, []byte(headPrefix+did), func(value []byte) (err error) {
+func readHead(view func(key []byte, visit func(value []byte) error) (bool, error), did ids.DID) (head repostate.Head, err error) {
+	_, err = view([]byte(headPrefix+did), func(value []byte) (err error) {
 		head, _, err = repostate.DecodeHead(value)
 		return err
 	})
@@ -205,9 +251,13 @@ func readHead(reader pebble.Reader, did ids.DID) (head repostate.Head, err error
 
 // loadSignedHead returns the head together with its signed commit, which is nil if that is not stored.
 func (s *storage) loadSignedHead(did ids.DID) (head repostate.Head, block []byte, err error) {
+	if err := s.overlay.flush(pebble.NoSync); err != nil {
+		return head, nil, err
+	}
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
-	if head, err = readHead(snapshot, did); err != nil {
+	view := func(key []byte, visit func([]byte) error) (bool, error) { return store.View(snapshot, key, visit) }
+	if head, err = readHead(view, did); err != nil {
 		return head, nil, err
 	}
 	for _, prefix := range []string{commitPrefix, copiedCommitPrefix} {
@@ -220,17 +270,20 @@ func (s *storage) loadSignedHead(did ids.DID) (head repostate.Head, block []byte
 
 // ScanCheckpoint implements repostate.Sink.
 func (s *storage) ScanCheckpoint(start, end string, limit int) (repostate.Checkpoint, error) {
+	if err := s.overlay.flush(pebble.NoSync); err != nil {
+		return nil, err
+	}
 	return repostate.ReadCheckpoint(s.db, []byte(checkpointPrefix), start, end, limit)
 }
 
 // storeCheckpoint makes entries durable outside a batch of the engine.
 func (s *storage) storeCheckpoint(entries repostate.Checkpoint) error {
-	update := s.db.NewBatch()
-	defer update.Close()
+	update := new(pebble.Batch)
 	if err := addCheckpoint(update, entries); err != nil || update.Empty() {
 		return err
 	}
-	return update.Commit(pebble.Sync)
+	_, err := s.overlay.add(update)
+	return errors.Join(err, s.syncUpdates())
 }
 
 func addCheckpoint(update *pebble.Batch, entries repostate.Checkpoint) error {
@@ -251,8 +304,7 @@ func (s *storage) Submit(ctx context.Context, batch *repostate.Batch) (wait func
 		committed := make(chan struct{})
 		s.unloggedCommit = committed
 		return func(context.Context) error {
-			defer update.Close()
-			err := s.commitUpdate(batch, update, pebble.Sync)
+			err := s.commitUpdate(batch, update, false)
 			if err == nil {
 				close(committed)
 			}
@@ -276,7 +328,6 @@ func (s *storage) Submit(ctx context.Context, batch *repostate.Batch) (wait func
 		return nil, err
 	}
 	return func(context.Context) error {
-		defer update.Close()
 		// An earlier Commit may have covered this batch too.
 		if s.log.LastSeq() < lastSeq {
 			if err := s.log.Commit(); err != nil {
@@ -284,13 +335,23 @@ func (s *storage) Submit(ctx context.Context, batch *repostate.Batch) (wait func
 			}
 		}
 		s.published.addChanges(batch.Changes)
-		return s.commitUpdate(batch, update, pebble.NoSync)
+		return s.commitUpdate(batch, update, true)
 	}, nil
 }
 
-// commitUpdate stores the update of a batch whose frames are durable.
-func (s *storage) commitUpdate(batch *repostate.Batch, update *pebble.Batch, options *pebble.WriteOptions) error {
-	if err := update.Commit(options); err != nil {
+// commitUpdate stores the update of a batch whose frames are durable. Unless the log has the update too, it syncs it.
+func (s *storage) commitUpdate(batch *repostate.Batch, update *pebble.Batch, isLogged bool) error {
+	byteCount, err := s.overlay.add(update)
+	switch {
+	case err != nil:
+	case !isLogged:
+		err = s.syncUpdates()
+	case byteCount >= 2*flushBytes:
+		err = s.overlay.flush(pebble.NoSync)
+	case byteCount >= flushBytes:
+		s.flushWake.Notify()
+	}
+	if err != nil {
 		return err
 	}
 	s.isCurrent = s.isCurrent || slices.ContainsFunc(batch.Checkpoint, func(entry repostate.CheckpointEntry) bool { return entry.Key == repostate.ReadyKey })
@@ -301,7 +362,8 @@ func (s *storage) commitUpdate(batch *repostate.Batch, update *pebble.Batch, opt
 }
 
 func (s *storage) buildUpdate(batch *repostate.Batch) (update *pebble.Batch, frameCount int, err error) {
-	update = s.db.NewBatch()
+	const changeBytes = 440                                                                   // Two keys, a head and a signed commit.
+	update = s.db.NewBatchWithSize(changeBytes*len(batch.Changes) + 80*len(batch.Checkpoint)) // The overlay retains it, so it is never closed.
 	var key, value []byte
 	for index := range batch.Changes {
 		change := &batch.Changes[index]

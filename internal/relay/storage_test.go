@@ -100,3 +100,21 @@ func TestSequenceNumbersAreNotReusedAfterTheLossOfADisk(t *testing.T) {
 		t.Errorf("empty disk: TrimmedSeq = %d, expected cursor %d to be outdated", empty.log.TrimmedSeq(), publishedSeq)
 	}
 }
+
+func TestStoreHasTheUpdatesThatRetentionRemovesFromTheLog(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	node := &daemon.Node{FS: filesystem, DataDir: "/data", Logger: slog.New(slog.DiscardHandler), Now: time.Now}
+	s, err := openStorage(node, Config{Retention: Retention{Bytes: 32 << 10}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	const lastRev = 1000
+	for rev := range ids.TID(lastRev) {
+		storeRevision(t, s, rev+1, 1)
+	}
+	restarted := openTestStorage(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), time.Now())
+	if head, err := restarted.LoadHead(testDID); head.Rev != lastRev || s.log.SizeBytes() > 64<<10 {
+		t.Errorf("after power loss: rev=%d with a log of %d bytes, error = %v; expected rev=%d and a trimmed log", head.Rev, s.log.SizeBytes(), err, lastRev)
+	}
+}

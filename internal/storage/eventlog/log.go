@@ -75,6 +75,8 @@ type Options struct {
 	SpareSegments int
 	// BeforeWrite, if set, is called after events were appended and before they are written. An error fails the log.
 	BeforeWrite func() error
+	// BeforeTrim, if set, is called before the events through seq are removed, except by Reset. An error keeps them.
+	BeforeTrim func(seq int64) error
 	// SyncedSeq is the number of an event that the caller knows to have been synced. Open never takes it for a torn tail.
 	SyncedSeq int64
 	// ToleratesDamage makes Open succeed although the last file is damaged, for a caller that can reproduce the events

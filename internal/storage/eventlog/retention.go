@@ -15,6 +15,11 @@ import (
 
 // TrimThrough removes the sealed segments whose events are all at or below seq.
 func (l *Log) TrimThrough(seq int64) error {
+	if l.options.BeforeTrim != nil {
+		if err := l.options.BeforeTrim(seq); err != nil {
+			return err
+		}
+	}
 	l.trimMutex.Lock()
 	defer l.trimMutex.Unlock()
 	l.mutex.Lock()
