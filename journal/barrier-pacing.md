@@ -5,3 +5,35 @@
 A relay and then a view each started a read of the directory at most every 10 ms. A read took under 1 ms, so those two timers were 12 ms of a median freshness of 26.
 They also formed the batches of both nodes: signatures are verified eight at a time, and each batch has an fsync. A fixed 2 ms had been measured to cost 70% more CPU in a relay at
 1,000 commits/s, which a full machine does not have.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No interval: start a read whenever one is needed and none is in flight | Not built. Batches would grow only once the machine is saturated, so every node would spend whatever is idle, and reads would queue behind that. |
+| 2 ms while the node has idle processors, otherwise 10 ms | Not built. A node's own scheduler does not see the other processes of its machine, `/proc/self/schedstat` covers one thread, and `/proc/pressure/cpu` ignores the CPU set. |
+| A multiple of the read's own latency | Chosen. A read is two wake-ups and two socket calls, so its latency is a direct measure of the run queues on both sides. It also protects an overloaded directory. |
+
+The interval is four times a moving average, between 0.5 and 10 ms. Each sample is limited to 2.5 ms, so one stall does not lengthen many intervals, and while reads overlap it is 10 ms.
+Between sites it is therefore always 10 ms, which costs 5 ms of about 280. Subtracting the least latency would avoid that, for more state; it was not tried.
+
+Three changes pay for the additional reads:
+
+- **An export channel.** The same request and page, over a WebSocket connection, with an empty message for a page that equals the previous one. A pool has one exchange on each
+  connection, so the caller's goroutine writes and reads, with no handoff and no pipelining. A message that only names the head would have been smaller, but every change of an identity would then cost a second
+  round trip, and the rules for votes, forks and restores would have existed twice. Here the mirror's code is unchanged and sees an ordinary page. Any failure repeats the read over HTTP.
+- **The directory keeps its last page** until a command is applied. It still runs its read barrier first. The page is withheld from the start of `Apply`, not from its commit, because a lookup can
+  show an operation before that callback.
+- **One goroutine passes the barriers of all sources.** There was one for each, so 40 woke and took the engine's mutex for each read. Verification now starts with the read, not after it.
+
+## Measurements
+
+`peak-rate-small`: 8,150 commits/s of 2.9 KB, 5,000 accounts, 4 hosts, 2 relays and 1 view on 12 CPUs of a shared Xeon VM at a load average above 110, with a shared disk. One run each.
+
+| | Freshness p50, p99, ms | Relay, µs per commit | View | Directory, cores |
+|---|---|---|---|---|
+| 10 ms | 29.4, 55.0 | 88 | 180 | 0.08 |
+| This change | 19.7, 48.6 | 96 | 199 | 0.07 |
+| With [provisional commits](provisional-commits.md) and [one copy](one-copy-of-each-frame.md) | 17.2, 48.3 | 95 | 188 | 0.07 |
+
+The write itself took 7.3 to 7.6 ms at the median in all three, and 22 to 25 ms at p99.
