@@ -87,5 +87,8 @@ func printMembers(command *cli.Command, list replication.MemberList) error {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%t\t%d\n", member.URL, state, member.IsResponsive, member.LagEntries)
 	}
+	for _, url := range list.SpareURLs {
+		fmt.Fprintf(table, "%s\tspare\ttrue\t-\n", url)
+	}
 	return table.Flush()
 }

@@ -22,6 +22,11 @@ func newReplicationFlags() []cli.Flag {
 			Name: "election-timeout", Value: replication.DefaultElectionTimeout,
 			Usage: "`DURATION` without a leader before an election; at least six round trips between members",
 		},
+		&cli.BoolFlag{Name: "spare", Usage: "wait outside the group of the --member URLs, and replace the first member that is lost"},
+		&cli.DurationFlag{
+			Name: "dead-member-timeout", Value: replication.DefaultDeadMemberTimeout,
+			Usage: "`DURATION` for which a member must be silent before the leader replaces it by a spare",
+		},
 		&cli.DurationFlag{
 			Name: "archive-retention", Value: logarchive.DefaultRetention,
 			Usage: "`DURATION` for which the archive of a host or directory keeps earlier states, for mumble restore --at",
@@ -43,12 +48,14 @@ func newReplicationFlags() []cli.Flag {
 func getReplicationConfig(command *cli.Command) (replication.Config, error) {
 	secret, err := readGroupSecret(command)
 	return replication.Config{
-		Secret:          secret,
-		Members:         getURLs(command, "member"),
-		MemberURL:       getURL(command, "member-url"),
-		ElectionTimeout: command.Duration("election-timeout"),
-		Archive:         logarchive.Options{Retention: command.Duration("archive-retention")},
-		TrustDisk:       command.Bool("trust-disk"),
+		Secret:            secret,
+		Members:           getURLs(command, "member"),
+		MemberURL:         getURL(command, "member-url"),
+		ElectionTimeout:   command.Duration("election-timeout"),
+		Archive:           logarchive.Options{Retention: command.Duration("archive-retention")},
+		IsSpare:           command.Bool("spare"),
+		DeadMemberTimeout: command.Duration("dead-member-timeout"),
+		TrustDisk:         command.Bool("trust-disk"),
 	}, err
 }
 

@@ -33,7 +33,8 @@ type MemberRequest struct {
 
 // MemberList is the output of the methods about members, as the leader sees them.
 type MemberList struct {
-	Members []MemberReport `json:"members"`
+	Members   []MemberReport `json:"members"`
+	SpareURLs []string       `json:"spares,omitempty"`
 }
 
 // MemberReport describes one member.
@@ -68,7 +69,10 @@ func (g *Group) serveMemberList(w http.ResponseWriter, _ *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return xrpc.WriteJSON(w, MemberList{Members: members})
+	g.mutex.Lock()
+	list := MemberList{Members: members, SpareURLs: g.listSpareURLs()}
+	g.mutex.Unlock()
+	return xrpc.WriteJSON(w, list)
 }
 
 func (g *Group) reportMembers() (reports []MemberReport, err error) {
@@ -117,6 +121,15 @@ func (g *Group) newMemberHandler(change func(ctx context.Context, url string) er
 
 // addMember adds a learner, waits until it has caught up, and makes it a voter.
 func (g *Group) addMember(ctx context.Context, url string) error {
+	for _, step := range []func(context.Context, string) error{g.checkNewMember, g.addLearner, g.waitForCatchUp, g.promoteLearner} {
+		if err := step(ctx, url); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Group) checkNewMember(ctx context.Context, url string) error {
 	status, err := g.fetchStatus(ctx, url, statusRequest{})
 	if err != nil {
 		return xrpc.InvalidRequest("start the new member first, with --member and the group's secret: %v", err)
@@ -133,18 +146,19 @@ func (g *Group) addMember(ctx context.Context, url string) error {
 	if version := daemon.FormatVersion + int(status.SupportedMigrations); version < g.FormatVersion() {
 		return xrpc.InvalidRequest("%s supports format version %d, and the group has version %d; upgrade it first", url, version, g.FormatVersion())
 	}
-	err = g.changeMembership(ctx, raftpb.ConfChangeAddLearnerNode, url, func(members []MemberReport, index int) (bool, error) {
+	return nil
+}
+
+func (g *Group) addLearner(ctx context.Context, url string) error {
+	return g.changeMembership(ctx, raftpb.ConfChangeAddLearnerNode, url, func(members []MemberReport, index int) (bool, error) {
 		if index < 0 && len(members) >= MaxMembers {
 			return false, xrpc.InvalidRequest("the group already has the maximum of %d members", MaxMembers)
 		}
 		return index >= 0, nil
 	})
-	if err == nil {
-		err = g.waitForCatchUp(ctx, url)
-	}
-	if err != nil {
-		return err
-	}
+}
+
+func (g *Group) promoteLearner(ctx context.Context, url string) error {
 	return g.changeMembership(ctx, raftpb.ConfChangeAddNode, url, func(members []MemberReport, index int) (bool, error) {
 		if index < 0 {
 			return false, xrpc.InvalidRequest("%s was removed while it was catching up", url)

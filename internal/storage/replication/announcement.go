@@ -27,6 +27,7 @@ type announcement struct {
 	HasArchive      bool     `json:"hasArchive,omitempty"`
 	ArchivedIndex   uint64   `json:"archivedIndex,omitempty"`
 	IsDiskFull      bool     `json:"diskFull,omitempty"`
+	IsSpare         bool     `json:"spare,omitempty"`
 
 	receivedAt time.Time
 }
@@ -38,7 +39,7 @@ func (g *Group) buildAnnouncement() announcement {
 		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex, SupportsQuiescence: true,
 		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
-	built.IsDiskFull = g.isDiskFull.Load()
+	built.IsDiskFull, built.IsSpare = g.isDiskFull.Load(), g.config.IsSpare
 	built.HasArchive, built.ArchivedIndex = g.archiver.log != nil, g.archiver.progress.GetArchivedIndex()
 	if g.isQuiescent.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term

@@ -25,6 +25,8 @@ const (
 	DefaultElectionTimeout = 400 * time.Millisecond
 	// MinElectionTimeout is the lowest accepted Config.ElectionTimeout.
 	MinElectionTimeout = 20 * time.Millisecond
+	// DefaultDeadMemberTimeout outlasts a reboot, which costs less than the copy of a store.
+	DefaultDeadMemberTimeout = 5 * time.Minute
 
 	defaultCatchUpBytes    = 1 << 30
 	defaultErasureInterval = time.Minute
@@ -45,6 +47,10 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// LeaderTimeout is how long a request waits for a leader. Default: 8 election timeouts, and at least 5 s.
 	LeaderTimeout time.Duration
+	// IsSpare makes this node wait outside the group until its leader replaces a dead voter by it. Members need not list it.
+	IsSpare bool
+	// DeadMemberTimeout is how long a member must be silent before a leader replaces it by a spare.
+	DeadMemberTimeout time.Duration
 	// TrustDisk lets this member vote without its peers' confirmation that its disk is current. That restores service
 	// when a restarted member is needed for a majority and another member is lost for good. It is off because an old
 	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
@@ -104,9 +110,13 @@ type Config struct {
 
 func (c Config) applyDefaults(publicURL string) Config {
 	c.MemberURL = cmp.Or(c.MemberURL, publicURL)
+	if c.IsSpare {
+		c.Members = append(slices.Clip(c.Members), c.MemberURL)
+	}
 	c.Members = slices.Compact(slices.Sorted(slices.Values(c.Members)))
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.LeaderTimeout = cmp.Or(c.LeaderTimeout, max(5*time.Second, 8*c.ElectionTimeout))
+	c.DeadMemberTimeout = cmp.Or(c.DeadMemberTimeout, max(DefaultDeadMemberTimeout, 5*c.ElectionTimeout))
 	c.CacheBytes = cmp.Or(c.CacheBytes, store.DefaultCacheBytes)
 	c.CatchUpBytes = cmp.Or(c.CatchUpBytes, defaultCatchUpBytes)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, min(max(c.CacheBytes, 64<<20), 256<<20))
@@ -122,6 +132,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("--election-timeout=%v is below the minimum of %v", c.ElectionTimeout, MinElectionTimeout)
 	case c.ArchivesLog && c.UsesBranches:
 		return errors.New("ArchivesLog excludes UsesBranches, because one entry can release several commands")
+	case c.IsSpare && len(c.Members) == 1:
+		return errors.New("--spare requires --member with at least one member of its group, and a --member-url of its own")
+	case c.DeadMemberTimeout < 5*c.ElectionTimeout:
+		return fmt.Errorf("--dead-member-timeout=%v is below five times --election-timeout=%v", c.DeadMemberTimeout, c.ElectionTimeout)
 	case len(c.Members) == 0:
 		return nil
 	case len(c.Members) > MaxMembers:

@@ -106,7 +106,8 @@ type Group struct {
 	restoredIndex   uint64         // Raft's own configuration includes the changes up to this index, from a snapshot.
 	replicatedIndex uint64         // Every member has the entries up to this index, as a leader last announced.
 
-	callerURLs       map[string]bool // Members that connected before Raft started, and that membership lacks.
+	callerURLs       map[string]bool      // Members that connected before Raft started, and that membership lacks.
+	spareOffers      map[string]time.Time // When each spare last offered itself, by URL.
 	rollbacks        rollbackRecord
 	pendingDiskCheck func(context.Context) bool // See SetDiskCheck. Nil once it has run or is unnecessary.
 	announcements    map[uint64]announcement    // The last one of each other member, by ID.
@@ -144,8 +145,8 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
 		pipeline: pipeline{wakeups: newSignal()},
 		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
-		callerURLs: make(map[string]bool),
-		reads:      readQueue{lastID: rand.Uint64() >> 1, stalled: make(chan struct{})}, // No response to an earlier process matches a request of this one.
+		callerURLs: make(map[string]bool), spareOffers: make(map[string]time.Time),
+		reads: readQueue{lastID: rand.Uint64() >> 1, stalled: make(chan struct{})}, // No response to an earlier process matches a request of this one.
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error
@@ -246,6 +247,7 @@ func (g *Group) Run(ctx context.Context) error {
 	}
 	if g.forwarder != nil {
 		g.startTask(g.forwarder.Run)
+		g.startTask(g.runReplacements)
 	}
 	<-g.lifetime.Done()
 	g.stopRaft()

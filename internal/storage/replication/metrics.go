@@ -46,6 +46,7 @@ func registerMetrics(g *Group) *metrics {
 	})
 	addGauge("voters", "Voters of the group.", func() int64 { return int64(max(len(g.membership.listVoterURLs()), 1)) })
 	addGauge("responsive_voters", "Voters that are connected to this member, which counts itself.", g.countConnectedVoters)
+	addGauge("spares", "Spare nodes that have recently offered themselves to this member.", func() int64 { return int64(len(g.listSpareURLs())) })
 	addGauge("pending_proposal_bytes", "Size of the unresolved proposals.", g.proposals.pendingBytes.Load)
 	addFileGauge := func(name, help string, read func() int64) { // It can wait for the disk, so it must not hold the mutex.
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })

@@ -31,6 +31,7 @@ const (
 // peer is another member. Group.mutex protects the fields after redial.
 type peer struct {
 	url            string
+	addedAt        time.Time
 	forwardedCount atomic.Int64 // Requests forwarded to it that are in progress.
 	keepaliveCount atomic.Int64 // Keepalives received from it.
 	isConnected    atomic.Bool  // It acknowledges the stream of messages to it.
@@ -103,7 +104,7 @@ func (g *Group) addPeer(url string) *peer {
 	id := deriveMemberID(url)
 	if g.peers[id] == nil {
 		ctx, cancel := context.WithCancel(g.lifetime)
-		added := &peer{url: url, outbound: newWorkQueue[*raftpb.Message](), redial: newSignal(), cancel: cancel}
+		added := &peer{url: url, addedAt: time.Now(), outbound: newWorkQueue[*raftpb.Message](), redial: newSignal(), cancel: cancel}
 		g.peers[id] = added
 		g.tasks.Go(func() { g.runSender(ctx, added) })
 	}

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"net"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -20,6 +21,8 @@ type statusRequest struct {
 	GroupID         string `json:"groupId,omitempty"`
 	MembershipIndex uint64 `json:"membershipIndex,omitempty"`
 	Generation      uint64 `json:"generation,omitempty"`
+	// SpareURL, if set, offers that node as a replacement.
+	SpareURL string `json:"spareUrl,omitempty"`
 	// DrainingURL, if set, delays the answer until no forwarded request to this member is in progress.
 	DrainingURL string `json:"drainingUrl,omitempty"`
 }
@@ -70,6 +73,9 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	g.recordGeneration(ctx, request.RecoveringURL, request.Generation)
 	g.updateRaft(func() { g.fenceMember(request) })
 	g.mutex.Lock()
+	if request.SpareURL != "" {
+		g.spareOffers[request.SpareURL] = time.Now()
+	}
 	committed := g.getCommittedState()
 	status := memberStatus{
 		announcement:  g.buildAnnouncement(),

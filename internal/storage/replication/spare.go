@@ -1,0 +1,134 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/time/rate"
+
+	"mumble.social/mumble/internal/storage/replication/replacement"
+)
+
+// A spare offers itself to the members until one of them lists it. Only a leader replaces a voter, and only through the
+// log, so neither side of a partition can do so twice.
+
+const (
+	spareOfferInterval     = time.Second
+	maxReplacementInterval = 5 * time.Second
+	// spareOfferLifetime exceeds a round of offers in which a dead member makes the spare wait.
+	spareOfferLifetime = 30 * time.Second
+)
+
+var errSpare = errors.New("this node is a spare, and joins the group when a member is lost")
+
+// waitUntilMember returns at once unless this node is a spare that has never joined. So a spare neither forms nor restores a group.
+func (g *Group) waitUntilMember(ctx context.Context) {
+	for newest := g.loggedState.membership; g.config.IsSpare && ctx.Err() == nil; sleep(ctx, spareOfferInterval) {
+		if _, isMember := newest.findMember(g.id); isMember {
+			return
+		}
+		urls := slices.Concat(g.config.Members, newest.listVoterURLs(), []string{g.node.PublicURL})
+		poll, reason := g.fetchStatuses(ctx, urls, statusRequest{SpareURL: g.config.MemberURL}), errSpare
+		for _, status := range poll.statuses {
+			if reported := status.Membership; reported.GroupID != "" && (reported.GroupID != newest.GroupID || reported.Index > newest.Index) {
+				newest = reported
+			}
+		}
+		if len(poll.statuses) == 0 {
+			reason = errors.Join(errors.New("this spare reaches no member"), poll.joinFailures())
+		}
+		g.setStartupError(reason)
+	}
+}
+
+// listSpareURLs returns the spares that are not members, the most recently heard first. It requires mutex.
+func (g *Group) listSpareURLs() []string {
+	maps.DeleteFunc(g.spareOffers, func(_ string, offeredAt time.Time) bool { return time.Since(offeredAt) > spareOfferLifetime })
+	urls := slices.SortedFunc(maps.Keys(g.spareOffers), func(a, b string) int { return g.spareOffers[b].Compare(g.spareOffers[a]) })
+	return slices.DeleteFunc(urls, func(url string) bool {
+		_, isMember := g.membership.findMember(deriveMemberID(url))
+		return isMember
+	})
+}
+
+// runReplacements reports the lost members of a group that this member leads, and replaces them.
+func (g *Group) runReplacements(ctx context.Context) error {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	var commitIndex uint64 // As of the previous round.
+	for ; ctx.Err() == nil; sleep(ctx, min(maxReplacementInterval, g.config.DeadMemberTimeout/4)) {
+		var current *leadership
+		var members []replacement.Member
+		var spareURLs []string
+		g.updateRaft(func() {
+			if current = g.leadership; current != nil {
+				members, spareURLs = g.assessMembers(commitIndex), g.listSpareURLs()
+			}
+			commitIndex = g.status.GetCommit()
+		})
+		if err := g.replaceDeadVoter(current, members, spareURLs); err != nil && current.ctx.Err() == nil {
+			warnings.Do(func() { g.logger.Warn("a dead member has not been replaced", "reason", err) })
+		}
+	}
+	return nil
+}
+
+// assessMembers requires mutex. A follower does not hear from the others, so their silence counts from the election.
+func (g *Group) assessMembers(commitIndex uint64) (members []replacement.Member) {
+	matchIndexes := make(map[uint64]uint64)
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { matchIndexes[id] = progress.Match })
+	for _, member := range g.membership.Members {
+		id := deriveMemberID(member.URL)
+		assessed := replacement.Member{URL: member.URL, IsLearner: member.IsLearner, IsSpare: g.config.IsSpare, IsCaughtUp: true}
+		if other := g.peers[id]; other != nil {
+			assessed.IsSpare = g.announcements[id].IsSpare
+			assessed.IsDead = min(time.Since(other.heardAt), time.Since(other.addedAt), time.Since(g.statusAt)) > g.config.DeadMemberTimeout
+			assessed.IsCaughtUp = g.isResponsive(id) && matchIndexes[id] >= commitIndex
+		}
+		members = append(members, assessed)
+	}
+	return members
+}
+
+// replaceDeadVoter takes at most one step.
+func (g *Group) replaceDeadVoter(current *leadership, members []replacement.Member, spareURLs []string) error {
+	var deadURLs []string
+	for index, member := range members {
+		if member.IsDead { // A member that is starting answers only this, and a pause of this process looks like its silence.
+			_, err := g.fetchStatus(current.ctx, member.URL, statusRequest{})
+			if members[index].IsDead = err != nil; err != nil {
+				deadURLs = append(deadURLs, member.URL)
+			}
+		}
+	}
+	if len(deadURLs) == 0 {
+		return nil
+	}
+	var spareURL string
+	spareErr := errors.New("no spare is running")
+	for index := 0; index < len(spareURLs) && spareURL == ""; index++ {
+		if spareErr = g.checkNewMember(current.ctx, spareURLs[index]); spareErr == nil {
+			spareURL = spareURLs[index]
+		}
+	}
+	action, url := replacement.Decide(members, spareURL)
+	if action == replacement.Wait {
+		if slices.ContainsFunc(members, func(member replacement.Member) bool { return member.IsLearner }) {
+			spareErr = errors.New("a new member is catching up")
+		}
+		return fmt.Errorf("%v: %w", deadURLs, spareErr)
+	}
+	g.logger.Warn("replacing a dead member", "deadMembers", deadURLs, "step", action, "member", url)
+	switch action {
+	case replacement.AddLearner:
+		return g.addLearner(current.ctx, url)
+	case replacement.Promote:
+		return g.promoteLearner(current.ctx, url)
+	}
+	return g.removeMember(current.ctx, url)
+}

@@ -1,0 +1,106 @@
+package replication_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+)
+
+const testDeadMemberTimeout = 3 * time.Second
+
+// configureSpares makes the first three of members the group, and the others spares that know only the first two.
+func configureSpares(config *replication.Config, members []*listInstance) {
+	config.Members, config.DeadMemberTimeout = listURLs(members[:3]), testDeadMemberTimeout
+	if config.IsSpare = !slices.Contains(config.Members, config.MemberURL); config.IsSpare {
+		config.Members = config.Members[:2]
+	}
+}
+
+func listURLs(members []*listInstance) (urls []string) {
+	for _, member := range members {
+		urls = append(urls, member.URL)
+	}
+	return urls
+}
+
+// waitForReplacement returns the spare that votes in the place of lost.
+func waitForReplacement(t *testing.T, survivor, lost *listInstance, spares []*listInstance) *listInstance {
+	t.Helper()
+	index := -1
+	daemontest.WaitUntil(t, "a spare has replaced the member", func() error {
+		voterURLs := survivor.Service.ListMemberURLs()
+		index = slices.IndexFunc(spares, func(spare *listInstance) bool { return slices.Contains(voterURLs, spare.URL) })
+		if index < 0 || len(voterURLs) != 3 || slices.Contains(voterURLs, lost.URL) {
+			return fmt.Errorf("the voters are %v", voterURLs)
+		}
+		return nil
+	})
+	return spares[index]
+}
+
+func TestSpareReplacesADestroyedLeaderAndKeepsItsPlaceAfterRestarts(t *testing.T) {
+	t.Parallel()
+	service := newArchivedService(t, 4)
+	service.configure = func(config *replication.Config) { configureSpares(config, service.Members) }
+	spare := service.members[3]
+	spare.Start() // It must not take part in forming the group.
+	service.start(service.members[:3]...)
+	waitForUnreadiness(t, spare.listInstance, "is a spare")
+	service.commitArchived("a=1")
+	lost := service.getLeader()
+	lost.cutPower()
+	survivors := slices.DeleteFunc(slices.Clone(service.members), func(member *archivedMember) bool { return member == lost })
+	waitForReplacement(t, survivors[0].listInstance, lost.listInstance, service.Members[3:])
+	service.commitArchived("a=2")
+	for _, member := range survivors {
+		requireNoError(t, member.Stop())
+	}
+	service.start(survivors[1:]...) // Their flags are unchanged, and the two are a majority only with the stored membership.
+	service.commitArchived("a=3")
+	requireList(t, spare.listInstance, "a", "123")
+	service.requireRestoreCount(0)
+}
+
+func TestMemberThatIsCutOffIsReplacedOnce(t *testing.T) {
+	t.Parallel()
+	network := newFaultyNetwork()
+	var cluster *listCluster
+	cluster = replicationtest.New(t, "test", 5, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		configureSpares(&config, cluster.Members)
+		return openListService(node, config)
+	})
+	for _, member := range cluster.Members {
+		member.Config.Dial = network.newDialer(member.Config.Listen)
+		member.Start()
+	}
+	appendValue(t, cluster.Members[0], "a=1")
+	isolated, others := cluster.WaitForLeader()
+	survivors, spares := others[:2], others[2:]
+	setIsolated := func(isIsolated bool) { // It still reaches both spares.
+		for _, survivor := range survivors {
+			network.setStalled(link{isolated.Config.Listen, survivor.Config.Listen}, isIsolated)
+			network.setStalled(link{survivor.Config.Listen, isolated.Config.Listen}, isIsolated)
+		}
+	}
+	setIsolated(true)
+	promoted := waitForReplacement(t, survivors[0], isolated, spares)
+	time.Sleep(testDeadMemberTimeout)
+	setIsolated(false)
+	waitForUnreadiness(t, isolated, "removed from its group")
+	appendValue(t, promoted, "a=2")
+	requireList(t, promoted, "a", "12")
+	admin, unused := newAdminClient(t, promoted), spares[1-slices.Index(spares, promoted)]
+	daemontest.WaitUntil(t, "the other spare is listed", func() error {
+		var list replication.MemberList
+		if err := admin.Query(t.Context(), replication.ListMembersNSID, nil, &list); err != nil || len(list.Members) != 3 || !slices.Equal(list.SpareURLs, []string{unused.URL}) {
+			return fmt.Errorf("list = %+v, error %v", list, err)
+		}
+		return nil
+	})
+}
