@@ -91,8 +91,8 @@ acknowledgement, an outage of the archive, or a partition from the relays during
 Two of those first survived 1,000 seeds. The relay had begun to refuse the simulation's ban, which left that check without effect, so a request that
 is never acknowledged now fails the run. And a reinstatement nearly always preceded the next read of a takedown. The repaired check of bans found the last bug above.
 
-A seventeenth patch, `Propose` instead of `ProposeArchived` in the directory, is **not found** in 1,000 seeds, and is not kept. The probable reason is that relays keep
-copies of the directory's log and hosts submit lost operations again. A fault that removes those too is missing.
+A seventeenth patch, `Propose` instead of `ProposeArchived` in the directory, was at first not found in 1,000 seeds, because relays keep
+copies of the directory's log and hosts submit lost operations again. A later fault cuts off both, and reads the directory just before and after it loses its disks.
 
 ## The long run
 
@@ -102,7 +102,7 @@ Seeds 1 to 10,000 ran on 3b9bebfc, at 1.19 s of CPU time each. They covered 84 v
 | Seeds | Cause | State |
 |---|---|---|
 | 3603 | A view on an old disk reported an earlier revision of an account that had become inactive. A host serves no commit of such an account. | Fixed: such an account awaits its host, and has no revision until it is active. `TestOldDiskReportsNoEarlierRevisionOfAnInactiveAccount` |
-| 6333, 8316, 8838 | A host's old disks were at the archive's end, and it could not reach its relay when it started. It counted as current, wrote, and so lost a commit that the relay had. I traced 8838 only in part. | Open. A reboot is meant to wait for no relay, but the stated limit covers only commits that no relay has received. One of the two must change, so the check still reports it. |
+| 6333, 8316, 8838 | A host's old disks were at the archive's end, and it could not reach its relay when it started. It counted as current, wrote, and so lost a commit that the relay had. I traced 8838 only in part. | Since [narrowed, and stated as a limit](old-disk-or-reboot.md). |
 | 6408 | A restore of the old host lost, within the limit, a commit that a move had already copied. The move then refuses to continue, and its advice to use another directory does not fit `migrate`. | Fixed: a host below the download's revision has signed nothing since its restore, so the download is moved, and the commit survives. Refusing with better advice would have made the owner choose between two copies of which one contains the other. `TestMoveCompletesWithACommitThatItsRestoredSourceHasLost` |
 | 3832 | Two views had one secret, and so shared takedowns, as documented. | The simulation was wrong, and is fixed. |
 | 4514 | A restore listed an unacknowledged commit as unrecoverable, and the simulated owner did not activate the account. | The same |

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/testing/history"
 )
 
@@ -32,6 +34,8 @@ func (w *world) listDiskFaultKinds() []weighted[faultKind] {
 		{8, faultKind{"loss of one disk", isGroup, true, w.injectMemberDiskLoss}},
 		{12, faultKind{"loss of most disks", canLoseDisks, true, w.injectDiskLoss}},
 		{3, faultKind{"rollback by a moment", func(s *service) bool { return canLoseDisks(s) && s.role == "host" }, true, w.injectShortRollback}},
+		{6, faultKind{"loss of the only copy", func(s *service) bool { return canLoseDisks(s) && s == w.plcDirectory }, true, w.injectDirectoryLoss}},
+		{4, faultKind{"loss of a machine beside a spare", func(s *service) bool { return isGroup(s) && s.memberFlags == nil && len(s.formerGroups) == 0 }, true, w.injectMemberLoss}},
 		{8, faultKind{"restore", canBeRestored, true, w.injectRestore}},
 		{6, faultKind{"restore beside a former group", canBeRestored, true, w.injectFormerGroup}},
 	}
@@ -155,6 +159,56 @@ func (w *world) injectShortRollback(s *service) {
 	w.spawn(&partition, func() { w.sleep(w.drawDuration(15 * time.Second)); heal() })
 	w.recoverService(s)
 	w.join(&partition)
+}
+
+// injectDirectoryLoss empties the directory's disks just after an operation that no mirror has copied, and reads it
+// before a host can submit it again.
+func (w *world) injectDirectoryLoss(s *service) {
+	readAllAccounts := func() {
+		var reads taskGroup
+		for _, a := range w.accounts {
+			w.spawn(&reads, func() { w.readDirectory(a) })
+		}
+		w.join(&reads)
+	}
+	mirrors := slices.DeleteFunc(slices.Clone(w.services), func(other *service) bool { return other.archivesLog() })
+	healMirrors := w.separate(s.members, listMembers(mirrors...), false)
+	w.reportFault("%s is cut off from its mirrors", s.name)
+	w.waitForCallback(&s.onAcknowledgement, 8*time.Second)
+	defer w.separate(s.members, listMembers(w.hosts...), false)()
+	readAllAccounts()
+	defer w.startDiskLoss(s)()
+	for _, m := range s.members {
+		w.replaceDisk(m, -1)
+	}
+	healMirrors()
+	w.recoverService(s)
+	readAllAccounts()
+}
+
+// injectMemberLoss destroys a machine for good, and requires that a spare takes its place without a command.
+func (w *world) injectMemberLoss(s *service) {
+	defer startPeriod(&w.outages, s)()
+	index := w.random.IntN(len(s.members))
+	lost, spare := s.members[index], w.addMachine(s, s.name+"s", s.port+9)
+	w.waitForDurableWrite([]*machine{lost})
+	w.reportFault("%s is destroyed, and %s starts as a spare", lost.name, spare.name)
+	w.cutPower(lost)
+	s.memberFlags, spare.isSpare = s.listMemberURLs(), true
+	s.members = slices.Replace(slices.Clone(s.members), index, index+1, spare)
+	w.startProcess(spare)
+	w.waitUntil(spare.name+" has replaced "+lost.name, func() error {
+		for _, m := range s.members {
+			r := w.send(request{node: m, method: http.MethodGet, path: "/readyz", isSilent: true})
+			if voters := strings.Split(r.responseHeaders.Get(netclient.MembersHeader), ","); r.decode(nil) != nil || len(voters) != len(s.members) || !slices.Contains(voters, formatURL(spare.port)) {
+				return fmt.Errorf("%s has the voters %v, and answers %s", m.name, voters, r)
+			}
+		}
+		return nil
+	})
+	for _, m := range s.members { // The members' copies are drawn together.
+		m.oldDisks = nil
+	}
 }
 
 // exposeToDiskLoss returns at a moment when the disks of s are likely to have the only copy of something.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ type machine struct {
 	witnessDirectory string
 	process          *process // Nil unless one runs.
 	startCount       int
+	isSpare          bool
 
 	maxSyncTime         time.Duration
 	archiveCondition    archiveCondition
@@ -97,6 +99,9 @@ func (w *world) startProcess(m *machine) {
 	group := w.groupConfig
 	if len(m.service.members) > 1 {
 		group.Members, group.MemberURL, group.Secret = m.service.listMemberURLs(), formatURL(m.port), m.service.getSecret()
+	}
+	if slices.Contains(m.service.memberFlags, group.MemberURL) || m.isSpare {
+		group.Members, group.IsSpare = m.service.memberFlags, m.isSpare
 	}
 	go func() {
 		defer close(p.exited)

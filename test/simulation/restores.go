@@ -36,9 +36,19 @@ func (w *world) runCommand(m *machine, timeout time.Duration, command func(conte
 	return err
 }
 
+// updateMemberFlags precedes a restore, which forms a new group from --member.
+func (s *service) updateMemberFlags() {
+	for _, m := range s.members {
+		if s.memberFlags != nil {
+			s.memberFlags, m.isSpare = s.listMemberURLs(), false
+		}
+	}
+}
+
 // restoreFromArchive repeats `mumble restore --archive` until it succeeds. It is sometimes killed first.
 func (w *world) restoreFromArchive(m *machine) {
 	s := m.service
+	s.updateMemberFlags()
 	w.waitUntil(m.name+" is restored", func() error {
 		timeout := recoveryTimeout
 		if w.drawChance(20) {
@@ -82,6 +92,7 @@ func (w *world) injectRestore(s *service) {
 	} else {
 		w.reportFault("%s is restored from a backup", m.name)
 		w.count("restores from a backup")
+		s.updateMemberFlags()
 		backup := drawElement(w, s.backups...)
 		err := w.runCommand(m, recoveryTimeout, func(ctx context.Context, _ *process, disk vfs.FS) error {
 			_, err := replication.Restore(ctx, disk, getDataDirectory(), bytes.NewReader(backup))

@@ -43,8 +43,10 @@ type service struct {
 	// onAcknowledgement is called when a client has learned of a change of the service.
 	onAcknowledgement callback
 	getsOnlyCommits   bool
-	isBusy            bool // A fault is in progress.
-	archivesInSync    bool // --archive-commits sync.
+	// memberFlags is --member, if it differs from the members.
+	memberFlags    []string
+	isBusy         bool // A fault is in progress.
+	archivesInSync bool // --archive-commits sync.
 }
 
 type topology struct {
@@ -99,7 +101,7 @@ func (w *world) createNetwork() {
 		w.archive = w.newArchiveServer()
 	}
 
-	w.groupConfig.CacheBytes = cacheBytes
+	w.groupConfig.CacheBytes, w.groupConfig.DeadMemberTimeout = cacheBytes, 4*time.Second
 	if w.drawChance(40) { // Flushes, trimmed logs, snapshots and the archive's retention then happen within one run.
 		w.groupConfig.CatchUpBytes, w.groupConfig.MaxReplayBytes, w.groupConfig.ErasureInterval = 4<<10, 16<<10, 5*time.Second
 		w.groupConfig.Archive = logarchive.Options{Retention: 10 * time.Second, MinLogBytes: 256 << 10}

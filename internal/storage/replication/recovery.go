@@ -33,8 +33,8 @@ func (e conflictError) Unwrap() error { return e.error }
 
 // recoverState returns once this member may start Raft, with what it has learned on disk, or when ctx ends.
 func (g *Group) recoverState(ctx context.Context) error {
-	if g.waitUntilMember(ctx); ctx.Err() != nil {
-		return nil
+	if err := g.waitUntilMember(ctx); err != nil || ctx.Err() != nil {
+		return err
 	}
 	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.loggedState.membership}
 	for delay, warnedAt := minRecoveryDelay, time.Now(); ; delay = min(delay*5/4, maxRecoveryDelay) {

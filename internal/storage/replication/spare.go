@@ -27,16 +27,20 @@ const (
 
 var errSpare = errors.New("this node is a spare, and joins the group when a member is lost")
 
-// waitUntilMember returns at once unless this node is a spare that has never joined. So a spare neither forms nor restores a group.
-func (g *Group) waitUntilMember(ctx context.Context) {
+// waitUntilMember keeps a spare from forming or restoring a group, until its disk, a member or the archive lists it.
+func (g *Group) waitUntilMember(ctx context.Context) error {
+	if g.config.IsSpare && g.applied.Index > 0 && g.loggedState.membership.GroupID == "" {
+		return errors.New("--spare needs an empty data directory; to form a group from this one, omit --spare and list every --member")
+	}
 	for newest := g.loggedState.membership; g.config.IsSpare && ctx.Err() == nil; sleep(ctx, spareOfferInterval) {
 		if _, isMember := newest.findMember(g.id); isMember {
-			return
+			break
 		}
+		newest = newest.mergeRecord(g.awaitArchive(ctx))
 		urls := slices.Concat(g.config.Members, newest.listVoterURLs(), []string{g.node.PublicURL})
 		poll, reason := g.fetchStatuses(ctx, urls, statusRequest{SpareURL: g.config.MemberURL}), errSpare
 		for _, status := range poll.statuses {
-			if reported := status.Membership; reported.GroupID != "" && (reported.GroupID != newest.GroupID || reported.Index > newest.Index) {
+			if reported := status.Membership; reported.GroupID != "" && (reported.GroupID != newest.GroupID || reported.Index >= newest.Index) { // The record lacks the learners.
 				newest = reported
 			}
 		}
@@ -45,6 +49,7 @@ func (g *Group) waitUntilMember(ctx context.Context) {
 		}
 		g.setStartupError(reason)
 	}
+	return nil
 }
 
 // listSpareURLs returns the spares that are not members, the most recently heard first. It requires mutex.

@@ -104,3 +104,16 @@ func TestMemberThatIsCutOffIsReplacedOnce(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSpareRefusesTheDataOfAStandaloneNode(t *testing.T) {
+	t.Parallel()
+	instance, stopped := newStandalone(t, replication.Config{}), newStandalone(t, replication.Config{})
+	instance.Start()
+	appendValue(t, instance, "a=1")
+	requireNoError(t, instance.Stop())
+	instance.Open = func(node *daemon.Node) (*listService, error) {
+		return openListService(node, replication.Config{IsSpare: true, Members: []string{stopped.URL}, Secret: "secret of the test group"})
+	}
+	instance.Start()
+	requireExit(t, instance, "--spare needs an empty data directory")
+}
