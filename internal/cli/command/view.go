@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/heapgrowth"
 	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/view"
 	"mumble.social/mumble/internal/view/indexer"
@@ -119,18 +120,17 @@ func getLabelers(command *cli.Command, flag string) (dids []ids.DID, err error) 
 }
 
 // prepareViewHeap sets the process-wide memory options of a view. Its heap is its caches and its bounded queues, so it
-// also gets a limit, unless GOMEMLIMIT has set one. Below that limit it collects rarely, unless GOGC
-// is set, because reads are slow while the cache is marked. See journal/scale-out.md.
+// also gets a limit, unless GOMEMLIMIT has set one. Below that limit it grows by what keeps collections cheap, unless GOGC is set.
 func prepareViewHeap(ctx context.Context, config view.Config, bufferBytes int64) {
 	heapBytes, gcPercent := config.CacheBytes/2*3+bufferBytes/2, 800 // Responses can take half of the buffers.
 	go hugepage.ReserveHeap(heapBytes).Prefault(ctx)
 	if hasIndexer := len(config.IndexerURLs) == 0; hasIndexer {
 		heapBytes, gcPercent = heapBytes+2*bufferBytes, 300
 	}
+	if os.Getenv("GOGC") != "" {
+		gcPercent = 0
+	}
 	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetMemoryLimit(heapBytes)
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(gcPercent)
-		}
+		heapgrowth.Regulate(heapgrowth.Policy{MaxPercent: gcPercent, LimitBytes: heapBytes})
 	}
 }
