@@ -98,9 +98,9 @@ func measureRelay(b *testing.B, binary string) {
 	}()
 	time.Sleep(5 * time.Second) // The compactions of the first phase are not measured.
 	waitForProfile = relay.startProfile("commits")
-	startedAt, startCPU := time.Now(), relay.readCPUMicroseconds()
-	count, verificationTime := relay.replayPhase(hosts, measuredPhase)
-	cost, seconds := (relay.readCPUMicroseconds()-startCPU)/count, time.Since(startedAt).Seconds()
+	startCPU := relay.readCPUMicroseconds()
+	count, rate, verificationTime := relay.replayPhase(hosts, measuredPhase)
+	cost := (relay.readCPUMicroseconds() - startCPU) / count
 	waitForProfile()
 	if fetched, rejected := relay.readMetric("sync_fetched_repos_total"), relay.readMetric("sync_rejections_total"); fetched+rejected > 0 {
 		b.Errorf("the relay fetched %.0f repositories and rejected %.0f inputs, expected none", fetched, rejected)
@@ -108,7 +108,7 @@ func measureRelay(b *testing.B, binary string) {
 	b.ReportMetric(cost, "cpu-µs/commit")
 	b.ReportMetric(verificationTime, "µs/V")
 	b.ReportMetric(cost/verificationTime, "V/commit")
-	b.ReportMetric(count/seconds, "commits/s")
+	b.ReportMetric(rate, "commits/s")
 	b.Logf("AVX-512 IFMA: %t; AVX2: %t", cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA, cpu.X86.HasAVX2) // They decide the cost of a signature.
 	b.ReportMetric(float64(frameBytes.Load())/float64(frameCount.Load()), "B/frame")
 	b.ReportMetric(relay.readMetric("process_resident_memory_bytes")/(1<<20), "resident-MiB")
@@ -156,13 +156,20 @@ func (n *node) readMetric(name string) float64 {
 
 func (n *node) readCPUMicroseconds() float64 { return 1e6 * n.readMetric("process_cpu_seconds_total") }
 
-// replayPhase waits until the relay has published the commits of a phase. It returns their number, and V meanwhile.
-func (n *node) replayPhase(hosts []*replayHost, phase int) (count, verificationTime float64) {
+// replayPhase waits until the relay has published the commits of a phase. It returns their number, their rate once
+// it has reconnected and published the first, and V meanwhile.
+func (n *node) replayPhase(hosts []*replayHost, phase int) (count, rate, verificationTime float64) {
 	startSeq := n.readMetric("mumble_stream_last_seq")
 	for _, host := range hosts {
 		count += float64(host.startPhase(phase))
 	}
+	var firstSeq float64
+	n.waitUntil("the relay has published a commit", func() bool {
+		firstSeq = n.readMetric("mumble_stream_last_seq")
+		return firstSeq > startSeq
+	})
 	var samples []float64
+	startedAt := time.Now()
 	n.waitUntil("the relay has published every commit", func() bool {
 		sample, err := signingtest.MeasureVerification()
 		check(n.b, err)
@@ -170,7 +177,7 @@ func (n *node) replayPhase(hosts []*replayHost, phase int) (count, verificationT
 		return n.readMetric("mumble_stream_last_seq") >= startSeq+count
 	})
 	slices.Sort(samples)
-	return count, samples[len(samples)/2]
+	return count, (startSeq + count - firstSeq) / time.Since(startedAt).Seconds(), samples[len(samples)/2]
 }
 
 // startProfile records 5 s into -profiles, if that is set.

@@ -29,6 +29,7 @@ import (
 const (
 	readBufferBytes = 128 << 10
 	maxBatchFrames  = 256
+	maxBatchBytes   = 768 << 10
 	// oversizedPrefixBytes of a frame above the limit are kept. They normally include its sequence number.
 	oversizedPrefixBytes = 256 << 10
 	// A standard peer may be silent while it has no events, so it is pinged
@@ -90,6 +91,7 @@ func Subscribe(ctx context.Context, network *netclient.Client, request Request, 
 
 type subscription struct {
 	conn               net.Conn
+	source             *idleReader
 	buffered           *bufio.Reader
 	messages           *wsutil.Reader
 	lookahead          bytes.Reader
@@ -192,8 +194,8 @@ func formatStreamURL(member string, request Request) string {
 
 // newSubscription takes early, the bytes that were read with the handshake, if any.
 func newSubscription(conn net.Conn, early *bufio.Reader, idleTimeout time.Duration) *subscription {
-	s := &subscription{conn: conn}
-	var source io.Reader = idleReader{conn, idleTimeout}
+	s := &subscription{conn: conn, source: &idleReader{conn: conn, timeout: idleTimeout}}
+	var source io.Reader = s.source
 	if early != nil {
 		source = io.MultiReader(io.LimitReader(early, int64(early.Buffered())), source)
 	}
@@ -219,8 +221,8 @@ func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) err
 		if frame != nil {
 			batch, batchBytes = append(batch, frame), batchBytes+len(frame)
 		}
-		isFull := len(batch) == maxBatchFrames || batchBytes >= maxWriteBytes
-		if len(batch) > 0 && (err != nil || isFull || !s.hasBufferedFrame()) {
+		isFull := len(batch) == maxBatchFrames || batchBytes >= maxBatchBytes
+		if len(batch) > 0 && (err != nil || isFull || !s.hasBufferedFrame() && !s.hasBacklog()) {
 			if err := handle(batch); err != nil {
 				return err
 			}
@@ -241,6 +243,9 @@ func (s *subscription) hasBufferedFrame() bool {
 	header, err := ws.ReadHeader(&s.lookahead)
 	return err == nil && header.Fin && header.Length <= int64(s.lookahead.Len())
 }
+
+// hasBacklog reports whether the buffer ends within a frame because it was full, so that the socket probably has the rest.
+func (s *subscription) hasBacklog() bool { return s.source.wasFilled && s.buffered.Buffered() > 0 }
 
 // readFrame returns the next binary message, or nil after a control frame.
 func (s *subscription) readFrame() ([]byte, error) {

@@ -10,15 +10,18 @@ const maxHandshakeBytes = 64 << 10
 
 // idleReader fails a read during which nothing arrives for timeout.
 type idleReader struct {
-	conn    net.Conn
-	timeout time.Duration
+	conn      net.Conn
+	timeout   time.Duration
+	wasFilled bool // The last read filled its buffer.
 }
 
-func (r idleReader) Read(buffer []byte) (int, error) {
+func (r *idleReader) Read(buffer []byte) (int, error) {
 	if err := r.conn.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
 		return 0, err
 	}
-	return r.conn.Read(buffer)
+	byteCount, err := r.conn.Read(buffer)
+	r.wasFilled = byteCount == len(buffer)
+	return byteCount, err
 }
 
 // handshakeLimiter bounds the handshake response, whose lines the WebSocket

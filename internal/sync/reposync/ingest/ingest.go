@@ -111,7 +111,7 @@ func (g *Pipeline) findSubscription(origin *peer.Source) *subscription {
 }
 
 // NewBatch implements backlog.Pipeline.
-func (g *Pipeline) NewBatch() repotable.InputBatch { return &verifier{pipeline: g} }
+func (g *Pipeline) NewBatch() repotable.InputBatch { return g.newVerifier() }
 
 // ResumeIfDrained implements backlog.Pipeline.
 func (g *Pipeline) ResumeIfDrained(src *peer.Source) { g.resumeIfDrained(g.findSubscription(src)) }

@@ -17,6 +17,9 @@ import (
 const (
 	// A verifier takes up to this many inputs at a time: enough to fill the SIMD lanes of signing.VerifyBatch.
 	maxVerifyBatchSize = 32
+	// A relay's verifier takes up to this many batches from a long queue, because each handoff of a contended mutex
+	// leaves it unused until the next holder runs. A view's verifiers must yield to reads sooner.
+	maxBatchFactor = 4
 )
 
 // verifyQueue holds the live inputs. It serves the sources in turn, so that none can starve another.
@@ -71,14 +74,17 @@ type verifyTask struct {
 
 // verifier decodes and verifies inputs. It changes only their verification.
 type verifier struct {
-	pipeline   *Pipeline
-	tasks      []verifyTask
-	byteCount  int // Of the tasks' frames.
-	signatures verify.SignatureBatch
+	pipeline    *Pipeline
+	tasks       []verifyTask
+	batchFactor int // Of the limits of the current batch.
+	byteCount   int // Of the tasks' frames.
+	signatures  verify.SignatureBatch
 }
 
+func (g *Pipeline) newVerifier() *verifier { return &verifier{pipeline: g, batchFactor: 1} }
+
 func (g *Pipeline) runVerifier(ctx context.Context) error {
-	for v := (&verifier{pipeline: g}); ; {
+	for v := g.newVerifier(); ; {
 		select {
 		case <-g.verifierWake:
 		case <-ctx.Done():
@@ -109,6 +115,9 @@ func (v *verifier) exchangeTasks() bool {
 	if v.Deliver(time.Now()); !waiting.isDue() {
 		return false
 	}
+	if !g.env.Role.StoresRecords() {
+		v.batchFactor = min(1+waiting.count/(g.env.ProcessorCount*maxVerifyBatchSize), maxBatchFactor)
+	}
 	for waiting.count > 0 && !v.IsFull() {
 		src := waiting.sources.Pop()
 		in := src.unverified.Pop()
@@ -131,7 +140,7 @@ func (v *verifier) exchangeTasks() bool {
 func (v *verifier) GetByteCount() int { return v.byteCount }
 
 func (v *verifier) IsFull() bool {
-	return len(v.tasks) >= maxVerifyBatchSize || v.byteCount >= repotable.MaxVerifyBatchBytes
+	return len(v.tasks) >= v.batchFactor*maxVerifyBatchSize || v.byteCount >= v.batchFactor*repotable.MaxVerifyBatchBytes
 }
 
 // Add and Deliver are called with the engine's mutex held.
