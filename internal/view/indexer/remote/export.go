@@ -21,6 +21,8 @@ const (
 	// gets more than exportStallTimeout of credit.
 	minExportBytesPerSecond = 16 << 10
 	exportStallTimeout      = 30 * time.Second
+	// exportHeaderTimeout is the time that a member has to start an export before the next member is asked.
+	exportHeaderTimeout = 10 * time.Second
 )
 
 // Exporter serves the repositories that a partition has verified. Partition and the indexer implement it.
@@ -47,10 +49,29 @@ func (p *Partition) GetCommitBlocks(ctx context.Context, dids []ids.DID) ([][]by
 }
 
 // WriteExport implements Exporter. It asks one member at a time, because an export is expensive.
-func (p *Partition) WriteExport(ctx context.Context, did ids.DID, output io.Writer) (err error) {
-	for _, member := range p.rankMembers(false) {
+func (p *Partition) WriteExport(ctx context.Context, did ids.DID, output io.Writer) error {
+	return p.writeExport(ctx, did, output, exportHeaderTimeout)
+}
+
+// writeExport gives the last member no headerTimeout, because a large repository can need longer on every member.
+func (p *Partition) writeExport(ctx context.Context, did ids.DID, output io.Writer, headerTimeout time.Duration) (err error) {
+	members := p.rankMembers(false)
+	for index, member := range members {
+		requestCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		isLast := index == len(members)-1
+		timer := time.AfterFunc(headerTimeout, func() {
+			if !isLast {
+				cancel()
+			}
+		})
 		var response *http.Response
-		if response, err = member.client.Send(ctx, xrpc.Request{NSID: ExportNSID, Params: url.Values{"did": {string(did)}}}); err == nil {
+		response, err = member.client.Send(requestCtx, xrpc.Request{NSID: ExportNSID, Params: url.Values{"did": {string(did)}}})
+		if hasExpired := !timer.Stop() && !isLast; hasExpired && err == nil {
+			_ = response.Body.Close() // The request is canceled.
+			continue
+		}
+		if err == nil {
 			defer response.Body.Close()
 			_, err = io.Copy(output, response.Body)
 			return err

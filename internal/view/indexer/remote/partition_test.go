@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,6 +54,29 @@ func TestFillOvertakesAPausedMember(t *testing.T) {
 	}
 	if next := partition.rankMembers(false)[0].URL(); next == "http://"+*pausedHost.Load() {
 		t.Errorf("the next call would start with the paused member %s", next)
+	}
+}
+
+func TestExportSkipsPausedMembersAndWaitsForTheLastOne(t *testing.T) {
+	const headerTimeout = 20 * time.Millisecond
+	var hosts []string
+	partition := startMembers(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Host != hosts[2] {
+			stall(r)
+			return
+		}
+		time.Sleep(3 * headerTimeout)
+		_, _ = io.WriteString(w, "export")
+	})
+	for index, member := range *partition.members.Load() {
+		member.condition.Store(int32(index)) // Fixes the ranking.
+		hosts = append(hosts, strings.TrimPrefix(member.URL(), "http://"))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var output bytes.Buffer
+	if err := partition.writeExport(ctx, "did:web:example.com", &output, headerTimeout); err != nil || output.String() != "export" {
+		t.Fatalf("writeExport wrote %q, %v; expected the export of the last member", output.String(), err)
 	}
 }
 
