@@ -19,6 +19,8 @@ their heads, and points each account's repair at the view with the highest revis
 ## What had to differ from a host
 
 - A view's `notFound` and `desynchronized` say nothing about the account. They fail the step, and the repair returns to the host after 12 answers.
+- A named view that has just rebooted is ready before it has confirmed a dead host's accounts (simulation seeds 5200 and 5339). Those are requested again, 10 times with a doubling delay.
+  The list is in memory: after a restart, only a host with no imported account is requested again.
 - An import can end a repair whose listing the host's audit cursor has passed. The account would then stay at the view's revision until its next commit, so an import resets that cursor.
   The complete listing also corrects a takedown that was only the other operator's.
 - An old disk's account that no named view confirms stays unconfirmed by itself, and its host's other accounts are served.

@@ -2,16 +2,19 @@ package view
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
@@ -103,6 +106,56 @@ func TestNamedViewConfirmsAnOldDisk(t *testing.T) {
 		old.waitForExport(account.DID, exports[index])
 	}
 	old.waitForExportError(current.Accounts[3].DID, "RepoNotFound")
+}
+
+func TestAccountIsImportedOnceTheNamedViewHasConfirmedIt(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(2)
+	current.WriteCommits(10)
+	target, _ := url.Parse(current.URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	var isConfirmed atomic.Bool
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if isConfirmed.Load() || !strings.HasSuffix(response.Request.URL.Path, "getHeads") {
+			return nil
+		}
+		var output struct {
+			Heads []hostapi.SignedHead `json:"heads"`
+		}
+		defer response.Body.Close()
+		err := json.NewDecoder(response.Body).Decode(&output)
+		for index, head := range output.Heads {
+			output.Heads[index] = hostapi.SignedHead{Head: hostapi.Head{DID: head.DID, Status: hostapi.StatusDesynchronized}}
+		}
+		body, _ := json.Marshal(output)
+		response.Header.Del("Content-Length")
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		return err
+	}
+	named := httptest.NewServer(proxy)
+	t.Cleanup(named.Close)
+	old, disk := current.startOtherView(named.URL), vfs.NewCrashableMem()
+	current.stopNodes(old)
+	old.Config.FS = disk
+	old.Start()
+	current.waitForHostExports(old)
+	current.stopNodes(old)
+	current.WriteRecords(current.Accounts[0], 5, 100)
+	exports := current.waitForHostExports(current)
+	current.stopNodes(current.Host)
+	old.SimulateReboot()
+	old.Start()
+	old.WaitUntilReady()
+	views := []*testView{old, current.startOtherView(named.URL)}
+	for _, view := range views {
+		view.waitForExportError(current.Accounts[0].DID, "ServiceUnavailable")
+	}
+	isConfirmed.Store(true)
+	for _, view := range views {
+		for index, account := range current.Accounts {
+			view.waitForExport(account.DID, exports[index])
+		}
+	}
 }
 
 func TestAlteredExportOfANamedViewIsNotImported(t *testing.T) {

@@ -34,6 +34,15 @@ func (w *world) destroyHost() {
 	w.sleep(settlingTime)
 	storage.saveOldDisks()
 	stranded := w.writeLastPosts(w.hosts[index], source)
+	for _, a := range stranded { // If the liar withholds a post, only the audit finds it.
+		w.waitUntil(source.name+" has the last post of "+a.name, func() error {
+			var status struct{ Rev string }
+			if err := w.send(w.newQuery(source, "social.mumble.view.getRepoStatus", "did", a.did)).decode(&status); err != nil || status.Rev != a.lastRev {
+				return fmt.Errorf("rev=%q, expected %s; error = %v", status.Rev, a.lastRev, err)
+			}
+			return nil
+		})
+	}
 	w.sleep(settlingTime)
 	w.reportFault("%s is destroyed", w.hosts[index].name)
 	for _, m := range w.hosts[index].members {

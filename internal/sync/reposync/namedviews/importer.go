@@ -34,6 +34,7 @@ const (
 // Confirmations is the part of readiness.Tracker that takes the results.
 type Confirmations interface {
 	FinishImport(hostURL string, hasAccounts bool)
+	RecordLateImport(hostURL string)
 	NoteImportProgress()
 }
 
@@ -46,6 +47,8 @@ type Importer struct {
 	Confirmations Confirmations
 	// Views are served by package repair like hosts, and are not in Peers.
 	Views []*peer.Host
+
+	retries []*retry // Only Run uses it.
 }
 
 // importedHost is a host of the current round.
@@ -57,12 +60,16 @@ type importedHost struct {
 // offer is the best answer of the views about one account. Its view is nil if none has the account.
 type offer struct {
 	hostapi.Head
-	view *peer.Host
+	view          *peer.Host
+	isUnconfirmed bool // A view has the account, but has not confirmed it.
 }
 
 // Run imports the accounts of each host that awaits it, until ctx ends.
 func (i *Importer) Run(ctx context.Context) error {
 	for delay := env.TickInterval; syncutil.Sleep(ctx, delay, nil) == nil; {
+		if err := i.runDueRetries(ctx); err != nil {
+			return err
+		}
 		hosts := make(map[string]*importedHost)
 		i.Env.WithLock(func() {
 			for _, h := range i.Peers.ByURL {
@@ -119,6 +126,7 @@ func (i *Importer) importBatch(ctx context.Context, dids []ids.DID, hosts map[st
 	if err != nil {
 		return err
 	}
+	i.scheduleRetry(dids, offers, hosts, 0)
 	err = i.Repos.Update(dids, func(index int, entry *repotable.Entry, now time.Time) {
 		if h, offered := hosts[entry.GetHostURL()], &offers[index]; h != nil && offered.view != nil {
 			if h.hasAccounts = true; h.NeedsImport() && !offered.isReachedBy(&entry.Head) {
@@ -126,10 +134,8 @@ func (i *Importer) importBatch(ctx context.Context, dids []ids.DID, hosts map[st
 			}
 		}
 	})
-	for isRepairing := true; isRepairing && err == nil; err = syncutil.Sleep(ctx, pollInterval, nil) {
-		i.Env.WithLock(func() {
-			isRepairing = slices.ContainsFunc(i.Views, func(view *peer.Host) bool { return view.Repairs.Count > 0 })
-		})
+	if err == nil {
+		err = i.waitForRepairs(ctx)
 	}
 	if err != nil {
 		return err
@@ -140,6 +146,15 @@ func (i *Importer) importBatch(ctx context.Context, dids []ids.DID, hosts map[st
 			entry.RequestCheck(now, true)
 		}
 	})
+}
+
+func (i *Importer) waitForRepairs(ctx context.Context) (err error) {
+	for isRepairing := true; isRepairing && err == nil; err = syncutil.Sleep(ctx, pollInterval, nil) {
+		i.Env.WithLock(func() {
+			isRepairing = slices.ContainsFunc(i.Views, func(view *peer.Host) bool { return view.Repairs.Count > 0 })
+		})
+	}
+	return err
 }
 
 func (o *offer) isReachedBy(stored *repostate.Head) bool {
@@ -177,7 +192,9 @@ func (i *Importer) collectOffers(ctx context.Context, dids []ids.DID) ([]offer, 
 			}
 			for index, head := range heads {
 				if IsUsable(head) && (offers[index].view == nil || head.Rev > offers[index].Rev || head.Rev == offers[index].Rev && !head.Active) {
-					offers[index] = offer{head.Head, view}
+					offers[index] = offer{Head: head.Head, view: view}
+				} else if head.Status == hostapi.StatusDesynchronized {
+					offers[index].isUnconfirmed = true
 				}
 			}
 			return true

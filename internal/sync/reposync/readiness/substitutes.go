@@ -46,6 +46,14 @@ func (r *Tracker) FinishImport(hostURL string, hasAccounts bool) {
 	}
 }
 
+// RecordLateImport counts a host as listed if a view has supplied an account of it after FinishImport. The engine's mutex is held.
+func (r *Tracker) RecordLateImport(hostURL string) {
+	if h := r.Peers.ByURL[hostURL]; h != nil && !h.Confirmation.IsListed {
+		r.storeListed(hostURL)
+		h.Confirmation.IsListed, h.Confirmation.BehindAt = true, time.Now()
+	}
+}
+
 func (r *Tracker) storeListed(hostURL string) {
 	if !r.Peers.ListedHosts[hostURL] {
 		r.Peers.ListedHosts[hostURL] = true
