@@ -1,11 +1,13 @@
 package independent
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,10 +20,21 @@ import (
 func TestViewWithoutTheDirectoryServesItsLastStateAndReportsItsAge(t *testing.T) {
 	const outageDuration, ageTolerance = 3 * time.Second, time.Second
 	var isDown atomic.Bool
+	// The outage also ends the WebSocket connections to the directory. Each holds upgrades for reading.
+	var upgrades sync.RWMutex
+	beforeOutage, startOutage := context.WithCancel(t.Context())
+	defer startOutage()
 	network := clustertest.Start(t, newUnreplicatedTopology(1), func(plan *cluster.Plan) {
 		for flag, target := range map[string]string{"--directory": plan.Nodes[0].URL, "--relay": plan.FindNode("relay-0").URL} {
 			forwarder := newProxy(t, target)
 			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if flag == "--directory" && request.Header.Get("Upgrade") != "" {
+					if !upgrades.TryRLock() {
+						panic(http.ErrAbortHandler)
+					}
+					defer upgrades.RUnlock()
+					request = request.WithContext(beforeOutage)
+				}
 				if isDown.Load() && (flag == "--directory" || strings.HasPrefix(request.URL.Path, "/directory-copy/")) {
 					panic(http.ErrAbortHandler)
 				}
@@ -40,6 +53,9 @@ func TestViewWithoutTheDirectoryServesItsLastStateAndReportsItsAge(t *testing.T)
 	expectViewsAtHead(t, r, subject.getState().host, subject.did)
 
 	isDown.Store(true)
+	startOutage()
+	upgrades.Lock() // It waits until those connections have ended, and admits no other.
+	defer upgrades.Unlock()
 	for outageStart := time.Now(); time.Since(outageStart) < outageDuration; {
 		rev := putPost(t, r, random, subject, 0)
 		for _, view := range r.config.Manifest.SelectRole(cluster.RoleView) {
