@@ -1,12 +1,14 @@
 package query_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
 
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // createFollowers returns new accounts that follow subject, oldest first.
@@ -108,5 +110,46 @@ func TestTopSortRanksFollowersAndFollowsByTheirFollowers(t *testing.T) {
 			expectEqual(t, "first "+path, handles[:3], []string{followers[100].Handle, followers[200].Handle, followers[299].Handle})
 			expectEqual(t, "all "+path, slices.Sorted(slices.Values(handles)), expected)
 		}
+	}
+}
+
+// The viewer's followers exceed a batch's limit. The first timeline loads them all, so a new author needs no lookup.
+func TestViewerWithManyFollowersNeedsNoLookupOfEachAuthor(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	viewer := network.CreateAccount("viewer")
+	var author *querytest.Account
+	var follow string
+	for index := range 2500 {
+		author = network.CreateAccount(fmt.Sprint("user", index))
+		follow = createFollow(author, viewer)
+	}
+	createFollow(viewer, author)
+	createPost(author, "post")
+	for _, partition := range network.Partitions {
+		partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
+			if slices.ContainsFunc(queries, func(query viewstate.Query) bool { return query.Kind == viewstate.QueryLookup }) {
+				t.Error("a fill has a lookup")
+			}
+		}})
+	}
+	expectEqual(t, "followedBy", client.As(viewer).Get(getTimeline).Text("feed.0.post.author.viewer.followedBy"), follow)
+	author.Delete(follow)
+	expectEqual(t, "followedBy after its deletion", client.As(viewer).Get(getTimeline).Text("feed.0.post.author.viewer.followedBy"), "")
+}
+
+func TestViewerWithMoreFollowersThanASetHoldsSeesWhoFollows(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	viewer := network.CreateAccount("viewer")
+	var followers []*querytest.Account
+	var follows []string
+	for index := range viewstate.MaxQueryLimit + 1 {
+		followers = append(followers, network.CreateAccount(fmt.Sprint("user", index)))
+		follows = append(follows, createFollow(followers[index], viewer))
+	}
+	client.As(followers[0]).Get(getTimeline) // Only this account's follows are cached.
+	for index, follower := range followers[:2] {
+		expectEqual(t, "followedBy", client.As(viewer).Get(getProfile, "actor", string(follower.DID)).Text("viewer.followedBy"), follows[index])
 	}
 }

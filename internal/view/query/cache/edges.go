@@ -17,6 +17,8 @@ const (
 	// maxEdges is the size above which any other relation is not cached whole. Membership is then
 	// cached for each pair that is asked about.
 	maxEdges = 1000
+	// maxFollowers replaces maxEdges for a viewer's followers, because every author on a page is looked up there.
+	maxFollowers = viewstate.MaxQueryLimit
 	// maxGrownEdges is the same for a set that is cached already.
 	maxGrownEdges = 4 * maxEdges
 )
@@ -45,6 +47,8 @@ type edgeLoad struct {
 	others   []relation.Edge[uint64]
 	// nextPath is the cursor of the next page of follows.
 	nextPath string
+	// isRepeated means that a first load has found more than maxEdges entries.
+	isRepeated bool
 }
 
 // Relation answers whether one account has an entry for a key, or a source has one for the account.
@@ -159,12 +163,25 @@ func (s *edgeSet) clone() cell {
 // getNextPath returns the cursor of the page that is still to be loaded, or "".
 func (s *edgeSet) getNextPath() string { return s.load.(*edgeLoad).nextPath }
 
+func (s *edgeSet) isFollowerList() bool { return s.index == bsky.IndexFollows && s.inbound }
+
+// mayFitWhenRepeated reports whether restartLoad would raise the limit that the set has exceeded.
+func (s *edgeSet) mayFitWhenRepeated() bool {
+	return s.overflowed && s.isFollowerList() && !s.load.(*edgeLoad).isRepeated
+}
+
 // restartLoad discards the results so far.
-func (s *edgeSet) restartLoad() { s.load = &edgeLoad{accounts: s.load.(*edgeLoad).accounts} }
+func (s *edgeSet) restartLoad() {
+	s.overflowed, s.load = false, &edgeLoad{accounts: s.load.(*edgeLoad).accounts, isRepeated: true}
+}
 
 func (s *edgeSet) planQueries(plan *planner) {
 	if s.inbound {
-		plan.queryAll(viewstate.Query{Kind: viewstate.QueryList, Index: s.index, Key: string(s.owner), Limit: maxEdges})
+		query := viewstate.Query{Kind: viewstate.QueryList, Index: s.index, Key: string(s.owner), Limit: maxEdges}
+		if s.load.(*edgeLoad).isRepeated {
+			query.Limit = maxFollowers
+		}
+		plan.queryAll(query)
 		return
 	}
 	query := viewstate.Query{Kind: viewstate.QuerySourceEntries, Index: s.index, DID: s.owner, Limit: maxEdges, AllowsEdges: true}
@@ -230,6 +247,8 @@ func (s *edgeSet) omitResult(*viewstate.Query) bool {
 func (s *edgeSet) getMaxEdges(maxOthers int) int {
 	if s.isFollowList() {
 		return MaxFollows
+	} else if s.isFollowerList() {
+		return maxOthers / maxEdges * maxFollowers
 	}
 	return maxOthers
 }

@@ -190,7 +190,7 @@ func (f *filler) runLargeWorker(ctx context.Context) {
 	for {
 		select {
 		case large := <-f.largeQueue:
-			loader.loadFollowList(ctx, large)
+			loader.loadLargeSet(ctx, large)
 			f.completeFlights(ctx, []*flight{large})
 		case <-ctx.Done():
 			return

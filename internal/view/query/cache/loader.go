@@ -144,14 +144,26 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 	}
 	l.loadResults()
 	for _, loaded := range flights {
-		if set, isSet := loaded.cell.(*edgeSet); isSet && set.getNextPath() != "" {
-			loaded.isLarge = true
+		if set, isSet := loaded.cell.(*edgeSet); isSet {
+			// Followers can be looked up one by one instead, so they never fill the queue.
+			canQueue := loaded.omissionCause == nil && len(l.generation.filler.largeQueue) < maxLargeFlights/2
+			loaded.isLarge = set.getNextPath() != "" || set.mayFitWhenRepeated() && canQueue
 		}
 		if handle, isHandle := loaded.cell.(*handleCell); isHandle && len(handle.owners) > 1 {
 			l.generation.cache.config.OnHandleVerified(handle.handle)
 		}
 	}
 	l.publishFlights(flights)
+}
+
+// loadLargeSet loads a set again that was too large for a batch.
+func (l *loader) loadLargeSet(ctx context.Context, large *flight) {
+	set := large.cell.(*edgeSet)
+	if set.restartLoad(); set.inbound {
+		l.loadBatch(ctx, []*flight{large})
+	} else {
+		l.loadFollowList(ctx, large)
+	}
 }
 
 // loadFollowList loads a set of follows page by page. The pages can come from several states;
@@ -163,7 +175,6 @@ func (l *loader) loadFollowList(ctx context.Context, large *flight) {
 	start := l.holdFillStart()
 	defer start.fillCount.Add(-1)
 	set, flights := large.cell.(*edgeSet), []*flight{large}
-	set.restartLoad()
 	fill := &l.fills[l.generation.table.IndexOfSlot(set.owner.Slot())]
 	var first partitionFill
 	var lastOffset int64
