@@ -28,6 +28,9 @@ If the answer is from a later state, because the partition was idle or runs an e
 event. Only a read that is pinned before that starts again. It keeps its first pin, so the state that it caused to be retained stays in
 use. In 10 s of the overloaded copy, 7 of about 14,000 reads did.
 
+That argument needs a feed that reports every change, and it reports none for an index that is still being built. I missed this at first. A cell is
+therefore not valid before the earliest state in which its partition has answered for its index.
+
 The log is a ring with hash chains by cell key. It replaces registering a key before its fill, which could not cover the time between a
 read's start and its miss.
 
@@ -41,6 +44,11 @@ long reads is gone. A revision that no pin selects is unlinked, which bounds a c
 
 A reset of a feed used to sweep the cache, and a timer removed cells that record the lack of an answer. Both are now comparisons of a
 cell's header with the snapshot.
+
+## What still pins again
+
+A read starts at a new snapshot after it has waited for a minimum revision, loaded labels from the node's disk, called a feed generator, or fetched a
+window of search candidates. A search reads the indexer's present state, and adds the matches that were written up to the new snapshot.
 
 ## Tests
 

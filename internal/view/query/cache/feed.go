@@ -37,7 +37,10 @@ type feed struct {
 	applied       feedSnapshot
 	startPosition viewstate.FeedPosition
 	barrierStart  clockTime
-	unknown       feedUnknowns
+	// indexOffsets has, by IndexID, one more than the earliest offset at which the partition has answered for the index, or zero.
+	// The feed may lack its entries before that, because it was being built. The last element is for QueryCounts.
+	indexOffsets [viewstate.MaxIndexes + 1]int64
+	unknown      feedUnknowns
 }
 
 // feedState is an immutable description of a feed after one batch or error.
@@ -111,6 +114,7 @@ func (f *feed) reset() {
 	g.cache.config.Logger.Info("discarding the cached cells of a partition whose feed was reset", "slots", f.partition.Slots())
 	g.cache.metrics.resets.Inc()
 	g.writeMu.Lock()
+	clear(f.indexOffsets[:])
 	f.applied = feedSnapshot{startVersion: g.latest.Load().version + 1}
 	g.feedIndex.Reset(f.index)
 	g.publishSnapshot(nil)

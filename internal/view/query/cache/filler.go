@@ -52,6 +52,8 @@ type flight struct {
 	// partition is that of validity. hasPartition is set once a query has been planned.
 	partition    int16
 	hasPartition bool
+	// minVersion is the first for which the log has every change that concerns the cell.
+	minVersion uint64
 	// isUnconfirmed means that one of the cell's results was.
 	isUnconfirmed bool
 	// omissionCause is the failure of a query whose result the cell lacks.

@@ -1,9 +1,12 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -293,10 +296,8 @@ func (l *loader) publishFlights(flights []*flight) {
 	g.writeMu.Lock()
 	defer g.writeMu.Unlock()
 	for index := range l.fills {
-		if fill := &l.fills[index]; fill.before != nil && fill.err == nil && fill.before.startVersion != g.feeds[index].applied.startVersion {
-			for _, owner := range fill.owners {
-				owner.err = errSuperseded
-			}
+		if fill := &l.fills[index]; fill.before != nil && fill.err == nil {
+			g.feeds[index].limitValidity(fill)
 		}
 	}
 	for _, loaded := range flights {
@@ -304,6 +305,29 @@ func (l *loader) publishFlights(flights []*flight) {
 			l.publishCell(loaded)
 			g.reclaimMemory()
 		}
+	}
+}
+
+// limitValidity keeps the cells of fill from the versions whose changes the feed may not have reported. It requires writeMu.
+func (f *feed) limitValidity(fill *partitionFill) {
+	pins := f.generation.store.pins
+	for index, owner := range fill.owners {
+		query := &fill.queries[index]
+		if owner.minVersion = max(owner.minVersion, f.applied.startVersion); fill.before.startVersion != f.applied.startVersion {
+			owner.err = errSuperseded
+		}
+		if owner.err != nil || query.Kind <= viewstate.QueryRecord || fill.response.Results[index].Err != nil {
+			continue
+		}
+		offset := &f.indexOffsets[query.Index]
+		if query.Kind == viewstate.QueryCounts {
+			offset = &f.indexOffsets[viewstate.MaxIndexes]
+		}
+		*offset = min(cmp.Or(*offset, math.MaxInt64), fill.response.Position.Offset+1)
+		first := slices.IndexFunc(pins, func(pin *snapshot) bool {
+			return pin.version >= owner.minVersion && pin.feeds[f.index].position.Offset+1 >= *offset
+		})
+		owner.minVersion = pins[first].version
 	}
 }
 
@@ -345,9 +369,9 @@ func (fill *partitionFill) hasAnswerFor(logged *loggedEvent) bool {
 // computeValidity sets firstVersion to the oldest pinned version that has every change that the responses include.
 func (l *loader) computeValidity(loaded *flight) validity {
 	g, latest := l.generation, l.generation.latest.Load()
-	valid := validity{firstVersion: latest.latestStart, loadedVersion: latest.version, partition: loaded.partition, isPartial: loaded.omissionCause != nil && !loaded.isUnconfirmed}
-	if valid.partition != allPartitions {
-		valid.firstVersion = g.feeds[valid.partition].applied.startVersion
+	valid := validity{firstVersion: loaded.minVersion, loadedVersion: latest.version, partition: loaded.partition, isPartial: loaded.omissionCause != nil && !loaded.isUnconfirmed}
+	if valid.partition == allPartitions { // Also one that has not answered.
+		valid.firstVersion = max(valid.firstVersion, latest.latestStart)
 	}
 	for _, logged := range g.store.log.listEvents(loaded.key, g.store.pins.getOldest()) {
 		if fill := &l.fills[logged.partition]; fill.hasAnswerFor(logged) && logged.change.Offset <= fill.response.Position.Offset {

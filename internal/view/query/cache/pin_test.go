@@ -155,3 +155,48 @@ func TestWorkOfAReadDoesNotDependOnLaterWrites(t *testing.T) {
 		t.Errorf("a read took %d assemblies beside writes, expected the %d that it takes without", busyCount, idleCount)
 	}
 }
+
+// buildingPartition has no entries in its feed while isBuilding, as if its indexes were not ready.
+type buildingPartition struct {
+	viewstate.Partition
+	isBuilding atomic.Bool
+}
+
+func (p *buildingPartition) Follow(ctx context.Context, after viewstate.FeedPosition, apply func(viewstate.ChangeBatch) error) error {
+	return p.Partition.Follow(ctx, after, func(batch viewstate.ChangeBatch) error {
+		batch.Changes = slices.Clone(batch.Changes)
+		for index := 0; index < len(batch.Changes) && p.isBuilding.Load(); index++ {
+			batch.Changes[index].Entries = nil
+		}
+		return apply(batch)
+	})
+}
+
+func TestIndexThatBecomesReadyDuringAReadIsNotUsedForItsPin(t *testing.T) {
+	t.Parallel()
+	network, random := querytest.NewNetwork(t, 1, bsky.Indexes()), rand.New(rand.NewPCG(1, 2))
+	alice, partition := &author{Account: network.CreateAccount("alice"), postsByRev: new(sync.Map)}, &buildingPartition{Partition: network.Partitions[0]}
+	alice.replacePosts(network, random, 1)
+	alice.Partition.RetainsNoStates.Store(true)
+	partition.isBuilding.Store(true)
+	publishErr := network.Routing.Publish(partition)
+	cells := startCache(t, network, 64<<20)
+	// Until the index is ready, only the account is cached.
+	warmErr := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) { reader.Actor(alice.DID) }, func() error { return nil }})
+	var violation error
+	err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+		violation = nil
+		if actor, postCount := reader.Actor(alice.DID), reader.SourceCount(bsky.IndexPosts, alice.DID); !reader.HasMissed() {
+			if expected, _ := alice.postsByRev.Load(actor.Account.Rev); postCount != int64(len(expected.([]string))) {
+				violation = fmt.Errorf("revision %s has %d posts, expected those of %q", actor.Account.Rev, postCount, expected)
+			}
+		}
+	}, sync.OnceValue(func() error {
+		defer partition.isBuilding.Store(false)
+		alice.replacePosts(network, random, 5)
+		return cells.Barrier(t.Context(), alice.DID)
+	})})
+	if err = errors.Join(publishErr, warmErr, err); err != nil || violation != nil {
+		t.Error(err, violation)
+	}
+}
