@@ -10,7 +10,7 @@ import (
 // subjectForm says where the records of one of commonSkeletons have their subject.
 type subjectForm struct {
 	collection string
-	offset     int // After the first byte.
+	offset     int // In the fields.
 	isURI      bool
 }
 
@@ -30,17 +30,31 @@ var subjectForms = [...]subjectForm{
 
 var postCollectionIndex = byte(slices.Index(commonCollections, "app.bsky.feed.post"))
 
+// findSubjectForm also accepts a record whose last field, createdAt, has no binary form.
+func findSubjectForm(packed []byte) (form *subjectForm, fields []byte) {
+	if len(packed) == 0 || int(packed[0]) >= len(subjectForms) {
+		return &subjectForms[0], nil
+	}
+	if packed[0] != inlineSkeleton {
+		return &subjectForms[packed[0]], packed[1:]
+	}
+	skeleton, fields, _ := splitRecord(nil, packed) // A malformed record has no skeleton.
+	for index := 1; index < len(subjectForms); index++ {
+		if prefix := commonSkeletons[index][:len(commonSkeletons[index])-1]; len(skeleton) > len(prefix) && string(skeleton[:len(prefix)]) == prefix {
+			return &subjectForms[index], fields
+		}
+	}
+	return &subjectForms[0], nil
+}
+
 // ReadSubject returns the subject of a packed record of collection: an account or, with a postKey, a post of that account.
 // It returns false unless the record has the usual form of a like, a repost, a follow or a block.
 func ReadSubject(packed []byte, collection string) (account ids.PackedPLC, postKey ids.TID, isUsual bool) {
-	if len(packed) == 0 || int(packed[0]) >= len(subjectForms) {
+	form, fields := findSubjectForm(packed)
+	if form.collection != collection || len(fields) < form.offset+plcBytes {
 		return account, 0, false
 	}
-	form := &subjectForms[packed[0]]
-	if form.collection != collection || len(packed) <= 1+form.offset+plcBytes {
-		return account, 0, false
-	}
-	subject := packed[1+form.offset:]
+	subject := fields[form.offset:]
 	account = ids.PackedPLC{binary.BigEndian.Uint64(subject) >> 4, binary.BigEndian.Uint64(subject[plcBytes-8:]) & (1<<60 - 1)}
 	if !form.isURI {
 		return account, 0, true

@@ -38,6 +38,9 @@ func drawSubjectRecord(random *rand.Rand, index viewstate.IndexID) map[string]an
 		record["subject"] = reference
 	}
 	if random.IntN(4) == 0 {
+		record["createdAt"] = []any{"2024-05-01T00:00:00.12+09:00", did, int64(1)}[random.IntN(3)]
+	}
+	if random.IntN(4) == 0 {
 		record["via"] = map[string]any{"uri": bsky.FormatURI("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa", bsky.RepostCollection+"/"+ids.TID(9).String()), "cid": cid.SumCBOR(nil).String()}
 	}
 	return record

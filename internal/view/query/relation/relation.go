@@ -61,16 +61,45 @@ type Set[S Subject] struct {
 	count   int
 }
 
-// NewSet keeps one edge of each subject, and may reorder edges.
+// NewSet keeps one edge of each subject.
 func NewSet[S Subject](edges []Edge[S]) Set[S] {
-	slices.SortFunc(edges, compareEdges)
 	s := Set[S]{subjects: make([]S, 0, len(edges)), recordKeys: make([]uint64, 0, len(edges))}
-	for index, edge := range edges {
-		if index == 0 || edge.Subject != edges[index-1].Subject {
-			s.appendEdge(edge)
+	for _, index := range orderEdges(edges) {
+		if edge := &edges[index]; len(s.subjects) == 0 || edge.Subject != s.subjects[len(s.subjects)-1] {
+			s.appendEdge(*edge)
 		}
 	}
 	return s
+}
+
+// orderEdges returns the indexes of edges, sorted by subject. Subjects are about uniform, so a counting sort by their
+// leading bits leaves little for the comparisons, whose branches are unpredictable.
+func orderEdges[S Subject](edges []Edge[S]) []uint32 {
+	var allBits S
+	for index := range edges {
+		allBits |= edges[index].Subject
+	}
+	shift := max(0, bits.Len64(uint64(allBits))-bits.Len(uint(len(edges))))
+	ends, order := make([]uint32, uint64(allBits)>>shift+2), make([]uint32, len(edges))
+	for index := range edges {
+		ends[uint64(edges[index].Subject)>>shift+1]++
+	}
+	for bucket := 1; bucket < len(ends); bucket++ {
+		ends[bucket] += ends[bucket-1]
+	}
+	for index := range edges {
+		end := &ends[uint64(edges[index].Subject)>>shift]
+		order[*end] = uint32(index)
+		*end++
+	}
+	var start uint32
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.SortFunc(order[start:end], func(a, b uint32) int { return cmp.Compare(edges[a].Subject, edges[b].Subject) })
+		}
+		start = end
+	}
+	return order
 }
 
 func (s *Set[S]) appendEdge(edge Edge[S]) {
