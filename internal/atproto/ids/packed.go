@@ -1,5 +1,7 @@
 package ids
 
+import "encoding/binary"
+
 // PackedPLC is a did:plc without pointers. Each word has 12 characters in its low 60 bits, so values compare like their texts.
 type PackedPLC [2]uint64
 
@@ -21,11 +23,7 @@ func (d DID) Pack() (packed PackedPLC, isPLC bool) {
 
 // Append appends the text form to dst.
 func (p PackedPLC) Append(dst []byte) []byte {
-	dst = append(dst, plcPrefix+"222222222222222222222222"...)
-	text, high, low := dst[len(dst)-2*charactersPerWord:], p[0], p[1]
-	for index := charactersPerWord - 1; index >= 0; index-- {
-		text[index], text[index+charactersPerWord] = base32Alphabet[high&31], base32Alphabet[low&31]
-		high, low = high>>5, low>>5
-	}
-	return dst
+	dst = binary.BigEndian.AppendUint64(append(dst, plcPrefix...), encodeBase32Word(p[0]>>20))
+	dst = binary.BigEndian.AppendUint64(dst, encodeBase32Word(p[0]<<20|p[1]>>40&(1<<20-1)))
+	return binary.BigEndian.AppendUint64(dst, encodeBase32Word(p[1]))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -58,10 +59,11 @@ func (a *Account) Decode(chunk []byte) (rest []byte, err error) {
 	if len(chunk) == 0 || int(chunk[0]) >= min(MaxWords, len(chunk)/wordBytes) || (a.PLC[0]|a.PLC[1])>>60 != 0 {
 		return nil, ErrMalformed
 	}
-	a.Head = a.Head[:0]
-	for range 1 + int(chunk[0]) {
-		a.Head, chunk = append(a.Head, binary.LittleEndian.Uint64(chunk)), chunk[wordBytes:]
+	head := slices.Grow(a.Head[:0], MaxWords)[:1+int(chunk[0])]
+	for index := range head {
+		head[index] = binary.LittleEndian.Uint64(chunk[index*wordBytes:])
 	}
+	a.Head, chunk = head, chunk[len(head)*wordBytes:]
 	for items := a.Head.Items(); len(items) > 0; items = items.Next() {
 		if len(items) < items.countWords() {
 			return nil, ErrMalformed
