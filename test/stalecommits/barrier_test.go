@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/cluster/clustertest"
 )
@@ -44,6 +45,7 @@ func startDirectoryProxy(t *testing.T, memberURL string, isDisconnected *atomic.
 	proxy := httputil.NewSingleHostReverseProxy(requireValue(url.Parse(memberURL)))
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	proxy.ModifyResponse = func(response *http.Response) error {
+		response.Header.Del(plc.ChannelHeader) // A channel would outlast the disconnection.
 		if response.Header.Del("Mumble-Members"); isDisconnected.Load() {
 			return http.ErrAbortHandler
 		}

@@ -23,8 +23,8 @@ import (
 // of a request. The server sends the page, as its headers in JSON and then its lines, or an empty message if that
 // equals the previous page of the connection. It ends the connection instead of reporting an error.
 const (
-	// channelHeader marks an /export response of a server that accepts a channel.
-	channelHeader        = "Mumble-Directory-Channel"
+	// ChannelHeader marks an /export response of a server that accepts a channel.
+	ChannelHeader        = "Mumble-Directory-Channel"
 	maxChannelQueryBytes = 256
 	channelIdleTimeout   = time.Minute
 )
@@ -121,7 +121,7 @@ func ServeExport(w http.ResponseWriter, r *http.Request, read func(context.Conte
 	}
 	page, err := read(r.Context(), request)
 	if err == nil {
-		w.Header().Set(channelHeader, "true")
+		w.Header().Set(ChannelHeader, "true")
 		page.Write(w, r)
 	}
 	return err

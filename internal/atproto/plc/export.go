@@ -120,7 +120,7 @@ func parseExportPage(header http.Header, body []byte, request ExportRequest) (pa
 	if err := page.parseHeaders(header, request.Known); err != nil {
 		return ExportPage{}, fmt.Errorf("headers: %w", err)
 	}
-	page.OffersChannel = header.Get(channelHeader) != ""
+	page.OffersChannel = header.Get(ChannelHeader) != ""
 	return page, nil
 }
 

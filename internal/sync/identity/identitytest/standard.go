@@ -30,6 +30,7 @@ func StartStandardProxy(t testing.TB, directoryURL string) *StandardProxy {
 	forwarder.ModifyResponse = func(response *http.Response) error {
 		response.Header.Del(plc.HeadSeqHeader)
 		response.Header.Del(plc.CheckpointHeader)
+		response.Header.Del(plc.ChannelHeader)
 		return nil
 	}
 	limiter := ratelimit.New(ratelimit.Policy{Name: "requests", Count: 500, Interval: 5 * time.Minute})
