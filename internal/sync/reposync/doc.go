@@ -29,6 +29,7 @@
 //	              backlog       bulk and late commits, at the scheduler's pace
 //	              ingest        from a socket to a machine
 //	              audit         commits that no stream delivers
+//	              namedviews    accounts of failing hosts, from other views
 //	              repair        the machines' requests to hosts
 //	              readiness     which accounts may be served
 //
