@@ -104,11 +104,13 @@ type List struct {
 	// newestTime is at least the SortTime of the first item.
 	newestTime int64
 	head       window
-	// tails is empty until a read has needed more than the head. Clones share it, so it is replaced, never modified.
-	tails    []window
-	subject  string // The key, or the source's DID.
-	index    viewstate.IndexID
-	bySource bool
+	// tails is empty until a read has needed more than the head. Clones share it until they modify it.
+	tails []window
+	// ownedTail is one more than the index of the tail that this clone has copied, with tails itself, or zero.
+	ownedTail int
+	subject   string // The key, or the source's DID.
+	index     viewstate.IndexID
+	bySource  bool
 }
 
 // List returns the list of key in index, or nil on a miss. A list is never partial: the read fails if a
@@ -176,7 +178,7 @@ func (l *List) addTail(tail window) {
 		// If only one were dropped, the fill of that gap would drop the window before it, and so on.
 		tails = tails[maxTails/4:]
 	}
-	l.tails = append(slices.Clip(tails), tail)
+	l.tails, l.ownedTail = append(slices.Clip(tails), tail), 0
 }
 
 func (l *List) getLoadLength(w *window) int {
@@ -219,6 +221,7 @@ func (l *List) kind() kind { return kindList }
 
 func (l *List) clone() cell {
 	cloned := *l
+	cloned.ownedTail = 0
 	cloned.head.items = append(make([]Item, 0, len(l.head.items)+1), l.head.items...)
 	return &cloned
 }
@@ -270,8 +273,10 @@ func (l *List) applyEvent(event event) {
 	var rests []window
 	for index := range l.tails {
 		if l.tails[index].contains(position) {
-			l.tails = slices.Clone(l.tails)
-			l.tails[index].items = slices.Clone(l.tails[index].items)
+			if l.ownedTail != index+1 {
+				l.tails, l.ownedTail = slices.Clone(l.tails), index+1
+				l.tails[index].items = slices.Clone(l.tails[index].items)
+			}
 			rests = l.applyToWindow(&l.tails[index], event.entry, rests)
 		}
 	}
@@ -295,7 +300,7 @@ func (l *List) promoteTail() bool {
 		return false
 	}
 	l.head = window{items: slices.Clone(l.tails[index].items), end: l.tails[index].end}
-	l.tails = slices.Concat(l.tails[:index], l.tails[index+1:])
+	l.tails, l.ownedTail = slices.Concat(l.tails[:index], l.tails[index+1:]), 0
 	return true
 }
 
