@@ -70,8 +70,9 @@ func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbo
 	if set == nil {
 		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound, load: &edgeLoad{accounts: r.generation.accounts}})
 	} else if set.others != nil {
-		subjects, _ := set.others.GetArrays()
-		prefetchSlice(subjects)
+		if subjects, _ := set.others.GetArrays(); len(subjects) <= maxPrefetchedHashes {
+			prefetchSlice(subjects)
+		}
 	} else if set.follows != nil {
 		subjects, _ := set.follows.GetArrays()
 		prefetchSlice(subjects)

@@ -119,8 +119,15 @@ func (r *Reader) List(index viewstate.IndexID, key string) *List {
 	if !r.generation.cache.config.Indexes[index].Local {
 		r.NoteUseOfList(index, key)
 	}
+	if int(index) < bsky.EngagementIndexCount { // Most posts have no such entries, which their counts show.
+		if post := find[Post](r, HashString(key).derive(rolePost, 0)); post != nil && post.Counts[index] == 0 && !post.LacksCounts {
+			return emptyList
+		}
+	}
 	return r.getList(index, key, false)
 }
+
+var emptyList = &List{newestTime: emptyListTime}
 
 // SourceList returns the entries of source in a Distinct index that has at most one entry per
 // record, or nil on a miss.

@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/relation"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -15,11 +16,14 @@ import (
 const (
 	// maxPrefetchBytes bounds the prefetch of one array or fragment.
 	maxPrefetchBytes = 2048
+	// maxPrefetchedHashes is the size of a set above which a page searches only a small part of it.
+	maxPrefetchedHashes = 128
 	// postPrefetchLevels covers a post, its parent or quote, and what those quote.
 	postPrefetchLevels = 3
 
 	// These are the sizes of the leading parts of blocks that a page reads.
 	actorPrefetchBytes = headerBytes + unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
+	edgesPrefetchBytes = headerBytes + unsafe.Sizeof(edgeSet{}) + unsafe.Sizeof(relation.Set[uint64]{})
 	postPrefetchBytes  = headerBytes + unsafe.Sizeof(Post{})
 )
 
@@ -125,13 +129,22 @@ func (p *prefetchState) visitPost(store *store, post *Post, needsAuthor bool) {
 	}
 }
 
-// PrefetchRelations starts loading the relations of the account whose DID has the given key.
+// PrefetchRelations starts loading the account whose DID has the given key, and its relations.
 func (r *Reader) PrefetchRelations(didKey Key, outbound, inbound []viewstate.IndexID) {
+	var buffer [8]Key
+	keys := buffer[:0]
 	for _, index := range outbound {
-		r.store.directory.prefetchEntry(didKey.derive(roleOutbound, index))
+		keys = append(keys, didKey.derive(roleOutbound, index))
 	}
 	for _, index := range inbound {
-		r.store.directory.prefetchEntry(didKey.derive(roleInbound, index))
+		keys = append(keys, didKey.derive(roleInbound, index))
 	}
 	r.store.directory.prefetchEntry(didKey.derive(roleActor, 0))
+	for _, key := range keys {
+		r.store.directory.prefetchEntry(key)
+	}
+	r.store.prefetchBlock(didKey.derive(roleActor, 0), headerBytes+unsafe.Sizeof(Actor{}))
+	for _, key := range keys {
+		r.store.prefetchBlock(key, edgesPrefetchBytes)
+	}
 }

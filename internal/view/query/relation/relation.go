@@ -134,8 +134,13 @@ func (s *Set[S]) Find(subject S) RecordKey {
 		}
 	}
 	// This is a binary search without branches on the values.
-	subjects, index := s.subjects, 0
-	for length := len(subjects); length > 1; length -= length / 2 {
+	subjects, index, length := s.subjects, 0, len(s.subjects)
+	if isHash := ^S(0)>>31 > 1; isHash && length > 4*estimateLength {
+		if first := estimateRange(subjects, subject); subjects[first] <= subject && subject < subjects[first+estimateLength] {
+			index, length = first, estimateLength
+		}
+	}
+	for ; length > 1; length -= length / 2 {
 		_, isBefore := bits.Sub64(uint64(subject), uint64(subjects[index+length/2]), 0)
 		index += length / 2 & int(isBefore-1)
 	}
@@ -143,6 +148,19 @@ func (s *Set[S]) Find(subject S) RecordKey {
 		return RecordKey{}
 	}
 	return s.getRecordKey(index)
+}
+
+// estimateLength is about twice the error of estimateRange in 10,000 hashes.
+const estimateLength = 16
+
+// estimateRange returns the start of the estimateLength hashes that probably include subject, by two interpolations.
+func estimateRange[S Subject](hashes []S, subject S) int {
+	interpolate := func(hash S) int {
+		index, _ := bits.Mul64(uint64(hash), uint64(len(hashes)))
+		return int(index)
+	}
+	guess := interpolate(subject)
+	return min(max(2*guess-interpolate(hashes[guess])-estimateLength/2, 0), len(hashes)-estimateLength-1)
 }
 
 // Clone returns a set that Put can change without affecting s.

@@ -60,3 +60,21 @@ func TestSetAndItsClonesEqualMaps(t *testing.T) {
 		}
 	}
 }
+
+func TestSetOfHashesFindsItsSubjectsWhateverTheirDistribution(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, length := range []int{64, 65, 1000, 10_000} {
+		for _, shift := range []int{0, 1, 30} {
+			var edges []Edge[uint64]
+			for index := range length {
+				edges = append(edges, Edge[uint64]{Subject: random.Uint64() >> shift &^ 1, RecordKey: RecordKey{TID: ids.TID(index + 1)}})
+			}
+			set := NewSet(append([]Edge[uint64](nil), edges...))
+			for _, edge := range edges {
+				if found := set.Find(edge.Subject); found != edge.RecordKey || !set.Find(edge.Subject+1).IsZero() {
+					t.Fatalf("length=%d, shift=%d: Find(%d) = %v, expected %v, and nothing for the next subject", length, shift, edge.Subject, found, edge.RecordKey)
+				}
+			}
+		}
+	}
+}
