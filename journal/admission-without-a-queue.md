@@ -32,6 +32,29 @@ idle, and needs no handoff. The same `overload.Shedder` also serves that queue, 
 - **Comparing delays to see a shrinking queue.** The waits of departing reads keep rising for as long as a burst lasts, so lengths are compared.
 - **Holding refusals whenever the share is high.** That empties a small pool of connections. They are held only above 100 ms of delay, where clients evidently retry at once.
 
+## Measurements
+
+`BenchmarkLoad`: gzipped timelines over 1,024 connections, one reserved processor of a busy machine, 2,000 commits/s. Loads are multiples of the capacity with 16 connections, which
+is about a fifth above that with 1,024. The versions alternated, and the last run was lost to a time limit. The later one also has the new cache and encoder, which the capacities include.
+
+| Version | Capacity/s | Goodput at 1.4 times | Its median, ms | Goodput at 2 times | Its median, ms |
+|---|---|---|---|---|---|
+| Turns | 10,800; 7,700; 13,100 | 57%; 85%; 33% | 567; 41; 1,805 | 55%; 71%; 30% | 2,559; 1,282; 4,028 |
+| Gate | 11,500; 12,900 | 76%; 80% | 14; 8 | 62%; 58% | 10; 12 |
+
+The machine's speed varied by half between runs. At twice the capacity the turns also fell behind: up to half of the reads stayed in the client's pool. In one run they also refused 12% at 0.6 times the capacity.
+**The target of 85% at twice the capacity is missed.** A refusal takes about 16 µs beside an answer of 95.
+
+The gate by itself, before refusals were made cheap, on two processors and in one run: 10,200 and 8,800 answers/s, where the turns gave 9,300 and 7,600.
+
+A whole view, with `scripts/pinned-node`, one run each:
+
+| Workload | Turns | Gate |
+|---|---|---|
+| `view-overload` | Fails five thresholds. 2,028 reads/s and a freshness p99 of 21 s in the overload, and 39% refused afterwards. Its processor was not fully reserved. | Passes, with 2,677/s and 1.3 s; with the new cache and encoder 3,022/s and 1.1 s |
+| `catch-up-small-view` | Not run | Passes. No read fails, and p99 goes from 15 to 31 ms. |
+| `purge-small-view` | Not run | Passes. No read fails, p99 goes from 8 to 27 ms, and freshness p99 is 88 ms. |
+
 ## What cannot be had
 
 With an answer costing A and a refusal R, a node that responds to twice its capacity keeps (A-2R)/(A-R) of its goodput. The kernel's part of R alone is about 10 µs here. So 85% needs A above 7.7 R,
