@@ -26,3 +26,5 @@ Thresholds of 64 and 16 reads were tried, in virtual time. Each made a pool of 1
 reads refused, and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload` failed. A full pool and such clients both send a read as soon as a response arrives, so no rule refuses only the former.
 
 **Tests.** `TestExcessBehindAConnectionPoolIsRefused`, `TestClientsThatRetryAtOnceGetFewRefusalsPerAnswer` and `TestSheddingSparesOtherTenantsAndEndsWithTheOverload`.
+
+The shedder and the small pool were later replaced: see [admission-without-a-queue.md](admission-without-a-queue.md).
