@@ -29,8 +29,8 @@ the former value, it is written back: in place if only numbers changed, which is
 | Cell | Bytes, with its header and directory entry |
 |---|---|
 | Post | 206 and its JSON; a reply or quote 112 more, and the URIs |
-| Account | 580, its JSON and its profile record |
-| List | 254, and 48 and the URI for each item |
+| Account | 590, its JSON and its profile record |
+| List | 260, and 48 and the URI for each item |
 | Like, repost or follow record | 270, the record and its JSON |
 
 Segments hold up to a quarter more. The heap has the changes of the last 300 ms before the oldest pin, and their revisions.

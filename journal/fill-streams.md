@@ -20,5 +20,8 @@ negotiation, and no state about which member supports what.
 
 `BenchmarkEmptyFill`, five runs on a busy machine: 86 to 124 µs by HTTP, and 10 to 18 µs on a stream.
 
+Cheap calls suggested pacing batches at 1,500 a second instead of 600. In `viral-thread.yaml` that made 2,270 calls a second for about three cells each. Each still
+opens the store's iterators, so I went back to 600, by estimate and without a comparison.
+
 A fill now opens a snapshot only if no other has in the last 100 ms, or no retained one is recent enough. A state that could be served 100 ms ago
 is as valid as a response that took that long to arrive.

@@ -45,6 +45,36 @@ long reads is gone. A revision that no pin selects is unlinked, which bounds a c
 A reset of a feed used to sweep the cache, and a timer removed cells that record the lack of an answer. Both are now comparisons of a
 cell's header with the snapshot.
 
+## Result
+
+The copy of `active-readers.yaml` has 40% of its accounts and rates, and a view on two processors. Single runs, on a machine that others were
+using, and each later row also has unrelated changes. The first three had half of the warm-up.
+
+| State | Reads/s offered | Failed | Read p99, ms | View's cores |
+|---|---|---|---|---|
+| Before | 1,400 | 45% | never | 1.88 |
+| Pinned reads alone, with a quarter of the processors' time taken by other work | 1,400 | 47% | never | 1.45 |
+| With [streams](fill-streams.md), and no time lost | 1,600 | 17% | never | 1.90 |
+| With admission by delay, and the feed index | 1,700 | 0 | 126 | 1.21 |
+| Three times the reads | 5,100 | 0 | 138 | 1.76 |
+| The same, with [whole sets of followers](preloading-new-posts.md) | 5,100 | 0 | 18 | 1.53 |
+
+I had expected the pin to end the collapse by itself. It removed the scans of the log, but a fill still queued for a turn behind the reads that
+waited for it, for 25 to 225 ms, and the cold cache never became warm.
+
+A quarter of `realistic.yaml`'s population, with two partitions, at 12,100 reads/s and 70% of two processors, has a read p99 of 7.8 ms. A read takes:
+
+| Part | µs |
+|---|---|
+| Merge, hydration and rendering | 41 |
+| Compression | 23 |
+| Sockets, HTTP, admission and the runtime | 42 |
+| Following the feeds, in the query node and in the indexers | 5 and 4 |
+| Fills, likewise | 4 and 14 |
+| **All** | **133** |
+
+The assembly has no peak left. Its largest parts are cache misses in lookups, searches of the viewer's relations, and copies, with 3 to 4 µs each.
+
 ## What still pins again
 
 A read starts at a new snapshot after it has waited for a minimum revision, loaded labels from the node's disk, called a feed generator, or fetched a

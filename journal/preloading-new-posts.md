@@ -35,5 +35,11 @@ First misses in 10 s of a copy of `active-readers.yaml` at 40% of its size, 10 s
 | A post, first read in this run or by an uncached author | 1,841 |
 | The first read of a list or a count | about 2,500 |
 
-The first was a surprise, and took half of the store's time. Such a viewer's followers are not cached whole. The answer now comes from the
-author's own follows if those are cached.
+The first was a surprise, and took half of the store's time. Such a viewer's followers are not cached whole. Answering from the
+author's own cached follows was not enough: at three times the reads, these were still 10,900 of 21,300 waits. Loading up to 10,000 followers in a second
+step left 59 of 10,000, and lowered the view's processor time by 13%.
+
+## Notifications
+
+A page of 50 converted each record to JSON on every read, and took 235 µs in `BenchmarkEndpoints`. A like, repost or follow is now rendered once, when it is
+loaded, and a post's notification uses the post's cell: 42 µs.
