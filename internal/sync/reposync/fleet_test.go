@@ -126,21 +126,23 @@ func TestBackfillOfAStandardHostStaysWithinItsLimitsAndYieldsToATakedown(t *test
 
 func TestRefusedExportsAreRetriedAtOneRateForTheirHost(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newOverloadSimulation(t, 0)
-		h, limiter := s.addLimitedHost(true, 1)
-		h.refusalStatus, h.refuseRequest = http.StatusBadRequest, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".getRepo") }
-		accounts := s.addAccountsAtOnce(h, 100)
-		time.Sleep(time.Minute)
-		limiter.takeCounts()
-		time.Sleep(time.Minute)
-		if requestCount, _ := limiter.takeCounts(); requestCount > 7*60 {
-			t.Errorf("%d requests in a minute, expected at most 7 a second", requestCount)
-		}
-		h.update(func() { h.refuseRequest = nil })
-		time.Sleep(time.Minute)
-		s.expectStored(accounts...)
-	})
+	for _, status := range []int{http.StatusBadRequest, http.StatusNotImplemented, http.StatusBadGateway} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOverloadSimulation(t, 0)
+			h, limiter := s.addLimitedHost(true, 1)
+			h.refusalStatus, h.refuseRequest = status, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".getRepo") }
+			accounts := s.addAccountsAtOnce(h, 100)
+			time.Sleep(time.Minute)
+			limiter.takeCounts()
+			time.Sleep(time.Minute)
+			if requestCount, _ := limiter.takeCounts(); requestCount > 7*60 {
+				t.Errorf("status %d: %d requests in a minute, expected at most 7 a second", status, requestCount)
+			}
+			h.update(func() { h.refuseRequest = nil })
+			time.Sleep(time.Minute)
+			s.expectStored(accounts...)
+		})
+	}
 }
 
 func TestIdleAndDeadHostsGetFewRequests(t *testing.T) {

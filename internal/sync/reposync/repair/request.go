@@ -165,6 +165,13 @@ func (r *repairRequest) isAccountFailure(err error) bool {
 	return repo.GetReason(err) != ""
 }
 
+// isExportRefusal reports whether err is an error response to a download from a host whose listing works. Each retry
+// starts with a head request that succeeds, which resets the host's own backoff.
+func (r *repairRequest) isExportRefusal(err error) bool {
+	_, isResponse := errors.AsType[*xrpc.Error](err)
+	return isResponse && r.requestKind == kindDownload && r.host.Audit.LastError == nil && !r.isRefused(err)
+}
+
 // isRefused reports whether err says that the host has no capacity now. That is no fault of the repositories, so their
 // steps are repeated and only the host backs off. An urgent request ignores that backoff, so it counts as a failure.
 func (r *repairRequest) isRefused(err error) bool {
@@ -292,7 +299,7 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 	default:
 		job.observe(now)
 	}
-	if isCurrent && (job.failure != nil && r.isAccountFailure(job.failure) || job.isExportStale) {
+	if isCurrent && (job.failure != nil && r.isAccountFailure(job.failure) || r.isExportRefusal(job.failure) || job.isExportStale) {
 		p.paceRetry(r.host, entry, now)
 	}
 	if len(entry.Transitions) > 0 {
