@@ -34,7 +34,7 @@ func (w *world) listDiskFaultKinds() []weighted[faultKind] {
 		{8, faultKind{"loss of one disk", isGroup, true, w.injectMemberDiskLoss}},
 		{12, faultKind{"loss of most disks", canLoseDisks, true, w.injectDiskLoss}},
 		{3, faultKind{"rollback by a moment", func(s *service) bool { return canLoseDisks(s) && s.role == "host" }, true, w.injectShortRollback}},
-		{6, faultKind{"loss of the only copy", func(s *service) bool { return canLoseDisks(s) && s == w.plcDirectory }, true, w.injectDirectoryLoss}},
+		{20, faultKind{"loss of the only copy", func(s *service) bool { return canLoseDisks(s) && s == w.plcDirectory }, true, w.injectDirectoryLoss}},
 		{4, faultKind{"loss of a machine beside a spare", func(s *service) bool { return isGroup(s) && s.memberFlags == nil && len(s.formerGroups) == 0 }, true, w.injectMemberLoss}},
 		{8, faultKind{"restore", canBeRestored, true, w.injectRestore}},
 		{6, faultKind{"restore beside a former group", canBeRestored, true, w.injectFormerGroup}},
