@@ -49,7 +49,7 @@ func TestMemberWithAStalledDiskSendsItsClientsElsewhere(t *testing.T) {
 	default:
 		t.Error("the proposal still waits for the disk")
 	}
-	if stalled.Service.Ready() == nil {
+	if stalled.Service.Ready() == nil || !stalled.Service.IsStalled() {
 		t.Error("the stalled member is ready")
 	}
 	daemontest.WaitUntil(t, "the others serve", func() error { return others[0].Service.ReadBarrier(t.Context()) })

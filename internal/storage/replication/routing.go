@@ -30,7 +30,7 @@ const (
 // repeated otherwise: if the leader fails during it, the response is ErrOutcomeUnknown.
 // The returned handler must be registered on the node's router, under the same route on every member.
 func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-	window := new(forward.Window)
+	window := new(leaderWindow)
 	return g.guardResponse(func(w http.ResponseWriter, r *http.Request) error {
 		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
@@ -76,7 +76,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 }
 
 // runOnLeader makes one attempt. It returns ErrNotLeader if the request may be repeated.
-func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w http.ResponseWriter, r *http.Request, ticket string) error {
+func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *leaderWindow, w http.ResponseWriter, r *http.Request, ticket string) error {
 	var route *leaderRoute
 	isRoutable := func() bool {
 		route = g.route.Load()
@@ -104,7 +104,24 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *forward.Window, w 
 		g.driverSignal.notify() // Starts to watch the leader.
 	}
 	g.metrics.forwardedRequests.Inc()
-	return g.forwarder.Forward(route.ctx, w, r, route.url, window)
+	return g.forwarder.Forward(route.ctx, w, r, route.url, window.getForRoute(route))
+}
+
+// leaderWindow starts a forward.Window for each leader. The requests that a failed one has delayed say nothing about its successor.
+type leaderWindow struct{ current atomic.Pointer[routeWindow] }
+
+type routeWindow struct {
+	forward.Window
+	route *leaderRoute
+}
+
+func (w *leaderWindow) getForRoute(route *leaderRoute) *forward.Window {
+	current := w.current.Load()
+	if current == nil || current.route != route {
+		current = &routeWindow{route: route}
+		w.current.Store(current)
+	}
+	return &current.Window
 }
 
 // serveForwarded never forwards again, so requests cannot loop. The member that received the request retries it.
@@ -155,7 +172,7 @@ func (g *Group) updateRoute() {
 	g.clock.silentTicks = 0
 	// The election has waited for that member already, and its clients can now repeat their requests.
 	if former := g.silentRoute; former != nil && g.status.Lead != raft.None {
-		if g.silentRoute = nil; time.Since(former.heardAt) > g.config.LeaderTimeout/12 {
+		if g.silentRoute = nil; time.Since(former.heardAt) > g.config.LeaderTimeout/20 {
 			former.cancel()
 		}
 	}

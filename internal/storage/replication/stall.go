@@ -42,3 +42,10 @@ func (g *Group) handleStall() {
 	}
 	g.reads.setStalled(isRefusing)
 }
+
+// IsStalled reports whether this member's disk keeps it from applying what its group commits.
+func (g *Group) IsStalled() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.reads.isStalled
+}

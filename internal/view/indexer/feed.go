@@ -133,6 +133,9 @@ func (r *feedReader) waitForEvents(ctx context.Context) ([]eventlog.Event, error
 // checkIdleFeed ends a feed that may be idle only because this member is cut off, stalled, removed or retired.
 func (r *feedReader) checkIdleFeed() error {
 	x := r.indexer
+	if x.group.IsStalled() {
+		return x.newUnavailableError("has a stalled disk on this member")
+	}
 	if time.Since(r.openTime) < maxLeaderSilence || x.getMemberURL() == "" && x.getEngine() != nil {
 		return nil
 	}
