@@ -28,3 +28,27 @@ and the third slows every system call. A seccomp filter on the thread that start
 - **Ending requests as soon as the leader is suspected.** A false alarm would then fail writes that succeed a moment later.
 - **Shorter timeouts in the load generator.** They would improve the figure for a pause without changing the product. Its clients leave a silent member after 850 ms, which now decides that figure.
 
+## Measurements
+
+The slowest write at a host, or read at a view, in ms. `leader-faults.yaml` was scaled to 1,500 commits/s, 1,000 reads/s and 2,000 accounts, on 8 cores of a busy machine.
+It has not run at full size. Each fault occurs once in a run.
+
+| Leader | Fault | Before, 2 runs | With the changes above, 3 runs | With the three below, repeated faults on shared cores |
+|---|---|---|---|---|
+| Host | Kill | 210, 103 | 63, 60, 65 | |
+| Host | Pause | 2,703, 2,488 | 922, 2,458, 881 | 998, 1,208, 922 |
+| Host | Disk | 7,700, 7,578 | 1,249, 2,120, 1,198 | 1,485, 1,843, 1,597 |
+| Directory | Kill | 54, 35 | 132, 23, 36 | |
+| Directory | Pause | 845, 860 | 94, 242, 95 | |
+| Directory | Disk | 1,111, 840 | 983, 850, 840 | |
+| Indexer | Kill | 45, 33 | 32, 17, 12 | |
+| Indexer | Pause | 458, 660 | 397, 33, 204 | |
+| Indexer | Disk | 1 read failed in each | 876, then 207 and 202 reads failed | 794 to 968; in 2 of 6, one read got `NotYet` |
+
+The first run met every limit, and I took that for the result. The later ones showed three more causes. The first two are inferred from the times, and were not traced.
+
+- An election can end less than 416 ms after the last message, which was my test for silence. Those requests still waited 2 s. The test is now 250 ms.
+- Requests that a blocked leader had delayed made a follower's window refuse writes for its successor, after a second. Each leader now has its own.
+- A query node's feed stayed at the stalled member for the whole fault. Why its idle check missed that, and only in these runs, is not known. A stalled member now ends its feeds.
+
+A read with a minimum revision can still time out while an indexer's disk blocks, because freshness then reaches 1.1 to 1.7 s.
