@@ -269,7 +269,11 @@ func (w *world) recoverService(s *service) {
 			}
 		}
 		if askingCount == len(s.members) {
-			w.stopProcess(s.members[0])
+			for index, m := range s.members {
+				if index == 0 || s.memberFlags != nil { // After a replacement, each needs the new flags.
+					w.stopProcess(m)
+				}
+			}
 			w.restoreFromArchive(s.members[0])
 			w.startMachines(s.members)
 		}

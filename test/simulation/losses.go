@@ -148,7 +148,9 @@ func (w *world) checkLateCommit(commit acknowledgedCommit) error {
 }
 
 func (w *world) saveEmptyCommit(frame []byte, event firehose.Summary) {
-	isSaved := func(write *history.Write) bool { return write.Receipt != nil && write.Receipt.CID == event.Commit.String() }
+	isSaved := func(write *history.Write) bool {
+		return write.Receipt != nil && write.Receipt.CID == event.Commit.String()
+	}
 	if event.Type != firehose.TypeCommit || event.OpCount > 0 || slices.ContainsFunc(w.emptyCommits, isSaved) {
 		return
 	}
