@@ -37,3 +37,15 @@ Three changes pay for the additional reads:
 | With [provisional commits](provisional-commits.md) and [one copy](one-copy-of-each-frame.md) | 17.2, 48.3 | 95 | 188 | 0.07 |
 
 The write itself took 7.3 to 7.6 ms at the median in all three, and 22 to 25 ms at p99.
+
+Later, with the host's linger gone and the view's sink changed too, one run each on the same CPUs:
+
+| | Freshness p50, p99, ms | Write p50, p99, ms | Relay, µs per commit | View |
+|---|---|---|---|---|
+| 68e91c97 | 29.6, 98.5 | 7.9, 37.8 | 88 | 163 |
+| All changes | 11.0, 26.9 | 3.3, 12.5 | 109 | 184 |
+| The same on tmpfs, where an fsync is free | 5.0, 15.3 | 1.0, 3.8 | 121 | 183 |
+
+So with spare processors the smaller batches cost a relay a quarter more CPU time, and a view an eighth. The floor is about 2.5 ms; most of the rest is two fsyncs in the host and one in the view, on a disk
+that others were using. With 2,460 commits/s and 6,000 reads/s on 60% of the CPUs, a relay took 179 µs against 159, and a view 430 against 382. That run's latencies were lost to stalls of the hosts' writes.
+**A full machine was not measured,** so the multiple of 4 is a first choice, not a tuned one.

@@ -30,3 +30,6 @@ It now takes over 2% of the commits in two periods of 250 ms in a row. A relay t
 |---|---|---|---|
 | Both relays send blocks | 51.0 | 6,260 | 199 |
 | One announces, in CBOR (153 bytes) | 27.1 | 3,330 | 188 |
+| One announces, in 83 bytes; later, with other changes | 26.5 | 3,250 | 184 |
+
+That is 360 bytes above the frame. Packed proofs, which would halve the frame, were not built.
