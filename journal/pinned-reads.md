@@ -53,8 +53,8 @@ using, and each later row also has unrelated changes. The first three had half o
 | State | Reads/s offered | Failed | Read p99, ms | View's cores |
 |---|---|---|---|---|
 | Before | 1,400 | 45% | never | 1.88 |
-| Pinned reads alone, with a quarter of the processors' time taken by other work | 1,400 | 47% | never | 1.45 |
-| With [streams](fill-streams.md), and no time lost | 1,600 | 17% | never | 1.90 |
+| Pinned reads alone, while other work probably took a quarter of its processors | 1,400 | 47% | never | 1.45 |
+| With priority over that work | 1,600 | 17% | never | 1.90 |
 | With admission by delay, and the feed index | 1,700 | 0 | 126 | 1.21 |
 | Three times the reads | 5,100 | 0 | 138 | 1.76 |
 | The same, with [whole sets of followers](preloading-new-posts.md) | 5,100 | 0 | 18 | 1.53 |

@@ -37,7 +37,7 @@ First misses in 10 s of a copy of `active-readers.yaml` at 40% of its size, 10 s
 
 The first was a surprise, and took half of the store's time. Such a viewer's followers are not cached whole. Answering from the
 author's own cached follows was not enough: at three times the reads, these were still 10,900 of 21,300 waits. Loading up to 10,000 followers in a second
-step left 59 of 10,000, and lowered the view's processor time by 13%.
+step left 59 of 10,000, and the view's processor time fell by 13%, together with cheaper loads of follows and likes.
 
 ## Notifications
 
