@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func getPeakResidentMegabytes() int64 {
 // BenchmarkScale reports the time to start, the memory and the cost of a timeline for the population that the
 // environment variables ACCOUNTS, FOLLOWS, READERS and CACHE_MIB describe.
 func BenchmarkScale(b *testing.B) {
-	const loadingWorkers, workerCount = 64, 4
+	const loadingWorkers, workerCount = 192, 4
 	start, readerCount := time.Now(), getSetting("READERS", 30_000)
 	defer debug.SetGCPercent(debug.SetGCPercent(getSetting("GC_PERCENT", 50)))
 	node, reads := startBenchmarkNode(b), make([]benchmarkRead, readerCount)
@@ -43,17 +44,22 @@ func BenchmarkScale(b *testing.B) {
 		})
 	}
 	workers.Wait()
+	var refusedCount atomic.Int64
 	startCPU := getProcessCPUTime()
 	for worker := range loadingWorkers {
 		workers.Go(func() {
 			for index := worker; index < readerCount; index += loadingWorkers {
-				reads[index].handler(&responseCounter{}, &reads[index].request)
+				var counter responseCounter
+				reads[index].handler(&counter, &reads[index].request)
+				if refusedCount.Add(int64(counter.failureCount)); index%100_000 == 99_999 {
+					b.Logf("%d readers after %v: the cache has %d MB, and the process up to %d MB", index+1, time.Since(start), node.cache.UsedBytes()/1e6, getPeakResidentMegabytes())
+				}
 			}
 		})
 	}
 	workers.Wait()
-	b.Logf("a first read takes %v of CPU time, %d queries and %d rows", (getProcessCPUTime()-startCPU)/time.Duration(readerCount),
-		node.partition.fillQueryCount.Load()/int64(readerCount), node.partition.fillRowCount.Load()/int64(readerCount))
+	b.Logf("a first read takes %v of CPU time, %d queries and %d rows; %d were refused", (getProcessCPUTime()-startCPU)/time.Duration(readerCount),
+		node.partition.fillQueryCount.Load()/int64(readerCount), node.partition.fillRowCount.Load()/int64(readerCount), refusedCount.Load())
 	runtime.GC()
 	startCPU = getProcessCPUTime()
 	runtime.GC()
