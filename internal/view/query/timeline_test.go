@@ -35,15 +35,19 @@ func TestFirstTimelineLoadsNoAuthorFeed(t *testing.T) {
 		viewer.Create(bsky.FollowCollection, object{"subject": string(authors[index].DID)})
 	}
 	var expected []string
-	for _, author := range authors[:20] {
+	for _, author := range append([]*querytest.Account{viewer}, authors[:20]...) {
 		expected = append(expected, createPost(author, "in the snapshot"))
 	}
-	var listCount atomic.Int64
+	ownPost := expected[0]
+	var listCount, ownPostCount atomic.Int64
 	for _, partition := range network.Partitions {
 		partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
 			for _, filled := range queries {
 				if filled.Kind == viewstate.QueryList && filled.Index == bsky.IndexAuthorFeed {
 					listCount.Add(1)
+				}
+				if filled.Kind == viewstate.QueryRecord && bsky.FormatURI(filled.DID, filled.Path) == ownPost {
+					ownPostCount.Add(1)
 				}
 			}
 		}})
@@ -53,6 +57,8 @@ func TestFirstTimelineLoadsNoAuthorFeed(t *testing.T) {
 		expected = append(expected, createPost(author, "in the change feed"))
 	}
 	client.Synchronize()
+	client.Get(getTimeline, "limit", "5")
+	expectEqual(t, "loads of the viewer's own post, which is on a later page", ownPostCount.Load(), 0)
 	var actual []string
 	for _, item := range slices.Backward(client.ListAll(getTimeline, "feed", 30)) {
 		actual = append(actual, item.Text("post.uri"))

@@ -36,6 +36,8 @@ func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed
 	r := m.reader
 	var followed []accountid.ID
 	switch set := follows.set; {
+	case set == nil && r.HasMissed(): // A page of the viewer's own posts would load posts that the timeline does not show.
+		return false, nil
 	case set == nil:
 	case set.overflowed:
 		return false, ErrTooManyFollows

@@ -273,6 +273,35 @@ func TestMergeEqualsASortOfWholeFeedsAtEveryVersion(t *testing.T) {
 	}
 }
 
+func TestUnknownAccountIsReportedAtTheVersionsAtWhichItHasNoItems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const did = "did:web:moving.test"
+		accounts, p := accountid.NewTable(), &modelPartition{position: viewstate.FeedPosition{FeedID: 1}, verdicts: make(chan error)}
+		index := New(accounts, []viewstate.Partition{p}, slog.New(slog.DiscardHandler))
+		go index.Run(t.Context())
+		index.Apply(0, &viewstate.ChangeBatch{Position: p.position}, 1, 0)
+		p.verdicts <- nil
+		synctest.Wait()
+		post := viewstate.Entry{Index: bsky.IndexAuthorFeed, Position: viewstate.Position{SortTime: 5, Source: did, Path: bsky.PostCollection + "/" + ids.TID(1).String()}}
+		steps := []struct {
+			isWithheld, expected bool
+			entries              []viewstate.EntryChange
+		}{{true, true, nil}, {false, false, []viewstate.EntryChange{{Entry: post}}}, {true, false, nil}, {true, true, []viewstate.EntryChange{{Entry: post, Removed: true}}}, {false, false, nil}}
+		for number, step := range steps {
+			change := viewstate.Change{Account: viewstate.Account{DID: did, Active: true, Withheld: step.isWithheld}, Entries: step.entries}
+			index.Apply(0, &viewstate.ChangeBatch{Position: p.position, Changes: []viewstate.Change{change}}, uint64(2+number), 1)
+		}
+		for number, step := range steps {
+			snapshot, isComplete := index.GetSnapshot(uint64(2 + number))
+			var merge Merge
+			merge.Start(snapshot, []accountid.ID{accounts.Find(did)}, 0, viewstate.Position{})
+			if merge.Peek(); !isComplete || merge.HasUnknownEmptyFeed != step.expected {
+				t.Errorf("step %d: complete = %t, HasUnknownEmptyFeed = %t, expected %t", number, isComplete, merge.HasUnknownEmptyFeed, step.expected)
+			}
+		}
+	})
+}
+
 func TestReplacedHeadsAreReused(t *testing.T) {
 	s, head := newStore(), feedhead.NewEmpty(nil)
 	for version := uint64(1); version < 10_000; version++ {
