@@ -25,6 +25,7 @@ type Tree struct {
 	encoded  []byte      // Blocks of the nodes in added.
 	added    []car.Block // Every node encoded since Reset.
 	replaced []cid.CID   // Every clean node that became dirty or was dropped since Reset.
+	balances cid.Map[int8] // For Changes: how often each node was encoded, minus how often it was replaced.
 }
 
 // NewTree returns the tree at root. An undefined root starts a new tree, whose first Changes include its root.
@@ -248,24 +249,37 @@ func (t *Tree) encode(l *link) error {
 }
 
 // Changes returns the difference between the tree at Reset and the tree now. Call it directly after Root.
-// Both lists are sorted by CID, and valid until the next edit or Reset.
+// Both lists are valid until the next edit or Reset.
 func (t *Tree) Changes() Changes {
 	// A node that was replaced and then encoded again, or the reverse, appears in both lists and cancels out.
-	slices.SortFunc(t.replaced, cid.CID.Compare)
-	slices.SortFunc(t.added, car.Block.Compare)
-	added, removed, pending := t.added[:0], t.replaced[:0], t.replaced
-	for _, block := range t.added {
-		for len(pending) > 0 && pending[0].Compare(block.CID) < 0 {
-			removed, pending = append(removed, pending[0]), pending[1:]
-		}
-		if len(pending) > 0 && pending[0] == block.CID {
-			pending = pending[1:]
-		} else {
-			added = append(added, block)
-		}
+	t.balances.Reset(len(t.added) + len(t.replaced))
+	addBalance := func(id cid.CID, delta int8) {
+		balance, _ := t.balances.Get(id)
+		t.balances.Put(id, balance+delta)
 	}
-	t.added, t.replaced = added, append(removed, pending...)
+	for _, block := range t.added {
+		addBalance(block.CID, 1)
+	}
+	for _, id := range t.replaced {
+		addBalance(id, -1)
+	}
+	// Of several occurrences, only the first is kept.
+	isCanceled := func(id cid.CID, sign int8) bool {
+		balance, _ := t.balances.Get(id)
+		if balance == sign {
+			t.balances.Put(id, 2*sign)
+		}
+		return balance != sign
+	}
+	t.added = slices.DeleteFunc(t.added, func(block car.Block) bool { return isCanceled(block.CID, 1) })
+	t.replaced = slices.DeleteFunc(t.replaced, func(id cid.CID) bool { return isCanceled(id, -1) })
 	return Changes{Added: t.added, Removed: t.replaced}
+}
+
+// IsAdded reports whether the last result of Changes has the node id among Added.
+func (t *Tree) IsAdded(id cid.CID) bool {
+	balance, _ := t.balances.Get(id)
+	return balance > 0
 }
 
 // AppendProof appends the covering proof of key to dst: the nodes that prove its presence or absence, and suffice to

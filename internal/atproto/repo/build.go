@@ -172,7 +172,7 @@ func (w *workspace) attachBlocks(built *Built) (err error) {
 	changes := w.tree.Changes()
 	built.Nodes = mst.Changes{Added: make([]car.Block, 0, len(changes.Added)), Removed: slices.Clone(changes.Removed)}
 	for _, block := range w.blocks[1 : 1+nodeCount] {
-		if _, isAdded := slices.BinarySearchFunc(changes.Added, block, car.Block.Compare); isAdded {
+		if w.tree.IsAdded(block.CID) {
 			built.Nodes.Added = append(built.Nodes.Added, block)
 		}
 	}

@@ -13,13 +13,18 @@ import (
 type nodeCache struct {
 	// A block that get has returned stays valid until replace or reset.
 	buffer    []byte
-	spans     spanIndex
+	spans     cid.Map[span]
 	liveBytes int
 }
 
+// span locates a block, which could grow up to limit.
+type span struct{ start, end, limit int32 }
+
+func (s span) getCapacity() int { return int(s.limit - s.start) }
+
 // get returns nil if the block is not cached.
 func (c *nodeCache) get(id cid.CID) []byte {
-	if at, found := c.spans.get(id); found {
+	if at, found := c.spans.Get(id); found {
 		return c.buffer[at.start:at.end:at.end]
 	}
 	return nil
@@ -30,7 +35,7 @@ func (c *nodeCache) put(id cid.CID, block []byte) {
 	if c.liveBytes += len(block); len(c.buffer)+len(block) > cap(c.buffer) {
 		c.compact()
 	}
-	c.spans.add(id, c.appendBlock(block))
+	c.spans.Put(id, c.appendBlock(block))
 }
 
 func (c *nodeCache) appendBlock(block []byte) span {
@@ -58,7 +63,7 @@ func (c *nodeCache) replace(changes mst.Changes) {
 		at := free[index]
 		free = slices.Delete(free, index, index+1)
 		at.end = at.start + int32(copy(c.buffer[at.start:], node.Data))
-		c.spans.add(node.CID, at)
+		c.spans.Put(node.CID, at)
 		c.liveBytes += len(node.Data)
 	}
 	for _, nodeIndex := range appended {
@@ -68,7 +73,7 @@ func (c *nodeCache) replace(changes mst.Changes) {
 
 // remove returns the span that the block had.
 func (c *nodeCache) remove(id cid.CID) (at span, found bool) {
-	at, found = c.spans.remove(id)
+	at, found = c.spans.Delete(id)
 	c.liveBytes -= int(at.end - at.start)
 	return at, found
 }
@@ -78,13 +83,15 @@ func (c *nodeCache) compact() {
 	const minBufferBytes = 1 << 10
 	previous := c.buffer
 	c.buffer = make([]byte, 0, max(c.liveBytes*3/2, minBufferBytes))
-	c.spans.updateAll(func(at span) span { return c.appendBlock(previous[at.start:at.end]) })
+	for at := range c.spans.Values() {
+		*at = c.appendBlock(previous[at.start:at.end])
+	}
 }
 
 // reset empties the cache and reuses its memory, which invalidates the blocks that get has returned.
 func (c *nodeCache) reset() {
 	c.buffer, c.liveBytes = c.buffer[:0], 0
-	c.spans.reset()
+	c.spans.Reset(typicalDepth)
 }
 
-func (c *nodeCache) estimateSize() int64 { return int64(cap(c.buffer) + c.spans.estimateSize()) }
+func (c *nodeCache) estimateSize() int64 { return int64(cap(c.buffer) + c.spans.SizeBytes()) }
