@@ -15,6 +15,9 @@ const (
 	// because most of a pool's requests are unread or wait for the log.
 	maxStandingAccounts = 64
 	minStandingAccounts = 8
+	// excessHoldTime is how long an excess lasts after the last moment with that many. A pool's requests come back in bursts, one
+	// for each batch of the log, between which none waits.
+	excessHoldTime = 100 * time.Millisecond
 	// sheddingDelay is the duration of an excess after which it is refused. At twice the capacity, a write in the
 	// proxy's queue has waited half as long by then.
 	sheddingDelay = 2 * AdmissionTimeout
@@ -45,6 +48,7 @@ type shedder struct {
 	// excessTime is the recent time with an excess minus that without, up to sheddingDelay, as of updatedAt.
 	excessTime    time.Duration
 	updatedAt     time.Time
+	lastExcessAt  time.Time      // When more than maxStandingAccounts last waited.
 	period        sheddingCounts // Zero unless the excess is being refused.
 	refusalCredit int
 	refusedWrites map[uint64]struct{} // By hashWrites.
@@ -63,7 +67,10 @@ func (s *shedder) updateState() (isShedding bool) {
 		return true
 	}
 	hasBacklog := isShedding && elapsed < sheddingPeriod && s.period.refusalCount*maxTurnsPerRefusal > s.period.turnCount
-	if hasBacklog || len(s.waitingCounts) > maxStandingAccounts {
+	if len(s.waitingCounts) > maxStandingAccounts {
+		s.lastExcessAt = now
+	}
+	if hasBacklog || now.Sub(s.lastExcessAt) < excessHoldTime {
 		s.excessTime = min(s.excessTime+min(elapsed, maxEventInterval), sheddingDelay)
 		isShedding = s.excessTime == sheddingDelay
 	} else if s.excessTime, isShedding = max(s.excessTime-elapsed, 0), false; s.excessTime == 0 {

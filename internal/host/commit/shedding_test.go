@@ -10,7 +10,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 const commitDuration = 2 * time.Millisecond
@@ -128,11 +127,36 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBacklogOfRetriedWritesDelaysLaterOnes(t *testing.T) {
-	var violation error
+// The clients offer twice the capacity and repeat each refused write, so in any order a fifth of the writes are late.
+func TestBacklogOfRetriedWritesIsCommittedAtFullCapacity(t *testing.T) {
 	overload := poolOverload{duration: 2 * AdmissionTimeout, retries: true}
-	if synctest.Test(t, overload.sendWrites); overload.lateCount.Load() > 0 {
-		violation = fmt.Errorf("%d writes took longer than %v", overload.lateCount.Load(), AdmissionTimeout+time.Second)
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		overload.sendWrites(t)
+		if elapsed, workTime := time.Since(startedAt), time.Duration(overload.countWrites())*commitDuration; elapsed > workTime*21/20 {
+			t.Errorf("the backlog took %v, expected about the %v of its commits", elapsed, workTime)
+		}
+	})
+	if overload.lateCount.Load() == 0 {
+		t.Error("no write was late, so docs/limits.md is out of date")
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestExcessThatArrivesInBurstsIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s shedder
+		const burstInterval = excessHoldTime / 2
+		for range 2 * sheddingDelay / burstInterval {
+			for index := range 2 * maxStandingAccounts {
+				if !s.tryBeginWait(ids.DID(fmt.Sprint("did:web:", index)), false) {
+					return
+				}
+			}
+			for index := range 2 * maxStandingAccounts {
+				time.Sleep(burstInterval / (2 * maxStandingAccounts))
+				s.endWait(ids.DID(fmt.Sprint("did:web:", index)))
+			}
+		}
+		t.Errorf("no write was refused within %v", 2*sheddingDelay)
+	})
 }
