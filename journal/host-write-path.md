@@ -66,7 +66,12 @@ At these rates only fewer, busier hosts, or a delay before the work, would chang
 A follower sent each write to the leader as an HTTP/2 stream, through a reverse proxy, to a new goroutine. That was 30% of a group's time, and stack growth alone 5.6%. Small writes of records now take
 a second tunnel, as frames that share writes, to reused goroutines. Its share is about 9%. HTTP/2 stays for large or streamed requests, and for a leader of the previous release.
 
-REPLICATED
+| Three members, 6,000 commits/s through any, 8 cores, alternating | µs per commit, all members | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| Before | 659, 636 | 10.6, 11.8 | 55, 42 |
+| With everything above | 485, 511 | 6.2, 4.7 | 42, 53 |
+
+**The target of 450 µs is missed.** The tunnel was not timed by itself.
 
 The memtable is now the largest part, 10% over three members, followed by the signature and the Raft messages.
 
@@ -85,10 +90,25 @@ The memtable is now the largest part, 10% over three members, followed by the si
 
 ## An idle host
 
-IDLE
+With three relays and four views, an idle host took 6.8 ms/s and 240 context switches a second. With the timer slack it took 5.0 and 170. With its periodic tasks on one tick, and
+slower keepalives, it took 5.1 and 120 (one run each, at different loads of the machine). **The target of 2 ms/s is missed.**
 
 What remains is mostly the protocol: each second a host asks the directory twice and each relay once, and reads its record in the archive. Those checks are how a replaced group stops within a second, so
 I did not slow them. Long polls at the relays and the directory would keep that bound.
+
+## Overload
+
+| Workload, unchanged, one run each | Before | After |
+|---|---|---|
+| `host-retry-storm` on 8 cores, so with `GOMAXPROCS=4` for each member | Not run | Passed, with no failed write |
+| The same with two cores of its own for each member | Never recovered; 2,375 writes failed | **Failed**: normal after about 12 s against 10; 8 writes failed. This run precedes the last row of changes. |
+| The same without cores of its own, at a load average of 70 to 100 | Not run | **Failed**: no write failed, but p99 stayed at 590 ms |
+| `host-overload` | Not run | Passed |
+| `host-pool-overload` | Passed; 79,287 writes failed | Passed; 58,811 failed |
+
+`host-pool-overload` first failed in one of two runs. The faster host nearly kept up, and its waiting accounts swung between 0 and 250 with each batch of the log, so they were
+above the threshold of 64 only half of the time, and it never refused. An excess now lasts 100 ms after its last moment. That has a price: without refusals 0 and 9,543 writes
+failed, but the median write took 5 to 10 s during the overload, instead of 0.4.
 
 ## Loading accounts
 

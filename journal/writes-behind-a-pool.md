@@ -55,7 +55,7 @@ The limit of 10 s needs 8,100 commits/s, more than the best second. Forwarding l
 the pause. Refusing it does not remove it: they retry for 10 s. The final code took 20 s, with a lag of 3 ms and 300 failed writes against 1,099.
 With lags of 116 and 476 ms, other runs took 31 s with refusals and 36 s without.
 
-No admission rule can pass `TestKnownIssueBacklogOfRetriedWritesDelaysLaterOnes`. Its 10,000 writes arrive within 10 s, take 2 ms each, and are repeated until they are committed.
+[Cheaper writes](host-write-path.md#overload) later shortened the storm. The rest is a stated limit: no admission rule avoids late writes in `TestBacklogOfRetriedWritesIsCommittedAtFullCapacity`. Its 10,000 writes arrive within 10 s, take 2 ms each, and are repeated until they are committed.
 After 16 s at most 8,000 are, so in any order at least 2,000 exceed its limit of 6 s.
 
 No fix was attempted for the slow disk. At 0.5 s per commit, a full pool of 1,024 connections sends the same requests as 1,024 clients that each wait for their last write.
