@@ -5,11 +5,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
 
 	"mumble.social/mumble/client"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -85,4 +88,41 @@ func TestUndoDeletesEveryDuplicate(t *testing.T) {
 	for _, collection := range []string{"app.bsky.feed.like", "app.bsky.feed.repost", "app.bsky.graph.follow"} {
 		expectRecordCount(t, alice, collection, 0)
 	}
+}
+
+// restoredHostTransport loses the first write, and refuses its request ID from then on.
+type restoredHostTransport struct {
+	lostID string
+	onLoss func()
+}
+
+func (t *restoredHostTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch id := r.Header.Get(hostapi.RequestIDHeader); {
+	case id != "" && t.lostID == "":
+		t.lostID = id
+		t.onLoss()
+		return nil, io.ErrUnexpectedEOF
+	case id != "" && id == t.lostID:
+		recorder := httptest.NewRecorder()
+		xrpc.WriteError(recorder, xrpc.NewError(http.StatusConflict, hostapi.ErrorRequestHistoryLost, "injected refusal"))
+		return recorder.Result(), nil
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestWriteGetsANewKeyAfterARestoredHostRefusesItsRepetition(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	transport := &restoredHostTransport{onLoss: cancel}
+	alice := signUp(t, hosttest.Start(t, identitytest.Start(t).URL), client.Options{HTTPClient: &http.Client{Transport: transport}})
+	if _, err := alice.Post(ctx, "hello"); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("error = %v, expected %v", err, client.ErrOutcomeUnknown)
+	}
+	if _, err := alice.Post(t.Context(), "hello"); !xrpc.HasErrorName(err, hostapi.ErrorRequestHistoryLost) {
+		t.Fatalf("error = %v, expected %s", err, hostapi.ErrorRequestHistoryLost)
+	}
+	if _, err := alice.Post(t.Context(), "hello"); err != nil {
+		t.Fatal(err)
+	}
+	expectRecordCount(t, alice, "app.bsky.feed.post", 1)
 }

@@ -22,9 +22,9 @@ type Tree struct {
 	source   BlockSource
 	root     link
 	storage  arena
-	encoded  []byte      // Blocks of the nodes in added.
-	added    []car.Block // Every node encoded since Reset.
-	replaced []cid.CID   // Every clean node that became dirty or was dropped since Reset.
+	encoded  []byte        // Blocks of the nodes in added.
+	added    []car.Block   // Every node encoded since Reset.
+	replaced []cid.CID     // Every clean node that became dirty or was dropped since Reset.
 	balances cid.Map[int8] // For Changes: how often each node was encoded, minus how often it was replaced.
 }
 
