@@ -56,3 +56,8 @@ No part dominates. An insertion into the memtable takes 2 to 3.5 µs, nearly all
 ## Throughput
 
 `BenchmarkSaturated` gives the sink batches of 1,024 likes. It applied 84,000 and 86,000 commits/s on 8 processors, and 53,000 to 63,000 on 4.
+**A whole view does not reach that.** On 8 processors that also ran its hosts and relay, a restarted view caught up with about 440,000 commits in 13.5 s, and in
+10.2 s in another run, restart included. It used 4.5 processors. Its batches had 230 to 280 commits, and the applier took 24 to 34 µs of elapsed time for each commit,
+against 12 in the benchmark. I suspected the wait for scheduler turns, but in a trace of 2 s the applier waited 18 ms for those and 250 ms for its workers.
+A batch of that size is too short for its three parallel phases, and concurrent branches wait for each other in Pebble's ordered publication.
+The next step is to commit one command while the next is applied, or an applier per slot range. Neither was built, and 16 processors were not measured.
