@@ -58,11 +58,12 @@ using, and each later row also has unrelated changes. The first three had half o
 | With admission by delay, and the feed index | 1,700 | 0 | 126 | 1.21 |
 | Three times the reads | 5,100 | 0 | 138 | 1.76 |
 | The same, with [whole sets of followers](preloading-new-posts.md) | 5,100 | 0 | 18 | 1.53 |
+| That, at the original rate | 1,700 | 0 | 15 | 1.23 |
 
 I had expected the pin to end the collapse by itself. It removed the scans of the log, but a fill still queued for a turn behind the reads that
 waited for it, for 25 to 225 ms, and the cold cache never became warm.
 
-A quarter of `realistic.yaml`'s population, with two partitions, at 12,100 reads/s and 70% of two processors, has a read p99 of 7.8 ms. A read takes:
+A quarter of `realistic.yaml`'s population, with two partitions, at 12,100 reads/s and 70% of two processors, has a read p99 of 7.8 ms. In two other runs the node got only 1.3 to 1.4 processors, and p99 was 556 and 860 ms. A read takes:
 
 | Part | µs |
 |---|---|

@@ -23,6 +23,10 @@ reposted post, and one more level.
 The feed waits for at most 20 ms, and not at all while preloads take 10 ms on average, as between sites. It also stops waiting when a response is
 ahead of it, because that fill then waits for the feed. Without this rule, every post of an idle view would take the full 20 ms.
 
+The limit has a cost in overload. In two runs of the realistic mix in which the query node got only about 1.3 of its two processors, fills took 16 to 19 ms,
+probably in the node's own run queue. The feeds stopped waiting, and waits rose from 0.10 to 0.29 per read. Waiting longer would delay every commit instead, and freshness ranks first. That
+trade-off was not measured.
+
 Pushing the records of likes into cached lists was not built: they were the first miss of under 3% of the waits in `active-readers.yaml`.
 
 ## What reads still wait for
