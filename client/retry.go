@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 // ErrOutcomeUnknown means that the host may have saved a write whose response never arrived. Repeating the call
@@ -61,7 +60,7 @@ func (c *Client) write(ctx context.Context, nsid, requestID string, input map[st
 // mustKeepKey reports whether the next call with the same input must reuse the key of a write that has failed with err.
 // A host that has lost its request IDs refuses that key, and does so only if the write is not in effect.
 func mustKeepKey(err error, isRepeated bool) bool {
-	return (isRepeated || errors.Is(err, ErrOutcomeUnknown)) && !xrpc.HasErrorName(err, hostapi.ErrorRequestHistoryLost)
+	return (isRepeated || errors.Is(err, ErrOutcomeUnknown)) && !HasErrorName(err, hostapi.ErrorRequestHistoryLost)
 }
 
 // writeAtKey puts or deletes a record. It reuses the request ID of an unconfirmed call with the same input, so that

@@ -118,7 +118,7 @@ func TestWriteGetsANewKeyAfterARestoredHostRefusesItsRepetition(t *testing.T) {
 	if _, err := alice.Post(ctx, "hello"); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("error = %v, expected %v", err, client.ErrOutcomeUnknown)
 	}
-	if _, err := alice.Post(t.Context(), "hello"); !xrpc.HasErrorName(err, hostapi.ErrorRequestHistoryLost) {
+	if _, err := alice.Post(t.Context(), "hello"); !client.HasErrorName(err, hostapi.ErrorRequestHistoryLost) {
 		t.Fatalf("error = %v, expected %s", err, hostapi.ErrorRequestHistoryLost)
 	}
 	if _, err := alice.Post(t.Context(), "hello"); err != nil {

@@ -1,13 +1,15 @@
 # The host's write path at ordinary load
 
 A commit cost a host 1,030 µs in `peak.yaml`, against 200 at saturation. Most hosts there take under 200 commits/s, so nearly every commit
-has a batch of its own, and runs on cold caches. The target was 500 µs. **It is missed**: the changes below save 15% in a small copy of that workload.
+has a batch of its own, and runs on cold caches. The target was 500 µs. **It is missed**: the changes below save 15% in a small copy of that workload, and 21% in `peak-short.yaml`.
 
 ## Method
 
 Six hosts with the skew of `peak.yaml`, 1,250 commits/s in all, three relays, one or two views, 6,000 accounts, frames of 2.7 KB, a directory as the archive,
 and 20 s. The machine was a VM with 32 cores, shared with other work at a load average of 30 to 130, so consecutive runs differ by 15%. The versions therefore ran
-**at the same time** on the same 12 cores. Each row is one such run. The relays agreed within 2% unless stated, and no run had a wrong answer. Nothing ran at full size.
+**at the same time** on the same 12 cores. Each row is one such run. The relays agreed within 2% unless stated, and no run had a wrong answer. The single changes were not timed at full size.
+
+With all of them, `peak-short.yaml` on an idle machine with 32 cores cost a host 790 µs per commit, against 1,000 for 68e91c97. That build has changes of relays and views too.
 
 ## Each change
 
@@ -87,6 +89,8 @@ The memtable is now the largest part, 10% over three members, followed by the si
 | Editing, encoding and proving | 17% | The sorts, which are gone |
 | The archive | 9% | Its compression is two thirds of that. Without it the archive would be about 40% larger. Kept. |
 | Two logs | 7% | One log |
+
+Single deletes at 10,000/s cost 189 µs each before all changes and 166 after (one run each). They were not run at 50,000/s.
 
 ## An idle host
 
