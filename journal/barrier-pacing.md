@@ -48,4 +48,14 @@ Later, with the host's linger gone and the view's sink changed too, one run each
 
 So with spare processors the smaller batches cost a relay a quarter more CPU time, and a view an eighth. The floor is about 2.5 ms; most of the rest is two fsyncs in the host and one in the view, on a disk
 that others were using. With 2,460 commits/s and 6,000 reads/s on 60% of the CPUs, a relay took 179 µs against 159, and a view 430 against 382. That run's latencies were lost to stalls of the hosts' writes.
-**A full machine was not measured,** so the multiple of 4 is a first choice, not a tuned one.
+
+**On a nearly full machine** the interval reaches its maximum, and the CPU time per commit falls again. `peak-short-scaled` on 8 CPUs and tmpfs, in alternating runs:
+
+| Commits/s, reads/s | Maximum interval | Freshness p50, ms | p99 | Write p99 | Relay, µs per commit | View, with reads |
+|---|---|---|---|---|---|---|
+| 2,460, 6,200 | 10 ms, six runs | 8.6 to 9.5 | 23 to 26 | 8 to 10 | 161 to 165 | 311 to 323 |
+| 3,470, 8,800 | 10 ms | 16.0, 15.2, 17.6 | 47, 42, 87 | 17, 17, 31 | 120 | 265 to 275 |
+| The same | 4 ms | 13.6, 14.9, 21.8 | 42, 86, 150 | 19, 35, 62 | 123 to 126 | 271 to 289 |
+
+A lower maximum gains at most 2 ms of the median, and nothing of p99, which is about 2.5 times that of the write in every run: both are queueing for processors. So 10 ms stays, and p99 needs less CPU time,
+not shorter intervals. The multiple of 4 is a first choice; no other was tried.
