@@ -52,7 +52,7 @@ func (v *testView) newStandalone() *testMember {
 	return member
 }
 
-func (v *testView) startGroup(slots ids.SlotRange, memberCount int, isStandby bool) *testGroup {
+func (v *testView) startGroup(slots ids.SlotRange, memberCount int, isStandby bool, options ...func(*testMember)) *testGroup {
 	group := replicationtest.New(v.t, "indexer", memberCount, func(node *daemon.Node, members replication.Config) (*Indexer, error) {
 		config := v.newConfig(slots)
 		config.Replication, config.Standby = members, isStandby
@@ -60,6 +60,9 @@ func (v *testView) startGroup(slots ids.SlotRange, memberCount int, isStandby bo
 	})
 	for _, member := range group.Members {
 		member.Config.Archive = v.archive
+		for _, option := range options {
+			option(member)
+		}
 	}
 	if !isStandby {
 		group.Start()

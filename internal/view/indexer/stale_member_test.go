@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -14,7 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/hostpolicy"
@@ -92,6 +97,50 @@ func TestFeedOfAStalledMemberEnds(t *testing.T) {
 			t.Fatalf("Follow error = %v, expected ErrUnavailable", err)
 		}
 	}
+}
+
+// The group commits a command without a feed event, so only the stalled disk shows that the member is behind.
+func TestFeedOfAMemberWithAStalledDiskEnds(t *testing.T) {
+	view, diskMutexes := newTestView(t), make(map[*testMember]*sync.RWMutex)
+	leader, followers := view.startGroup(ids.AllSlots, 3, false, func(member *testMember) {
+		diskMutex := new(sync.RWMutex)
+		diskMutexes[member] = diskMutex
+		member.Config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				diskMutex.RLock()
+				defer diskMutex.RUnlock()
+			}
+			return nil
+		}))
+	}).WaitForLeader()
+	stalled, hasStalled := followers[0], false
+	defer func() {
+		if hasStalled {
+			diskMutexes[stalled].Unlock()
+		}
+	}()
+	stallDisk := func(viewstate.ChangeBatch) error {
+		if !hasStalled {
+			diskMutexes[stalled].Lock()
+			hasStalled = true
+			partition := leader.Service.newConnector().NewPartition(ids.AllSlots, []string{leader.URL, followers[1].URL})
+			daemontest.WaitUntil(t, "the other members commit a command", func() error {
+				_, err := partition.UpdateHost(t.Context(), hostpolicy.Update{Hostname: "spam.test", Banned: new(true)})
+				return err
+			})
+		}
+		return nil
+	}
+	ctx, cancel := activetime.WithTimeout(t.Context(), daemontest.Timeout)
+	defer cancel()
+	daemontest.WaitUntil(t, "a feed ends at the stalled disk", func() error {
+		if err := stalled.Service.Follow(ctx, viewstate.FeedPosition{}, stallDisk); !errors.Is(err, viewstate.ErrUnavailable) {
+			t.Fatalf("Follow error = %v, expected ErrUnavailable", err)
+		} else if !hasStalled || !stalled.Service.group.IsStalled() { // An election ends a feed too.
+			return fmt.Errorf("it has ended earlier: %w", err)
+		}
+		return nil
+	})
 }
 
 func TestWatermarkOfALeaderWithoutAMajorityStops(t *testing.T) {
