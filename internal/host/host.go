@@ -115,7 +115,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	blobs.Register(b)
 	recoveryService = recovery.Register(b, config.RelayURLs, config.ViewURL)
 	relayService := relays.Register(b, config.RelayURLs, recoveryService.CheckCursor)
-	syncapi.Register(b, config.DisableRateLimits, recoveryService.CheckCursor)
+	syncapi.Register(b, config.DisableRateLimits, recoveryService)
 	getRotationKey := func() signing.PrivateKey { return store.GetSecrets().RotationKey }
 	node.Router.Query(hostmembers.NSID, store.ServeRead(hostmembers.NewHostHandler(node.PublicURL, store.Group.ListMemberURLs, getRotationKey)))
 	transfer.Register(b)

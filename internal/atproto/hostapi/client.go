@@ -66,9 +66,9 @@ func (c Client) ListChangedRepos(ctx context.Context, cursor string, limit int, 
 }
 
 // GetHeads returns the signed head and the status of each DID, in order.
-func (c Client) GetHeads(ctx context.Context, dids []ids.DID) ([]SignedHead, error) {
+func (c Client) GetHeads(ctx context.Context, dids []ids.DID, knownRevs ...KnownRev) ([]SignedHead, error) {
 	var output struct{ Heads []json.RawMessage }
-	if err := c.XRPC.Procedure(ctx, MethodGetHeads, DIDBatch{DIDs: dids}, &output); err != nil {
+	if err := c.XRPC.Procedure(ctx, MethodGetHeads, DIDBatch{DIDs: dids, KnownRevs: knownRevs}, &output); err != nil {
 		return nil, err
 	}
 	if len(output.Heads) != len(dids) {

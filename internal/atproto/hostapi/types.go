@@ -98,6 +98,14 @@ type ChangedRepos struct {
 // DIDBatch is the input of getHeads.
 type DIDBatch struct {
 	DIDs []ids.DID `json:"dids"`
+	// KnownRevs holds the caller's revisions of some of DIDs. A host that has lost one in a recovery signs above it.
+	KnownRevs []KnownRev `json:"knownRevs,omitempty"`
+}
+
+// KnownRev is the revision that a consumer has stored from the account's current host.
+type KnownRev struct {
+	DID ids.DID `json:"did"`
+	Rev ids.TID `json:"rev"`
 }
 
 // SignedHeads is the output of getHeads, in the order of the request.

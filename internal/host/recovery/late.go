@@ -52,6 +52,9 @@ func (s *Service) CompleteRecovery(ctx context.Context) error {
 	if err := s.revokeAccess(ctx); err != nil || mayReturnCommits {
 		return errors.Join(lateErr, err)
 	}
+	if err := s.supersedeClaims(ctx, stored); err != nil {
+		return errors.Join(lateErr, err)
+	}
 	// A cursor that has arrived since stored was read may be that of a relay which has only now returned.
 	cursor := stored.Unreturned.Cursor
 	if stored, err = s.updateRecord(ctx, nil, func(r record) record {
@@ -67,10 +70,10 @@ func (s *Service) CompleteRecovery(ctx context.Context) error {
 	return errors.Join(lateErr, err)
 }
 
-// compareLatePeers also reports whether a relay that responds, or is within cursorGracePeriod, has not been compared yet.
+// compareLatePeers also reports whether a relay that responds, or a peer within cursorGracePeriod, has not been compared yet.
 func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayReturnCommits bool, err error) {
 	age := s.Committer.Clock.Now().Sub(stored.StartedAt)
-	isUrgent := stored.Unreturned.IsSeen || stored.Unreturned.contains(stored.Unreturned.Cursor)
+	isUrgent := stored.Unreturned.IsSeen || stored.Unreturned.contains(stored.Unreturned.Cursor) || len(stored.ClaimedRevs) > 0
 	if !isUrgent {
 		s.cursorSeenAt = time.Time{}
 	} else if s.cursorSeenAt.IsZero() {
@@ -96,6 +99,7 @@ func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayRetur
 	}
 	if s.viewURL != "" && !mayReturnCommits && len(stored.listUncompared([]string{s.viewURL})) > 0 {
 		err = s.compareLatePeer(ctx, relays.Status{URL: s.viewURL}, func(c *comparison) error { return c.readView(ctx, s.viewURL) })
+		mayReturnCommits = err != nil && len(stored.ClaimedRevs) > 0 && time.Since(s.cursorSeenAt) < cursorGracePeriod // The claims may be the view's own.
 	}
 	return mayReturnCommits, err
 }
@@ -244,7 +248,7 @@ const maxLostRanges = 8
 // signAllHeads signs each head from before the recovery again. A cursor does not say which accounts have lost commits.
 func (s *Service) signAllHeads(ctx context.Context, stored record) error {
 	const commitsPerSecond = 500
-	limiter, lostRev := rate.NewLimiter(commitsPerSecond, 1), ids.NewTID(stored.StartedAt, 0)-1
+	limiter, lostRev := rate.NewLimiter(commitsPerSecond, 1), stored.getLastLostRev()
 	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
 		for index := 0; index < len(accounts) && err == nil; index++ {
 			if account := accounts[index]; !account.IsFenced() {

@@ -83,6 +83,8 @@ type record struct {
 	RevokedCause Cause `json:"revokedCause,omitempty"`
 	// Unreturned holds the seqs of a lost history that no relay has accounted for.
 	Unreturned seqRange `json:"unreturned,omitzero"`
+	// ClaimedRevs holds the revisions that consumers have reported above their accounts' heads, until the host has signed above them.
+	ClaimedRevs map[ids.DID]ids.TID `json:"claimedRevs,omitempty"`
 
 	// RelayURLs is the last configuration. FormerRelayURLs were in it before the recovery, and may have commits too.
 	RelayURLs       []string `json:"relays,omitempty"`
@@ -150,7 +152,7 @@ func (r record) beginTerm(start termStart) record {
 // beginComparison forgets the last recovery, except for what that has yet to do.
 func (r record) beginComparison(now time.Time, lastSeq int64) record {
 	next := record{
-		Phase: r.Phase, Cause: CauseReboot, StartedAt: now, LastSeq: lastSeq, SkippedSeq: r.SkippedSeq, RelayURLs: r.RelayURLs,
+		Phase: r.Phase, Cause: CauseReboot, StartedAt: now, LastSeq: lastSeq, SkippedSeq: r.SkippedSeq, RelayURLs: r.RelayURLs, ClaimedRevs: r.ClaimedRevs,
 		FormerRelayURLs: joinURLs(r.listUncompared(r.FormerRelayURLs), r.RelayURLs),
 		Unreturned:      seqRange{After: lastSeq, IsSeen: r.Unreturned.IsSeen || r.Unreturned.contains(r.Unreturned.Cursor)},
 	}
@@ -169,6 +171,9 @@ func (r record) beginComparison(now time.Time, lastSeq int64) record {
 
 // maxEarlierStarts bounds the record of a host that reboots again and again while a relay is gone.
 const maxEarlierStarts = 64
+
+// getLastLostRev returns the highest revision that precedes the recovery.
+func (r record) getLastLostRev() ids.TID { return ids.NewTID(r.StartedAt, 0) - 1 }
 
 // findStartAfter returns the first revision of the history that may have skipped rev.
 func (r record) findStartAfter(rev ids.TID) ids.TID {

@@ -53,7 +53,7 @@ type Service struct {
 	lateMutex       sync.Mutex // Held by CompleteRecovery, and guards the remaining fields.
 	lateWaiter      relayWaiter
 	lateAttemptedAt time.Time
-	// cursorSeenAt is when this member first read a cursor from the lost history in the record, or zero.
+	// cursorSeenAt is when this member first read a cursor or a claim from the lost history in the record, or zero.
 	cursorSeenAt time.Time
 }
 

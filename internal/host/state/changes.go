@@ -75,23 +75,41 @@ func (m *mirror) findTermID(seq int64) int64 {
 
 const cursorFormat = "%x-%d"
 
+// A cursor's ID is that of its seq's term, with a hash of the incarnation above the low cursorTermBits. A restore thus resets
+// every listing: a consumer can have a lost commit from a relay while its cursor is still before that commit.
+const cursorTermBits = 32
+
+func computeCursorID(termID int64, incarnation ids.TID) int64 {
+	const hashModulus = 1<<(63-cursorTermBits) - 1
+	return termID ^ int64(incarnation%hashModulus)<<cursorTermBits
+}
+
+// HasCursorTerm reports whether the result of ParseCursor names the term that has assigned seq, in any incarnation.
+func (s *Store) HasCursorTerm(cursorID, seq int64) bool {
+	s.machine.mutex.RLock()
+	defer s.machine.mutex.RUnlock()
+	termID := s.machine.findTermID(seq)
+	return termID != 0 && (cursorID^termID)%(1<<cursorTermBits) == 0
+}
+
 // ParseCursor returns the parts of a cursor of ListChanges, which are zero for an empty one.
-func ParseCursor(cursor string) (termID, seq int64, err error) {
+func ParseCursor(cursor string) (cursorID, seq int64, err error) {
 	if cursor != "" {
-		if _, err := fmt.Sscanf(cursor, cursorFormat, &termID, &seq); err != nil || fmt.Sprintf(cursorFormat, termID, seq) != cursor {
+		if _, err := fmt.Sscanf(cursor, cursorFormat, &cursorID, &seq); err != nil || fmt.Sprintf(cursorFormat, cursorID, seq) != cursor {
 			return 0, 0, xrpc.InvalidRequest("cursor=%.80q is not a cursor of listChangedRepos", cursor)
 		}
 	}
-	return termID, seq, nil
+	return cursorID, seq, nil
 }
 
 // ListChanges returns the heads in slots that changed after cursor, or all heads if it is empty.
 func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (hostapi.ChangedRepos, error) {
-	termID, seq, err := ParseCursor(cursor)
-	if err != nil {
+	cursorID, seq, cursorErr := ParseCursor(cursor)
+	incarnation, err := s.ReadIncarnation()
+	if err := cmp.Or(cursorErr, err); err != nil {
 		return hostapi.ChangedRepos{}, err
 	}
-	page, selected := s.machine.selectChanges(termID, seq, limit, slots)
+	page, selected := s.machine.selectChanges(incarnation, cursorID, seq, limit, slots)
 	page.Repos = make([]hostapi.Head, len(selected))
 	for index, rows := range selected {
 		page.Repos[index] = rows.decode().Summarize()
@@ -100,10 +118,10 @@ func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (host
 }
 
 // selectChanges returns a page without its heads, and their rows. It takes the mutex.
-func (m *mirror) selectChanges(termID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []encodedRepo) {
+func (m *mirror) selectChanges(incarnation ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []encodedRepo) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if seq != 0 && (termID == 0 || m.findTermID(seq) != termID) {
+	if termID := m.findTermID(seq); seq != 0 && (termID == 0 || cursorID != computeCursorID(termID, incarnation)) {
 		page.Reset, seq = true, 0
 	}
 	for index, next := range m.changeList.changes[m.changeList.findAfter(seq):] {
@@ -115,6 +133,6 @@ func (m *mirror) selectChanges(termID, seq int64, limit int, slots ids.SlotRange
 			selected = append(selected, m.repos[next.repoIndex])
 		}
 	}
-	page.Cursor = fmt.Sprintf(cursorFormat, m.findTermID(seq), seq)
+	page.Cursor = fmt.Sprintf(cursorFormat, computeCursorID(m.findTermID(seq), incarnation), seq)
 	return page, selected
 }

@@ -1,6 +1,7 @@
 package syncapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,8 +37,8 @@ func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	if _, seq, _ := state.ParseCursor(query.Get("cursor")); page.Reset { // The listing has checked it.
-		s.checkCursor(r.Context(), seq)
+	if cursorID, seq, _ := state.ParseCursor(query.Get("cursor")); page.Reset && !s.Store.HasCursorTerm(cursorID, seq) { // The listing has checked its syntax.
+		s.losses.CheckCursor(r.Context(), seq)
 	}
 	return xrpc.WriteJSON(w, page)
 }
@@ -102,14 +103,37 @@ func describeRepo(did ids.DID, repo *state.Repo) hostapi.SectionHeader {
 
 func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	var input hostapi.DIDBatch
+	var body bytes.Buffer
+	r.Body = io.NopCloser(io.TeeReader(r.Body, &body))
 	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
 		return err
 	}
 	if err := checkBatch(input.DIDs...); err != nil {
 		return err
 	}
-	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
-	for index, did := range input.DIDs {
+	if len(input.KnownRevs) > len(input.DIDs) {
+		return xrpc.InvalidRequest("knownRevs has %d entries, more than the %d of dids", len(input.KnownRevs), len(input.DIDs))
+	}
+	claims, err := s.losses.SelectNewClaims(input.KnownRevs)
+	if err != nil {
+		return err
+	}
+	if len(claims) == 0 {
+		return s.writeHeads(w, input.DIDs)
+	}
+	// The consumer asks only once, so the response follows the leader's record of the claims.
+	r.Body = io.NopCloser(&body)
+	return s.Store.ServeWrite(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.losses.RecordClaims(r.Context(), claims); err != nil {
+			return err
+		}
+		return s.writeHeads(w, input.DIDs)
+	})(w, r)
+}
+
+func (s service) writeHeads(w http.ResponseWriter, dids []ids.DID) error {
+	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(dids))}
+	for index, did := range dids {
 		head, repo := &output.Heads[index], s.Store.GetRepo(did)
 		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
 			head.HasArrived = !repo.IsFenced()

@@ -42,12 +42,21 @@ type service struct {
 	*backend.Backend
 	// searchedRecords limits the work of getBlocks.
 	searchedRecords *ratelimit.Limiter
-	checkCursor     func(ctx context.Context, seq int64)
+	losses          LossRecorder
 }
 
-// Register adds the package's routes. checkCursor is told the seq of each cursor that is not from this host's history.
-func Register(b *backend.Backend, disableRateLimits bool, checkCursor func(ctx context.Context, seq int64)) {
-	s, read := service{Backend: b, checkCursor: checkCursor}, b.Store.ServeRepoRead
+// LossRecorder takes the consumers' evidence of commits that the host has lost.
+type LossRecorder interface {
+	// CheckCursor takes the seq of a cursor that is not from this host's history.
+	CheckCursor(ctx context.Context, seq int64)
+	// SelectNewClaims returns those of knownRevs that RecordClaims must receive, on the leader.
+	SelectNewClaims(knownRevs []hostapi.KnownRev) ([]hostapi.KnownRev, error)
+	RecordClaims(ctx context.Context, claims []hostapi.KnownRev) error
+}
+
+// Register adds the package's routes.
+func Register(b *backend.Backend, disableRateLimits bool, losses LossRecorder) {
+	s, read := service{Backend: b, losses: losses}, b.Store.ServeRepoRead
 	if !disableRateLimits {
 		s.searchedRecords = ratelimit.New(ratelimit.Policy{Name: "records searched by getBlocks for one address", Count: MaxSearchedRecordsPerHour, Interval: time.Hour})
 	}

@@ -53,6 +53,7 @@ type mockHost struct {
 	replaceResponse func(r *http.Request, body []byte) []byte
 	// Requests for content, by repository.
 	commitFetches, exportFetches map[ids.DID]int
+	knownRevs                    []hostapi.KnownRev // Of every getHeads request.
 }
 
 func newMockHost(isStandard bool) (*mockHost, http.Handler) {
@@ -222,6 +223,7 @@ func (h *mockHost) getHeads(w http.ResponseWriter, r *http.Request) error {
 	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
 		return err
 	}
+	h.knownRevs = append(h.knownRevs, input.KnownRevs...)
 	var output hostapi.SignedHeads
 	for _, did := range input.DIDs {
 		output.Heads = append(output.Heads, h.describeHead(did))

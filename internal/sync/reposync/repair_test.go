@@ -289,6 +289,34 @@ func TestRolledBackHostIsFollowedOnceItWritesAgain(t *testing.T) {
 	n.waitUntilSynchronized(account)
 }
 
+// The first listing has no cursor, so the host cannot reset it.
+func TestFirstListingReportsALostRevisionToItsHost(t *testing.T) {
+	n := newNetwork(t)
+	account := n.createAccount(n.hosts[0])
+	host, backup := account.host, account.clone()
+	host.update(func() {
+		host.beforeRequest = func(r *http.Request) {
+			if strings.Contains(r.URL.Path, ".list") {
+				panic(http.ErrAbortHandler)
+			}
+		}
+	})
+	lost := account.commit(newPost())
+	n.node.Start()
+	n.waitUntil("the engine is subscribed", n.getStream(0).checkSubscribed)
+	n.publish(lost)
+	n.waitUntilSynchronized(account)
+	account.update(func() { account.Repo, account.log, host.knownRevs, host.beforeRequest = backup, nil, nil, nil })
+	n.waitUntil("the host has received the lost revision", func() (err error) {
+		host.update(func() {
+			if expected := (hostapi.KnownRev{DID: account.DID, Rev: lost.Rev}); !slices.Contains(host.knownRevs, expected) {
+				err = fmt.Errorf("knownRevs = %v, expected %v", host.knownRevs, expected)
+			}
+		})
+		return err
+	})
+}
+
 func TestRepairsBeyondTheMemoryLimitAreResumed(t *testing.T) {
 	const maxRepairs = 8
 	n := newNetwork(t, withoutAudit, func(n *testNetwork) { n.config.MaxHostRepairs = maxRepairs })

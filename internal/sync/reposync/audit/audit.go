@@ -102,6 +102,7 @@ type auditor struct {
 	// storedCursor is where the next engine resumes. It stays before a complete listing, which must be compared as a whole.
 	storedCursor       string
 	isCompleteListing  bool
+	listingStartRev    ids.TID    // The wall time at the start of the complete listing.
 	listed, swept      accountSet // By the complete listing and by the sweep in progress.
 	sweepCursor        string     // Of the next page of listRepos. A failed sweep resumes there.
 	sweptAt            time.Time  // The start of that sweep.
@@ -235,6 +236,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		}
 		if page.Reset || a.cursor == "" {
 			a.isCompleteListing, a.listed = true, nil
+			a.listingStartRev = ids.NewTID(u.env.WallClock().Add(-time.Since(listedAt)), 0)
 			a.recordComparison(listedAt, 0)
 		}
 		if a.isCompleteListing {

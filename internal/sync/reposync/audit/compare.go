@@ -70,10 +70,11 @@ func (a *auditor) differs(stored *repostate.Head, listed *hostapi.Head) bool {
 	return a.needsCheck(stored, listed) || repostate.DiffersFromListing(stored, repostate.ParseAccountStatus(listed.Active, listed.Status), listed.Rev, listed.Commit)
 }
 
-// needsCheck reports a difference that only the first listing after a restore, of the host or of the sink, looks for.
+// needsCheck reports a difference that only a complete listing of the host, or the first after a restore of the sink, looks for.
 func (a *auditor) needsCheck(stored *repostate.Head, listed *hostapi.Head) bool {
 	if listed.Active {
-		return a.isAfterReset && listed.Rev < stored.Rev
+		// A listing without a cursor is never reset. The streams can overtake it only with commits that follow its start.
+		return listed.Rev < stored.Rev && (a.isAfterReset || a.isCompleteListing && stored.Rev < a.listingStartRev)
 	}
 	return a.isSinkUnconfirmed && stored.Rev != 0 && listed.Rev > stored.Rev && stored.State != repostate.AwaitingHost
 }
@@ -230,11 +231,10 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *ch
 			if createdAt := heads[i].missing.CreatedAt; entry.BehindSince.IsZero() || createdAt.Before(entry.BehindSince) {
 				entry.BehindSince = syncutil.SelectLatest(u.env.StartedAt, createdAt)
 			}
-			if a.isAfterReset && a.differs(&entry.Head, &heads[i].Head) {
-				entry.RequestCheck(now, false) // It records a rollback.
-			}
-			if !heads[i].Active && a.needsCheck(&entry.Head, &heads[i].Head) {
-				entry.RequestCheck(now, true)
+			if a.needsCheck(&entry.Head, &heads[i].Head) {
+				entry.RequestCheck(now, true) // It records a rollback, and reports it to the host.
+			} else if a.isAfterReset && a.differs(&entry.Head, &heads[i].Head) {
+				entry.RequestCheck(now, false)
 			}
 			u.observeListing(a.host, entry, &heads[i].Head, token, now)
 		}

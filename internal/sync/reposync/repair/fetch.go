@@ -94,7 +94,7 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 	}
 	r.owner.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String()).Add(float64(len(r.jobs)))
 	if !r.isStandard {
-		batch, err := r.client.GetHeads(ctx, r.listDIDs())
+		batch, err := r.client.GetHeads(ctx, r.listDIDs(), r.listKnownRevs()...)
 		if r.host.isNamedView || !hostclient.MayBeUnsupported(err, r.jobs[0].token.Attempts) {
 			return batch, err
 		}
@@ -107,6 +107,16 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 	}
 	r.owner.env.WithLock(func() { r.host.IsStandard = r.host.IsStandard || r.route == nil })
 	return heads, nil
+}
+
+// listKnownRevs returns the stored revisions that the host has signed, so that it notices those that it has lost.
+func (r *repairRequest) listKnownRevs() (knownRevs []hostapi.KnownRev) {
+	for _, job := range r.jobs {
+		if stored := &job.token.Head; stored.Rev != 0 && stored.State != repostate.AwaitingHost {
+			knownRevs = append(knownRevs, hostapi.KnownRev{DID: job.entry.DID, Rev: stored.Rev})
+		}
+	}
+	return knownRevs
 }
 
 var statusByErrorName = map[string]string{
