@@ -103,8 +103,10 @@ func (n *benchmarkNode) measureReads(b *testing.B, workerCount int, drawRead fun
 	slices.Sort(durations)
 	b.ReportMetric(float64(durations[b.N*99/100].Microseconds()), "p99-µs")
 	b.ReportMetric(float64(counters[0].byteCount)/float64((b.N+workerCount-1)/workerCount), "body-B/op")
-	if failureCount := counters[0].failureCount; failureCount > 0 {
-		b.Errorf("%d reads of the first worker failed", failureCount)
+	for worker, counter := range counters {
+		if counter.failureCount > 0 {
+			b.Errorf("%d reads of worker %d failed", counter.failureCount, worker)
+		}
 	}
 }
 

@@ -30,7 +30,8 @@ func getPeakResidentMegabytes() int64 {
 // BenchmarkScale reports the time to start, the memory and the cost of a timeline for the population that the
 // environment variables ACCOUNTS, FOLLOWS, READERS and CACHE_MIB describe.
 func BenchmarkScale(b *testing.B) {
-	const loadingWorkers, workerCount = 192, 4
+	const loadingWorkers = 192
+	workerCount := min(4, max(1, runtime.GOMAXPROCS(0)/2)) // A node whose processors are all busy refuses reads.
 	start, readerCount := time.Now(), getSetting("READERS", 30_000)
 	defer debug.SetGCPercent(debug.SetGCPercent(getSetting("GC_PERCENT", 50)))
 	node, reads := startBenchmarkNode(b), make([]benchmarkRead, readerCount)
