@@ -202,10 +202,15 @@ func (w *world) injectRollingRestart(s *service) {
 // separate blocks the traffic from left to right and, unless isOneWay, back.
 func (w *world) separate(left, right []*machine, isOneWay bool) (heal func()) {
 	sides := make(map[*simnet.Machine]int)
-	var ends []func()
 	for side, machines := range [][]*machine{right, left} {
 		for _, m := range machines {
-			sides[m.link], ends = 2*side-1, append(ends, startPeriod(&w.partitions, m.service))
+			sides[m.link] = 2*side - 1
+		}
+	}
+	var ends []func()
+	for _, m := range listMembers(w.hosts...) {
+		if slices.ContainsFunc(listMembers(w.relays...), func(relay *machine) bool { return sides[m.link]*sides[relay.link] < 0 }) {
+			ends = append(ends, startPeriod(&w.relayPartitions, m.service))
 		}
 	}
 	ends = append(ends, w.network.Partition(func(from, to *simnet.Machine) bool {

@@ -2,14 +2,15 @@ package simulation
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/car"
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/mst"
+	"mumble.social/mumble/internal/host/recovery"
 	"mumble.social/mumble/internal/testing/history"
 )
 
@@ -25,7 +26,7 @@ type lossRecord struct {
 	diskLosses []*period
 	// outages are the periods in which a service may be unable to write to the archive.
 	outages                 []*period
-	partitions              []*period // In which a service may be unable to reach another.
+	relayPartitions         []*period // In which a member of a host is separated from a relay.
 	sightings               []sighting
 	emptyCommits            []*history.Write // As a host or a relay has published them.
 	unacknowledgedTakedowns []takedown
@@ -105,7 +106,7 @@ func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end hist
 
 // mayPassForReboot reports whether the host may have had neither a witness nor a relay that shows its disks to be old.
 func (w *world) mayPassForReboot(loss *period) bool {
-	return loss.hasUnmarkedDisk && (hasOverlap(w.partitions, loss.service, loss.start, loss.end) || slices.ContainsFunc(w.relays, func(relay *service) bool {
+	return loss.hasUnmarkedDisk && (hasOverlap(w.relayPartitions, loss.service, loss.start, loss.end) || slices.ContainsFunc(w.relays, func(relay *service) bool {
 		return hasOverlap(w.outages, relay, loss.start, loss.end)
 	}))
 }
@@ -136,11 +137,23 @@ func (w *world) checkLateCommit(commit acknowledgedCommit) error {
 	if r.failure.Error != "RecordNotFound" {
 		return r.decode(nil)
 	}
+	var report recovery.Report
+	if err := w.send(w.newQuery(commit.host, recovery.MethodGetRecovery).withToken(adminToken)).decode(&report); err != nil {
+		return err
+	}
+	hasRev := func(revs hostapi.RevRange) bool {
+		return revs.First.String() <= commit.Receipt.Rev && commit.Receipt.Rev <= revs.Last.String()
+	}
+	if !slices.ContainsFunc(report.LostCommits, func(lost recovery.LostCommits) bool {
+		return string(lost.DID) == commit.DID && slices.ContainsFunc(lost.Revs, hasRev)
+	}) {
+		return fmt.Errorf("%s lacks that revision, and lists only %v", commit.host.name, report.LostCommits)
+	}
 	for _, s := range w.views {
 		read := w.newQuery(s, "app.bsky.feed.getAuthorFeed", "actor", commit.DID)
 		read.headers = map[string]string{"Mumble-Min-Rev": commit.DID + "=" + commit.Receipt.Rev}
-		if r := w.send(read); r.status == http.StatusOK {
-			return fmt.Errorf("%s meets that minimum revision, which the host lacks", s.name)
+		if r := w.send(read); r.failure.Error != "NotYet" {
+			return fmt.Errorf("%s answers that minimum revision with %s, expected NotYet", s.name, r)
 		}
 	}
 	w.count("commits that are listed as lost")
