@@ -714,7 +714,9 @@ func TestRestoreRecoversTheCommitsThatARelayHolds(t *testing.T) {
 			last := f.post(f.alice)
 			f.waitForRelayCursor()
 			daemontest.WaitUntil(t, "the relay holds commits, and refuses them to anyone but the host", func() error {
-				if _, err := f.relay.ListHeldCommits(t.Context(), f.cluster.URL, ""); !xrpc.HasErrorName(err, "AuthMissing") {
+				if page, err := f.relay.ListHeldCommits(t.Context(), f.cluster.URL, ""); len(page.Frames) > 0 {
+					t.Fatalf("the relay returned %d held commits to a request without a token", len(page.Frames))
+				} else if !xrpc.HasErrorName(err, "AuthMissing") {
 					return fmt.Errorf("error = %v, expected AuthMissing", err)
 				}
 				return nil

@@ -143,9 +143,16 @@ func compareWithModel(t *testing.T, m *model, client querytest.Client) {
 // any mixture of two revisions is visible in a response.
 func TestResponseReflectsOneRevisionOfEachRepository(t *testing.T) {
 	t.Parallel()
+	t.Run("fills from a retained state", func(t *testing.T) { checkOneRevisionPerResponse(t, false) })
+	t.Run("fills from the current state", func(t *testing.T) { checkOneRevisionPerResponse(t, true) })
+}
+
+func checkOneRevisionPerResponse(t *testing.T, retainsNoStates bool) {
+	t.Parallel()
 	network, client := startNode(t, 2, 64<<10)
 	delayFills(network)
 	author := network.CreateAccount("author")
+	author.Partition.RetainsNoStates.Store(retainsNoStates)
 	did := string(author.DID)
 	var previous []querytest.Write
 	commitNext := func() {

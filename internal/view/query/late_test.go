@@ -41,6 +41,7 @@ func TestThreadThatGainsAReplyDuringEveryFillIsServed(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	expectEqual(t, "length of the page", len(replies), 50)
+	expectEqual(t, "the page reports a revision", thread.Text("thread.post.repoRev") != "", true)
 	expectEqual(t, "the page has the late reply if the revision that it reports does", slices.Contains(replies, ownReply), thread.Text("thread.post.repoRev") >= ownReplyRev)
 	expectEqual(t, "fills", fillCount, 2)
 }
