@@ -80,6 +80,23 @@ func TestBarriersShareReads(t *testing.T) {
 	}
 }
 
+func TestBarriersOfADistantDirectoryShareAHundredReadsPerSecond(t *testing.T) {
+	proxy := startProxy(t, identitytest.Start(t).URL)
+	proxy.setInterceptor(func(*http.Request, *httptest.ResponseRecorder) { time.Sleep(3 * time.Millisecond) })
+	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL})
+	for range 50 { // The average latency converges.
+		waitForBarrier(t, instance.Service)
+	}
+	start, earlierCount := time.Now(), sumCounter(t, instance.Node, "mumble_identity_reads_total")
+	for time.Since(start) < 500*time.Millisecond {
+		instance.Service.StartBarrier()
+	}
+	readCount := sumCounter(t, instance.Node, "mumble_identity_reads_total") - earlierCount
+	if limit := 100*time.Since(start).Seconds() + 10; readCount > limit {
+		t.Fatalf("%v reads, expected at most %v at 100 per second", readCount, limit)
+	}
+}
+
 func TestBarrierOutlastsHungRead(t *testing.T) {
 	directory := identitytest.Start(t)
 	proxy := startProxy(t, directory.URL)
