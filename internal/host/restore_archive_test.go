@@ -698,7 +698,8 @@ func TestRestoreRecoversTheCommitsThatARelayHolds(t *testing.T) {
 				f.waitForRelayRepoStatus(f.alice.DID, hostapi.StatusDeactivated)
 			}
 			f.beforeHostRequest.Store(new(func(r *http.Request) {
-				for _, nsid := range []string{hostapi.MethodGetHeads, hostapi.MethodGetCommits, hostapi.MethodGetRepos} {
+				// After repeated failures of getHeads, the relay asks with the standard methods.
+				for _, nsid := range []string{hostapi.MethodGetHeads, hostapi.MethodGetCommits, hostapi.MethodGetRepos, "sync.getRepoStatus", "sync.getRecord"} {
 					if strings.HasSuffix(r.URL.Path, nsid) {
 						xrpc.AbortResponse()
 					}
