@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,30 @@ func TestRepeatedRequestDoesNotUndoALaterWrite(t *testing.T) {
 	if _, records := f.verifyExport(f.alice); len(records) != 4 {
 		t.Errorf("records = %v, expected 4, since neither write is a repetition", records)
 	}
+}
+
+func TestRepeatedCreateWithAGeneratedKeyReturnsTheFirstURI(t *testing.T) {
+	f := newFixture(t)
+	type output struct {
+		URI       string
+		Results   []struct{ URI string }
+		Unchanged bool
+	}
+	keyless := object{"$type": "com.atproto.repo.applyWrites#create", "collection": testCollection, "value": object{}}
+	for method, input := range map[string]object{
+		"createRecord": f.newKeylessWrite(),
+		"applyWrites":  {"repo": f.alice.DID, "writes": []object{keyless, newBatchWrite("create", "named", object{}), keyless}},
+	} {
+		var first, second output
+		f.check(withRequestID(f.alice, "id").Client.Procedure(f.Context(), "com.atproto.repo."+method, input, &first))
+		f.host.Restart()
+		f.check(withRequestID(f.alice, "id").Client.Procedure(f.Context(), "com.atproto.repo."+method, input, &second))
+		if first.Unchanged || !second.Unchanged || second.URI != first.URI || !slices.Equal(second.Results, first.Results) {
+			t.Errorf("%s returned %+v and then %+v, expected the same URIs and one commit", method, first, second)
+		}
+	}
+	f.check(f.call(withRequestID(f.alice, "another ID").Client, "com.atproto.repo.createRecord", f.newKeylessWrite()))
+	f.expectRecordCount(f.alice, 5)
 }
 
 func TestRepeatedBatchCommitsOnce(t *testing.T) {

@@ -56,3 +56,27 @@ func (f *fixture) expectRepetitionRefused(requestID, recordKey string) {
 	err := f.call(withRequestID(f.alice, requestID).Client, "com.atproto.repo.createRecord", newItemWrite(f.alice, recordKey, "text"))
 	f.expectError(err, hostapi.ErrorRequestHistoryLost)
 }
+
+// newKeylessWrite is the input of a createRecord whose key the host generates.
+func (f *fixture) newKeylessWrite() object {
+	return object{"repo": f.alice.DID, "collection": testCollection, "record": object{"text": "text"}}
+}
+
+func TestRestoredHostDoesNotRepeatACreateWithAGeneratedKey(t *testing.T) {
+	for _, source := range []string{"relay", "export"} {
+		t.Run(source, func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive)
+			viewClient, client := f.startView(), withRequestID(f.alice, "id").Client
+			f.waitUntilArchived()
+			f.cutArchive()
+			f.check(f.call(client, "com.atproto.repo.createRecord", f.newKeylessWrite()))
+			f.waitForView(viewClient, f.alice, f.post(f.alice))
+			if source == "export" {
+				f.withholdCommits()
+			}
+			f.restoreLostMachines()
+			f.expectError(f.call(client, "com.atproto.repo.createRecord", f.newKeylessWrite()), hostapi.ErrorRequestHistoryLost)
+			f.expectRecordCount(f.alice, 2)
+		})
+	}
+}

@@ -87,6 +87,8 @@ func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 // Request is a batch of writes to one repository.
 type Request struct {
 	Writes []repo.Write
+	// GeneratedKeys has the record keys in Writes that the host has chosen, in order. They differ in each attempt.
+	GeneratedKeys []GeneratedKey
 	// SwapCommit, if defined, must be the current head.
 	SwapCommit cid.CID
 	// Conditions are rows that must hold for the commit to take effect.
@@ -105,6 +107,8 @@ type Result struct {
 	Head *state.Head
 	// IsUnchanged means that the writes were already in effect or executed, so Head is not their own commit.
 	IsUnchanged bool
+	// ExecutedKeys replace those of Request.GeneratedKeys, if an earlier attempt has executed the request.
+	ExecutedKeys []ids.TID
 
 	ops []repo.Op // Of the new commit, in path order.
 }
@@ -147,7 +151,7 @@ func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Reques
 	}
 	result, err := c.execute(p, request, &ticket)
 	if errors.Is(err, errExecuted) {
-		return result, nil
+		result.ExecutedKeys, err = c.findExecutedKeys(&request)
 	}
 	return result, err
 }

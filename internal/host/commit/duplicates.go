@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"math"
+	"path"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
@@ -43,7 +44,10 @@ func (r *Request) computeDigest(did ids.DID) (digest state.RequestDigest) {
 		return digest
 	}
 	encoded := dagcbor.AppendText(dagcbor.AppendText(make([]byte, 0, 512), did), r.Origin.ID)
-	for _, write := range r.Writes {
+	for index, write := range r.Writes {
+		if r.hasGeneratedKey(index) {
+			write.Path = path.Dir(write.Path)
+		}
 		encoded = dagcbor.AppendBytes(dagcbor.AppendText(encoded, write.Path), write.Record)
 	}
 	sum := sha256.Sum256(encoded)
@@ -149,7 +153,7 @@ func authorizeParts(parts []Request, base *state.Repo) error {
 func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 	for _, part := range parts {
 		if part.Origin.ID != "" {
-			command.MarkExecuted(part.digest, c.Clock.Now())
+			command.MarkExecuted(part.digest, c.Clock.Now(), part.listGeneratedKeys()...)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -38,11 +37,16 @@ func (c *Committer) checkRequestGap(did ids.DID, parts []Request) error {
 	return err
 }
 
-// isCreatedAfter reports whether the ID or a record key is a TID from after start. Both are equal in every attempt.
+// isCreatedAfter reports whether the ID or a record key of the client is a TID from after start. Both are equal in every attempt.
 func (r *Request) isCreatedAfter(start ids.TID, now time.Time) bool {
 	isLater := func(text string) bool {
 		tid, err := ids.ParseTID(text)
 		return err == nil && tid > start && tid.Time().Before(now.Add(maxImportedRevisionLead)) // Random text can be a TID too.
 	}
-	return isLater(r.Origin.ID) || slices.ContainsFunc(r.Writes, func(write repo.Write) bool { return isLater(path.Base(write.Path)) })
+	for index, write := range r.Writes {
+		if !r.hasGeneratedKey(index) && isLater(path.Base(write.Path)) {
+			return true
+		}
+	}
+	return isLater(r.Origin.ID)
 }

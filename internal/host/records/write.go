@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/blobs"
@@ -46,7 +47,8 @@ func (s service) readBatch(r *http.Request, account *state.Repo) (*batch, error)
 func (b *batch) addWrite(action repo.Action, input writeInput) error {
 	collection, recordKey := input.collection, input.recordKey
 	if recordKey == "" && action == repo.ActionCreate {
-		recordKey = b.Committer.Clock.NewRecordKey().String()
+		generated := commit.GeneratedKey{WriteIndex: len(b.request.Writes), Key: b.Committer.Clock.NewRecordKey()}
+		recordKey, b.request.GeneratedKeys = generated.Key.String(), append(b.request.GeneratedKeys, generated)
 	}
 	path, err := JoinPath(collection, recordKey)
 	if err != nil {
@@ -111,7 +113,17 @@ func (b *batch) addWrites(writes dagcbor.Value) error {
 	return nil
 }
 
+// commit leaves the paths of the executed attempt in b.request.Writes.
 func (b *batch) commit(r *http.Request) (commit.Result, error) {
+	result, err := b.commitWrites(r)
+	for index, key := range result.ExecutedKeys {
+		write := &b.request.Writes[b.request.GeneratedKeys[index].WriteIndex]
+		write.Path = write.Path[:len(write.Path)-ids.TIDLength] + key.String()
+	}
+	return result, err
+}
+
+func (b *batch) commitWrites(r *http.Request) (commit.Result, error) {
 	ctx, did := r.Context(), b.account.DID
 	if err := b.Auth.AuthorizeWrites(r, b.request.Writes); err != nil {
 		return commit.Result{}, err

@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 const RequestRetention = 2 * time.Hour
 
 // tableRequest is keyed by the period of execution, so that one range deletion removes what has expired.
-const tableRequest = 'q' // period, RequestDigest -> nothing, or a RequestGap
+const tableRequest = 'q' // period, RequestDigest -> present and the request's generated record keys, or a RequestGap
 
 // RequestDigest identifies a request by its ID, its account and its effect. The zero value stands for no ID.
 type RequestDigest [16]byte
@@ -42,9 +43,26 @@ func (s *Store) ReadUnpublishedRequests(did ids.DID) ([]byte, error) {
 	return s.ReadRow(BuildUnpublishedRequestsKey(did))
 }
 
-// MarkExecuted makes HasExecuted true for RequestRetention after now.
-func (c *Command) MarkExecuted(digest RequestDigest, now time.Time) {
-	c.Set(append(buildRequestPrefix(now), digest[:]...), present)
+// MarkExecuted makes HasExecuted true for RequestRetention after now. generatedKeys are the record keys that the host has chosen.
+func (c *Command) MarkExecuted(digest RequestDigest, now time.Time, generatedKeys ...ids.TID) {
+	row := slices.Clip(present)
+	for _, key := range generatedKeys {
+		row = appendIntegers(row, int64(key))
+	}
+	c.Set(append(buildRequestPrefix(now), digest[:]...), row)
+}
+
+// ReadGeneratedKeys returns the keyCount keys of MarkExecuted, or nil if it has stored none.
+func (s *Store) ReadGeneratedKeys(digest RequestDigest, now time.Time, keyCount int) ([]ids.TID, error) {
+	row, err := findRequestRow(s.Group.Reader(), digest, now)
+	if len(row) <= len(present) {
+		return nil, err
+	}
+	reader, keys := dagcbor.NewReader(row[len(present):]), make([]ids.TID, keyCount)
+	for index := range keys {
+		keys[index] = ids.TID(reader.ReadInt())
+	}
+	return keys, errors.Join(err, reader.Finish())
 }
 
 // MarkAllExecuted is MarkExecuted for concatenated digests from a relay. It ignores an invalid length.
