@@ -351,16 +351,24 @@ func TestBlobsMoveFromTheDatabaseToTheArchive(t *testing.T) {
 		}
 	}
 	store := newBlobStore(t, objectstoretest.NewMemory())
-	var uploadCount atomic.Int64
+	var uploadCount, readCount atomic.Int64
 	store.faults.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+		if isBlobKey(request.Key) && !request.IsWrite() && request.Method != "List" {
+			readCount.Add(1)
+		}
 		return objectstoretest.Fault{IsRefused: request.IsWrite() && isBlobKey(request.Key) && uploadCount.Add(1) > firstRunCount}
 	})
 	f.host.Stop()
 	store.attach(f.host)
 	f.host.Restart()
-	daemontest.WaitUntil(t, "the migration has been tried again", func() error {
-		if expectEveryBlob(); uploadCount.Load() <= firstRunCount+4 {
+	daemontest.WaitUntil(t, "a failed pass has kept its copies, and has been tried again", func() error {
+		isRepeated := uploadCount.Load() > firstRunCount+4
+		if expectEveryBlob(); !isRepeated {
 			return errors.New("at most one pass has failed")
+		}
+		if readCount.Load() == 0 { // The host refuses the command of the copies if its archiving times out.
+			uploadCount.Store(0)
+			return errors.New("no blob is served from the store")
 		}
 		return nil
 	})
@@ -372,8 +380,14 @@ func TestBlobsMoveFromTheDatabaseToTheArchive(t *testing.T) {
 		expectEveryBlob()
 		return checkAbsent(f.host.Config.DataDir, text)
 	})
-	expectEveryBlob()
+	// No copy has been replaced, which would release it. Those of a refused command are orphans.
+	objectCount := len(store.listKeys())
+	f.check(f.host.Service.CollectBlobs(t.Context(), time.Now().Add(beyondRetention)))
+	store.expectCount(objectCount)
+	f.check(f.host.Service.MarkOrphanedBlobs(t.Context(), time.Now().Add(blobs.GracePeriod+time.Minute)))
+	f.check(f.host.Service.CollectBlobs(t.Context(), time.Now().Add(beyondRetention)))
 	store.expectCount(blobCount)
+	expectEveryBlob()
 }
 
 func TestBlobsStayInTheDatabaseUntilEveryMemberIsUpgraded(t *testing.T) {
