@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,6 +32,8 @@ type lossRecord struct {
 	emptyCommits            []*history.Write // As a host or a relay has published them.
 	unacknowledgedTakedowns []takedown
 	receipts                []receipt
+	// listedRevs has, by DID, the lost revisions that the host lists at the end. It lacks accounts that have moved or are inactive.
+	listedRevs map[string][]hostapi.RevRange
 }
 
 type acknowledgedCommit struct {
@@ -112,15 +115,38 @@ func (w *world) mayPassForReboot(loss *period) bool {
 }
 
 func (w *world) mayBeLost(commit acknowledgedCommit) bool {
+	listed, hasList := w.listedRevs[commit.DID]
 	return slices.ContainsFunc(w.diskLosses, func(loss *period) bool {
-		return w.isExposed(commit, loss) && (!w.isAtRelay(commit, loss, loss.end) || w.mayPassForReboot(loss))
+		if !w.isExposed(commit, loss) {
+			return false
+		}
+		return !w.isAtRelay(commit, loss, loss.end) ||
+			w.mayPassForReboot(loss) && (!hasList || containsRev(listed, commit.Receipt.Rev) || !w.isAtRelay(commit, loss, history.Now()))
 	})
+}
+
+func containsRev(ranges []hostapi.RevRange, rev string) bool {
+	return slices.ContainsFunc(ranges, func(revs hostapi.RevRange) bool { return revs.First.String() <= rev && rev <= revs.Last.String() })
+}
+
+func (w *world) readListedRevs(host *service, did string) ([]hostapi.RevRange, error) {
+	var report recovery.Report
+	err := w.send(w.newQuery(host, recovery.MethodGetRecovery).withToken(adminToken)).decode(&report)
+	for _, lost := range report.LostCommits {
+		if string(lost.DID) == did {
+			return lost.Revs, err
+		}
+	}
+	return nil, err
 }
 
 // checkLateCommits requires that each commit which a relay has kept is replayed, or else is listed and gets NotYet (A3a).
 func (w *world) checkLateCommits(a *account) {
+	if a.moveCount > 0 || !a.finalExport.Active {
+		return
+	}
 	for _, commit := range w.commits {
-		if commit.DID != a.did || a.moveCount > 0 || !a.finalExport.Active || !slices.Contains(a.paths, commit.Operations[0].Path) {
+		if commit.DID != a.did || !slices.Contains(a.paths, commit.Operations[0].Path) {
 			continue
 		}
 		isLate := func(loss *period) bool { return w.isExposed(commit, loss) && w.mayPassForReboot(loss) }
@@ -129,6 +155,14 @@ func (w *world) checkLateCommits(a *account) {
 			w.waitUntil(fmt.Sprintf("revision %s of %s is replayed or listed", commit.Receipt.Rev, a.name), func() error { return w.checkLateCommit(commit) })
 		}
 	}
+	w.waitUntil(a.host.name+" lists the lost revisions of "+a.name, func() error {
+		listed, err := w.readListedRevs(a.host, a.did)
+		if w.listedRevs == nil {
+			w.listedRevs = make(map[string][]hostapi.RevRange)
+		}
+		w.listedRevs[a.did] = listed
+		return err
+	})
 }
 
 func (w *world) checkLateCommit(commit acknowledgedCommit) error {
@@ -137,17 +171,8 @@ func (w *world) checkLateCommit(commit acknowledgedCommit) error {
 	if r.failure.Error != "RecordNotFound" {
 		return r.decode(nil)
 	}
-	var report recovery.Report
-	if err := w.send(w.newQuery(commit.host, recovery.MethodGetRecovery).withToken(adminToken)).decode(&report); err != nil {
-		return err
-	}
-	hasRev := func(revs hostapi.RevRange) bool {
-		return revs.First.String() <= commit.Receipt.Rev && commit.Receipt.Rev <= revs.Last.String()
-	}
-	if !slices.ContainsFunc(report.LostCommits, func(lost recovery.LostCommits) bool {
-		return string(lost.DID) == commit.DID && slices.ContainsFunc(lost.Revs, hasRev)
-	}) {
-		return fmt.Errorf("%s lacks that revision, and lists only %v", commit.host.name, report.LostCommits)
+	if listed, err := w.readListedRevs(commit.host, commit.DID); !containsRev(listed, commit.Receipt.Rev) {
+		return cmp.Or(err, fmt.Errorf("%s lacks that revision, and lists only %v", commit.host.name, listed))
 	}
 	for _, s := range w.views {
 		read := w.newQuery(s, "app.bsky.feed.getAuthorFeed", "actor", commit.DID)
