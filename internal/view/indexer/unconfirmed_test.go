@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -101,6 +102,20 @@ func TestFeedNamesTheListsOfAnAccountWhoseHostDoesNotAnswerAfterARotation(t *tes
 		}
 	}
 	waitForKeys(false)
+	daemontest.WaitUntil(t, "a query node that cannot decode the keys marks every list", func() error {
+		reader, err := member.Service.openFeed(t.Context(), viewstate.FeedPosition{}, func(metadata *repostore.Metadata, _ int64) []repostore.StoredID {
+			return metadata.Layout.StoredIDs
+		})
+		if err != nil {
+			return err
+		}
+		reader.ignoresWithheldKeys = true
+		batch, err := reader.buildBatch(nil)
+		if err == nil && (!batch.HasUnknownAccounts || batch.WithheldKeys != nil) {
+			t.Errorf("batch = %+v, expected HasUnknownAccounts and no WithheldKeys", batch)
+		}
+		return err
+	})
 	daemontest.WaitUntil(t, "the account has left its lists", func() error {
 		if overdue := member.Service.machine.ListOverdueAccounts(time.Now().Add(time.Hour)); overdue != nil {
 			return fmt.Errorf("%v are still listed", overdue)
