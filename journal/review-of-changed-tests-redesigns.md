@@ -52,7 +52,7 @@ standard methods, and then holds nothing. The test now blocks those too, and pas
 | It checked only the creation of a post, and excused every other commit. In 300 seeds it excused 444 commits, checked 185, and 11 of those were lost. | Any commit is excused only if its host lists it. In 300 other seeds it excused 119, of which 100 were of the accounts below. |
 
 With the weight of the short rollback raised from 3 to 60, 600 seeds passed with the first three changes, and 300 with all four. They had 32 listed commits.
-No bug was planted against these checks.
+A host that reports no lost commits, planted as a bug, failed 2 of 120 such seeds.
 
 **It remains looser** for accounts that have moved, were deleted or end inactive, and while any relay has an outage of any kind.
 
