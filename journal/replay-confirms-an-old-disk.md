@@ -20,10 +20,16 @@ so a replay that goes beyond the record counts too, if it passes through the rec
 The leader keeps the sums of what it has submitted, which is never behind what it has served. A host that is still unconfirmed keeps its earlier digest in the record. Otherwise a second
 restart would confirm the old disk against itself. A host that answers is still asked, which closes the record's gap of one second.
 
+## A wrong guess
+
+The first version recorded every host's digest each second. A view that fetched a delete from a host, and crashed with that host within the second, then confirmed an old disk
+against the earlier digest and served the deleted post. An independent, model-run test found it. So a running partition records only the hosts that it cannot reach, and a shutdown records all.
+A host and a view that fail together therefore still need that host, or a named view. Clearing a digest before each fetch would cover that case, but make ingestion wait for the archive.
+
 ## Cost
 
 Two hashes of about 150 bytes for each change, and one scan of the heads in the background when a leader starts. The record grows by 22 bytes for each host. Only a view with an archive pays that.
 
 ## Test
 
-`TestReplayConfirmsAnOldDiskOnlyIfItRestoresEveryHead`.
+`TestReplayConfirmsAnOldDiskOnlyIfItRestoresEveryHead`, `TestRecordOfARunningPartitionConfirmsOnlyAHostThatWasDown`.

@@ -20,6 +20,9 @@ import (
 // settlingTime lets every relay receive the last commits, and every partition record them.
 const settlingTime = 5 * time.Second
 
+// outageRecordingTime covers the interval of an idle host's listings, a slow request, and a write of the record.
+const outageRecordingTime = 15 * time.Second
+
 // strandedAccount is an active account of the host that is gone.
 type strandedAccount struct {
 	*account
@@ -51,6 +54,9 @@ func (w *world) destroyHost() {
 	if w.archive != nil {
 		hasOldDisk := w.liar == nil && w.drawChance(50)
 		w.count(fmt.Sprint("reboots after a host was destroyed, hasOldDisk=", hasOldDisk))
+		if hasOldDisk { // Until the view has recorded the outage, it may have served a later commit than its record has.
+			w.sleep(outageRecordingTime)
+		}
 		for _, m := range storage.members {
 			if w.cutPower(m); hasOldDisk {
 				w.replaceDisk(m, len(m.oldDisks)-1)

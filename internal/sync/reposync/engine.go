@@ -234,6 +234,13 @@ func (e *Engine) ListUnconfirmedHosts() map[repostate.HostID]bool {
 	return e.readiness.ListUnconfirmedHosts()
 }
 
+// ListReachableHosts returns the hosts whose requests do not fail. The engine must have been ready.
+func (e *Engine) ListReachableHosts() map[repostate.HostID]bool {
+	e.env.Lock()
+	defer e.env.Unlock()
+	return e.readiness.ListReachableHosts(time.Now())
+}
+
 // Rejection is the refusal of an input, or the failure of a repair.
 type Rejection = peer.Rejection
 

@@ -24,6 +24,8 @@ const (
 	digestEntryBytes = 16
 	// maxRecordedHosts bounds the digests in a record at 87 kB.
 	maxRecordedHosts = 4096
+	// noDigests replaces the digests of a record, whereas "" keeps those of the same position.
+	noDigests = "none"
 )
 
 // hostDigests follows the heads that a session has submitted, which include all that it has served. It is safe for concurrent use.
@@ -37,7 +39,7 @@ type hostDigests struct {
 
 func newHostDigests(recorded string) *hostDigests {
 	d := &hostDigests{sums: make(map[repostate.HostID]uint64), recorded: make(map[repostate.HostID]uint64)}
-	if entries, err := base64.StdEncoding.DecodeString(recorded); err == nil && len(entries)%digestEntryBytes == 0 {
+	if entries, err := base64.StdEncoding.DecodeString(recorded); recorded != noDigests && err == nil && len(entries)%digestEntryBytes == 0 {
 		for entry := range slices.Chunk(entries, digestEntryBytes) {
 			d.recorded[repostate.HostID(binary.BigEndian.Uint64(entry))] = binary.BigEndian.Uint64(entry[digestEntryBytes/2:])
 		}
@@ -99,7 +101,7 @@ func (d *hostDigests) addToSum(reached []repostate.HostID, hostID repostate.Host
 }
 
 // encode returns the value for the record, which is empty until loadHeads has ended. An unconfirmed host keeps its recorded digest.
-func (d *hostDigests) encode(unconfirmed map[repostate.HostID]bool) string {
+func (d *hostDigests) encode(unconfirmed, omitted map[repostate.HostID]bool) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var entries []byte
@@ -110,9 +112,12 @@ func (d *hostDigests) encode(unconfirmed map[repostate.HostID]bool) string {
 		} else {
 			delete(d.recorded, hostID) // It would be outdated if the host became unconfirmed again.
 		}
-		if d.isLoaded && sum != 0 && len(entries) < maxRecordedHosts*digestEntryBytes {
+		if d.isLoaded && sum != 0 && !omitted[hostID] && len(entries) < maxRecordedHosts*digestEntryBytes {
 			entries = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, uint64(hostID)), sum)
 		}
+	}
+	if d.isLoaded && len(entries) == 0 {
+		return noDigests
 	}
 	return base64.StdEncoding.EncodeToString(entries)
 }
@@ -142,10 +147,16 @@ func (s *session) startDigests(ctx context.Context, engine *reposync.Engine) (lo
 	return loadHeads, err
 }
 
-// encodeDigests returns "" until the engine is ready, because it does not know every host before.
-func (s *session) encodeDigests() string {
-	if engine := s.engine.Load(); engine.Ready() == nil {
-		return s.digests.encode(engine.ListUnconfirmedHosts())
+// encodeDigests returns "" until the engine is ready, because it does not know every host before. Unless isFinal, it omits
+// the reachable hosts: until its next write, the partition can serve a commit of theirs that no relay has.
+func (s *session) encodeDigests(isFinal bool) string {
+	engine := s.engine.Load()
+	if engine.Ready() != nil {
+		return ""
 	}
-	return ""
+	var omitted map[repostate.HostID]bool
+	if !isFinal {
+		omitted = engine.ListReachableHosts()
+	}
+	return s.digests.encode(engine.ListUnconfirmedHosts(), omitted)
 }

@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/relay"
 )
 
@@ -68,6 +69,50 @@ func TestReplayConfirmsAnOldDiskOnlyIfItRestoresEveryHead(t *testing.T) {
 					t.Fatalf("a relay that lacks a commit has confirmed the account; error = %v", err)
 				}
 				member.Restart()
+			}
+		})
+	}
+}
+
+// The archive's outage stands for the second before a crash, in which the partition serves what its record lacks.
+func TestRecordOfARunningPartitionConfirmsOnlyAHostThatWasDown(t *testing.T) {
+	for _, wasHostDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("wasHostDown=", wasHostDown), func(t *testing.T) {
+			view, store := newArchivedView(t)
+			member := view.newStandalone()
+			member.Start()
+			view.CreateAccounts(1)
+			view.waitUntilMatching(member.Service)
+			requireNoError(t, member.Stop())
+			oldDisk := copyDisk(t, member)
+			final, err := member.Service.readRecordedPosition(t.Context())
+			requireNoError(t, err)
+			member.Start()
+			member.WaitUntilReady()
+			if wasHostDown {
+				requireNoError(t, view.Host.Stop())
+			}
+			daemontest.WaitUntil(t, "the record has this session's digests", func() error {
+				recorded, err := member.Service.readRecordedPosition(t.Context())
+				if err != nil || recorded.FeedID == final.FeedID || recorded.HostDigests == "" ||
+					wasHostDown && len(newHostDigests(recorded.HostDigests).recorded) == 0 {
+					return errors.Join(err, fmt.Errorf("record = %+v", recorded))
+				}
+				return nil
+			})
+			store.SetFault(objectstoretest.Fault{IsRefused: true})
+			if !wasHostDown {
+				view.WriteCommits(1)
+				view.waitUntilMatching(member.Service)
+				requireNoError(t, view.Host.Stop())
+			}
+			requireNoError(t, member.Stop())
+			store.SetFault(objectstoretest.Fault{})
+			member.Config.DataDir = oldDisk
+			member.Start()
+			member.WaitUntilReady()
+			if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); err != nil || isUnconfirmed == wasHostDown {
+				t.Fatalf("isUnconfirmed = %t with error %v, expected %t", isUnconfirmed, err, !wasHostDown)
 			}
 		})
 	}

@@ -178,7 +178,7 @@ func (s *session) updateArchive(ctx context.Context, written *recordedPosition) 
 		s.isRecordChecked = true
 	}
 	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}
-	if position.HostDigests = s.encodeDigests(); position != *written {
+	if position.HostDigests = s.encodeDigests(false); position != *written {
 		// A record of another history is replaced, because this state has caught up from its sources since.
 		if err := x.writeRecord(ctx, metadata, position, func(stored recordedPosition) bool {
 			return stored.FeedID != position.FeedID || stored.Offset < position.Offset || stored.Offset == position.Offset && position.HostDigests != "" && stored.HostDigests != position.HostDigests

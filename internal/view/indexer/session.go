@@ -166,7 +166,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 			return err
 		}
 		tasks.Go(loadHeads)
-		defer func() { x.finalDigests.Store(&finalDigests{s.encodeDigests(), x.group.Events().LastSeq()}) }()
+		defer func() { x.finalDigests.Store(&finalDigests{s.encodeDigests(true), x.group.Events().LastSeq()}) }()
 	}
 	tasks.Go(func() error { return engine.Run(ctx) })
 	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })

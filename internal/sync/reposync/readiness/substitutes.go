@@ -29,6 +29,17 @@ func (r *Tracker) ListUnconfirmedHosts() map[repostate.HostID]bool {
 	return hostIDs
 }
 
+// ListReachableHosts returns the hosts from which the sink can receive a commit at any moment. The engine's mutex is held.
+func (r *Tracker) ListReachableHosts(now time.Time) map[repostate.HostID]bool {
+	hostIDs := make(map[repostate.HostID]bool)
+	for _, h := range r.Peers.ByURL {
+		if !h.IsOutOfContact(now) {
+			hostIDs[h.ID] = true
+		}
+	}
+	return hostIDs
+}
+
 // NoteImportProgress keeps readiness waiting for the named views. The engine's mutex is held.
 func (r *Tracker) NoteImportProgress() { r.importProgressAt = time.Now() }
 
