@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -103,10 +104,12 @@ func describeRepo(did ids.DID, repo *state.Repo) hostapi.SectionHeader {
 
 func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	var input hostapi.DIDBatch
-	var body bytes.Buffer
-	r.Body = io.NopCloser(io.TeeReader(r.Body, &body))
-	if err := xrpc.ReadJSON(r, hostapi.MaxBatchRequestBytes, &input); err != nil {
+	body, err := xrpc.ReadBody(r, hostapi.MaxBatchRequestBytes)
+	if err != nil {
 		return err
+	}
+	if err := json.Unmarshal(body, &input); err != nil {
+		return xrpc.InvalidRequest("request body is not the expected JSON: %v", err)
 	}
 	if err := checkBatch(input.DIDs...); err != nil {
 		return err
@@ -122,7 +125,7 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 		return s.writeHeads(w, input.DIDs)
 	}
 	// The consumer asks only once, so the response follows the leader's record of the claims.
-	r.Body = io.NopCloser(&body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
 	return s.Store.ServeWrite(func(w http.ResponseWriter, r *http.Request) error {
 		if err := s.losses.RecordClaims(r.Context(), claims); err != nil {
 			return err
