@@ -1,0 +1,52 @@
+# The redesigned read and write paths at full size
+
+## The question
+
+Each change of the two paths was measured by itself, in scaled workloads on a shared machine. Their sum at full size was unknown.
+These runs alternate with 68e91c97 on an otherwise idle AMD EPYC VM with 32 cores. The new code has its archive on. No run had a wrong answer.
+
+## `peak-short.yaml`, at 4d920d04
+
+That commit has the pinned reads, the feed index, the new admission, barrier pacing and provisional commits. It precedes the later tuning of each.
+
+| | 68e91c97 | 4d920d04 |
+|---|---|---|
+| Result | Fails three times: the generator lagged by 26, 15 and 12 ms at p99 | Passes three times |
+| Freshness p50, ms | 207, 71, 61 | 27, 28, 27 |
+| Freshness p99, ms | 1,300, 346, 252 | 210, 99, 85 |
+| Read p99, ms | failed, 138, 72 | 15, 15, 13 |
+| Failed reads | 3.8%, 0, 0 | 0 |
+| Host, µs per commit | 992, 1,000, 998 | 792, 791, 777 |
+| Relay, µs per commit (the first run's was not kept) | 139, 140 | 156, 155, 154 |
+| View, µs per commit, with its reads (likewise) | 359, 357 | 361, 357, 353 |
+| Whole run, s | 272, 257, 257 | 274, 282, 276 |
+
+The VM waited 35 s for its processors in the first run, and 3 to 7 s in the others.
+
+The target of 60 ms at p99 is missed. We had expected the views' CPU time to fall with the new read path, and it did not move.
+Shorter barrier intervals [cost a view more wake-ups](barrier-pacing.md), and its reads arrive too sparsely to share one; we did not profile this run, so that is an inference.
+The processors that were freed are the hosts'.
+
+## `active-readers.yaml`, at c10becb3
+
+One view on five processors, beside 8,050 commits/s. The run at three times the read rate followed each run of the new code.
+
+| | 68e91c97 | c10becb3 | c10becb3, `active-readers-3x.yaml` |
+|---|---|---|---|
+| Result | Fails three times | Passes three times | **Fails once**, passes twice |
+| Answered reads/s | 2,249, 3,231, 2,515 | 4,239 | 12,670, 12,740, 12,740 |
+| Failed reads | 36%, 15%, 32% | 0 | 0.42%, 0, 0 |
+| Read p99, ms | failed | 9.1, 8.9, 8.4 | 448, 45, 44 |
+| Freshness p50, ms | 530, 122, 3,666 | 12, 12, 11 | 85, 27, 23 |
+| Freshness p99, ms | failed, 13,763, failed | 38, 37, 27 | 1,306, 161, 183 |
+| The view's cores | 4.4, 4.4, 4.3 | 3.3, 3.3, 3.2 | 4.8, 4.6, 4.6 |
+| Host, µs per commit | 609, 547, 563 | 583, 569, 542 | 566, 547, 537 |
+| Relay, µs per commit | 147, 130, 130 | 156, 156, 152 | 157, 154, 154 |
+
+The cores are calculated from the view's CPU time per commit. Between the two rates, 8,500 more reads a second take 1.3 cores, or about 150 µs each.
+So about 2.6 cores do not depend on the read rate, and ingestion is the next thing to make cheaper. At three times the rate the view has under a tenth in reserve,
+and 5% more CPU time per commit was the difference between passing and failing.
+
+## Not run at full size
+
+`peak.yaml`, the three purges, `dead-hosts.yaml`, `leader-faults.yaml` and `three-sites.yaml`.
