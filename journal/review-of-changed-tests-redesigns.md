@@ -1,7 +1,7 @@
 # A review of the tests that changed with the redesigns
 
 A test may change only if a replacement asserts the same result for users as strictly. The reviewer is a model that wrote none of these changes.
-It read the diff of every modified test, test helper, script and workload from 193372b6 to 7bdcd28d, and the earlier changes listed below.
+It read the diff of every modified test, test helper, script and workload from 193372b6 to beacca81, and the earlier changes listed below.
 No existing workload, and nothing in `internal/testing/checker`, has changed. It did not review the tests that are new.
 
 "Premise" means that the design has changed the expected result.
@@ -29,6 +29,7 @@ standard methods, and then holds nothing. The test now blocks those too, and pas
 | Test | What it has lost |
 |---|---|
 | `TestBlobsMoveFromTheDatabaseToTheArchive` | It counts the objects after the collection of orphans, because a refused command leaves some. So surplus uploads pass if they are collected. It now also requires that a failed pass keeps its copies, and that none is replaced. |
+| The simulation's `destroyHost` | A view gets its old disk 15 s after the host's end, no longer at once. That is accepted: a simultaneous failure leaves the same record as one that hides a delete. `TestRecordOfARunningPartitionConfirmsOnlyAHostThatWasDown` requires that such accounts stay unconfirmed. |
 | `TestReadDoesNotQueueBehindNewReadsAfterAFill`, `TestKnownIssuePurgeThatFillsTheProcessorDelaysReads` | They are unchanged, but load a queue that a view's reads no longer enter. Neither says anything about those reads now. |
 
 ## The simulation's allowances
@@ -97,8 +98,10 @@ Each row has a test of its fix or of its stated limit. The reviewer read most of
 
 ## Promises
 
-No row of `docs/promises.md` has become weaker since 193372b6. Three behaviors go beyond the design's text, and the manual states each:
+No row of `docs/promises.md` has become weaker since 193372b6. Four behaviors go beyond the design's text, and the manual states each:
 
 - A sign-up publishes its identity before its account is archived, against A2. Nothing acknowledged is lost.
 - A withheld account stays in other accounts' counts for about 2 s without a mark.
 - A blocked list whose owner was never fetched blocks nobody, with a mark. F1 forbids the former 503.
+- A view can keep a commit that a host on an old disk and its relays have lost, until the account's next write. P5 promises that views follow a Mumble host that
+  has lost commits, and lists no such exception. The limit's test shows only that an earlier audit cursor is not reset.
