@@ -139,7 +139,7 @@ func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
 	open := func() (Snapshot, viewstate.FeedPosition, *repostore.Layout, error) {
 		return db.NewSnapshot(), viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, testLayout, nil
 	}
-	start, err := s.cache.scanBuckets(t.Context(), open, 0, 0)
+	start, _, err := s.cache.scanBuckets(t.Context(), open, repostore.ListFilterBuckets)
 	if err != nil {
 		t.Fatal(err)
 	}

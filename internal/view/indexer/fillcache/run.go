@@ -14,8 +14,8 @@ import (
 // pollInterval bounds the changes that a fill has to read after a time without fills.
 const pollInterval = 100 * time.Millisecond
 
-// bucketsPerSnapshot bounds how long the scan for the filter keeps one snapshot open.
-const bucketsPerSnapshot = 16
+// entriesPerSnapshot, with the rest of a bucket, bounds how long the scan for the filter keeps one snapshot open.
+const entriesPerSnapshot = 1 << 16
 
 // Snapshot is a member's state at one position of its feed.
 type Snapshot interface {
@@ -31,7 +31,7 @@ type OpenFunc func() (Snapshot, viewstate.FeedPosition, *repostore.Layout, error
 // interrupted. It returns nil when ctx is canceled.
 func (c *Cache) Run(ctx context.Context, open OpenFunc) error {
 	for {
-		covered, err := c.scanBuckets(ctx, open, 0, 0)
+		covered, _, err := c.scanBuckets(ctx, open, repostore.ListFilterBuckets)
 		if err == nil && !covered.hasAllKeys {
 			err = c.buildFilter(ctx, open, covered)
 		}
@@ -46,20 +46,22 @@ func (c *Cache) Run(ctx context.Context, open OpenFunc) error {
 	}
 }
 
-// scanBuckets adds the lists of the buckets in [first, end) of the current state to the filter, and
-// reads the feed up to that state.
-func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, first, end int) (coverage, error) {
+// scanBuckets adds the lists of some buckets of the current state to the filter, from firstBucket on unless
+// that is ListFilterBuckets, and reads the feed up to that state. It returns the first bucket that remains.
+func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, firstBucket int) (covered coverage, nextBucket int, err error) {
 	snapshot, position, layout, err := open()
 	if err != nil {
-		return coverage{}, err
+		return coverage{}, 0, err
 	}
 	defer snapshot.Close()
-	for bucket := first; bucket < end; bucket++ {
-		if err := errors.Join(ctx.Err(), c.versions.keys.AddStored(snapshot, bucket)); err != nil {
-			return coverage{}, err
+	if nextBucket = firstBucket; firstBucket < repostore.ListFilterBuckets {
+		nextBucket, err = c.versions.keys.AddStored(snapshot, firstBucket, entriesPerSnapshot)
+		if err = errors.Join(ctx.Err(), err); err != nil {
+			return coverage{}, 0, err
 		}
 	}
-	return c.versions.advance(ctx, position, layout)
+	covered, err = c.versions.advance(ctx, position, layout)
+	return covered, nextBucket, err
 }
 
 // buildFilter scans successive snapshots, all after start. An entry that is listed at or after the
@@ -67,8 +69,8 @@ func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, first, end int) 
 // delivered. The store itself would not do: it can show deletions that no position includes yet.
 func (c *Cache) buildFilter(ctx context.Context, open OpenFunc, start coverage) (err error) {
 	covered := start
-	for bucket := 0; bucket < repostore.ListFilterBuckets; bucket += bucketsPerSnapshot {
-		if covered, err = c.scanBuckets(ctx, open, bucket, bucket+bucketsPerSnapshot); err != nil {
+	for bucket := 0; bucket < repostore.ListFilterBuckets; {
+		if covered, bucket, err = c.scanBuckets(ctx, open, bucket); err != nil {
 			return err
 		}
 	}

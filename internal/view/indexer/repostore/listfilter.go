@@ -30,15 +30,26 @@ func hashFilteredList(list listHash, index StoredID) uint64 {
 	return binary.BigEndian.Uint64(list[:])&^math.MaxUint32 | (binary.BigEndian.Uint64(list[8:])*(2*uint64(index)+1))>>32
 }
 
-// AddStored adds one bucket, below ListFilterBuckets, of the stored lists.
-func (f ListFilter) AddStored(reader store.Iterable, bucket int) error {
-	getStart := func(bucket int) []byte {
-		return binary.BigEndian.AppendUint32(nil, uint32(tableEntry<<24+bucket<<24/ListFilterBuckets))[:3]
+// AddStored adds the stored lists of whole buckets, from firstBucket on, until it has read minEntryCount
+// entries. It returns the first bucket that remains, or ListFilterBuckets.
+func (f ListFilter) AddStored(reader store.Iterable, firstBucket, minEntryCount int) (nextBucket int, err error) {
+	const prefixesPerBucket = 1 << 16 / ListFilterBuckets
+	bounds := &pebble.IterOptions{
+		LowerBound: binary.BigEndian.AppendUint16([]byte{tableEntry}, uint16(firstBucket*prefixesPerBucket)),
+		UpperBound: []byte{tableEntry + 1},
 	}
-	return store.Scan(reader, &pebble.IterOptions{LowerBound: getStart(bucket), UpperBound: getStart(bucket + 1)}, func(key, _ []byte) error {
+	entryCount, lastBucket, nextBucket := 0, firstBucket, ListFilterBuckets
+	err = store.Scan(reader, bounds, func(key, _ []byte) error {
+		bucket := int(binary.BigEndian.Uint16(key[1:])) / prefixesPerBucket
+		if bucket != lastBucket && entryCount >= minEntryCount {
+			nextBucket = bucket
+			return store.ErrStopScan
+		}
+		entryCount, lastBucket = entryCount+1, bucket
 		f.keys.addHash(hashFilteredList(listHash(key[1:]), StoredID(key[listKeyBytes-1])))
 		return nil
 	})
+	return nextBucket, err
 }
 
 // IsEmpty reports whether query reads only lists that were never added.

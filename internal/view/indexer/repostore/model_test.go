@@ -165,8 +165,10 @@ func TestListFilterHasEveryStoredList(t *testing.T) {
 	}
 	run.finishJobs()
 	filter := NewListFilter(1 << 16)
-	for bucket := range ListFilterBuckets {
-		run.check(filter.AddStored(run.db, bucket))
+	for bucket, minEntryCount := 0, 1; bucket < ListFilterBuckets; minEntryCount++ {
+		var err error
+		bucket, err = filter.AddStored(run.db, bucket, minEntryCount)
+		run.check(err)
 	}
 	if !filter.IsEmpty(&viewstate.Query{Kind: viewstate.QueryCounts, Index: 1, Key: "absent"}, run.loadMetadata().Layout) {
 		t.Error("the filter has a key that no record has")
