@@ -20,7 +20,7 @@ func TestIdentityEventOfANewEpochStoresItsKey(t *testing.T) {
 	for epoch := range 2 {
 		current := identity.Identity{DID: "did:web:alice.test", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
 		head := repostate.Head{Rev: 1, Epoch: cid.SumCBOR([]byte{byte(epoch)}), IdentityVersion: 1}
-		wait, _ := sink.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{{DID: current.DID, Previous: previous, Head: head, Identity: &current, NeedsHandleCheck: true}}})
+		wait, _ := submitBatch(t.Context(), sink, &repostate.Batch{Changes: []repostate.Change{{DID: current.DID, Previous: previous, Head: head, Identity: &current, NeedsHandleCheck: true}}})
 		if err := wait(t.Context()); err != nil {
 			t.Fatal(err)
 		}

@@ -34,7 +34,7 @@ func TestListFilterHasEveryListOfTheServedState(t *testing.T) {
 	daemontest.WaitUntil(t, "the partition is served", func() error { _, err := x.loadServedPosition(); return err })
 	sink, did := newSink(waitForSession(t, member)), formatDID(0)
 	applyChange := func(change repostate.Change) {
-		wait, err := sink.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{change}})
+		wait, err := submitBatch(t.Context(), sink, &repostate.Batch{Changes: []repostate.Change{change}})
 		if err != nil || wait(t.Context()) != nil {
 			t.Fatalf("applying the change failed; Submit error = %v", err)
 		}

@@ -86,7 +86,7 @@ func TestIdentityEventDuringALookupCausesAnotherLookup(t *testing.T) {
 	defer verifier.Wait()
 	defer cancel()
 	account := identity.Identity{DID: "did:web:alice.test", Handle: "alice.example.com", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
-	wait, _ := newSink(session).Submit(ctx, &repostate.Batch{Changes: []repostate.Change{{DID: account.DID, Head: repostate.Head{Rev: 1, Epoch: cid.SumCBOR(nil)}, Identity: &account}}})
+	wait, _ := submitBatch(ctx, newSink(session), &repostate.Batch{Changes: []repostate.Change{{DID: account.DID, Head: repostate.Head{Rev: 1, Epoch: cid.SumCBOR(nil)}, Identity: &account}}})
 	requireNoError(t, wait(ctx))
 	waitForQuery := func(description string) {
 		select {

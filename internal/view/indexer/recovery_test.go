@@ -105,7 +105,7 @@ func TestSnapshotOfABundledAccountIsDiffed(t *testing.T) {
 	view := newTestView(t)
 	sink := newSink(view.startGroup(ids.AllSlots, 1, true).Members[0].Service.session.Load())
 	did, op := formatDID(0), newFollowOperation(formatDID(1))
-	wait, err := sink.Submit(t.Context(), &repostate.Batch{Changes: []repostate.Change{{DID: did, Head: newHead(0, 1), Ops: []repo.Op{op}}}})
+	wait, err := submitBatch(t.Context(), sink, &repostate.Batch{Changes: []repostate.Change{{DID: did, Head: newHead(0, 1), Ops: []repo.Op{op}}}})
 	if err != nil || wait(t.Context()) != nil {
 		t.Fatalf("storing the account failed; Submit error = %v", err)
 	}
@@ -125,7 +125,7 @@ func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
 	for account := range replication.MaxCommandBytes/len(value) + 1 {
 		batch.Changes = append(batch.Changes, repostate.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{op}})
 	}
-	wait, err := sink.Submit(t.Context(), batch)
+	wait, err := submitBatch(t.Context(), sink, batch)
 	if err != nil || wait(t.Context()) != nil {
 		t.Fatalf("storing %d large records failed; Submit error = %v", len(batch.Changes), err)
 	}
@@ -151,7 +151,7 @@ func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
 	for account := range followerCount {
 		batch.Changes = append(batch.Changes, repostate.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{newFollowOperation(subject)}})
 	}
-	wait, err := sink.Submit(t.Context(), batch)
+	wait, err := submitBatch(t.Context(), sink, batch)
 	if err != nil || wait(t.Context()) != nil || sink.buildLists(t.Context()) != nil {
 		t.Fatalf("building the lists failed; Submit error = %v", err)
 	}
@@ -221,4 +221,11 @@ func TestSnapshotFromBeforeTheCatchUpIsNotServed(t *testing.T) {
 	if !errors.Is(fillErr, viewstate.ErrUnavailable) || !errors.Is(followErr, viewstate.ErrUnavailable) || x.Ready() != nil {
 		t.Errorf("Fill error = %v, Follow error = %v, Ready = %v; expected ErrUnavailable twice, and then nil", fillErr, followErr, x.Ready())
 	}
+}
+
+// submitBatch holds submitMutex as the engine's sink does, because the session's tasks also propose batches.
+func submitBatch(ctx context.Context, target *sink, batch *repostate.Batch) (func(context.Context) error, error) {
+	target.submitMutex.Lock()
+	defer target.submitMutex.Unlock()
+	return target.Submit(ctx, batch)
 }
