@@ -115,6 +115,9 @@ func (p *Partition) answerQuery(query viewstate.Query) viewstate.Result {
 }
 
 func (p *Partition) answerKeyQuery(query viewstate.Query) viewstate.Result {
+	if p.counts[entryID{index: query.Index, key: query.Key}] == 0 { // A read of many posts or accounts asks for thousands of empty lists.
+		return viewstate.Result{}
+	}
 	var entries []viewstate.Entry
 	for _, stored := range p.repositories {
 		entries = append(entries, stored.selectEntries(query.Index, func(entry viewstate.Entry) bool {
