@@ -80,6 +80,9 @@ func TestMemberThatIsCutOffIsReplacedOnce(t *testing.T) {
 		member.Start()
 	}
 	appendValue(t, cluster.Members[0], "a=1")
+	for _, voter := range cluster.Members[:3] { // Two voters commit, and the third does not vote until it has caught up.
+		requireList(t, voter, "a", "1")
+	}
 	isolated, others := cluster.WaitForLeader()
 	survivors, spares := others[:2], others[2:]
 	setIsolated := func(isIsolated bool) { // It still reaches both spares.
