@@ -1,6 +1,8 @@
 package command
 
 import (
+	"fmt"
+
 	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 )
@@ -9,8 +11,10 @@ import (
 // number of bytes. Read it with getByteSize.
 func newByteSizeFlag(name, usage, defaultSize string) *cli.StringFlag {
 	return &cli.StringFlag{Name: name, Usage: usage, Value: defaultSize, Validator: func(text string) error {
-		_, err := humanize.ParseBytes(text)
-		return err
+		if _, err := humanize.ParseBytes(text); err != nil {
+			return fmt.Errorf("got %q, expected a size such as 512MiB, below 16EiB", text)
+		}
+		return nil
 	}}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 	"go.yaml.in/yaml/v3"
@@ -69,10 +70,17 @@ func applySetting(command *cli.Command, name string, value *yaml.Node) error {
 		if element.Kind != yaml.ScalarNode || element.Tag == "!!null" {
 			return errors.New("expected a string, a number, true or false")
 		}
-		if !isOverridden {
-			if err := command.Set(name, element.Value); err != nil {
-				return err
+		if strings.HasPrefix(element.Value, "~/") {
+			return fmt.Errorf("no shell expands the ~ of %q in this file; write the full path", element.Value)
+		}
+		if isOverridden {
+			continue
+		}
+		if err := command.Set(name, element.Value); err != nil {
+			if _, isBool := command.Flags[index].(*cli.BoolFlag); isBool {
+				return fmt.Errorf("got %q, expected true or false", element.Value)
 			}
+			return err
 		}
 	}
 	return nil
