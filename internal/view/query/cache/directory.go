@@ -47,7 +47,7 @@ func (d *directory) getEntries(key Key) []atomic.Uint64 {
 }
 
 func (d *directory) prefetchEntry(key Key) {
-	if entries := d.getEntries(key); entries != nil {
+	if entries := d.getEntries(key); len(entries) > 0 { // During the first growth, it is empty and not nil.
 		prefetch(unsafe.Pointer(&entries[getPreferredIndex(encodeEntry(key, 0), len(entries))]), 1)
 	}
 }

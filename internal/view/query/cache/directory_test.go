@@ -30,3 +30,15 @@ func TestDirectoryMatchesMap(t *testing.T) {
 		}
 	}
 }
+
+// A reader can load the length before a shard's first growth, and the array after it.
+func TestPrefetchDuringTheFirstGrowthOfAShard(t *testing.T) {
+	var table directory
+	var key Key
+	table.add(key, 1)
+	table[getShardIndex(key)].length.Store(0)
+	table.prefetchEntry(key)
+	if candidates := slices.Collect(table.listCandidates(key)); len(candidates) != 0 {
+		t.Errorf("candidates = %v, expected a miss", candidates)
+	}
+}

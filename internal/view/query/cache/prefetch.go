@@ -77,6 +77,7 @@ func (s *store) addPrefetchedCell(cells []prefetchedCell, key Key) []prefetchedC
 // PrefetchItems starts loading what the views of items need.
 func (r *Reader) PrefetchItems(items []*Item) {
 	state, store := &r.prefetching, r.store
+	state.posts, state.linked, state.actors = state.posts[:0], state.linked[:0], state.actors[:0]
 	for _, item := range items {
 		prefetchString(item.text)
 		state.linked = store.addPrefetchedCell(state.linked, item.post.Key.derive(rolePost, 0))
@@ -107,7 +108,6 @@ func (r *Reader) PrefetchItems(items []*Item) {
 	}
 	clear(state.posts)
 	clear(state.actors)
-	state.posts, state.linked, state.actors = state.posts[:0], state.linked[:0], state.actors[:0]
 }
 
 func (p *prefetchState) visitPost(store *store, post *Post, needsAuthor bool) {
