@@ -47,8 +47,8 @@ func (o *operator) listPosts(node cluster.Node, method string, query url.Values)
 }
 
 // checkSurvivingPosts allows the loss of a post only if the relay never published it, and no later post from before
-// the restore has survived. It returns the number of acknowledged posts that are lost.
-func (o *operator) checkSurvivingPosts(did string, stored map[string]string, killTime time.Time) (lostCount int) {
+// the restore has survived. Posts up to viewRev must survive too. It returns the number of acknowledged posts that are lost.
+func (o *operator) checkSurvivingPosts(did string, stored map[string]string, killTime time.Time, viewRev string) (lostCount int) {
 	unexplained := maps.Clone(stored)
 	for _, entry := range o.entries {
 		switch {
@@ -62,7 +62,11 @@ func (o *operator) checkSurvivingPosts(did string, stored map[string]string, kil
 			if entry.Status != http.StatusOK {
 				continue
 			}
-			isFromFormerDisk := syntax.TID(decodeObject(entry.Body).getObject("commit").getText("rev")).Time().Before(killTime)
+			rev := decodeObject(entry.Body).getObject("commit").getText("rev")
+			if !isStored && rev <= viewRev {
+				o.t.Errorf("%s of %s at rev %s is lost, although the view had rev %s", post.Path, did, rev, viewRev)
+			}
+			isFromFormerDisk := syntax.TID(rev).Time().Before(killTime)
 			if !isStored && isFromFormerDisk {
 				lostCount++
 			} else if !isStored || isFromFormerDisk && lostCount > 0 {
@@ -118,10 +122,12 @@ func TestRestoreDuringWritesKeepsWhatTheRelayPublishes(t *testing.T) {
 				resumeRelay = o.network.Start
 			}
 			o.waitForCommits()
-			if relayFault == FaultKill { // The view then has commits that the restore loses.
+			viewRevs := map[string]string{}
+			if relayFault == FaultKill { // The view then has commits that the relay lacks.
 				o.waitForCommits()
 				for _, writer := range o.accounts {
-					o.probeFreshness(view, &Entry{DID: writer.did, End: o.getTime()}, writer.getState().rev)
+					viewRevs[writer.did] = writer.getState().rev
+					o.probeFreshness(view, &Entry{DID: writer.did, End: o.getTime()}, viewRevs[writer.did])
 				}
 			}
 			o.requireNoError(o.network.Kill(host.Name))
@@ -141,11 +147,8 @@ func TestRestoreDuringWritesKeepsWhatTheRelayPublishes(t *testing.T) {
 			}
 			for _, writer := range o.accounts {
 				stored := o.listPosts(host, methodHostRecords, url.Values{"repo": {writer.did}, "collection": {postCollection}})
-				lostCount := o.checkSurvivingPosts(writer.did, stored, killTime)
+				lostCount := o.checkSurvivingPosts(writer.did, stored, killTime, viewRevs[writer.did])
 				t.Logf("%s has %d posts, and lost %d", writer.did, len(stored), lostCount)
-				if relayFault == FaultKill && lostCount == 0 {
-					t.Errorf("%s lost no post, so the view had nothing to roll back", writer.did)
-				}
 				if shown := o.listPosts(view, methodRecords, url.Values{"did": {writer.did}}); !maps.Equal(shown, stored) {
 					t.Errorf("the view's %d posts of %s differ from the host's %d", len(shown), writer.did, len(stored))
 				}
