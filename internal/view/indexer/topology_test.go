@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -72,12 +73,19 @@ func (v *testView) handOver(source *testGroup, targets ...*testGroup) {
 	for _, target := range targets {
 		targetURLs = append(targetURLs, target.URL)
 	}
+	const unthrottledDuration = 5 * time.Second
 	connector := source.Members[0].Service.newConnector()
 	done := make(chan error, 1)
 	go func() { done <- connector.HandOver(v.t.Context(), source.URL, targetURLs, func(string) {}) }()
-	for len(done) == 0 {
+	// A handover ends only if the targets import faster than the host writes, so the writes take a falling share of the time.
+	for startedAt := time.Now(); len(done) == 0; {
+		roundStartedAt := time.Now()
 		v.CreateAccounts(1)
 		v.WriteCommits(20)
+		resumeAt := time.Now().Add(time.Since(roundStartedAt) * (time.Since(startedAt) / unthrottledDuration))
+		for len(done) == 0 && time.Now().Before(resumeAt) {
+			time.Sleep(5 * time.Millisecond)
+		}
 	}
 	if err := <-done; err != nil {
 		v.t.Fatal(err)

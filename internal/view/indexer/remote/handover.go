@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func CheckSuccessors(slots ids.SlotRange, successors []repostore.Successor) erro
 // members at targetURLs, while it serves. It reports its progress as lines of text. It is safe to
 // interrupt, and a later call with the same arguments resumes it.
 func (c Connector) HandOver(ctx context.Context, sourceURL string, targetURLs []string, report func(string)) error {
-	h := &handover{Connector: c, report: report, goalOffset: -1}
+	h := &handover{Connector: c, report: report}
 	if err := h.describeGroups(ctx, sourceURL, targetURLs); err != nil {
 		return err
 	}
@@ -73,9 +74,7 @@ type handover struct {
 	report     func(string)
 	source     Description
 	successors []repostore.Successor
-	// goalOffset is a recent offset of the source, which the successors must reach before it
-	// retires, or -1.
-	goalOffset int64
+	catchUp    catchUp
 	lastReport time.Time
 }
 
@@ -153,7 +152,7 @@ func (h *handover) startImports(ctx context.Context) (bool, error) {
 // checkCaughtUp is done once every successor is at most one poll behind the source, which keeps
 // the pause between the retirement and their activation short.
 func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
-	isDone, isReportDue := h.goalOffset >= 0, time.Since(h.lastReport) >= time.Second
+	importedOffset, isReportDue := int64(math.MaxInt64), time.Since(h.lastReport) >= time.Second
 	for _, successor := range h.successors {
 		target, err := h.describeLeader(ctx, successor.Members)
 		if err != nil {
@@ -163,17 +162,43 @@ func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
 		if status.LastError != "" {
 			return false, fmt.Errorf("slots %s: %s", successor.Slots, status.LastError)
 		}
-		isDone = isDone && status.IsCopied && status.SourceOffset >= h.goalOffset
+		if importedOffset = min(importedOffset, status.SourceOffset); !status.IsCopied {
+			importedOffset = -1
+		}
 		if isReportDue {
 			h.lastReport = time.Now()
 			h.report(fmt.Sprintf("slots %s: %d records copied", successor.Slots, status.RecordCount))
 		}
 	}
 	_, source, err := h.DescribeAny(ctx, h.source.Members)
-	if err == nil {
-		h.goalOffset = source.Offset
+	return err == nil && h.catchUp.observeOffsets(importedOffset, source.Offset, time.Now()), err
+}
+
+// maxHandoverLag is the largest lag of the successors at which the source retires. Its slots are unavailable for about that long.
+const maxHandoverLag = 5 * time.Second
+
+// catchUp measures the successors' lag in rounds, each of which lasts until they have reached the source's offset at its start.
+// Under continuous writes the lag never vanishes, so the source also retires once a round is no shorter than the previous one.
+type catchUp struct {
+	goalOffset        int64
+	startedAt         time.Time // Zero before the first round.
+	pollCount         int
+	previousPollCount int // Zero in the first round.
+}
+
+// observeOffsets takes one poll, and reports whether the source may retire. importedOffset is -1 until every copy is complete.
+func (c *catchUp) observeOffsets(importedOffset, sourceOffset int64, now time.Time) bool {
+	if importedOffset < 0 || c.startedAt.IsZero() {
+		*c = catchUp{goalOffset: sourceOffset, startedAt: now}
+		return false
 	}
-	return isDone, err
+	if c.pollCount++; importedOffset < c.goalOffset {
+		return false
+	}
+	isSteady := c.previousPollCount > 0 && c.pollCount >= c.previousPollCount && now.Sub(c.startedAt) <= maxHandoverLag
+	isDone := c.pollCount == 1 || isSteady
+	*c = catchUp{goalOffset: sourceOffset, startedAt: now, previousPollCount: c.pollCount}
+	return isDone
 }
 
 func (h *handover) retireSource(ctx context.Context) (bool, error) {

@@ -1,0 +1,35 @@
+package remote
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSourceRetiresUnderContinuousWritesOnlyAtABoundedLag(t *testing.T) {
+	const pollInterval, maxPollCount = 100 * time.Millisecond, 10_000
+	for _, testCase := range []struct {
+		name string
+		// getLag returns the successors' lag in polls. The source's offset rises by one at each poll.
+		getLag         func(pollIndex int64) int64
+		expectsRetired bool
+		maxFinalLag    int64
+	}{
+		{"no lag", func(int64) int64 { return 0 }, true, 0},
+		{"constant lag of several polls", func(int64) int64 { return 8 }, true, 8},
+		{"falling lag", func(pollIndex int64) int64 { return max(0, 400-pollIndex/2) }, true, 3},
+		{"constant lag above the limit", func(int64) int64 { return 80 }, false, 0},
+		{"incomplete copy", func(pollIndex int64) int64 { return 1000 + pollIndex + 1 }, false, 0},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			var state catchUp
+			isRetired, lag, startedAt := false, int64(0), time.Now()
+			for pollIndex := int64(0); pollIndex < maxPollCount && !isRetired; pollIndex++ {
+				lag = testCase.getLag(pollIndex)
+				isRetired = state.observeOffsets(1000+pollIndex-lag, 1000+pollIndex, startedAt.Add(time.Duration(pollIndex)*pollInterval))
+			}
+			if isRetired != testCase.expectsRetired || isRetired && lag > testCase.maxFinalLag {
+				t.Errorf("isRetired=%t at lag=%d, expected %t and a lag of at most %d", isRetired, lag, testCase.expectsRetired, testCase.maxFinalLag)
+			}
+		})
+	}
+}
