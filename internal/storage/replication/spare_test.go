@@ -80,7 +80,7 @@ func TestMemberThatIsCutOffIsReplacedOnce(t *testing.T) {
 		member.Start()
 	}
 	appendValue(t, cluster.Members[0], "a=1")
-	for _, voter := range cluster.Members[:3] { // Two voters commit, and the third does not vote until it has caught up.
+	for _, voter := range cluster.Members[:3] { // A stalled faultyConn ignores deadlines, so a snapshot download would never end.
 		requireList(t, voter, "a", "1")
 	}
 	isolated, others := cluster.WaitForLeader()
