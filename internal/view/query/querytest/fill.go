@@ -62,7 +62,7 @@ func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []v
 func (p *Partition) selectRetainedState(minOffset int64) *Partition {
 	p.retained = slices.DeleteFunc(p.retained, func(state *Partition) bool { return state.offset < minOffset })
 	if offset, last := p.getPosition().Offset, len(p.retained)-1; last < 0 || p.retained[last].offset < offset {
-		p.retained = append(p.retained, &Partition{indexes: p.indexes, repositories: maps.Clone(p.repositories), counts: maps.Clone(p.counts), offset: offset})
+		p.retained = append(p.retained, &Partition{indexes: p.indexes, repositories: maps.Clone(p.repositories), counts: maps.Clone(p.counts), sources: p.sources, offset: offset})
 	}
 	return p.retained[0]
 }
@@ -115,11 +115,12 @@ func (p *Partition) answerQuery(query viewstate.Query) viewstate.Result {
 }
 
 func (p *Partition) answerKeyQuery(query viewstate.Query) viewstate.Result {
-	if p.counts[entryID{index: query.Index, key: query.Key}] == 0 { // A read of many posts or accounts asks for thousands of empty lists.
-		return viewstate.Result{}
-	}
 	var entries []viewstate.Entry
-	for _, stored := range p.repositories {
+	for did := range p.sources[entryID{index: query.Index, key: query.Key}] {
+		stored := p.repositories[did]
+		if stored == nil { // The account is newer than this retained state.
+			continue
+		}
 		entries = append(entries, stored.selectEntries(query.Index, func(entry viewstate.Entry) bool {
 			return entry.Key == query.Key && (query.After.IsZero() || query.After.Compare(entry.Position) < 0)
 		})...)

@@ -71,6 +71,8 @@ type Partition struct {
 	announced    []ids.DID
 	// deliveredOffsets has what each call of Follow has applied.
 	deliveredOffsets map[*viewstate.FeedPosition]int64
+	// sources has, by index and key, every account that has ever had an entry. Retained states share it.
+	sources map[entryID]map[ids.DID]bool
 	// retained are copies from earlier fills, oldest first.
 	retained []*Partition
 	offset   int64 // Of such a copy.
@@ -78,7 +80,7 @@ type Partition struct {
 
 // NewPartition returns an empty partition.
 func NewPartition(slots ids.SlotRange, indexes []viewstate.Index) *Partition {
-	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), counts: make(map[entryID]int64), deliveredOffsets: make(map[*viewstate.FeedPosition]int64), feedID: 1, changed: make(chan struct{})}
+	return &Partition{slots: slots, indexes: indexes, repositories: make(map[ids.DID]*repository), counts: make(map[entryID]int64), sources: make(map[entryID]map[ids.DID]bool), deliveredOffsets: make(map[*viewstate.FeedPosition]int64), feedID: 1, changed: make(chan struct{})}
 }
 
 func (p *Partition) update(modify func()) {
@@ -138,7 +140,11 @@ func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 			p.counts[entryID{index: id.index, key: id.key}]--
 		}
 		for id := range stored.entries {
-			p.counts[entryID{index: id.index, key: id.key}]++
+			list := entryID{index: id.index, key: id.key}
+			if p.counts[list]++; p.sources[list] == nil {
+				p.sources[list] = make(map[ids.DID]bool)
+			}
+			p.sources[list][account.DID] = true
 		}
 		p.changes = append(p.changes, change)
 	})
