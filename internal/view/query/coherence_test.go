@@ -332,7 +332,7 @@ func TestCursorOfAnotherListDoesNotAffectOtherReaders(t *testing.T) {
 }
 
 func TestReadThatExceedsTheCacheIsRefused(t *testing.T) {
-	t.Parallel()
+	// Not parallel: one read needs over ten rounds of fills within cache.ReadTimeout, and would share the processors with every other test.
 	network, client := startNode(t, 1, query.MinCacheBytes)
 	viewer := network.CreateAccount("viewer")
 	var writes []querytest.Write

@@ -33,7 +33,7 @@ func listPages(t *testing.T, client querytest.Client, nsid string, pairs ...stri
 }
 
 func TestPagesOfLargePostsEndAtTheSizeLimit(t *testing.T) {
-	t.Parallel()
+	// Not parallel: one read loads 3 MB of posts within cache.ReadTimeout, and would share the processors with every other test.
 	network, client := startNode(t, 1, 0)
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
 	root := createPost(alice, "root")

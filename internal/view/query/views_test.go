@@ -156,7 +156,7 @@ func TestThreadWithBlocksAndDeletions(t *testing.T) {
 }
 
 func TestCyclicAndLargeThreadsAreBounded(t *testing.T) {
-	t.Parallel()
+	// Not parallel: one read needs over ten rounds of fills within cache.ReadTimeout, and would share the processors with every other test.
 	network, client := startNode(t, 1, 0)
 	alice := network.CreateAccount("alice")
 	cyclic := alice.FormatURI(bsky.PostCollection + "/cyclic")
