@@ -105,3 +105,15 @@ No row of `docs/promises.md` has become weaker since 193372b6. Four behaviors go
 - A blocked list whose owner was never fetched blocks nobody, with a mark. F1 forbids the former 503.
 - A view can keep a commit that a host on an old disk and its relays have lost, until the account's next write. P5 promises that views follow a Mumble host that
   has lost commits, and lists no such exception. The limit's test shows only that an earlier audit cursor is not reset.
+
+## Changes for the race detector
+
+A second model, which wrote none of them, read the changes from beacca81 to 44a7b943.
+
+| Test | Verdict |
+|---|---|
+| `TestRestoreDuringWritesKeepsWhatTheRelayPublishes` | Premise (F3): a restore now takes the view's commits, so it requires that they survive instead of that each account loses one. It no longer makes a view roll back. |
+| `TestSplitAndMoveFetchNothingFromHosts` | **Looser:** its writer slows down after 5 s. With the detector it outran the import for 21 minutes. A successor that is slower than its source still never takes over. |
+| `TestMemberThatIsCutOffIsReplacedOnce` | As strict for a complete group. It no longer isolates the leader during a voter's first snapshot. |
+| Three tests of large reads | The same assertions. They no longer run beside the package's other tests. |
+| Indexer tests that submit a batch; the test partition's lists | The same assertions |
