@@ -122,6 +122,7 @@ func TestHangingDocumentsOfOneHostDelayNoOther(t *testing.T) {
 	n := newNetwork(t, asRelay, withoutAudit)
 	account, _ := n.createWebAccount(t, n.hosts[1])
 	n.start()
+	n.hosts[1].stream.publish(account.log[0]) // No later audit finds an account that the first one leaves to the stream.
 	n.waitUntilSynchronized(account)
 	e := n.engine()
 	for e.ingest.WebBarriers.TryAcquire(n.hosts[0].url, 1) { // As many documents as that host can make hang.
