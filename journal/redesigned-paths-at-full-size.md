@@ -27,6 +27,21 @@ The target of 60 ms at p99 is missed. We had expected the views' CPU time to fal
 Shorter barrier intervals [cost a view more wake-ups](barrier-pacing.md), and its reads arrive too sparsely to share one; we did not profile this run, so that is an inference.
 The processors that were freed are the hosts'.
 
+## `peak-short.yaml` again, at 2671ed81
+
+On another such VM, on which the old code was slower too. The first pair lost over 1,000 s of processor time to the VM's host.
+
+| | 68e91c97 | 2671ed81 |
+|---|---|---|
+| Result | Fails three times | Passes three times |
+| Freshness p50, ms | 15,890, 131, 99 | 36, 33, 32 |
+| Freshness p99, ms | failed, 753, 655 | 156, 134, 219 |
+| Read p99, ms | failed, failed, 293 | 26, 21, 19 |
+| Failed reads | 59%, 1.3%, 0 | 0 |
+| Host; relay; view, µs per commit, last two runs | 994, 989; 137, 137; 360, 358 | 793, 782; 147, 145; 362, 361 |
+
+The two new commits were not timed against each other, so these runs do not show whether the later one is slower.
+
 ## `active-readers.yaml`, at c10becb3
 
 One view on five processors, beside 8,050 commits/s. The run at three times the read rate followed each run of the new code.
