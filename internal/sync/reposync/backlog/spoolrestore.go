@@ -210,7 +210,9 @@ func (d *Backlog) waitForReplay(ctx context.Context, relay *sourceBacklog, lastS
 	for deadline := time.Now().Add(d.env.Timing.FrameFetchTimeout); time.Now().Before(deadline); {
 		var isDone bool
 		if d.env.WithLock(func() { isDone = d.isReplayed(relay, lastSeq) }); isDone {
-			break
+			// Frames that have just been received may still wait for their identity barrier.
+			_, err := env.WaitForBarrier(ctx, d.env.Identities.StartBarrier())
+			return cmp.Or(err, syncutil.Sleep(ctx, replayPollInterval, nil))
 		}
 		if err := syncutil.Sleep(ctx, replayPollInterval, nil); err != nil {
 			return err
