@@ -122,7 +122,6 @@ func TestHangingDocumentsOfOneHostDelayNoOther(t *testing.T) {
 	n := newNetwork(t, asRelay, withoutAudit)
 	account, _ := n.createWebAccount(t, n.hosts[1])
 	n.start()
-	n.hosts[1].stream.publish(account.log[0]) // No later audit finds an account that the first one leaves to the stream.
 	n.waitUntilSynchronized(account)
 	e := n.engine()
 	for e.ingest.WebBarriers.TryAcquire(n.hosts[0].url, 1) { // As many documents as that host can make hang.
@@ -144,6 +143,32 @@ func TestWebIdentityWithoutAnAccountIsForgotten(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestListedWebIdentityIsKeptWhileAnotherDocumentOfItsPageHangs(t *testing.T) {
+	n := newNetwork(t, asRelay)
+	listed, _ := n.createWebAccount(t, n.hosts[1])
+	_, hanging := n.createWebAccount(t, n.hosts[1])
+	hanging.current.Store(nil)
+	unused := startWebIdentity(t)
+	unused.current.Store(&hostedRepo{Repo: repotest.New(unused.did, n.directory.NewKey()), host: &mockHost{url: "http://localhost:1"}})
+	n.node.Start()
+	checkIdentity := func(did ids.DID, isExpected bool) error {
+		if isKnown := n.engine().env.HasIdentity(did); isKnown != isExpected {
+			return fmt.Errorf("HasIdentity(%s) = %t, expected %t", did, isKnown, isExpected)
+		}
+		return nil
+	}
+	n.waitUntil("the listed identity is resolved", func() error { return checkIdentity(listed.DID, true) })
+	for range 3 { // The second periodic check starts after that, and ends before the third.
+		if err := n.engine().config.Mirror.StartBarrier().Wait(t.Context(), unused.did); err != nil {
+			t.Fatal(err)
+		}
+		n.waitUntil("the unused identity is forgotten", func() error { return checkIdentity(unused.did, false) })
+	}
+	if err := checkIdentity(listed.DID, true); err != nil {
+		t.Error(err)
+	}
 }
 
 func (n *testNetwork) isUnknownUnconfirmed(did ids.DID) bool {

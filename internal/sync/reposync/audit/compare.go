@@ -213,6 +213,7 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *ch
 	if err := u.env.LockAndWaitUntil(ctx, func() bool { return u.Repairs.HasCapacity(h) || h.Repairs.UntriedCount == 0 }); err != nil {
 		return err
 	}
+	defer u.Directory.RetainWebDIDs(dids)()
 	failures, err := u.Directory.ResolveWebDIDs(ctx, dids)
 	if err != nil {
 		return err

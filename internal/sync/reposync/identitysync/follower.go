@@ -27,6 +27,7 @@ type Follower struct {
 	repos      *repotable.Table
 	output     *output.Writer
 	Unresolved *unresolvedTable
+	retained   retainedDIDs
 
 	wake   syncutil.Signal
 	cursor checkpoint.Window
@@ -38,6 +39,7 @@ type Follower struct {
 // NewFollower loads the unresolved accounts from the checkpoint.
 func NewFollower(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer *output.Writer) (*Follower, error) {
 	f := &Follower{env: environment, peers: peers, repos: repos, output: writer, wake: syncutil.NewSignal(), storedSeq: -1}
+	f.retained.counts = make(map[ids.DID]int)
 	f.cursor = checkpoint.Window{Key: checkpoint.DirectoryCursorKey, OnStored: func(value string) {
 		seq, _ := strconv.ParseInt(value, 10, 64) // Only this package writes it.
 		f.storedSeq = max(f.storedSeq, seq)

@@ -136,24 +136,27 @@ func (t *unresolvedTable) removeAccount(did ids.DID) {
 
 func (t *unresolvedTable) runRetries(ctx context.Context) error {
 	for {
-		due := t.selectDue(time.Now())
-		failures, err := t.directory.ResolveWebDIDs(ctx, due)
-		if err != nil {
-			return err
-		}
-		t.env.WithLock(func() {
-			for did, cause := range failures {
-				if account := t.accounts[did]; account != nil {
-					account.isAbsent = isIdentityAbsent(cause)
-				}
-			}
-		})
-		resolved := slices.DeleteFunc(due, func(did ids.DID) bool { return failures[did] != nil })
-		err = t.repos.Update(resolved, func(_ int, entry *repotable.Entry, now time.Time) { t.resumeAccount(entry, now) })
-		if err := cmp.Or(err, syncutil.Sleep(ctx, t.env.AuditInterval, nil)); err != nil {
+		if err := cmp.Or(t.resolveAccounts(ctx, t.selectDue(time.Now())), syncutil.Sleep(ctx, t.env.AuditInterval, nil)); err != nil {
 			return err
 		}
 	}
+}
+
+func (t *unresolvedTable) resolveAccounts(ctx context.Context, dids []ids.DID) error {
+	defer t.directory.RetainWebDIDs(dids)()
+	failures, err := t.directory.ResolveWebDIDs(ctx, dids)
+	if err != nil {
+		return err
+	}
+	t.env.WithLock(func() {
+		for did, cause := range failures {
+			if account := t.accounts[did]; account != nil {
+				account.isAbsent = isIdentityAbsent(cause)
+			}
+		}
+	})
+	resolved := slices.DeleteFunc(dids, func(did ids.DID) bool { return failures[did] != nil })
+	return t.repos.Update(resolved, func(_ int, entry *repotable.Entry, now time.Time) { t.resumeAccount(entry, now) })
 }
 
 // selectDue counts the attempts that it returns as failed.

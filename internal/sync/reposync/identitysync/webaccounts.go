@@ -126,7 +126,7 @@ func (f *Follower) forgetUnlessUsed(id identity.Identity) (isStored bool, err er
 	if isUsed() {
 		return isStored, err
 	}
-	if err := f.env.Identities.ForgetWebIdentity(id.DID); err != nil {
+	if err := f.retained.runUnlessRetained(id.DID, f.env.Identities.ForgetWebIdentity); err != nil {
 		return false, err
 	}
 	if isUsed() && err == nil && !f.env.HasIdentity(id.DID) { // Work has begun meanwhile.
