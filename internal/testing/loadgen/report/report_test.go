@@ -165,3 +165,14 @@ func TestReadCPUSubtractsTheBaselineWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestFailuresWithoutAThresholdAreNotPrintedAsPassed(t *testing.T) {
+	result := recordShare("1/1", func(int) time.Duration { return time.Millisecond })
+	for _, failedCount := range []int64{0, 3} {
+		result.Failures["read: timeout"] = failedCount
+		var text strings.Builder
+		if err := result.WriteText(&text); err != nil || strings.Contains(text.String(), "PASSED") != (failedCount == 0) {
+			t.Errorf("with %d failures, WriteText returned %v and printed:\n%s", failedCount, err, &text)
+		}
+	}
+}

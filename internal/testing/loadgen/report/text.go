@@ -37,10 +37,22 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, problem := range r.Problems {
 		fmt.Fprintf(table, "FAILED: %s\n", problem)
 	}
-	if r.Passed {
+	if failedCount := r.countUnjudgedFailures(); r.Passed && failedCount > 0 {
+		fmt.Fprintf(table, "NO WRONG ANSWER, but %d operations failed, and the workload has no threshold\n", failedCount)
+	} else if r.Passed {
 		fmt.Fprintln(table, "PASSED")
 	}
 	return table.Flush()
+}
+
+// countUnjudgedFailures returns the failed operations of a workload without thresholds.
+func (r *Report) countUnjudgedFailures() (count int64) {
+	if len(r.Thresholds) == 0 {
+		for _, failedCount := range r.Failures {
+			count += failedCount
+		}
+	}
+	return count
 }
 
 func (r *Report) writeLatencies(table io.Writer, title string, figures Figures) {

@@ -72,7 +72,7 @@ func (g *Generator) ProbePost(ctx context.Context, metric string, scheduled time
 func (g *Generator) await(ctx context.Context, change observation) bool {
 	ctx, cancel := context.WithDeadline(ctx, change.scheduled.Add(g.Workload.Freshness.Timeout))
 	defer cancel()
-	visibleAt := make([]time.Time, len(g.Network.Views))
+	acknowledged, visibleAt := time.Now(), make([]time.Time, len(g.Network.Views))
 	var observers sync.WaitGroup
 	for index := range visibleAt {
 		observers.Go(func() {
@@ -86,7 +86,15 @@ func (g *Generator) await(ctx context.Context, change observation) bool {
 	observers.Wait()
 	g.recordVisibility(change, visibleAt)
 	g.measureUnaffectedFreshness(change, visibleAt)
-	return g.measureSlowestView(change, visibleAt)
+	if !g.measureSlowestView(change, visibleAt) {
+		return false
+	}
+	viewNames := make([]string, len(visibleAt))
+	for index, view := range g.Network.Views {
+		viewNames[index] = view.Name
+	}
+	recordPhases(g.Recorder, change, acknowledged, viewNames, visibleAt)
+	return true
 }
 
 // measureUnaffectedFreshness measures a probe again without the services that its window calls affected.
