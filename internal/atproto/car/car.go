@@ -1,5 +1,5 @@
-// Package car reads and writes CAR v1 archives. Every block that it returns has been checked against its CID.
-// The package has no shared state; a Reader or Writer belongs to one goroutine.
+// Package car reads and writes CAR v1 archives. Except in ParseUnchecked, every block that it returns has been checked
+// against its CID. The package has no shared state; a Reader or Writer belongs to one goroutine.
 package car
 
 import (
@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/cid/sha256lanes"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 )
 
@@ -76,21 +77,46 @@ func EncodeAndAlias(buffer []byte, root cid.CID, blocks []Block) []byte {
 
 // Parse returns the first root of an in-memory archive and appends its blocks, which alias archive, to dst.
 func Parse(dst []Block, archive []byte) (root cid.CID, blocks []Block, err error) {
+	root, blocks, err = ParseUnchecked(dst, archive)
+	if err == nil {
+		err = checkHashes(blocks[len(dst):])
+	}
+	if err != nil {
+		return cid.CID{}, nil, err
+	}
+	return root, blocks, nil
+}
+
+// ParseUnchecked is Parse without the comparison of each block with its CID, for an archive that has been checked before.
+func ParseUnchecked(dst []Block, archive []byte) (root cid.CID, blocks []Block, err error) {
 	section, archive, err := cutSection(archive)
 	if err == nil {
 		root, err = parseHeader(section)
 	}
 	for err == nil && len(archive) > 0 {
 		if section, archive, err = cutSection(archive); err == nil {
-			var block Block
-			block, err = parseBlock(section)
-			dst = append(dst, block)
+			dst = append(dst, Block{})
+			err = splitBlock(section, &dst[len(dst)-1])
 		}
 	}
 	if err != nil {
 		return cid.CID{}, nil, err
 	}
 	return root, dst, nil
+}
+
+func checkHashes(blocks []Block) error {
+	batch := sha256lanes.AcquireBatch()
+	defer batch.Release()
+	for index := range blocks {
+		batch.Add(blocks[index].Data)
+	}
+	for index, digest := range batch.Sum() {
+		if id := &blocks[index].CID; id.Digest() != digest {
+			return fmt.Errorf("%w: %s", ErrHashMismatch, id)
+		}
+	}
+	return nil
 }
 
 // maxLengthPrefix is the length of the varint of the largest section.
@@ -144,13 +170,21 @@ func parseHeader(section []byte) (cid.CID, error) {
 	return root, nil
 }
 
-func parseBlock(section []byte) (Block, error) {
-	id, err := cid.FromBytes(section[:min(len(section), cid.Size)])
-	if err != nil {
-		return Block{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+func splitBlock(section []byte, block *Block) error {
+	if len(section) >= cid.Size && block.CID.SetBytes((*[cid.Size]byte)(section)) {
+		block.Data = section[cid.Size:]
+		return nil
 	}
-	if !id.Matches(section[cid.Size:]) {
-		return Block{}, fmt.Errorf("%w: %s", ErrHashMismatch, id)
+	_, err := cid.FromBytes(section[:min(len(section), cid.Size)])
+	return fmt.Errorf("%w: %w", ErrMalformed, err)
+}
+
+func parseBlock(section []byte) (block Block, err error) {
+	if err := splitBlock(section, &block); err != nil {
+		return Block{}, err
 	}
-	return Block{CID: id, Data: section[cid.Size:]}, nil
+	if !block.CID.Matches(block.Data) {
+		return Block{}, fmt.Errorf("%w: %s", ErrHashMismatch, block.CID)
+	}
+	return block, nil
 }

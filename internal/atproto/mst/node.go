@@ -2,7 +2,6 @@ package mst
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -20,6 +19,8 @@ type link struct {
 }
 
 func (l *link) isAbsent() bool { return l.node == nil && !l.id.Defined() }
+
+func (l *link) isDirty() bool { return l.node != nil && !l.id.Defined() }
 
 type entry struct {
 	key   []byte
@@ -92,13 +93,6 @@ func (n *node) isTooWide() bool {
 
 func (n *node) isEmpty() bool { return len(n.entries) == 0 && n.left.isAbsent() }
 
-// KeyHeight returns the layer of key: half the number of leading zero bits of its SHA-256 digest. It reads 64 bits,
-// so it is at most 32; a higher key would take 2^66 hashes to find.
-func KeyHeight(key []byte) int {
-	digest := sha256.Sum256(key)
-	return bits.LeadingZeros64(binary.BigEndian.Uint64(digest[:])) / 2
-}
-
 func checkKeyLength(length int) error {
 	if length == 0 || length > MaxKeyLength {
 		return fmt.Errorf("%w: key length %d is outside [1, %d]", ErrMalformed, length, MaxKeyLength)
@@ -136,13 +130,38 @@ func (n *node) appendEncoding(dst []byte) []byte {
 	for index := range n.entries {
 		entry := &n.entries[index]
 		prefixLength := getCommonPrefixLength(previous, entry.key)
-		dst = dagcbor.AppendBytes(append(dst, encodedEntryStart...), entry.key[prefixLength:])
-		dst = dagcbor.AppendInt(append(dst, encodedPrefixKey...), int64(prefixLength))
-		dst = dagcbor.AppendLinkFrom(append(dst, encodedRightKey...), &entry.right.id)
-		dst = dagcbor.AppendLinkFrom(append(dst, encodedValueKey...), &entry.value)
+		dst = appendEntry(dst, entry.key[prefixLength:], prefixLength, &entry.right.id, &entry.value)
 		previous = entry.key
 	}
 	return dagcbor.AppendLink(append(dst, encodedLeftKey...), n.left.id)
+}
+
+func appendEntry(dst, suffix []byte, prefixLength int, right, value *cid.CID) []byte {
+	dst = dagcbor.AppendBytes(append(dst, encodedEntryStart...), suffix)
+	dst = dagcbor.AppendInt(append(dst, encodedPrefixKey...), int64(prefixLength))
+	dst = dagcbor.AppendLinkFrom(append(dst, encodedRightKey...), right)
+	return dagcbor.AppendLinkFrom(append(dst, encodedValueKey...), value)
+}
+
+// readEntry is the inverse of appendEntry. Consume is inlined, so each comparison is one or two instructions.
+func readEntry(reader *dagcbor.Reader, right, value *cid.CID) (suffix []byte, prefixLength int64) {
+	if !reader.Consume(encodedEntryStart) {
+		reader.Expect(encodedEntryStart)
+	}
+	if suffix = reader.ReadBytes(); !reader.Consume(encodedPrefixKey) {
+		reader.Expect(encodedPrefixKey)
+	}
+	if prefixLength = reader.ReadInt(); !reader.Consume(encodedRightKey) {
+		reader.Expect(encodedRightKey)
+	}
+	if *right = (cid.CID{}); !reader.ReadNull() {
+		reader.ReadLinkInto(right)
+	}
+	if !reader.Consume(encodedValueKey) {
+		reader.Expect(encodedValueKey)
+	}
+	reader.ReadLinkInto(value)
+	return suffix, prefixLength
 }
 
 // loadNode fetches, decodes and checks the node id, in memory from storage.
@@ -175,16 +194,8 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 	keyBytes := 0
 	for index := range n.entries {
 		entry := &n.entries[index]
-		reader.Expect(encodedEntryStart)
-		suffix := reader.ReadBytes()
-		reader.Expect(encodedPrefixKey)
-		prefixLength := reader.ReadInt()
-		reader.Expect(encodedRightKey)
-		if entry.right = (link{}); !reader.ReadNull() {
-			reader.ReadLinkInto(&entry.right.id)
-		}
-		reader.Expect(encodedValueKey)
-		reader.ReadLinkInto(&entry.value)
+		entry.right.node = nil
+		suffix, prefixLength := readEntry(&reader, &entry.right.id, &entry.value)
 		if reader.Err() != nil {
 			break
 		}
@@ -231,8 +242,10 @@ func (n *node) checkPosition(at position, checkHeights bool) error {
 	for index := range n.entries {
 		entry := &n.entries[index]
 		hasChildren = hasChildren || entry.right.id.Defined()
-		if checkHeights && KeyHeight(entry.key) != n.height {
-			return fmt.Errorf("%w: key %.80q has height %d, expected %d", ErrMalformed, entry.key, KeyHeight(entry.key), n.height)
+		if checkHeights {
+			if err := (placedKey{entry.key, n.height}).checkHeight(KeyHeight(entry.key)); err != nil {
+				return err
+			}
 		}
 	}
 	if hasChildren && n.height == 0 {

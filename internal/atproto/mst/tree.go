@@ -6,6 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/car"
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/cid/sha256lanes"
 )
 
 // Tree reads and edits a stored tree, loading nodes on demand. It never modifies its source, so discarding a Tree
@@ -15,9 +16,8 @@ import (
 // Invariant: an unloaded link has the same neighboring keys as in the stored tree, because Put and Delete load every
 // node that borders their key. A node is therefore checked against its original position whenever it is loaded.
 type Tree struct {
-	// TrustSource skips hashing each loaded key to check its height. Set it only for nodes that this package wrote
-	// or has checked. Reset keeps it.
-	TrustSource bool
+	// HeightCheck selects when the keys of loaded nodes are hashed to check their heights. Reset keeps it.
+	HeightCheck HeightCheck
 
 	source   BlockSource
 	root     link
@@ -26,6 +26,9 @@ type Tree struct {
 	added    []car.Block   // Every node encoded since Reset.
 	replaced []cid.CID     // Every clean node that became dirty or was dropped since Reset.
 	balances cid.Map[int8] // For Changes: how often each node was encoded, minus how often it was replaced.
+
+	uncheckedKeys []placedKey // Those that CheckHeights has to hash.
+	path, dirty   []*link     // Scratch memory of findEntry and of encode.
 }
 
 // NewTree returns the tree at root. An undefined root starts a new tree, whose first Changes include its root.
@@ -40,15 +43,18 @@ func (t *Tree) Reset(source BlockSource, root cid.CID) {
 	t.storage.reset()
 	t.source, t.root = source, link{id: root}
 	t.encoded, t.added, t.replaced = t.encoded[:0], t.added[:0], t.replaced[:0]
-	if !root.Defined() {
+	if t.uncheckedKeys = t.uncheckedKeys[:0]; !root.Defined() {
 		t.root.node = t.storage.newNode(0, 0)
 	}
 }
 
 // load returns the node behind a link that is not absent.
 func (t *Tree) load(l *link, at position) (_ *node, err error) {
-	if l.node == nil {
-		l.node, err = loadNode(t.source, l.id, at, &t.storage, !t.TrustSource)
+	if l.node != nil {
+		return l.node, nil
+	}
+	if l.node, err = loadNode(t.source, l.id, at, &t.storage, t.HeightCheck == CheckHeightsOnLoad); err == nil && t.HeightCheck == CheckHeightsLater {
+		t.deferHeights(l.node)
 	}
 	return l.node, err
 }
@@ -62,19 +68,29 @@ func (t *Tree) markDirty(l *link) {
 
 // Get returns the value of key, or the undefined CID if key is absent.
 func (t *Tree) Get(key string) (cid.CID, error) {
-	keyBytes := t.storage.copyKey(key)
+	found, err := t.findEntry(t.storage.copyKey(key))
+	if found == nil {
+		return cid.CID{}, err
+	}
+	return found.value, nil
+}
+
+// findEntry loads the search path of key, and sets t.path to it. It returns nil if key is absent.
+func (t *Tree) findEntry(key []byte) (*entry, error) {
+	t.path = t.path[:0]
 	for current, at := &t.root, rootPosition; !current.isAbsent(); {
 		n, err := t.load(current, at)
 		if err != nil {
-			return cid.CID{}, err
+			return nil, err
 		}
-		index, found := n.findKey(keyBytes)
+		t.path = append(t.path, current)
+		index, found := n.findKey(key)
 		if found {
-			return n.entries[index].value, nil
+			return &n.entries[index], nil
 		}
 		current, at = n.getChild(index), n.getChildPosition(index, at)
 	}
-	return cid.CID{}, nil
+	return nil, nil
 }
 
 // Put sets the value of key. It returns the previous value, or the undefined CID if key was absent.
@@ -85,11 +101,25 @@ func (t *Tree) Put(key string, value cid.CID) (previous cid.CID, err error) {
 	if !value.Defined() {
 		return cid.CID{}, fmt.Errorf("%w: the value of key %.80q is undefined", ErrMalformed, key)
 	}
-	// Get loads every node that the insertion changes or splits.
-	if previous, err = t.Get(key); err != nil || previous == value {
-		return previous, err
-	}
 	keyBytes := t.storage.copyKey(key)
+	found, err := t.findEntry(keyBytes) // It loads every node that the insertion changes or splits.
+	if err != nil {
+		return cid.CID{}, err
+	}
+	if found == nil {
+		t.insert(keyBytes, value)
+		return cid.CID{}, nil
+	}
+	if previous, found.value = found.value, value; previous != value {
+		for _, ancestor := range t.path {
+			t.markDirty(ancestor)
+		}
+	}
+	return previous, nil
+}
+
+// insert adds an absent key, whose search path is loaded.
+func (t *Tree) insert(keyBytes []byte, value cid.CID) {
 	height := KeyHeight(keyBytes)
 	t.raiseRoot(height)
 	current := &t.root
@@ -103,14 +133,9 @@ func (t *Tree) Put(key string, value cid.CID) (previous cid.CID, err error) {
 	}
 	t.markDirty(current)
 	n := current.node
-	index, found := n.findKey(keyBytes)
-	if found {
-		n.entries[index].value = value
-		return previous, nil
-	}
+	index, _ := n.findKey(keyBytes)
 	right := t.split(n.getChild(index), keyBytes)
 	n.entries = slices.Insert(n.entries, index, entry{key: keyBytes, value: value, right: right})
-	return previous, nil
 }
 
 // raiseRoot adds nodes without entries above the loaded root until it has at least the height.
@@ -221,31 +246,53 @@ func (t *Tree) Root() (cid.CID, error) {
 		t.markDirty(&t.root)
 		t.root = n.left
 	}
-	err := t.encode(&t.root)
+	err := t.encode()
 	return t.root.id, err
 }
 
-func (t *Tree) encode(l *link) error {
-	n := l.node
-	if n == nil || l.id.Defined() {
+// encode makes every link clean. The nodes of one layer do not depend on each other, so they are hashed together.
+func (t *Tree) encode() error {
+	if !t.root.isDirty() {
 		return nil
 	}
-	if n.isTooWide() {
-		return ErrTooWide
-	}
-	for index := range len(n.entries) + 1 {
-		if child := n.getChild(index); child.node != nil {
-			if err := t.encode(child); err != nil {
-				return err
+	t.dirty = append(t.dirty[:0], &t.root)
+	for next := 0; next < len(t.dirty); next++ {
+		n := t.dirty[next].node
+		if n.isTooWide() {
+			return ErrTooWide
+		}
+		for index := range len(n.entries) + 1 {
+			if child := n.getChild(index); child.isDirty() {
+				t.dirty = append(t.dirty, child)
 			}
 		}
 	}
-	start := len(t.encoded)
-	t.encoded = n.appendEncoding(t.encoded)
-	n.block, n.inProof = t.encoded[start:len(t.encoded):len(t.encoded)], false
-	l.id = cid.SumCBOR(n.block)
-	t.added = append(t.added, car.Block{CID: l.id, Data: n.block})
+	batch := sha256lanes.AcquireBatch()
+	defer batch.Release()
+	for remaining := t.dirty; len(remaining) > 0; {
+		start := len(remaining) - 1
+		for start > 0 && remaining[start-1].node.height == remaining[start].node.height {
+			start--
+		}
+		t.encodeLayer(remaining[start:], batch)
+		remaining = remaining[:start]
+	}
 	return nil
+}
+
+// encodeLayer takes dirty links whose children are all clean.
+func (t *Tree) encodeLayer(links []*link, batch *sha256lanes.Batch) {
+	for _, l := range links {
+		n, start := l.node, len(t.encoded)
+		t.encoded = n.appendEncoding(t.encoded)
+		n.block, n.inProof = t.encoded[start:len(t.encoded):len(t.encoded)], false
+		batch.Add(n.block)
+	}
+	for index, digest := range batch.Sum() {
+		l := links[index]
+		l.id = cid.FromCBORDigest(digest)
+		t.added = append(t.added, car.Block{CID: l.id, Data: l.node.block})
+	}
 }
 
 // Changes returns the difference between the tree at Reset and the tree now. Call it directly after Root.

@@ -71,7 +71,7 @@ func BuildCommit(request CommitRequest) (*Built, error) {
 	}
 	scratch := acquireWorkspace()
 	defer scratch.release()
-	scratch.tree.TrustSource = true
+	scratch.tree.HeightCheck = mst.TrustHeights
 	scratch.tree.Reset(request.Nodes, request.PrevData)
 	ops, err := scratch.applyWrites(request.Writes)
 	if err != nil {

@@ -1,6 +1,8 @@
 package repo
 
 import (
+	"cmp"
+
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -119,20 +121,24 @@ func checkOp(op *Op, isFirstOfPath bool) error {
 
 // invertOps undoes ops on the tree at root and returns the resulting root.
 func (w *workspace) invertOps(root cid.CID, ops []Op) (cid.CID, error) {
-	w.tree.TrustSource = false
+	w.tree.HeightCheck = mst.CheckHeightsLater
 	w.tree.Reset(w, root)
+	previousRoot, err := w.undoOps(ops)
+	return previousRoot, classifyError(cmp.Or(w.tree.CheckHeights(), err))
+}
+
+func (w *workspace) undoOps(ops []Op) (cid.CID, error) {
 	for index := range ops {
 		op := &ops[index]
 		current, err := w.setValue(op.Path, op.Prev)
 		if err != nil {
-			return cid.CID{}, classifyError(err)
+			return cid.CID{}, err
 		}
 		if current != op.CID {
 			return cid.CID{}, newError(ReasonOpMismatch, "%s of %s has cid %q, but the signed tree has %q", op.Action, op.Path, op.CID, current)
 		}
 	}
-	previousRoot, err := w.tree.Root()
-	return previousRoot, classifyError(err)
+	return w.tree.Root()
 }
 
 // setValue puts value at path, or deletes path if value is undefined, and returns the previous value.

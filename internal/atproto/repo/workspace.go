@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/car"
@@ -9,13 +8,17 @@ import (
 	"mumble.social/mumble/internal/atproto/mst"
 )
 
-// maxLinearSearch is the number of blocks up to which a scan is faster than sorting.
+// maxLinearSearch is the number of blocks up to which a scan is faster than a hash table.
 const maxLinearSearch = 32
 
 // workspace is the scratch memory for checking or building one commit. As a BlockSource it serves the parsed archive.
 type workspace struct {
 	tree   mst.Tree
-	blocks []car.Block // After parseArchive, sorted by CID if there are more than maxLinearSearch.
+	blocks []car.Block
+	// nextIndex follows the block that GetBlock returned last. BuildCommit writes nodes in the order in which CheckCommit reads them.
+	nextIndex  int
+	indexes    cid.Map[int] // Of blocks, if hasIndexes is set.
+	hasIndexes bool
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -24,7 +27,7 @@ func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 func (w *workspace) release() {
 	clear(w.blocks)
-	w.blocks = w.blocks[:0]
+	w.blocks, w.nextIndex, w.hasIndexes = w.blocks[:0], 0, false
 	w.tree.Reset(nil, mst.EmptyRoot)
 	workspaces.Put(w)
 }
@@ -39,9 +42,7 @@ func (w *workspace) parseArchive(archive []byte) (Head, error) {
 		}
 		return Head{}, err
 	}
-	if w.blocks = blocks; len(blocks) > maxLinearSearch {
-		slices.SortFunc(blocks, car.Block.Compare)
-	}
+	w.blocks = blocks
 	block, err := w.GetBlock(root)
 	if err != nil {
 		return Head{}, newError(ReasonMalformedCommit, "the archive lacks its root block %s", root)
@@ -60,15 +61,32 @@ func decodeRootBlock(root cid.CID, block []byte) (Head, error) {
 
 // GetBlock implements mst.BlockSource.
 func (w *workspace) GetBlock(id cid.CID) ([]byte, error) {
-	candidates := w.blocks
-	if len(candidates) > maxLinearSearch {
-		index, _ := slices.BinarySearchFunc(candidates, id, func(block car.Block, id cid.CID) int { return block.CID.Compare(id) })
-		candidates = candidates[index:min(index+1, len(candidates))]
+	index, found := w.findBlock(&id)
+	if !found {
+		return nil, mst.NewMissingBlockError(id)
 	}
-	for index := range candidates {
-		if candidates[index].CID == id {
-			return candidates[index].Data, nil
+	w.nextIndex = index + 1
+	return w.blocks[index].Data, nil
+}
+
+func (w *workspace) findBlock(id *cid.CID) (index int, found bool) {
+	if w.nextIndex < len(w.blocks) && w.blocks[w.nextIndex].CID == *id {
+		return w.nextIndex, true
+	}
+	if len(w.blocks) <= maxLinearSearch {
+		for index := range w.blocks {
+			if w.blocks[index].CID == *id {
+				return index, true
+			}
 		}
+		return 0, false
 	}
-	return nil, mst.NewMissingBlockError(id)
+	if !w.hasIndexes {
+		w.indexes.Reset(len(w.blocks))
+		for index := range w.blocks {
+			w.indexes.Put(w.blocks[index].CID, index)
+		}
+		w.hasIndexes = true
+	}
+	return w.indexes.Get(*id)
 }
