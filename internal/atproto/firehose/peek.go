@@ -10,6 +10,8 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
+const maxIntegerSize = 9
+
 // Summary holds the envelope fields that route and deduplicate a frame. None of them is verified.
 type Summary struct {
 	Type    Type
@@ -75,7 +77,6 @@ func (s *Summary) parseFields(did, rev dagcbor.Value) (err error) {
 
 // AppendWithSeq appends frame to dst with its seq field replaced. Every other byte is kept.
 func AppendWithSeq(dst, frame []byte, seq int64) ([]byte, error) {
-	const maxIntegerSize = 9
 	reader, frameType := readHeader(frame)
 	for count := reader.ReadMapHeader(); count > 0 && reader.Err() == nil; count-- {
 		key := reader.ReadText()
@@ -87,6 +88,25 @@ func AppendWithSeq(dst, frame []byte, seq int64) ([]byte, error) {
 	}
 	reader.Fail(errors.New("no seq field"))
 	return dst, newFrameError(frameType, reader.Err())
+}
+
+// LocateBlocks returns the blocks field of a #commit frame, whose encoded value is frame[start:end]. They are nil and 0 if it has none.
+func LocateBlocks(frame []byte) (start int, blocks []byte, end int) {
+	reader, frameType := readHeader(frame)
+	for count := reader.ReadMapHeader(); count > 0 && reader.Err() == nil && frameType == TypeCommit; count-- {
+		key := reader.ReadText()
+		start := reader.Offset()
+		if value := reader.SkipValue(); string(key) == "blocks" && value.Kind() == dagcbor.KindBytes {
+			return start, value.Bytes(), reader.Offset()
+		}
+	}
+	return 0, nil, 0
+}
+
+// AppendWithBlocks appends the frame that has blocks between prefix and suffix, which surround a result of LocateBlocks.
+func AppendWithBlocks(dst, prefix, blocks, suffix []byte) []byte {
+	dst = slices.Grow(dst, len(prefix)+maxIntegerSize+len(blocks)+len(suffix))
+	return append(dagcbor.AppendBytes(append(dst, prefix...), blocks), suffix...)
 }
 
 var errInvalidSeq = fmt.Errorf("seq must be an integer between 1 and %d", MaxSeq)

@@ -34,7 +34,7 @@ func generateFrames(account *repotest.Repo) (frames [][]byte, meanSize float64) 
 func checkFrame(frame []byte) error {
 	event, err := firehose.Decode(frame)
 	if err == nil {
-		_, err = repo.CheckCommit(event.(*firehose.Commit))
+		_, err = repo.CheckReceivedCommit(event.(*firehose.Commit))
 	}
 	return err
 }

@@ -27,19 +27,32 @@ type Checked struct {
 // Every error is an *Error. With ErrIncomplete the result still has Head and Digest, so that the caller can verify the
 // signature before it schedules a repair.
 func CheckCommit(event *firehose.Commit) (Checked, error) {
+	return checkCommit(event, (*workspace).parseArchive)
+}
+
+// CheckReceivedCommit is CheckCommit that also accepts a result of AppendPackedFrame. The event may therefore be
+// no standard one, and must not be passed on.
+func CheckReceivedCommit(event *firehose.Commit) (Checked, error) {
+	if isPacked(event.Blocks) {
+		return checkCommit(event, (*workspace).unpackArchive)
+	}
+	return CheckCommit(event)
+}
+
+func checkCommit(event *firehose.Commit, readArchive func(*workspace, []byte) (Head, error)) (Checked, error) {
 	if len(event.Blocks) > firehose.MaxBlocksSize || len(event.Ops) > firehose.MaxOps {
 		return Checked{}, newError(ReasonTooLarge, "%d bytes of blocks and %d operations, limits are %d and %d",
 			len(event.Blocks), len(event.Ops), firehose.MaxBlocksSize, firehose.MaxOps)
 	}
 	scratch := acquireWorkspace()
 	defer scratch.release()
-	checked, err := scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
+	head, err := readArchive(scratch, event.Blocks)
 	if err != nil {
 		return Checked{}, err
 	}
-	if checked.CID != event.Commit || event.Since >= event.Rev {
-		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names commit %s since %s, but the archive has commit %s at %s",
-			event.Commit, event.Since, checked.CID, event.Rev)
+	checked, err := checkCommitEnvelope(head, event)
+	if err != nil {
+		return Checked{}, err
 	}
 	ops, err := scratch.collectOps(event.Ops)
 	if err != nil {
@@ -64,14 +77,23 @@ func CheckCommit(event *firehose.Commit) (Checked, error) {
 func CheckSync(event *firehose.Sync) (Checked, error) {
 	scratch := acquireWorkspace()
 	defer scratch.release()
-	return scratch.checkEnvelope(event.Blocks, event.DID, event.Rev)
-}
-
-func (w *workspace) checkEnvelope(archive []byte, did ids.DID, rev ids.TID) (Checked, error) {
-	head, err := w.parseArchive(archive)
+	head, err := scratch.parseArchive(event.Blocks)
 	if err != nil {
 		return Checked{}, err
 	}
+	return checkEnvelope(head, event.DID, event.Rev)
+}
+
+func checkCommitEnvelope(head Head, event *firehose.Commit) (Checked, error) {
+	checked, err := checkEnvelope(head, event.DID, event.Rev)
+	if err == nil && (head.CID != event.Commit || event.Since >= event.Rev) {
+		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names commit %s since %s, but the archive has commit %s at %s",
+			event.Commit, event.Since, head.CID, event.Rev)
+	}
+	return checked, err
+}
+
+func checkEnvelope(head Head, did ids.DID, rev ids.TID) (Checked, error) {
 	if head.Commit.DID != did || head.Commit.Rev != rev {
 		return Checked{}, newError(ReasonEnvelopeMismatch, "the event names %s at %s, but the signed commit is of %s at %s",
 			did, rev, head.Commit.DID, head.Commit.Rev)
@@ -96,7 +118,7 @@ func (w *workspace) collectOps(claimed []firehose.Op) (_ []Op, err error) {
 	ops = coalesceOps(ops)
 	for index := range ops {
 		if op := &ops[index]; op.Action != ActionDelete {
-			if op.Record, err = w.GetBlock(op.CID); err != nil {
+			if op.Record, err = w.getRecord(op.CID); err != nil {
 				return nil, newError(ReasonMissingBlock, "record %s: %w", op.Path, err)
 			}
 		}

@@ -19,6 +19,12 @@ type workspace struct {
 	nextIndex  int
 	indexes    cid.Map[int] // Of blocks, if hasIndexes is set.
 	hasIndexes bool
+
+	packer   mst.Packer
+	packed   []byte
+	unpacker mst.Unpacker
+	// unpackedCount is the number of leading blocks that are in the memory of unpacker.
+	unpackedCount int
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -27,7 +33,7 @@ func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 func (w *workspace) release() {
 	clear(w.blocks)
-	w.blocks, w.nextIndex, w.hasIndexes = w.blocks[:0], 0, false
+	w.blocks, w.nextIndex, w.hasIndexes, w.unpackedCount = w.blocks[:0], 0, false, 0
 	w.tree.Reset(nil, mst.EmptyRoot)
 	workspaces.Put(w)
 }
@@ -82,11 +88,15 @@ func (w *workspace) findBlock(id *cid.CID) (index int, found bool) {
 		return 0, false
 	}
 	if !w.hasIndexes {
-		w.indexes.Reset(len(w.blocks))
-		for index := range w.blocks {
-			w.indexes.Put(w.blocks[index].CID, index)
-		}
-		w.hasIndexes = true
+		w.indexBlocks()
 	}
 	return w.indexes.Get(*id)
+}
+
+func (w *workspace) indexBlocks() {
+	w.indexes.Reset(len(w.blocks))
+	for index := range w.blocks {
+		w.indexes.Put(w.blocks[index].CID, index)
+	}
+	w.hasIndexes = true
 }

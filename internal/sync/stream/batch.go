@@ -33,6 +33,8 @@ var errWriteFailed = errors.New("the connection has ended")
 type message struct {
 	frame []byte
 	seq   int64 // If not zero, it replaces that of frame.
+	// loggedBytes is the size of the frame in the log, from which frame may be derived.
+	loggedBytes int
 }
 
 // sendBatch waits for events, and writes the next ones.
@@ -60,7 +62,7 @@ func (s *session) sendBatch(ctx context.Context) error {
 	}
 	// Only the whole frame of the last event can take a batch this far beyond its limit.
 	last := len(s.messages) - 1
-	frameBytes := len(s.messages[last].frame)
+	frameBytes := s.messages[last].loggedBytes
 	s.messages[last] = message{}
 	if err := s.sendMessages(s.messages[:last]); err != nil {
 		return err

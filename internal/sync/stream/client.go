@@ -57,6 +57,8 @@ type Request struct {
 	AcceptsAnnouncements bool
 	// AcceptsProvisional lets the server also send a commit before it has passed the server's identity barrier. It needs AcceptsAnnouncements.
 	AcceptsProvisional bool
+	// AcceptsPackedProofs lets the server send results of repo.AppendPackedFrame. It needs AcceptsAnnouncements.
+	AcceptsPackedProofs bool
 	// Blocks, if set, can make a Server announce every commit. It needs AcceptsAnnouncements, and serves one subscription at a time.
 	Blocks *BlockSwitch
 	// AcceptsSlowKeepalives spares an idle server wake-ups, unless it is replicated. A dead connection is then noticed a second later.
@@ -184,6 +186,7 @@ func formatStreamURL(member string, request Request) string {
 	}
 	for name, isAccepted := range map[string]bool{
 		announceParameter: request.AcceptsAnnouncements, provisionalParameter: request.AcceptsProvisional, slowKeepaliveParameter: request.AcceptsSlowKeepalives,
+		packedParameter: request.AcceptsPackedProofs,
 	} {
 		if isAccepted {
 			params.Set(name, "true")

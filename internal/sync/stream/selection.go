@@ -66,7 +66,8 @@ func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
 	defer clear(s.commits)
 	for _, commit := range s.commits {
 		if s.slots.Contains(commit.Slot) {
-			s.messages, s.unsentProgress = append(s.messages, message{frame: commit.Frame, seq: s.cursor.Seq()}), firehose.Summary{}
+			frame := s.packIfAccepted(frameID{commit: commit.CID}, commit.Frame)
+			s.messages, s.unsentProgress = append(s.messages, message{frame: frame, seq: s.cursor.Seq()}), firehose.Summary{}
 		}
 	}
 	return hasMore
@@ -79,6 +80,7 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 	if !s.slots.Contains(int(event.Tag)) || len(frame) > firehose.MaxFrameSize {
 		return
 	}
+	loggedBytes := len(frame)
 	if s.isAnnouncing {
 		summary, isCommit := peekAnnounceable(frame)
 		switch {
@@ -89,9 +91,18 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 			frame = encodeCompact(summary, len(frame))
 		case isCommit && mustAnnounce(summary, len(frame), wallTime):
 			frame = AppendAnnouncement(nil, summary, len(frame))
+		case isCommit:
+			frame = s.packIfAccepted(frameID{summary.Commit, event.Seq}, frame)
 		}
 	}
-	s.messages, s.unsentProgress = append(s.messages, message{frame: frame}), firehose.Summary{}
+	s.messages, s.unsentProgress = append(s.messages, message{frame: frame, loggedBytes: loggedBytes}), firehose.Summary{}
+}
+
+func (s *session) packIfAccepted(id frameID, frame []byte) []byte {
+	if s.acceptsPackedProofs {
+		return s.server.packed.packFrame(id, frame)
+	}
+	return frame
 }
 
 // selectProgress announces the last event, which was sent as a provisional commit, so that the subscriber's cursor reaches it.

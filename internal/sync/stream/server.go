@@ -74,6 +74,7 @@ type Server struct {
 	memory      *scheduler.Budget   // For the batches that exceed a session's own buffer.
 	diskReads   *semaphore.Weighted // Of the sessions that are behind and have none of memory.
 	provisional provisionalQueue
+	packed      packedCache
 	sentFrames  prometheus.Counter
 	sentBytes   prometheus.Counter
 
@@ -185,6 +186,7 @@ func (s *Server) parseRequest(r *http.Request, isReplicated bool) (*session, err
 	}
 	result.isAnnouncing = s.config.AnnouncesFrames && query.Get(announceParameter) == "true"
 	result.acceptsProvisional = result.isAnnouncing && query.Get(provisionalParameter) == "true"
+	result.acceptsPackedProofs = result.isAnnouncing && query.Get(packedParameter) == "true"
 	if query.Get(slowKeepaliveParameter) == "true" && !isReplicated {
 		result.keepaliveInterval = slowKeepaliveInterval
 	}

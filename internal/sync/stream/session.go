@@ -34,15 +34,16 @@ const (
 // session is one subscription. Its goroutines write whole WebSocket frames in
 // single calls, which a net.Conn does not interleave.
 type session struct {
-	server             *Server
-	address, userAgent string
-	client             string // Its tenant of the budgets.
-	slots              ids.SlotRange
-	requestedSeq       int64
-	isAnnouncing       bool
-	isCompressed       bool
-	acceptsProvisional bool
-	keepaliveInterval  time.Duration
+	server              *Server
+	address, userAgent  string
+	client              string // Its tenant of the budgets.
+	slots               ids.SlotRange
+	requestedSeq        int64
+	isAnnouncing        bool
+	isCompressed        bool
+	acceptsProvisional  bool
+	acceptsPackedProofs bool
+	keepaliveInterval   time.Duration
 
 	conn   net.Conn
 	blocks *BlockSwitch

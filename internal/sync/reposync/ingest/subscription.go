@@ -72,7 +72,7 @@ func (g *Pipeline) subscribe(ctx context.Context, src *subscription) error {
 	defer disconnect(nil)
 	request := stream.Request{URL: src.URL, Slots: &g.env.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.URL)}
 	if request.AcceptsSlowKeepalives = g.env.Role.SubscribesToHosts(); g.env.Role.ReadsAhead() {
-		request.AcceptsAnnouncements, request.AcceptsProvisional, request.Blocks = true, true, src.blockSwitch
+		request.AcceptsAnnouncements, request.AcceptsProvisional, request.AcceptsPackedProofs, request.Blocks = true, true, true, src.blockSwitch
 	}
 	g.env.Lock()
 	err := g.env.WaitForSignal(ctx, src.Wake, func() bool { return src.Host == nil || !src.Host.Policy.Banned })

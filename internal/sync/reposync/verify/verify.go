@@ -85,7 +85,11 @@ func CheckFrame(frame []byte, role repostate.Role, wallTime time.Time) Result {
 	}
 	switch event := event.(type) {
 	case *firehose.Commit:
-		if checked, err = repo.CheckCommit(event); errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
+		checkCommit := repo.CheckCommit
+		if role.StoresRecords() { // It republishes no frame.
+			checkCommit = repo.CheckReceivedCommit
+		}
+		if checked, err = checkCommit(event); errors.Is(err, repo.ErrIncomplete) && checked.CID.Defined() {
 			result.ProofError, err = ToRejection(err), nil
 		} else if role.StoresRecords() {
 			result.ProofError = checkRecordBytes(checked.Ops)

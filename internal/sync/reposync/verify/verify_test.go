@@ -7,6 +7,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestRevisionMayBeAheadByTheClockSkew(t *testing.T) {
@@ -27,5 +29,18 @@ func TestCommitRecordBytesLimit(t *testing.T) {
 		if rejected := checkRecordBytes(append(sharedOps, lastOp)); (rejected == nil) != isAccepted {
 			t.Errorf("%d bytes of records: rejection = %v, expected accepted = %t", totalBytes, rejected, isAccepted)
 		}
+	}
+}
+
+// A relay would republish the frame to standard subscribers.
+func TestOnlyAViewAcceptsAPackedFrame(t *testing.T) {
+	event := repotest.NewNamed("author").Apply(repotest.Put("app.bsky.feed.post/a", nil))
+	event.Seq = 1
+	frame, _ := repo.AppendPackedFrame(nil, event.Append(nil))
+	if result := CheckFrame(frame, repostate.RoleView, event.Rev.Time()); result.Rejection != nil || result.ProofError != nil || len(result.Commit.Ops) != 1 {
+		t.Errorf("a view's result is %+v, expected a commit with one operation", result)
+	}
+	if result := CheckFrame(frame, repostate.RoleRelay, event.Rev.Time()); result.Rejection == nil {
+		t.Errorf("a relay's result is %+v, expected a rejection", result)
 	}
 }
