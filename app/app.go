@@ -20,6 +20,9 @@ import (
 type App struct {
 	// Name is unique in a view: lowercase letters, digits and hyphens.
 	Name string
+	// ServiceID, such as "events_appview", adds a service to the view's DID document. Clients then send
+	// "Atproto-Proxy: VIEW-DID#events_appview" to their hosts. "#bsky_appview" works in any case.
+	ServiceID string
 	// Lexicons are JSON schema documents. A record of a collection that one of them defines reaches
 	// an index only if it is valid. Records of other collections can have any shape. Every definition
 	// that such a lexicon refers to must be included, except com.atproto.repo.strongRef and the defs of
@@ -30,12 +33,12 @@ type App struct {
 	Queries  []Query
 }
 
-// Index derives, for each key, a list of entries and its length.
+// Index derives, for each key, a list of entries and its length. With Text instead of Extract, it serves Reader.Search.
 type Index struct {
 	// Name is unique in the app.
 	Name string
-	// Version must be incremented when the output of Extract changes. The view then rebuilds the
-	// index from the records that it has stored.
+	// Version must be incremented when the output of Extract, SortKey or Text changes. The view then
+	// rebuilds the index from the records that it has stored.
 	Version int
 	// Collections are the NSIDs of the records that are passed to Extract.
 	Collections []string
@@ -46,7 +49,17 @@ type Index struct {
 	// Extract emits up to 64 entries of a record, with keys and values of up to 4 KiB each. Keys
 	// must depend on nothing but the record's URI and Value. If it panics, the record has no entry.
 	Extract func(record Record, emit func(key, value string))
+	// SortKey, if set, orders each list by its result, lowest first, instead of newest first. A result
+	// beyond ±MaxSortKey counts as that bound. Use UnixMilli for a time.
+	SortKey func(record Record) int64
+	// Descending lists the highest SortKey first.
+	Descending bool
+	// Text returns the searchable texts of a record. Their first 2,048 words are indexed.
+	Text func(record Record) []string
 }
+
+// MaxSortKey is the largest magnitude of a sort key. In milliseconds, it is 71,000 years.
+const MaxSortKey = 1<<51 - 1
 
 // Record is a verified record.
 type Record struct {
@@ -72,19 +85,51 @@ func ListTags(post Value) []string { return bsky.ListTags(post) }
 type Entry struct {
 	// URI and DID name the record that the entry was extracted from, and its author.
 	URI, DID string
-	Time     time.Time
-	Value    string
+	// Time is that of the record. It is zero in an index with a SortKey, and in FollowsOf.
+	Time time.Time
+	// SortKey is the result of the index's SortKey, or else Time in Unix microseconds.
+	SortKey int64
+	Value   string
 	// IsReply and IsRepost are set in the Timeline list only. The Value of a repost is the URI of
 	// the reposted post.
 	IsReply, IsRepost bool
 }
 
-// List names a sequence of entries, newest first.
+// List names a sequence of entries, newest first or in the order of its index's SortKey. Lists that are
+// read together must have the same order and the same Range.
 type List struct {
 	// Index is the name of one of the app's indexes.
 	Index string
 	Key   string
+	// OfFollowed replaces Key by the DID of each account that the viewer follows, and merges those lists.
+	OfFollowed bool
+	Range      Range
 }
+
+// Range selects the entries whose Entry.SortKey is from Min to Max, inclusive. The zero value selects all.
+type Range struct {
+	Min, Max       int64
+	HasMin, HasMax bool
+}
+
+// From returns the part of the list whose sort keys are at least minKey.
+func (l List) From(minKey int64) List {
+	l.Range.Min, l.Range.HasMin = minKey, true
+	return l
+}
+
+// Through returns the part of the list whose sort keys are at most maxKey.
+func (l List) Through(maxKey int64) List {
+	l.Range.Max, l.Range.HasMax = maxKey, true
+	return l
+}
+
+// FollowersOf lists the follows of an account, newest first. Each Entry.DID is a follower.
+func FollowersOf(did string) List { return List{Index: "mumble:followers", Key: did} }
+
+// FollowsOf lists the follows by an account, in descending order of their record keys. Each Entry.Value is
+// a followed DID. It cannot have a Range, or be merged with another list.
+func FollowsOf(did string) List { return List{Index: "mumble:follows", Key: did} }
 
 // Lists that the view keeps for every app.
 var (
@@ -94,9 +139,9 @@ var (
 	LatestPosts = List{Index: "mumble:latest"}
 )
 
-// Feed is a sequence of posts that app.bsky.feed.getFeed serves. The view adds authors, counts,
+// Feed is a sequence of posts that app.bsky.feed.getFeed and getFeedSkeleton serve. The view adds authors, counts,
 // embeds and viewer state, and omits what the viewer may not see. A feed sets either Select, to be
-// in time order, or Rank.
+// in the order of lists, or Rank.
 type Feed struct {
 	// Name is the record key of the feed's URI, and is unique in a view.
 	Name        string
@@ -123,40 +168,18 @@ const MaxRankedPosts = 500
 type Query struct {
 	NSID           string
 	RequiresViewer bool
-	// Handle returns a value to encode as JSON. An error is sent as InvalidRequest, with its text.
+	// Handle returns a value to encode as JSON. An error is sent as InvalidRequest, with its text, unless it is an *Error.
 	Handle func(reader Reader) (any, error)
+	// OmitMutedFrom names an array in the result. The viewer's host, which alone knows the viewer's mutes,
+	// removes each of its elements whose member "author" is the Profile of a muted account.
+	OmitMutedFrom string
 }
 
-// Counts are the numbers of records that refer to a post.
-type Counts struct{ Likes, Reposts, Replies, Quotes int }
-
-// Reader reads one consistent state of the view, for the duration of one call of an app's function.
-//
-// Its methods never block. For data that is not in memory they return a zero result; the view then
-// discards the function's result, loads the data and calls the function again. Naming an index that
-// the app does not declare fails the request.
-type Reader interface {
-	// Viewer returns the DID of the authenticated caller, or "".
-	Viewer() string
-	// Param returns a parameter of the request, or "".
-	Param(name string) string
-
-	// Page returns the part of the merged lists that the "limit" and "cursor" parameters select, and
-	// the cursor of the next page, which is "" at the end. A record that is in several of the lists has one entry.
-	Page(lists ...List) (entries []Entry, cursor string, err error)
-	// Scan returns the newest entries of list that are not after asOf, up to limit, which is at most
-	// MaxScanEntries.
-	Scan(list List, asOf time.Time, limit int) []Entry
-	// Count returns the length of one of the app's lists.
-	Count(list List) int
-	// Lookup returns the URI of the record of did that has an entry in a list of a Distinct index,
-	// or "".
-	Lookup(list List, did string) string
-	// Record returns the record at uri, of any collection. It is not validated.
-	Record(uri string) (record Record, isFound bool)
-	// CountEngagement returns the counts of the post at uri.
-	CountEngagement(uri string) Counts
+// Error is an XRPC error with a name that clients can test for.
+type Error struct {
+	Name, Message string
+	// Status is the HTTP status, from 400 to 599. The default is 400.
+	Status int
 }
 
-// MaxScanEntries is the largest limit of Reader.Scan.
-const MaxScanEntries = 1000
+func (e *Error) Error() string { return e.Name + ": " + e.Message }

@@ -18,6 +18,7 @@ func ListFactories() []app.Factory {
 		{Name: "polls", New: newPolls},
 		{Name: "topics", OptionNames: []string{"tag", "word", "lang"}, New: newTopics},
 		{Name: "trending", OptionNames: []string{"half-life"}, New: newTrending},
+		{Name: "events", New: newEvents},
 	}
 }
 

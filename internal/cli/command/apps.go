@@ -21,7 +21,7 @@ func newAppFlag() cli.Flag {
 	return &cli.StringSliceFlag{
 		Name:  "app",
 		Value: apps.ListDefaults(),
-		Usage: "`APP[:OPTION=VALUE]...` to serve, on the indexers and then on the query nodes: " + strings.Join(choices, ", "),
+		Usage: "`APP[:OPTION=VALUE]...` to serve, on the indexers and then on the query nodes: " + strings.Join(choices, ", ") + ", or none",
 	}
 }
 

@@ -66,6 +66,22 @@ func (x exchange) forwardWithMutes(ctx context.Context, method string) error {
 	return x.writeMarked(output)
 }
 
+// omitMutedField is the member in which the response of an app names the array whose elements have an "author".
+const omitMutedField = "omitMutedFrom"
+
+// forwardAppQuery applies the mutes to a query of an app, whose response can be any JSON value.
+func (x exchange) forwardAppQuery(ctx context.Context, method string) error {
+	var output any
+	if err := x.queryService(ctx, method, x.r.URL.Query(), &output); err != nil {
+		return err
+	}
+	if fields, isObject := output.(object); isObject && fields[omitMutedField] != nil {
+		removeItems(fields, getText(fields, omitMutedField), func(item any) bool { return x.isMuted(getField(item, "author")) })
+	}
+	x.markViews(output)
+	return xrpc.WriteJSON(x.w, output)
+}
+
 // isMuted reports whether the account of a profile view is muted, directly or, as the view says, by a list.
 func (x exchange) isMuted(profile any) bool {
 	return containsSorted(x.mutes.DIDs, getText(profile, "did")) || getField(profile, "viewer", "muted") == true

@@ -225,6 +225,8 @@ func (x exchange) serveMethod(ctx context.Context, method string, hasViewerState
 		return x.countUnread(ctx)
 	case isModified && strings.HasPrefix(method, "app.bsky."):
 		return x.forwardWithMutes(ctx, method)
+	case isModified && !isViewMethod(method) && !strings.HasPrefix(method, "com.atproto."):
+		return x.forwardAppQuery(ctx, method)
 	}
 	return x.forward(ctx, method)
 }

@@ -48,7 +48,7 @@ func (p *proxy) selectService(ctx context.Context, r *http.Request, account *sta
 		return p.view, err
 	}
 	service, err := p.services.Get(ctx, r.Header.Get("Atproto-Proxy"), otter.LoaderFunc[string, target](p.resolveService))
-	if err != nil || !isViewMethod(method) {
+	if err != nil || service.isMumbleView || !isViewMethod(method) && !strings.HasSuffix(r.Header.Get("Atproto-Proxy"), "#bsky_appview") {
 		return service, err
 	}
 	service.isMumbleView, err = p.isMumbleView.Get(ctx, service.url, otter.LoaderFunc[string, bool](exchange{proxy: p, service: service}.probeService))
@@ -69,7 +69,7 @@ func (p *proxy) resolveService(ctx context.Context, reference string) (target, e
 	if err != nil {
 		return target{}, xrpc.InvalidRequest("%v", err)
 	}
-	return target{did: didText, url: service.URL}, nil
+	return target{did: didText, url: service.URL, isMumbleView: service.IsApp}, nil
 }
 
 // probeService reports whether the service is a Mumble view, which has Mumble-Identity-Age-Ms in each response to a read.

@@ -13,7 +13,8 @@ import (
 
 // Service is one entry of a DID document.
 type Service struct {
-	URL string // Normalized.
+	URL   string // Normalized.
+	IsApp bool   // Its type is AppServiceType.
 	// LabelKey is the document's #atproto_label, or undefined.
 	LabelKey signing.PublicKey
 }
@@ -30,13 +31,16 @@ func (r *Resolver) ResolveService(ctx context.Context, did ids.DID, serviceID st
 	return ParseService(document, did, serviceID)
 }
 
+// AppServiceType is the type of the service of an app that a Mumble view serves.
+const AppServiceType = "MumbleApp"
+
 // ParseService finds the service whose ID has the fragment serviceID in the document of did.
 func ParseService(encoded []byte, did ids.DID, serviceID string) (result Service, err error) {
 	var document struct {
 		VerificationMethod []struct{ ID, PublicKeyMultibase string }
 		Service            []struct {
-			ID              string
-			ServiceEndpoint any
+			ID                    string
+			Type, ServiceEndpoint any
 		}
 	}
 	if err := json.Unmarshal(encoded, &document); err != nil {
@@ -50,6 +54,7 @@ func ParseService(encoded []byte, did ids.DID, serviceID string) (result Service
 	for _, service := range document.Service {
 		endpoint, _ := service.ServiceEndpoint.(string)
 		if result.URL, err = netclient.NormalizeURL(endpoint); err == nil && strings.TrimPrefix(service.ID, string(did)) == "#"+serviceID {
+			result.IsApp = service.Type == AppServiceType
 			return result, nil
 		}
 	}

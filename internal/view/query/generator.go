@@ -38,7 +38,7 @@ func (x *exchange) checkGeneratorAudience(did ids.DID) error {
 	if x.token == nil || x.token.claims.Method != feedgen.SkeletonMethod {
 		return nil
 	}
-	return x.token.claims.Check(x.server.node.Now(), feedgen.SkeletonMethod, string(did), serviceIDs...)
+	return x.token.claims.Check(x.server.node.Now(), feedgen.SkeletonMethod, string(did), standardServiceIDs...)
 }
 
 func (x *exchange) getFeed() error {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/fastconn"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
@@ -154,14 +156,16 @@ func appendRepoRevs(dst []byte, revs []endpoint.RepoRev) []byte {
 
 // serveDIDDocument lets a host resolve the view's did:web, in order to proxy requests to it.
 func (s *Server) serveDIDDocument(w http.ResponseWriter, _ *http.Request) error {
+	var services []map[string]string
+	for _, id := range s.serviceIDs {
+		serviceType := cmp.Or(map[string]string{"#bsky_appview": "BskyAppView", "#bsky_fg": "BskyFeedGenerator"}[id], identity.AppServiceType)
+		services = append(services, map[string]string{"id": id, "type": serviceType, "serviceEndpoint": s.node.PublicURL})
+	}
 	return xrpc.WriteJSON(w, map[string]any{
 		"@context":    []string{"https://www.w3.org/ns/did/v1"},
 		"id":          s.node.DID,
 		"alsoKnownAs": []string{"at://" + s.handle},
-		"service": []map[string]string{
-			{"id": serviceIDs[0], "type": "BskyAppView", "serviceEndpoint": s.node.PublicURL},
-			{"id": serviceIDs[1], "type": "BskyFeedGenerator", "serviceEndpoint": s.node.PublicURL},
-		},
+		"service":     services,
 	})
 }
 

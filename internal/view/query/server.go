@@ -59,7 +59,9 @@ type Config struct {
 type Server struct {
 	node *daemon.Node
 	// handle is that of the view as the creator of its own feeds.
-	handle       string
+	handle string
+	// serviceIDs are the fragments that a token's audience may add to the view's DID.
+	serviceIDs   []string
 	routing      *viewstate.Routing
 	hostStatuses *hostStatuses
 	cache        *cache.Cache
@@ -91,6 +93,7 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		node:         node,
 		routing:      config.Routing,
 		handle:       identity.DeriveHandleDomain(node.PublicURL),
+		serviceIDs:   slices.Concat(standardServiceIDs, config.Apps.ListServiceIDs()),
 		hostStatuses: newHostStatuses(config.FetchHostStatus),
 		compression:  config.Compression,
 		labels:       cmp.Or(config.Labels, new(labels.Set)),

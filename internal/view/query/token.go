@@ -31,8 +31,8 @@ const (
 	identityTimeout = 2 * time.Second
 )
 
-// serviceIDs are the fragments that a token's audience may add to the view's DID.
-var serviceIDs = []string{"#bsky_appview", "#bsky_fg"}
+// standardServiceIDs start the Server.serviceIDs of every view.
+var standardServiceIDs = []string{"#bsky_appview", "#bsky_fg"}
 
 // verifiedToken is a token with a valid signature by key. Whether that is still the issuer's key is
 // checked on every request, against the state from which the response is assembled.
@@ -94,7 +94,7 @@ func (x *exchange) checkClaims(claims *servicetoken.Claims) error {
 	} else if method == getFeedMethod && claims.Method == feedgen.SkeletonMethod {
 		method, audience = claims.Method, claims.Audience
 	}
-	return claims.Check(x.server.node.Now(), method, audience, serviceIDs...)
+	return claims.Check(x.server.node.Now(), method, audience, x.server.serviceIDs...)
 }
 
 func isUnauthorized(err error) bool {

@@ -26,6 +26,8 @@ const (
 	// MaxEntryValueBytes is the size of the largest entry value. An entry with a larger value is
 	// not indexed.
 	MaxEntryValueBytes = 4096
+	// MaxSortTime is the largest Position.SortTime.
+	MaxSortTime = 1<<52 - 1
 )
 
 // AccountRecordKey is the key of the record that describes its account.
@@ -70,10 +72,21 @@ type Index struct {
 	// The index has one collection, and Extract must emit only for its AccountRecordKey. All terms of an
 	// account are at that record's path, with a SortTime of zero, even if the record does not exist.
 	ExtractHandle func(did ids.DID, handle string, emit func(term string))
+	// ExtractSortTime, if set, replaces Record.SortTime in the Position of a record's entries. It is called only for a record
+	// that has entries, must be pure, and returns a value from zero to MaxSortTime. A Text index cannot have it.
+	ExtractSortTime func(record Record) int64
 	// Extract emits the entries of record. It must be pure and safe for concurrent use, and must
 	// accept any bytes as the record's value. emit copies value. If a key is emitted twice, the first
 	// value is kept. record.SortTime is arbitrary, unless the index ReadsSortTime.
 	Extract func(record Record, emit func(key string, value []byte))
+}
+
+// GetPosition returns the position of the entries of record.
+func (i *Index) GetPosition(record Record) Position {
+	if i.ExtractSortTime != nil {
+		record.SortTime = i.ExtractSortTime(record)
+	}
+	return Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
 }
 
 // Record is one record of a repository.

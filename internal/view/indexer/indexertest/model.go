@@ -85,8 +85,7 @@ func (m *Model) listSourceEntries(repository *Repository, id viewstate.IndexID) 
 		index.Extract(record, func(key string, value []byte) {
 			if !seenKeys[key] {
 				seenKeys[key] = true
-				position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
-				entries = append(entries, viewstate.Entry{Index: id, Key: key, Position: position, Value: append([]byte(nil), value...)})
+				entries = append(entries, viewstate.Entry{Index: id, Key: key, Position: index.GetPosition(record), Value: append([]byte(nil), value...)})
 			}
 		})
 	}

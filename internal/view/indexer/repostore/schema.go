@@ -84,6 +84,9 @@ func (index *indexSchema) formatDefinition() string {
 	if index.Text {
 		definition += " segments"
 	}
+	if index.ExtractSortTime != nil {
+		definition += " sorted"
+	}
 	if index.DistinctByValue || index.IncludesHidden || index.ReadsSortTime {
 		definition += fmt.Sprintf(" %t %t %t", index.DistinctByValue, index.IncludesHidden, index.ReadsSortTime)
 	}
@@ -156,12 +159,14 @@ type extractedEntry struct {
 	key   string
 	list  listHash
 	value []byte
+	// sortTime is the result of ExtractSortTime, if the index has that function.
+	sortTime int64
 	// In a Text index, a record has one entry, whose value is its postings.Terms.
 	version uint32
 }
 
 func (e *extractedEntry) equals(other extractedEntry) bool {
-	return e.index == other.index && e.list == other.list && bytes.Equal(e.value, other.value)
+	return e.index == other.index && e.list == other.list && e.sortTime == other.sortTime && bytes.Equal(e.value, other.value)
 }
 
 func (e *extractedEntry) getGroup(source ids.DID, index StoredID) groupID {
@@ -173,6 +178,9 @@ func (e *extractedEntry) getGroup(source ids.DID, index StoredID) groupID {
 
 func (e *extractedEntry) toEntry(record *viewstate.Record) viewstate.Entry {
 	position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
+	if e.index.ExtractSortTime != nil {
+		position.SortTime = e.sortTime
+	}
 	return viewstate.Entry{Index: e.index.id, Key: e.key, Position: position, Value: e.value}
 }
 
@@ -227,6 +235,12 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 	collector.memo.Rejection = nil
 	if index.Extract(*record, collector.emit); collector.memo.Rejection != nil && s.reportFailure != nil {
 		s.reportFailure(index.Name, *record, collector.memo.Rejection, false)
+	}
+	if own := collector.entries[collector.start:]; index.ExtractSortTime != nil && len(own) > 0 {
+		sortTime := index.ExtractSortTime(*record)
+		for position := range own {
+			own[position].sortTime = sortTime
+		}
 	}
 	if len(collector.terms.hashes) > 0 {
 		collector.entries = append(collector.entries, extractedEntry{index: index, value: postings.NewTerms(collector.terms.hashes), version: hashRecordVersion(record)})

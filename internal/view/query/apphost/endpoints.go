@@ -13,7 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
-	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/feedgen"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/render"
 )
@@ -26,6 +26,7 @@ type hostedFeed struct {
 	app.Feed
 	app *hostedApp
 	uri string
+	now func() time.Time
 	// view is the feed's generatorView.
 	view     string
 	rankings *rankings
@@ -42,6 +43,7 @@ func (s *Set) ListEndpoints(did, handle string, now func() time.Time) []endpoint
 	server := &feedServer{did: did}
 	endpoints := []endpoint.Endpoint{
 		{NSID: "app.bsky.feed.getFeed", Viewer: endpoint.ViewerOptional, Handle: server.getFeed},
+		{NSID: feedgen.SkeletonMethod, Viewer: endpoint.ViewerOptional, Handle: server.getFeedSkeleton},
 		{NSID: "app.bsky.feed.describeFeedGenerator", Viewer: endpoint.ViewerUnused, Handle: server.describeFeedGenerator},
 		{NSID: "app.bsky.feed.getFeedGenerator", Viewer: endpoint.ViewerOptional, Handle: server.getFeedGenerator},
 		{NSID: "app.bsky.feed.getFeedGenerators", Viewer: endpoint.ViewerOptional, Handle: server.getFeedGenerators},
@@ -57,32 +59,10 @@ func (s *Set) ListEndpoints(did, handle string, now func() time.Time) []endpoint
 			server.feeds = append(server.feeds, newHostedFeed(hosted, feed, did, handle, now))
 		}
 		for _, query := range hosted.Queries {
-			endpoints = append(endpoints, newQueryEndpoint(hosted, query))
+			endpoints = append(endpoints, newQueryEndpoint(hosted, query, now))
 		}
 	}
 	return endpoints
-}
-
-func newQueryEndpoint(hosted *hostedApp, query app.Query) endpoint.Endpoint {
-	viewerUse := endpoint.ViewerOptional
-	if query.RequiresViewer {
-		viewerUse = endpoint.ViewerRequired
-	}
-	return endpoint.Endpoint{NSID: query.NSID, Viewer: viewerUse, Handle: func(call *endpoint.Call) error {
-		source := &reader{call: call, app: hosted}
-		result, err := query.Handle(source)
-		switch {
-		case source.err != nil || call.Reader.HasMissed():
-			return source.err
-		case source.lastUnknown != nil:
-			return source.lastUnknown
-		case err != nil:
-			return xrpc.InvalidRequest("%v", err)
-		}
-		body, err := json.Marshal(result)
-		call.Body = append(call.Body, body...)
-		return err
-	}}
 }
 
 // newHostedFeed describes a feed as if the view had published a generator record for it. The record
@@ -100,7 +80,7 @@ func newHostedFeed(hosted *hostedApp, feed app.Feed, did, handle string, now fun
 		// This extension lets a client offer only the feeds that it can read.
 		"requiresViewer": feed.RequiresViewer,
 	})
-	served := &hostedFeed{Feed: feed, app: hosted, uri: uri, view: string(view)}
+	served := &hostedFeed{Feed: feed, app: hosted, uri: uri, now: now, view: string(view)}
 	if feed.Rank != nil {
 		served.rankings = newRankings(now)
 	}
@@ -125,52 +105,11 @@ func (s *feedServer) requireFeed(call *endpoint.Call) (*hostedFeed, error) {
 	if feed := s.findFeed(text); feed != nil {
 		return feed, nil
 	}
-	return nil, xrpc.NewError(http.StatusBadRequest, "UnknownFeed", "this view has no feed %.256q; app.bsky.feed.describeFeedGenerator lists its feeds", text)
+	return nil, newUnknownFeedError(text)
 }
 
-func (s *feedServer) getFeed(call *endpoint.Call) error {
-	feed, err := s.requireFeed(call)
-	if err != nil {
-		return err
-	}
-	if feed.RequiresViewer {
-		if err := call.RequireViewer(); err != nil {
-			return err
-		}
-	}
-	call.Append(`{"feed":[`)
-	if feed.Rank != nil {
-		return feed.appendRankedPage(call)
-	}
-	return feed.appendChronologicalPage(call)
-}
-
-func (f *hostedFeed) appendChronologicalPage(call *endpoint.Call) error {
-	source := &reader{call: call, app: f.app}
-	lists := f.Select(source)
-	merger, limit, err := call.StartMerge()
-	if err != nil {
-		return err
-	}
-	source.addLists(merger, lists...)
-	previousURI := ""
-	call.FinishPage(merger, limit, func(item *cache.Item) bool {
-		// A record that is in several of the lists has the same position in each.
-		if item.URI() == previousURI {
-			return false
-		}
-		previousURI = item.URI()
-		_, ownURI := item.Post()
-		uri := ownURI
-		if f.GetPost != nil {
-			uri = f.GetPost(source, convertItem(item))
-		}
-		if uri == ownURI {
-			return call.AppendFeedItem(item)
-		}
-		return bsky.IsPostURI(uri) && source.isItemShown(item) && call.AppendFeedPost(uri)
-	})
-	return source.err
+func newUnknownFeedError(text string) error {
+	return xrpc.NewError(http.StatusBadRequest, "UnknownFeed", "this view has no feed %.256q; app.bsky.feed.describeFeedGenerator lists its feeds", text)
 }
 
 func (s *feedServer) describeFeedGenerator(call *endpoint.Call) error {

@@ -29,13 +29,22 @@ type appLexicons struct {
 	documents []string
 	// resolved has the references that have been followed.
 	resolved map[string]bool
+	// digest identifies the documents that decide which records reach an index.
+	digest string
+	// collections has each that has a lexicon, with the error of a reference that does not resolve. An indexed one has no error.
+	collections map[string]error
 }
 
 func loadLexicons(declared app.App) (*appLexicons, error) {
 	l := &appLexicons{catalog: lexicon.NewBaseCatalog(), resolved: make(map[string]bool)}
+	var collections []string
 	for index, document := range declared.Lexicons {
-		if err := l.addDocument(document); err != nil {
+		file, err := l.addDocument(document)
+		if err != nil {
 			return nil, fmt.Errorf("lexicon %d: %w", index, err)
+		}
+		if _, isRecord := file.Defs["main"].Inner.(lexicon.SchemaRecord); isRecord {
+			collections = append(collections, file.ID)
 		}
 	}
 	for _, index := range declared.Indexes {
@@ -45,16 +54,20 @@ func loadLexicons(declared app.App) (*appLexicons, error) {
 			}
 		}
 	}
+	l.digest, l.collections = l.computeDigest(), make(map[string]error)
+	for _, collection := range collections {
+		l.resolved = make(map[string]bool)
+		l.collections[collection] = l.resolveReference(collection, collection)
+	}
 	return l, nil
 }
 
-func (l *appLexicons) addDocument(document string) error {
-	var file lexicon.SchemaFile
+func (l *appLexicons) addDocument(document string) (file lexicon.SchemaFile, err error) {
 	if err := json.Unmarshal([]byte(document), &file); err != nil {
-		return err
+		return file, err
 	}
 	l.documents = append(l.documents, document)
-	return l.catalog.AddSchemaFile(file)
+	return file, l.catalog.AddSchemaFile(file)
 }
 
 // listValidated returns the collections of index that have a lexicon.
@@ -76,7 +89,8 @@ func (l *appLexicons) resolveReference(sourceNSID, reference string) error {
 	l.resolved[fullReference] = true
 	schema, err := l.catalog.Resolve(fullReference)
 	if err != nil {
-		if document, readErr := bundledLexicons.ReadFile("lexicons/" + nsid + ".json"); readErr == nil && l.addDocument(string(document)) == nil {
+		if document, readErr := bundledLexicons.ReadFile("lexicons/" + nsid + ".json"); readErr == nil {
+			_, _ = l.addDocument(string(document)) // A document that is present already lacks the definition, which Resolve reports.
 			schema, err = l.catalog.Resolve(fullReference)
 		}
 	}
@@ -109,7 +123,7 @@ func listReferences(definition any) (references []string) {
 	return references
 }
 
-// computeDigest identifies the documents, whatever their order and formatting. They decide which records reach an index.
+// computeDigest identifies the documents, whatever their order and formatting.
 func (l *appLexicons) computeDigest() string {
 	var canonical []string
 	for _, document := range l.documents {
@@ -122,23 +136,11 @@ func (l *appLexicons) computeDigest() string {
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(canonical, ""))))
 }
 
-// newExtractor returns the Extract function of index for the records that are valid. It reports the others in their Memo.
-func (l *appLexicons) newExtractor(index app.Index) func(viewstate.Record, func(string, []byte)) {
-	validated := l.listValidated(index)
-	return func(record viewstate.Record, emit func(string, []byte)) {
-		if slices.Contains(validated, record.Collection()) {
-			if err := l.validateRecord(record); err != nil {
-				if record.Memo != nil {
-					record.Memo.Rejection = err
-				}
-				return
-			}
-		}
-		index.Extract(convertRecord(&record), func(key, value string) { emit(key, []byte(value)) })
-	}
-}
-
+// validateRecord returns nil for a record of a collection without a lexicon.
 func (l *appLexicons) validateRecord(record viewstate.Record) error {
+	if _, hasLexicon := l.collections[record.Collection()]; !hasLexicon {
+		return nil
+	}
 	value, err := atdata.UnmarshalCBOR(record.Value)
 	if err != nil {
 		return err

@@ -62,7 +62,8 @@ func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) ([]string, erro
 	if uris, isCached := f.rankings.byTime.GetIfPresent(asOf); isCached || !call.Reader.RequireLongRead() {
 		return uris, nil
 	}
-	source := &reader{call: call, app: f.app, isRanking: true}
+	source := f.newReader(call)
+	source.isRanking = true
 	ranked := f.Rank(source, time.UnixMicro(asOf))
 	if source.err != nil || call.Reader.HasMissed() {
 		return nil, source.err
@@ -80,7 +81,7 @@ func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) ([]string, erro
 	return uris, nil
 }
 
-func (f *hostedFeed) appendRankedPage(call *endpoint.Call) error {
+func (f *hostedFeed) appendRankedPage(call *endpoint.Call, format feedFormat) error {
 	limit, err := call.ParseLimit()
 	if err != nil {
 		return err
@@ -93,5 +94,5 @@ func (f *hostedFeed) appendRankedPage(call *endpoint.Call) error {
 	if err != nil {
 		return err
 	}
-	return call.FinishPostRanking(uris, limit, fmt.Sprint(asOf, "~"), rest)
+	return call.FinishRanking(uris, limit, fmt.Sprint(asOf, "~"), rest, format.appendPost)
 }

@@ -2,8 +2,9 @@ package apphost
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
-	"slices"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/app"
@@ -12,19 +13,23 @@ import (
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/query/hydrate"
+	"mumble.social/mumble/internal/view/query/render"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// reader implements app.Reader for one run of a handler.
+// reader implements app.Reader for one run of a handler. Its methods for lists are in lists.go.
 type reader struct {
-	call *endpoint.Call
-	app  *hostedApp
+	call    *endpoint.Call
+	app     *hostedApp
+	now     func() time.Time
+	isQuery bool
 	// isRanking hides the request from the app, because a ranking is shared between requests. Like a
 	// count, a ranking includes the entries of withheld accounts, so it need not load their authors.
 	isRanking bool
 	// err fails the request, whatever the app returns.
 	err error
-	// lastUnknown is set if Record could not say whether a record exists. It fails a query, whereas a feed omits the post.
+	// lastUnknown is set if the view could not say whether a record or an account exists. It fails a query, whereas a feed omits the post.
 	lastUnknown error
 }
 
@@ -42,36 +47,20 @@ func (r *reader) Param(name string) string {
 	return r.call.Params.Get(name)
 }
 
-// findIndex returns false if list cannot have entries.
-func (r *reader) findIndex(list app.List) (viewstate.IndexID, bool) {
-	index, isDeclared := r.app.indexIDs[list.Index]
-	if !isDeclared {
-		r.failApp("reads the index %q, which it does not declare", list.Index)
+func (r *reader) Params(name string) []string {
+	if r.isRanking {
+		return nil
 	}
-	return index, isDeclared && list.Key != "" && len(list.Key) <= viewstate.MaxKeyBytes
+	values, _ := r.call.Params.GetRequiredList(name) // The only error is that there is none.
+	return values
 }
 
-func (r *reader) failApp(format string, args ...any) {
+func (r *reader) Now() time.Time { return r.now().Truncate(time.Second) }
+
+// failApp sets and returns err.
+func (r *reader) failApp(format string, args ...any) error {
 	r.err = xrpc.NewError(http.StatusInternalServerError, "InternalServerError", "app "+r.app.Name+" "+format, args...)
-}
-
-func (r *reader) addLists(merger *cache.Merger, lists ...app.List) {
-	for position, list := range lists {
-		switch {
-		case slices.Contains(lists[:position], list):
-		case list == app.Timeline && r.Viewer() == "":
-		case list == app.Timeline:
-			if err := r.call.AddTimeline(merger); err != nil {
-				r.err = err
-			}
-		case list == app.LatestPosts:
-			merger.AddList(r.call.Reader.List(bsky.IndexLatest, bsky.LatestKey))
-		default:
-			if index, isValid := r.findIndex(list); isValid {
-				merger.AddList(r.call.Reader.List(index, list.Key))
-			}
-		}
-	}
+	return r.err
 }
 
 // isShown reports whether the viewer may see the records of did. A miss counts as visible.
@@ -87,102 +76,55 @@ func (r *reader) isItemShown(item *cache.Item) bool {
 	return r.isShown(item.Source()) && (r.isRanking || !r.call.Labels.IsRedacted(item.URI()))
 }
 
-func convertItem(item *cache.Item) app.Entry {
-	return app.Entry{
-		URI:      item.URI(),
-		DID:      string(item.Source()),
-		Time:     time.UnixMicro(item.SortTime),
-		Value:    item.Value(),
-		IsReply:  item.Flags&bsky.FeedReply != 0,
-		IsRepost: item.Flags&bsky.FeedRepost != 0,
+// requireKnown reports the revision of did, unless that is empty, and fails a query if the view cannot say which records it has.
+func (r *reader) requireKnown(did ids.DID) {
+	if !r.isRanking && did != "" {
+		r.lastUnknown = cmp.Or(endpoint.CheckWithheld(r.call.ReportDID(did)), r.lastUnknown)
 	}
 }
 
-func (r *reader) Page(lists ...app.List) (entries []app.Entry, cursor string, err error) {
-	if r.isRanking {
-		r.failApp("calls Page in a ranking")
-		return nil, "", r.err
+// findRecord requires that bsky.IsRecordURI accepts uri.
+func (r *reader) findRecord(uri string) (_ *viewstate.Record, isShown bool) {
+	did, _ := bsky.SplitURI(uri)
+	record := r.call.Reader.Record(uri)
+	if !r.isShown(did) || record == nil || !record.Found || (!r.isRanking && r.call.Labels.IsRedacted(uri)) {
+		return nil, false
 	}
-	merger, limit, err := r.call.StartMerge()
-	if err != nil {
-		return nil, "", err
-	}
-	r.addLists(merger, lists...)
-	last := r.call.VisitItems(merger, limit, func(item *cache.Item) bool {
-		// A record that is in several of the lists has the same position in each, so no cursor can lie between its entries.
-		isShown := r.isItemShown(item) && (len(entries) == 0 || entries[len(entries)-1].URI != item.URI())
-		if isShown {
-			entries = append(entries, convertItem(item))
-		}
-		return isShown
-	})
-	if last != nil {
-		cursor = string(endpoint.AppendCursor(nil, last.Position()))
-	}
-	return entries, cursor, nil
+	return &record.Record, true
 }
 
-func (r *reader) Scan(list app.List, asOf time.Time, limit int) []app.Entry {
-	if limit < 1 || limit > app.MaxScanEntries {
-		r.failApp("scans %d entries, expected 1 to %d", limit, app.MaxScanEntries)
-		return nil
+// requireRecord is findRecord for any text, with requireKnown.
+func (r *reader) requireRecord(uri string) (_ *viewstate.Record, isShown bool) {
+	if !bsky.IsRecordURI(uri) {
+		return nil, false
 	}
-	var merger cache.Merger
-	merger.Reset(r.call.Reader, cache.GetPositionBefore(max(asOf.UnixMicro(), 0)+1))
-	r.addLists(&merger, list)
-	var entries []app.Entry
-	r.call.VisitItems(&merger, limit, func(item *cache.Item) bool {
-		isShown := r.isItemShown(item)
-		if isShown {
-			entries = append(entries, convertItem(item))
-		}
-		return isShown
-	})
-	return entries
-}
-
-func (r *reader) Count(list app.List) int {
-	index, isValid := r.findIndex(list)
-	if isValid && r.app.schema[index].Uncounted {
-		r.failApp("calls Count on the index %q, which is Uncounted", list.Index)
-		return 0
-	}
-	if !isValid {
-		return 0
-	}
-	r.call.Reader.NoteUseOfAllAccounts() // An app can select its items by a count.
-	return int(r.call.Reader.Count(index, list.Key))
-}
-
-func (r *reader) Lookup(list app.List, didText string) string {
-	index, isValid := r.findIndex(list)
-	did, err := ids.ParseDID(didText)
-	if isValid && !r.app.schema[index].Distinct {
-		r.failApp("calls Lookup on the index %q, which is not Distinct", list.Index)
-		return ""
-	}
-	if !isValid || err != nil || !r.isShown(did) {
-		return ""
-	}
-	if path := r.call.Reader.Lookup(index, list.Key, did); path != "" {
-		return bsky.FormatURI(did, path)
-	}
-	return ""
+	did, _ := bsky.SplitURI(uri)
+	r.requireKnown(did)
+	return r.findRecord(uri)
 }
 
 func (r *reader) Record(uri string) (app.Record, bool) {
-	if !bsky.IsRecordURI(uri) {
+	if record, isShown := r.requireRecord(uri); isShown {
+		return convertRecord(record), true
+	}
+	return app.Record{}, false
+}
+
+func (r *reader) GetValidRecord(collection, uri string) (app.Record, bool) {
+	if err := r.app.lexicons.collections[collection]; err != nil {
+		r.failApp("cannot validate a record: %v", err)
 		return app.Record{}, false
 	}
-	did, _ := bsky.SplitURI(uri)
-	if !r.isRanking {
-		r.lastUnknown = cmp.Or(endpoint.CheckWithheld(r.call.ReportDID(did)), r.lastUnknown)
-	}
-	record := r.call.Reader.Record(uri)
-	if !r.isShown(did) || record == nil || !record.Found || (!r.isRanking && r.call.Labels.IsRedacted(uri)) {
+	authority, path := bsky.SplitURI(uri)
+	if !strings.HasPrefix(uri, "at://") || !strings.HasPrefix(path, collection+"/") {
 		return app.Record{}, false
 	}
-	return convertRecord(&record.Record), true
+	if did, err := r.ResolveActor(string(authority)); err == nil {
+		if record, isShown := r.requireRecord(bsky.FormatURI(ids.DID(did), path)); isShown && r.app.lexicons.validateRecord(*record) == nil {
+			return convertRecord(record), true
+		}
+	}
+	return app.Record{}, false
 }
 
 func (r *reader) CountEngagement(uri string) app.Counts {
@@ -201,4 +143,72 @@ func (r *reader) CountEngagement(uri string) app.Counts {
 		Replies: int(post.Counts[bsky.IndexReplies]),
 		Quotes:  int(post.Counts[bsky.IndexQuotes]),
 	}
+}
+
+// decodeView decodes the JSON object that appendView appends, and leaves the response as it was. So an app gets
+// exactly what the standard endpoints show. A ranking has neither viewer nor labelers.
+func (r *reader) decodeView(view any, appendView func(*hydrate.Builder)) {
+	builder := &r.call.Builder
+	if r.isRanking {
+		builder = &hydrate.Builder{Reader: r.call.Reader}
+	}
+	start := len(builder.Body)
+	appendView(builder)
+	_ = json.Unmarshal(builder.Body[start:], view) // It fails only after a miss.
+	builder.Body = builder.Body[:start]
+}
+
+func (r *reader) ListLabels(uri string) []app.Label {
+	record, isShown := r.requireRecord(uri)
+	if !isShown || (r.isRanking || r.call.Labels == nil) && !app.Value(record.Value).Get("labels").Exists() {
+		return nil
+	}
+	var view struct{ Labels []app.Label }
+	r.decodeView(&view, func(builder *hydrate.Builder) {
+		start := len(builder.Body)
+		builder.AppendIdentifier(`{"uri":`, uri)
+		builder.Body = render.AppendSelfLabels(builder.Body, record)
+		builder.MergeLabels(start, uri)
+		builder.Append("}")
+	})
+	return view.Labels
+}
+
+func (r *reader) GetBlobURL(record app.Record, blob app.Value) string {
+	did, err := ids.ParseDID(record.DID)
+	if err != nil {
+		return ""
+	}
+	if author := r.call.Reader.Actor(did); author != nil {
+		return render.FormatBlobURL(&author.Account, blob)
+	}
+	return ""
+}
+
+func (r *reader) ResolveActor(actor string) (string, error) {
+	did, err := r.call.ResolveIdentifier("actor", actor)
+	switch response := xrpc.ToError(cmp.Or(err, errActorNotFound)); {
+	case did != "":
+		return string(did), nil
+	case response.Status == http.StatusBadRequest:
+		return "", &app.Error{Name: response.Name, Message: response.Message}
+	}
+	r.lastUnknown = err
+	return "", err
+}
+
+var errActorNotFound error = xrpc.NewError(http.StatusBadRequest, "ActorNotFound", "no account has this handle")
+
+func (r *reader) GetProfile(didText string) (profile app.Profile, isFound bool) {
+	did, err := ids.ParseDID(didText)
+	if err != nil {
+		return profile, false
+	}
+	r.requireKnown(did)
+	actor := r.call.Reader.Actor(did)
+	if actor == nil || !actor.Visible || !r.isShown(did) {
+		return profile, false
+	}
+	r.decodeView(&profile, func(builder *hydrate.Builder) { builder.AppendProfileBasic(actor) })
+	return profile, true
 }

@@ -18,7 +18,10 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,63}$`)
+var (
+	namePattern      = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,63}$`)
+	serviceIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{0,64}$`)
+)
 
 // Set is the apps of one view. A nil Set has none.
 type Set struct {
@@ -28,15 +31,14 @@ type Set struct {
 
 type hostedApp struct {
 	app.App
-	indexIDs map[string]viewstate.IndexID
-	// schema is the whole view's.
-	schema []viewstate.Index
+	indexes  map[string]*hostedIndex
+	lexicons *appLexicons
 }
 
 // NewSet validates apps.
 func NewSet(apps ...app.App) (*Set, error) {
 	set := &Set{indexes: bsky.Indexes()}
-	isTaken := make(map[string]bool)
+	isTaken := map[string]bool{"service bsky_appview": true, "service bsky_fg": true}
 	for _, standard := range append(endpoint.ListStandard(), (*Set)(nil).ListEndpoints("", "", nil)...) {
 		isTaken["query "+standard.NSID] = true
 	}
@@ -52,9 +54,6 @@ func NewSet(apps ...app.App) (*Set, error) {
 	if len(set.indexes) > viewstate.MaxIndexes {
 		return nil, fmt.Errorf("the view has %d indexes, expected at most %d", len(set.indexes), viewstate.MaxIndexes)
 	}
-	for _, hosted := range set.apps {
-		hosted.schema = set.indexes
-	}
 	return set, nil
 }
 
@@ -62,6 +61,9 @@ func NewSet(apps ...app.App) (*Set, error) {
 func CreateSet(specifications []string, factories []app.Factory, apps []app.App) (*Set, error) {
 	apps = slices.Clone(apps)
 	for _, specification := range specifications {
+		if specification == "none" {
+			continue
+		}
 		created, err := app.Create(specification, factories)
 		if err != nil {
 			return nil, err
@@ -79,6 +81,19 @@ func (s *Set) Indexes() []viewstate.Index {
 	return s.indexes
 }
 
+// ListServiceIDs returns the ServiceID of each app that has one, with its "#".
+func (s *Set) ListServiceIDs() (fragments []string) {
+	if s == nil {
+		return nil
+	}
+	for _, hosted := range s.apps {
+		if hosted.ServiceID != "" {
+			fragments = append(fragments, "#"+hosted.ServiceID)
+		}
+	}
+	return fragments
+}
+
 // validateApp checks the declaration, and reserves its names in isTaken.
 func validateApp(declared app.App, isTaken map[string]bool) error {
 	var problems []error
@@ -93,9 +108,14 @@ func validateApp(declared app.App, isTaken map[string]bool) error {
 	}
 	check(namePattern.MatchString(declared.Name), "the name must match %s", namePattern)
 	reserve("app", declared.Name)
+	if check(serviceIDPattern.MatchString(declared.ServiceID), "ServiceID must match %s", serviceIDPattern); declared.ServiceID != "" {
+		reserve("service", declared.ServiceID)
+	}
 	for _, index := range declared.Indexes {
 		reserve("index", declared.Name+"/"+index.Name)
-		check(index.Name != "" && index.Extract != nil && len(index.Collections) > 0, "index %q needs Name, Collections and Extract", index.Name)
+		check(index.Name != "" && (index.Extract == nil) != (index.Text == nil) && len(index.Collections) > 0, "index %q needs Name, Collections and Extract, or else Text", index.Name)
+		check(index.Text == nil || index.SortKey == nil && !index.Distinct, "index %q has Text, which excludes SortKey and Distinct", index.Name)
+		check(index.SortKey != nil || !index.Descending, "index %q is Descending, which requires SortKey", index.Name)
 		for _, collection := range index.Collections {
 			_, err := syntax.ParseNSID(collection)
 			check(err == nil, "index %q has the collection %q, which is not an NSID", index.Name, collection)
@@ -119,19 +139,10 @@ func (s *Set) addApp(declared app.App) error {
 	if err != nil {
 		return err
 	}
-	hosted := &hostedApp{App: declared, indexIDs: make(map[string]viewstate.IndexID)}
+	hosted := &hostedApp{App: declared, indexes: make(map[string]*hostedIndex), lexicons: schemas}
 	for _, index := range declared.Indexes {
-		hosted.indexIDs[index.Name] = viewstate.IndexID(len(s.indexes))
-		s.indexes = append(s.indexes, viewstate.Index{
-			Name:          declared.Name + "/" + index.Name,
-			Version:       index.Version,
-			Digest:        schemas.computeDigest(),
-			Collections:   index.Collections,
-			Distinct:      index.Distinct,
-			Uncounted:     index.Uncounted,
-			ReadsSortTime: true,
-			Extract:       bsky.ForValidPaths(schemas.newExtractor(index)),
-		})
+		hosted.indexes[index.Name] = &hostedIndex{Index: index, id: viewstate.IndexID(len(s.indexes))}
+		s.indexes = append(s.indexes, convertIndex(declared.Name, index, schemas))
 	}
 	s.apps = append(s.apps, hosted)
 	return nil

@@ -199,9 +199,14 @@ func (f *postFilter) matchesPost(record viewstate.Record) bool {
 		return false
 	}
 	var terms []string
-	var texts [][]string
 	bsky.EmitPostAttributes(record, post, func(term string) { terms = append(terms, term) })
-	for _, text := range bsky.ListPostTexts(record, post) {
+	return f.matches(terms, bsky.ListPostTexts(record, post))
+}
+
+// matches evaluates the clauses for a record with the given attribute terms and texts.
+func (f *postFilter) matches(terms, recordTexts []string) bool {
+	var texts [][]string
+	for _, text := range recordTexts {
 		texts = append(texts, fulltext.Tokenize(text))
 	}
 	isMet := func(c condition) bool {

@@ -250,14 +250,9 @@ func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch
 	}
 }
 
-// FinishPostRanking is FinishPage for the posts at uris, in their order. cursorText is empty, or what followed cursorPrefix
-// in the cursor of the previous page. It names the served posts, so uris may differ between pages.
-func (c *Call) FinishPostRanking(uris []string, limit int, cursorPrefix, cursorText string) error {
-	return c.finishRanking(uris, limit, cursorPrefix, cursorText, c.AppendFeedPost)
-}
-
-// finishRanking is FinishPostRanking for any keys. appendResult reports whether it has appended one.
-func (c *Call) finishRanking(keys []string, limit int, cursorPrefix, cursorText string, appendResult func(key string) bool) error {
+// FinishRanking is FinishPage for keys, in their order. appendResult reports whether it has appended one. cursorText is empty, or
+// what followed cursorPrefix in the cursor of the previous page. It names the served keys, so keys may differ between pages.
+func (c *Call) FinishRanking(keys []string, limit int, cursorPrefix, cursorText string, appendResult func(key string) bool) error {
 	cursor, err := parseRankedCursor(cursorText)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (c *Call) finishSuggestions(candidates []ids.DID, defaultLimit int64) error
 	for _, actor := range actors {
 		dids = append(dids, string(actor.Account.DID))
 	}
-	return c.finishRanking(dids, limit, "", c.Params.Get("cursor"), func(did string) bool {
+	return c.FinishRanking(dids, limit, "", c.Params.Get("cursor"), func(did string) bool {
 		c.appendAccount(ids.DID(did))
 		return true
 	})

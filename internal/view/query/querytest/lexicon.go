@@ -24,7 +24,7 @@ var loadCatalog = sync.OnceValues(func() (*lexicon.BaseCatalog, error) {
 	}
 	indigo, mumble, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
 	catalog := lexicon.NewBaseCatalog()
-	for _, directory := range []string{indigo + "/lexicons/app/bsky", indigo + "/lexicons/com/atproto", mumble + "/lexicons/social/mumble/view", mumble + "/lexicons/social/mumble/poll"} {
+	for _, directory := range []string{indigo + "/lexicons/app/bsky", indigo + "/lexicons/com/atproto", mumble + "/lexicons/social/mumble/view", mumble + "/lexicons/social/mumble/poll", mumble + "/lexicons/social/mumble/event"} {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err

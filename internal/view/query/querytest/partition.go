@@ -190,8 +190,7 @@ func (p *Partition) extractEntries(stored *repository) map[entryID]viewstate.Ent
 				}
 				if !isTaken[slot] {
 					isTaken[slot] = true
-					position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: path}
-					entries[id] = viewstate.Entry{Index: id.index, Key: key, Position: position, Value: slices.Clone(value)}
+					entries[id] = viewstate.Entry{Index: id.index, Key: key, Position: definition.GetPosition(record), Value: slices.Clone(value)}
 				}
 			})
 		}

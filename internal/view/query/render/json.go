@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // AppendDatetime appends a quoted timestamp with millisecond precision.
@@ -115,6 +116,14 @@ func appendBlobURL(dst []byte, host string, did ids.DID, blob cid.CID) []byte {
 	dst = append(append(append(dst, '"'), host...), "/xrpc/com.atproto.sync.getBlob?did="...)
 	dst = append(append(dst, strings.ReplaceAll(string(did), "%", "%25")...), "&cid="...)
 	return append(blob.AppendString(dst), '"')
+}
+
+// FormatBlobURL returns the URL of a blob at the host of account, or "" if blob is no blob reference.
+func FormatBlobURL(account *viewstate.Account, blob dagcbor.Value) string {
+	if id := getBlobCID(blob); id.Defined() && account.Host != "" {
+		return strings.Trim(string(appendBlobURL(nil, account.Host, account.DID, id)), `"`)
+	}
+	return ""
 }
 
 // appendEscaped appends text as the contents of a JSON string, without the quotes.

@@ -1,0 +1,73 @@
+package endpoint
+
+import (
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/fulltext"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// These are the parts of the standard endpoints that package apphost builds on.
+
+// ParseCursor is the inverse of AppendCursor. Empty text is the start of the list.
+func ParseCursor(text string) (viewstate.Position, error) { return parseCursor(text) }
+
+// VisitItemsFrom is VisitItems for a list that ends before the first item whose SortTime is below minSortTime.
+func (c *Call) VisitItemsFrom(merger *cache.Merger, limit int, minSortTime int64, appendItem func(*cache.Item) bool) (last *cache.Item) {
+	return c.visitItemsUntil(merger, limit, func(item *cache.Item) bool { return item.SortTime < minSortTime }, appendItem)
+}
+
+// ClosePage closes the open array, adds the cursor that follows last unless that is nil, and closes the response.
+func (c *Call) ClosePage(last *cache.Item) {
+	c.Append("]")
+	c.closeResponse(last)
+}
+
+// ResolveIdentifier converts a DID or a handle to a DID. It returns "" for an unknown handle.
+func (c *Call) ResolveIdentifier(name, text string) (ids.DID, error) {
+	return c.resolveIdentifier(name, text)
+}
+
+// TextSearch is a search in a Text index.
+type TextSearch struct {
+	Index viewstate.IndexID
+	Query string
+	// ListTexts returns the texts from which the terms of a record were extracted, or nil.
+	ListTexts func(viewstate.Record) []string
+	// FindRecord returns the record at position, if the viewer may see it.
+	FindRecord func(position viewstate.Position) (record *viewstate.Record, isShown bool)
+}
+
+// SearchTexts returns the matches that the parameters "limit" and "cursor" select, and the next cursor. The
+// result is incomplete if it sets Load.
+func (c *Call) SearchTexts(search TextSearch) (matches []viewstate.Position, cursor string, err error) {
+	if len(search.Query) > maxPostQueryBytes {
+		return nil, "", newQueryError("the query has %d bytes, expected at most %d", len(search.Query), maxPostQueryBytes)
+	}
+	filter := &postFilter{call: c}
+	for _, clause := range fulltext.ParseQuery(search.Query) {
+		var conditions []condition
+		for _, word := range clause.Alternatives {
+			if phrase := fulltext.Tokenize(word.Text); len(phrase) > 0 {
+				conditions = append(conditions, condition{phrase: phrase})
+			}
+		}
+		filter.addClause(conditions, clause.IsNegated)
+	}
+	tier := resultTier{index: search.Index, search: filter.planSearch()}
+	if filter.err != nil {
+		return nil, "", filter.err
+	} else if len(tier.search.Clauses) == 0 {
+		return nil, "", newQueryError("the search needs a word that is not an exclusion")
+	}
+	tier.matchesRecord = func(record viewstate.Record) bool { return filter.matches(nil, search.ListTexts(record)) }
+	tier.evaluate = func(position viewstate.Position) (_ int64, isMatch bool) {
+		record, isShown := search.FindRecord(position)
+		return 0, isShown && record.SortTime == position.SortTime && tier.matchesRecord(*record)
+	}
+	page, err := c.parseRankedPage(defaultPageLength, func(position viewstate.Position) { matches = append(matches, position) })
+	if err == nil && c.appendRanked(page, []resultTier{tier}) {
+		cursor = page.cursor.String()
+	}
+	return matches, cursor, err
+}
