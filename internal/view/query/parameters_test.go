@@ -14,7 +14,9 @@ import (
 	"strings"
 	"testing"
 
+	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query"
 	"mumble.social/mumble/internal/view/query/apphost"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/querytest"
@@ -44,7 +46,12 @@ type parameterFixture struct {
 }
 
 func newParameterFixture(t *testing.T) *parameterFixture {
-	network, client := startNode(t, 2, 0)
+	apps, err := apphost.NewSet(app.App{Name: "latest", Feeds: []app.Feed{{Name: "latest", Select: func(app.Reader) []app.List { return []app.List{app.LatestPosts} }}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := querytest.NewNetwork(t, 2, apps.Indexes())
+	client := startNodeWith(t, network, query.Config{Apps: apps})
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
 	f := &parameterFixture{client: client.As(alice), alice: alice, post: createPost(bob, "word")}
 	f.list = alice.Create(bsky.ListCollection, object{"name": "word", "purpose": "app.bsky.graph.defs#curatelist"})
@@ -108,6 +115,9 @@ func TestEveryLexiconParameterIsImplementedOrRefused(t *testing.T) {
 			if parameter.IsRequired || name == "q" || name == "query" {
 				base.Set(name, fixture.getValidValue(name))
 			}
+		}
+		if nsid == "app.bsky.feed.getFeedSkeleton" { // It serves only the view's own feeds.
+			base.Set("feed", "latest")
 		}
 		for name, parameter := range parameters {
 			if parametersWithoutEffect[nsid+" "+name] == "" {
