@@ -132,9 +132,9 @@ func TestBusyHostOnItsFormerMachineCatchesUp(t *testing.T) {
 
 // updateRelayStore requires that the relay is stopped.
 func (f *restoreFixture) updateRelayStore(update func(*pebble.DB) error) {
-	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.New(slog.DiscardHandler)})
+	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "replica", "store"), Logger: slog.New(slog.DiscardHandler)})
 	f.check(err)
-	f.check(errors.Join(update(db), db.Close()))
+	f.check(errors.Join(update(db), db.Flush(), db.Close()))
 }
 
 // writeRelayCursor stores seq as the cursor of the stopped relay.

@@ -192,12 +192,12 @@ func (f *fixture) rotateAlicesKey() {
 func (f *restoreFixture) restartRelayWithoutKeys(prefixes string) {
 	f.Helper()
 	f.check(f.relayInstance.Stop())
-	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "store"), Logger: slog.Default(), CacheBytes: 1 << 20})
+	db, err := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(f.relayInstance.Config.DataDir, "replica", "store"), Logger: slog.Default(), CacheBytes: 1 << 20})
 	f.check(err)
 	for _, prefix := range []byte(prefixes) {
 		f.check(db.DeleteRange([]byte{prefix}, []byte{prefix + 1}, pebble.Sync))
 	}
-	f.check(db.Close())
+	f.check(errors.Join(db.Flush(), db.Close()))
 	f.relayInstance.Start()
 }
 

@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // maxCollectedCommits bounds the memory of one getCommits request.
@@ -25,7 +26,7 @@ type commitRun struct {
 // handleGetCommits lets a host that lost its disk recover its own commits.
 // That is rare, so the log has no index by repository, which would cost every
 // commit a write: one request at a time scans it.
-func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) error {
+func (s *session) handleGetCommits(w http.ResponseWriter, request *http.Request) error {
 	var batch hostapi.CommitBatch
 	if err := xrpc.ReadJSON(request, hostapi.MaxBatchRequestBytes, &batch); err != nil {
 		return err
@@ -35,7 +36,7 @@ func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) e
 	}
 	runs, incomplete := make([]*commitRun, len(batch.Repos)), make(map[ids.DID]*commitRun)
 	for index, requested := range batch.Repos {
-		run, err := r.startRun(requested)
+		run, err := s.startRun(requested)
 		if err != nil {
 			return err
 		}
@@ -43,7 +44,7 @@ func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) e
 			incomplete[requested.DID] = run
 		}
 	}
-	if err := r.collectRuns(request.Context(), incomplete); err != nil {
+	if err := s.collectRuns(request.Context(), incomplete); err != nil {
 		return err
 	}
 	maxCommits := hostapi.MaxCommitsPerRepo
@@ -51,14 +52,14 @@ func (r *Relay) handleGetCommits(w http.ResponseWriter, request *http.Request) e
 		maxCommits = min(maxCommits, batch.MaxCommits)
 	}
 	w.Header().Set("Content-Type", hostapi.SectionsContentType)
-	if r.writeRuns(hostapi.NewSectionWriter(w), runs, maxCommits) != nil {
+	if s.writeRuns(hostapi.NewSectionWriter(w), runs, maxCommits) != nil {
 		xrpc.AbortResponse()
 	}
 	return nil
 }
 
-func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
-	head, block, err := r.storage.loadSignedHead(requested.DID)
+func (s *session) startRun(requested hostapi.CommitRange) (*commitRun, error) {
+	head, block, err := s.storage.loadSignedHead(requested.DID)
 	run := &commitRun{lastRev: requested.Since}
 	run.header.Head, run.header.Block = hostapi.Head{DID: requested.DID, Rev: head.Rev, Commit: head.Commit}, block
 	run.header.Active, run.header.Status = describeStatus(head)
@@ -77,19 +78,19 @@ func (r *Relay) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 
 func (run *commitRun) isComplete() bool { return run.lastRev >= run.header.Rev }
 
-func (r *Relay) collectRuns(ctx context.Context, runs map[ids.DID]*commitRun) error {
+func (s *session) collectRuns(ctx context.Context, runs map[ids.DID]*commitRun) error {
 	if len(runs) == 0 {
 		return nil
 	}
 	select {
-	case r.scanSlot <- struct{}{}:
-		defer func() { <-r.scanSlot }()
+	case s.scanSlot <- struct{}{}:
+		defer func() { <-s.scanSlot }()
 	default:
 		return xrpc.Unavailable("another getCommits request is reading the log")
 	}
 	collectedCount := 0
-	return r.storage.scanLog(ctx, r.storage.log.TrimmedSeq(), func(event eventlog.Event) error {
-		frame := extractFrame(event.Payload)
+	return s.storage.scanLog(ctx, s.storage.log.TrimmedSeq(), func(event eventlog.Event) error {
+		frame := replication.ExtractContent(event.Payload)
 		summary, err := firehose.Peek(frame)
 		run := runs[summary.DID]
 		if err != nil || run == nil || run.isComplete() || summary.Type != firehose.TypeCommit {
@@ -108,7 +109,7 @@ func (r *Relay) collectRuns(ctx context.Context, runs map[ids.DID]*commitRun) er
 	})
 }
 
-func (r *Relay) writeRuns(output *hostapi.SectionWriter, runs []*commitRun, maxCommits int) error {
+func (s *session) writeRuns(output *hostapi.SectionWriter, runs []*commitRun, maxCommits int) error {
 	for _, run := range runs {
 		switch {
 		case !run.isComplete():
@@ -118,11 +119,11 @@ func (r *Relay) writeRuns(output *hostapi.SectionWriter, runs []*commitRun, maxC
 		}
 		_ = output.BeginSection(run.header) // A SectionWriter repeats its first error.
 		for _, seq := range run.seqs {
-			event, err := r.storage.log.Read(seq)
+			event, err := s.storage.log.Read(seq)
 			if err != nil {
 				return err
 			}
-			_, _ = output.Write(extractFrame(event.Payload))
+			_, _ = output.Write(replication.ExtractContent(event.Payload))
 		}
 		if err := output.EndSection(); err != nil {
 			return err

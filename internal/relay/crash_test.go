@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
@@ -45,7 +46,7 @@ func buildSyncBatch(revs ...ids.TID) *repostate.Batch {
 	return batch
 }
 
-func submitBatch(t *testing.T, s *storage, batch *repostate.Batch) {
+func submitBatch(t *testing.T, s *sink, batch *repostate.Batch) {
 	t.Helper()
 	wait, err := s.Submit(t.Context(), batch)
 	if err == nil {
@@ -59,8 +60,10 @@ func submitBatch(t *testing.T, s *storage, batch *repostate.Batch) {
 func TestFramesOfATornBatchAreNotPublishedTwice(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	s := openTestStorage(t, filesystem, time.Now())
-	if err := errors.Join(s.appendFrames(buildSyncBatch(1, 2), s.nextSeq+2, nil), s.log.Sync()); err != nil {
-		t.Fatal(err)
+	for index, change := range buildSyncBatch(1, 2).Changes { // The event with the command is missing.
+		if err := errors.Join(s.log.Append(eventlog.Event{Seq: s.publisher.NextSeq() + int64(index), Payload: append([]byte{0}, change.Frames[0]...)}), s.log.Sync()); err != nil {
+			t.Fatal(err)
+		}
 	}
 	otherAccount := buildSyncBatch(9)
 	otherAccount.Changes[0].DID = "did:web:other.test"
@@ -71,11 +74,11 @@ func TestFramesOfATornBatchAreNotPublishedTwice(t *testing.T) {
 	}
 	var revs []ids.TID
 	err := s.scanLog(t.Context(), s.log.TrimmedSeq(), func(event eventlog.Event) error {
-		summary, err := firehose.Peek(extractFrame(event.Payload))
+		summary, err := firehose.Peek(replication.ExtractContent(event.Payload))
 		revs = append(revs, summary.Rev)
 		return err
 	})
-	if expected := []ids.TID{1, 2, 9, 3}; err != nil || !slices.Equal(revs, expected) {
+	if expected := []ids.TID{9, 1, 2, 3}; err != nil || !slices.Equal(revs, expected) {
 		t.Errorf("the log has the revisions %d, error = %v; expected %d", revs, err, expected)
 	}
 }

@@ -7,11 +7,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -51,25 +49,13 @@ func readStartTime(ctx context.Context, node *daemon.Node, directoryURL string) 
 	return now, true
 }
 
-// confirmFirstSeq waits for the directory's time if the log was created without it. It must precede the first Submit.
-func (s *storage) confirmFirstSeq(ctx context.Context, node *daemon.Node, directoryURL string) error {
-	if _, isProvisional, err := store.Get(s.db, []byte(provisionalSeqKey)); !isProvisional {
-		return err
-	}
-	for {
-		startTime, isFinal := readStartTime(ctx, node, directoryURL)
-		if isFinal {
-			if clockSeq := computeClockSeq(node.PublicURL, startTime); startTime.After(node.Now()) && clockSeq > s.nextSeq {
-				if err := s.setNextSeq(clockSeq); err != nil {
-					return err
-				}
-			}
-			return s.db.Delete([]byte(provisionalSeqKey), pebble.Sync)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(directoryTimeRetryDelay):
+// selectClockSeq returns the result of computeClockSeq for a session's start. An empty relay waits for the directory's time.
+func (s *session) selectClockSeq(ctx context.Context) (int64, error) {
+	startTime := s.node.Now()
+	for isFinal := !s.storage.isEmpty(); !isFinal; {
+		if startTime, isFinal = readStartTime(ctx, s.node, s.config.DirectoryURL); !isFinal && syncutil.Sleep(ctx, directoryTimeRetryDelay, nil) != nil {
+			return 0, ctx.Err()
 		}
 	}
+	return computeClockSeq(s.node.PublicURL, startTime), nil
 }

@@ -18,21 +18,21 @@ const (
 
 // handleListHeldCommits lets a restored host recover the commits that the relay holds until that host confirms something,
 // such as a reactivation. Only the host may read them, since their account may be inactive.
-func (r *Relay) handleListHeldCommits(w http.ResponseWriter, request *http.Request) error {
-	hostURL, err := r.resolveHostname(request.URL.Query().Get("hostname"))
+func (s *session) handleListHeldCommits(w http.ResponseWriter, request *http.Request) error {
+	hostURL, err := s.resolveHostname(request.URL.Query().Get("hostname"))
 	if err != nil {
 		return err
 	}
-	if !r.heldListings.Allow() {
+	if !s.heldListings.Allow() {
 		return xrpc.Unavailable("this relay lists held commits at most %d times per second", heldListingsPerSecond)
 	}
-	frames, cursor := r.engine.ListHeldFrames(hostURL, request.URL.Query().Get("cursor"), maxHeldPageBytes)
+	frames, cursor := s.engine.ListHeldFrames(hostURL, request.URL.Query().Get("cursor"), maxHeldPageBytes)
 	page := hostapi.HeldCommits{Cursor: cursor, Frames: []hostapi.Bytes{}}
 	for _, frame := range frames {
 		page.Frames = append(page.Frames, frame)
 	}
 	if len(frames) > 0 { // No other host is contacted.
-		if err := r.authenticateHost(request.Context(), request.Header, hostapi.MethodListHeldCommits, hostURL); err != nil {
+		if err := s.authenticateHost(request.Context(), request.Header, hostapi.MethodListHeldCommits, hostURL); err != nil {
 			return err
 		}
 	}
@@ -40,16 +40,16 @@ func (r *Relay) handleListHeldCommits(w http.ResponseWriter, request *http.Reque
 }
 
 // authenticateHost requires a bearer token of hostapi.NewHostToken, by the key that the host's URL presents.
-func (r *Relay) authenticateHost(ctx context.Context, header http.Header, nsid, hostURL string) error {
+func (s *session) authenticateHost(ctx context.Context, header http.Header, nsid, hostURL string) error {
 	token, hasToken := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
 	if !hasToken {
 		return xrpc.NewError(http.StatusUnauthorized, "AuthMissing", "only the host itself may call %s", nsid)
 	}
-	incarnation, err := r.fetchIncarnation(ctx, hostURL)
+	incarnation, err := s.fetchIncarnation(ctx, hostURL)
 	if err != nil {
 		return err
 	}
-	if err := hostapi.CheckHostToken(token, nsid, hostURL, r.node.Now(), incarnation.Key); err != nil {
+	if err := hostapi.CheckHostToken(token, nsid, hostURL, s.node.Now(), incarnation.Key); err != nil {
 		return xrpc.NewError(http.StatusUnauthorized, "InvalidToken", "the token is not one of %s: %v", hostURL, err)
 	}
 	return nil

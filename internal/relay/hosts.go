@@ -70,7 +70,7 @@ type HostUpdate struct {
 
 // resolveHostname returns the URL of the host that a request names. A bare name means the crawled host of either
 // scheme, and of two the one with more accounts, since anyone can add the other.
-func (r *Relay) resolveHostname(hostname string) (string, error) {
+func (s *session) resolveHostname(hostname string) (string, error) {
 	hostURL, err := netclient.NormalizeURL(hostname)
 	if err != nil {
 		return "", xrpc.InvalidRequest("hostname: %v", err)
@@ -78,16 +78,16 @@ func (r *Relay) resolveHostname(hostname string) (string, error) {
 	if strings.Contains(hostname, "://") {
 		return hostURL, nil
 	}
-	selected, isKnown := r.engine.GetSource(hostURL)
+	selected, isKnown := s.engine.GetSource(hostURL)
 	for _, scheme := range []string{"https://", "http://"} {
-		if other, exists := r.engine.GetSource(scheme + netclient.Hostname(hostURL)); exists && (!isKnown || other.AccountCount > selected.AccountCount) {
+		if other, exists := s.engine.GetSource(scheme + netclient.Hostname(hostURL)); exists && (!isKnown || other.AccountCount > selected.AccountCount) {
 			return other.URL, nil
 		}
 	}
 	return hostURL, nil
 }
 
-func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request) error {
+func (s *session) handleRequestCrawl(w http.ResponseWriter, request *http.Request) error {
 	var input struct {
 		Hostname    string  `json:"hostname"`
 		Incarnation ids.TID `json:"incarnation"`
@@ -95,73 +95,70 @@ func (r *Relay) handleRequestCrawl(w http.ResponseWriter, request *http.Request)
 	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
 		return err
 	}
-	hostURL, err := r.resolveHostname(input.Hostname)
+	hostURL, err := s.resolveHostname(input.Hostname)
 	if err != nil {
 		return err
 	}
-	policy, isKnown := r.hosts.getPolicy(hostURL)
+	policy, isKnown := s.hosts.getPolicy(hostURL)
 	if policy.Banned {
 		return xrpc.NewError(http.StatusBadRequest, "HostBanned", "%s is banned from this relay", hostURL)
 	}
 	if !isKnown {
-		if err := r.checkNewHost(request.Context(), hostURL); err != nil {
+		if err := s.checkNewHost(request.Context(), hostURL); err != nil {
 			return err
 		}
 	}
-	if err := r.hosts.updateHost(hostURL, func(*hostpolicy.Policy) {}); err != nil {
+	if err := s.hosts.updateHost(hostURL, func(*hostpolicy.Policy) {}); err != nil {
 		return err
 	}
-	if err := r.updateIncarnation(request.Context(), hostURL, input.Incarnation); err != nil {
+	if err := s.updateIncarnation(request.Context(), hostURL, input.Incarnation); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, struct{}{})
 }
 
-func (r *Relay) checkNewHost(ctx context.Context, hostURL string) error {
-	if !r.hosts.crawlLimiter.Allow() {
+func (s *session) checkNewHost(ctx context.Context, hostURL string) error {
+	if !s.hosts.crawlLimiter.Allow() {
 		refusal := xrpc.NewError(http.StatusTooManyRequests, "RateLimitExceeded", "this relay accepts %d new hosts per second", crawlRequestsPerSecond)
 		refusal.RetryAfter = time.Second
 		return refusal
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostCheckTimeout)
 	defer cancel()
-	if _, err := hostapi.NewClient(r.node.Network.HTTP(), hostURL).DescribeServer(ctx); err != nil {
+	if _, err := hostapi.NewClient(s.node.Network.HTTP(), hostURL).DescribeServer(ctx); err != nil {
 		return xrpc.InvalidRequest("%s does not answer describeServer as a host: %v", hostURL, err)
 	}
 	return nil
 }
 
-func (r *Relay) handleUpdateHost(w http.ResponseWriter, request *http.Request) error {
-	if err := r.record.checkStarted(); err != nil {
-		return xrpc.Unavailable("%v", err)
-	}
+func (s *session) handleUpdateHost(w http.ResponseWriter, request *http.Request) error {
 	var input HostUpdate
 	if err := xrpc.ReadJSON(request, maxInputBytes, &input); err != nil {
 		return err
 	}
-	hostURL, err := r.resolveHostname(input.Hostname)
+	hostURL, err := s.resolveHostname(input.Hostname)
 	if err != nil {
 		return err
 	}
 	if input.AccountLimit != nil && *input.AccountLimit < 0 {
 		return xrpc.InvalidRequest("accountLimit=%d is negative", *input.AccountLimit)
 	}
-	if err := r.checkHostUpdate(&input, hostURL); err != nil {
+	if err := s.checkHostUpdate(&input, hostURL); err != nil {
 		return err
 	}
-	if err := r.hosts.changePolicy(request.Context(), hostURL, input); err != nil {
+	if err := s.hosts.changePolicy(request.Context(), hostURL, input); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, struct{}{})
 }
 
 // checkHostUpdate refuses an update that would have no effect on the hosts that the operator means. An unban must not add a host to the crawl.
-func (r *Relay) checkHostUpdate(input *HostUpdate, hostURL string) error {
-	if _, isKnown := r.engine.GetSource(hostURL); isKnown {
+func (s *session) checkHostUpdate(input *HostUpdate, hostURL string) error {
+	if _, isKnown := s.engine.GetSource(hostURL); isKnown {
 		return nil
 	}
 	var knownURLs []string
-	for _, source := range r.engine.ListSources() {
+	for _, source := range s.engine.ListSources() {
 		knownURLs = append(knownURLs, source.URL)
 	}
 	if err := hostpolicy.CheckTarget(input.Hostname, hostURL, slices.Values(knownURLs)); err != nil {
@@ -173,25 +170,25 @@ func (r *Relay) checkHostUpdate(input *HostUpdate, hostURL string) error {
 	return nil
 }
 
-func (r *Relay) handleListHosts(w http.ResponseWriter, request *http.Request) error {
+func (s *session) handleListHosts(w http.ResponseWriter, request *http.Request) error {
 	limit, err := xrpc.ParseLimit(request.URL.Query(), 200, 1000)
 	if err != nil {
 		return err
 	}
 	cursor := request.URL.Query().Get("cursor")
-	sources := slices.DeleteFunc(r.engine.ListSources(), func(source reposync.SourceStatus) bool { return source.URL <= cursor })
+	sources := slices.DeleteFunc(s.engine.ListSources(), func(source reposync.SourceStatus) bool { return source.URL <= cursor })
 	page := HostList{Hosts: []HostStatus{}}
 	if len(sources) > limit {
 		sources, page.Cursor = sources[:limit], sources[limit-1].URL
 	}
 	for _, source := range sources {
-		page.Hosts = append(page.Hosts, r.describeHost(source))
+		page.Hosts = append(page.Hosts, s.describeHost(source))
 	}
 	return xrpc.WriteJSON(w, page)
 }
 
-func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request) error {
-	hostURL, err := r.resolveHostname(request.URL.Query().Get("hostname"))
+func (s *session) handleGetHostStatus(w http.ResponseWriter, request *http.Request) error {
+	hostURL, err := s.resolveHostname(request.URL.Query().Get("hostname"))
 	if err != nil {
 		return err
 	}
@@ -202,25 +199,25 @@ func (r *Relay) handleGetHostStatus(w http.ResponseWriter, request *http.Request
 	if exchangeCount > 0 {
 		ctx, cancel := context.WithTimeout(request.Context(), drainTimeout)
 		defer cancel()
-		if r.engine.DrainHost(ctx, hostURL, exchangeCount) != nil {
+		if s.engine.DrainHost(ctx, hostURL, exchangeCount) != nil {
 			return xrpc.Unavailable("this relay is still reading an earlier connection to %s", hostURL)
 		}
 	}
-	pendingRev := r.engine.GetPendingRev(hostURL) // Before PendingBytes, which those answers enter next.
-	source, isKnown := r.engine.GetSource(hostURL)
+	pendingRev := s.engine.GetPendingRev(hostURL) // Before PendingBytes, which those answers enter next.
+	source, isKnown := s.engine.GetSource(hostURL)
 	if !isKnown {
 		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay does not crawl %s", hostURL)
 	}
-	status := r.describeHost(source)
+	status := s.describeHost(source)
 	status.PendingRev, status.SubscribedSeq, status.InitialSeq = pendingRev, source.SubscribedSeq, source.InitialSeq
-	if status.Incarnation, err = r.loadIncarnation(hostURL); err != nil {
+	if status.Incarnation, err = s.loadIncarnation(hostURL); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, status)
 }
 
-func (r *Relay) describeHost(source reposync.SourceStatus) HostStatus {
-	policy, _ := r.hosts.getPolicy(source.URL)
+func (s *session) describeHost(source reposync.SourceStatus) HostStatus {
+	policy, _ := s.hosts.getPolicy(source.URL)
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), URL: source.URL, Seq: source.Seq, AccountCount: source.AccountCount,
 		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes,

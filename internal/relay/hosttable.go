@@ -3,10 +3,11 @@ package relay
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -27,7 +28,7 @@ const (
 
 // hostTable is the durable set of crawled hosts, which it keeps equal to the engine's.
 type hostTable struct {
-	db            *pebble.DB
+	sink          *sink
 	engine        *reposync.Engine
 	defaultPolicy hostpolicy.Policy
 	crawlLimiter  *rate.Limiter
@@ -40,31 +41,46 @@ type hostTable struct {
 	unarchived map[string]bool              // The URLs of updates that failed to reach the archive.
 }
 
-func loadHostTable(node *daemon.Node, db *pebble.DB, engine *reposync.Engine, config Config) (*hostTable, error) {
+func loadHostTable(node *daemon.Node, sink *sink, engine *reposync.Engine, config Config) (*hostTable, error) {
 	table := &hostTable{
-		db: db, engine: engine, defaultPolicy: hostpolicy.Policy{AccountLimit: config.DefaultAccountLimit},
+		sink: sink, engine: engine, defaultPolicy: hostpolicy.Policy{AccountLimit: config.DefaultAccountLimit},
 		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst),
-		policies:     make(map[string]hostpolicy.Policy),
 		archiveTurn:  semaphore.NewWeighted(1), unarchived: make(map[string]bool),
 	}
 	if node.Archive != nil {
 		table.archive = node.Archive.OpenService(node.Role, node.PublicURL, "")
 	}
-	for _, hostURL := range config.HostURLs {
-		table.policies[hostURL] = hostpolicy.Policy{}
-	}
-	err := store.Scan(db, store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
-		var policy hostpolicy.Policy
-		if err := json.Unmarshal(value, &policy); err != nil {
-			return fmt.Errorf("the stored policy of host %s: %w", key[len(hostPrefix):], err)
-		}
-		table.policies[string(key[len(hostPrefix):])] = policy
-		return nil
-	})
+	var err error
+	table.policies, err = sink.loadPolicies(config.HostURLs)
 	for hostURL, policy := range table.policies {
 		engine.SetHost(hostURL, policy)
 	}
 	return table, err
+}
+
+// loadPolicies returns the policy of each stored or configured host, by URL.
+func (s storage) loadPolicies(configuredURLs []string) (map[string]hostpolicy.Policy, error) {
+	policies := make(map[string]hostpolicy.Policy)
+	for _, hostURL := range configuredURLs {
+		policies[hostURL] = hostpolicy.Policy{}
+	}
+	return policies, s.scanRows(store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
+		var policy hostpolicy.Policy
+		if err := json.Unmarshal(value, &policy); err != nil {
+			return fmt.Errorf("the stored policy of host %s: %w", key[len(hostPrefix):], err)
+		}
+		policies[string(key[len(hostPrefix):])] = policy
+		return nil
+	})
+}
+
+// listCrawledHosts returns the hosts that this member would subscribe to as the leader.
+func (r *Relay) listCrawledHosts() ([]string, error) {
+	policies, err := r.storage.loadPolicies(r.config.HostURLs)
+	maps.DeleteFunc(policies, func(hostURL string, policy hostpolicy.Policy) bool {
+		return policy.Banned || hostpolicy.IsPattern(hostURL)
+	})
+	return slices.Collect(maps.Keys(policies)), err
 }
 
 func (t *hostTable) getPolicy(hostURL string) (policy hostpolicy.Policy, isKnown bool) {
@@ -97,7 +113,7 @@ func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) er
 
 // setPolicy requires mutex.
 func (t *hostTable) setPolicy(hostURL string, policy hostpolicy.Policy) error {
-	if err := t.db.Set([]byte(hostPrefix+hostURL), []byte(encodePolicy(policy)), pebble.Sync); err != nil {
+	if err := t.sink.writeRow(hostPrefix+hostURL, []byte(encodePolicy(policy))); err != nil {
 		return err
 	}
 	t.policies[hostURL] = policy

@@ -6,12 +6,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/storage/store"
 )
 
 // A relay keeps each restored host's incarnation, so that the group which the restore has replaced finds it and stops.
@@ -20,24 +17,24 @@ import (
 const incarnationPrefix = "i"
 
 // loadIncarnation returns nil if the host has announced none.
-func (r *Relay) loadIncarnation(hostURL string) (incarnation *hostapi.Incarnation, err error) {
-	_, err = store.View(r.storage.db, []byte(incarnationPrefix+hostURL), func(value []byte) error { return json.Unmarshal(value, &incarnation) })
+func (s *session) loadIncarnation(hostURL string) (incarnation *hostapi.Incarnation, err error) {
+	_, err = s.group.View([]byte(incarnationPrefix+hostURL), func(value []byte) error { return json.Unmarshal(value, &incarnation) })
 	return incarnation, err
 }
 
 // fetchIncarnation asks the host itself, because only its URL shows which key is the host's. A pooled connection can
 // still lead to the former group, so it serves only to reach another member.
-func (r *Relay) fetchIncarnation(ctx context.Context, hostURL string) (hostapi.Incarnation, error) {
+func (s *session) fetchIncarnation(ctx context.Context, hostURL string) (hostapi.Incarnation, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostCheckTimeout)
 	defer cancel()
-	if unpooled, err := r.node.Network.NewUnpooledHTTP(hostURL); err == nil {
+	if unpooled, err := s.node.Network.NewUnpooledHTTP(hostURL); err == nil {
 		attemptContext, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if incarnation, err := hostapi.NewClient(unpooled, hostURL).GetIncarnation(attemptContext); err == nil {
 			return incarnation, nil
 		}
 	}
-	incarnation, err := hostapi.NewClient(r.node.Network.HTTP(), hostURL).GetIncarnation(ctx)
+	incarnation, err := hostapi.NewClient(s.node.Network.HTTP(), hostURL).GetIncarnation(ctx)
 	if err != nil {
 		return incarnation, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "%s does not answer %s: %v", hostURL, hostapi.MethodGetIncarnation, err)
 	}
@@ -45,22 +42,22 @@ func (r *Relay) fetchIncarnation(ctx context.Context, hostURL string) (hostapi.I
 }
 
 // updateIncarnation stores the host's incarnation if announced, which anyone may have sent, is above the stored one.
-func (r *Relay) updateIncarnation(ctx context.Context, hostURL string, announced ids.TID) error {
-	if stored, err := r.loadIncarnation(hostURL); err != nil || announced == 0 || stored != nil && announced <= stored.Number {
+func (s *session) updateIncarnation(ctx context.Context, hostURL string, announced ids.TID) error {
+	if stored, err := s.loadIncarnation(hostURL); err != nil || announced == 0 || stored != nil && announced <= stored.Number {
 		return err
 	}
-	fetched, err := r.fetchIncarnation(ctx, hostURL)
+	fetched, err := s.fetchIncarnation(ctx, hostURL)
 	if err != nil {
 		return err
 	}
-	r.incarnationMutex.Lock()
-	defer r.incarnationMutex.Unlock()
-	if stored, err := r.loadIncarnation(hostURL); err != nil || stored != nil && stored.Key == fetched.Key && fetched.Number <= stored.Number {
+	s.incarnationMutex.Lock()
+	defer s.incarnationMutex.Unlock()
+	if stored, err := s.loadIncarnation(hostURL); err != nil || stored != nil && stored.Key == fetched.Key && fetched.Number <= stored.Number {
 		return err
 	}
 	value, err := json.Marshal(fetched)
 	if err != nil {
 		return err
 	}
-	return r.storage.db.Set([]byte(incarnationPrefix+hostURL), value, pebble.Sync)
+	return s.sink.writeRow(incarnationPrefix+hostURL, value)
 }

@@ -51,10 +51,13 @@ type Mirror struct {
 func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	node.GuardDiskSpace()
 	node.Network.Trust(config.RelayURL)
-	log, err := openLog(node, config.Retention, nil)
+	log, err := eventlog.Open(eventlog.Options{
+		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "events"), RetentionBytes: config.Retention.Bytes, RetentionAge: config.Retention.Age, TailBytes: tailBytes,
+	})
 	if err != nil {
 		return nil, err
 	}
+	warnOfShortRetention(node, config.Retention, log)
 	m := &Mirror{node: node, relayURL: config.RelayURL, log: log}
 	m.lag.registerMetric(node.Metrics)
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}

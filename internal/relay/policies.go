@@ -99,7 +99,7 @@ func (t *hostTable) mergePolicies(ctx context.Context) error {
 	}
 	defer t.archiveTurn.Release(1)
 	stored := archive.Policies{}
-	if err := store.Scan(t.db, store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
+	if err := t.sink.scanRows(store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
 		stored[string(key[len(hostPrefix):])] = string(value)
 		return nil
 	}); err != nil {

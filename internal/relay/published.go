@@ -19,7 +19,7 @@ const publishedObjectName = "published"
 // publishedRevs has the newest revision that the relay has published from each host. A relay that has lost its disk
 // fetches every repository's recent history again, and uses these to publish only what its subscribers have missed.
 type publishedRevs struct {
-	// beforeLoss is nil unless this process started with an empty disk. It does not change once the engine runs.
+	// beforeLoss is nil unless the session started with an empty disk. It does not change once the engine runs.
 	beforeLoss map[repostate.HostID]ids.TID
 
 	mutex   sync.Mutex

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
@@ -44,7 +45,7 @@ func TestReplacedRelayOmitsOnlyTheEventsThatItsSubscribersHave(t *testing.T) {
 			}
 			var published []firehose.Type
 			err = s.scanLog(t.Context(), s.log.TrimmedSeq(), func(event eventlog.Event) error {
-				summary, err := firehose.Peek(extractFrame(event.Payload))
+				summary, err := firehose.Peek(replication.ExtractContent(event.Payload))
 				published = append(published, summary.Type)
 				return err
 			})

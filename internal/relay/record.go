@@ -10,14 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -34,7 +31,7 @@ const (
 type recordKeeper struct {
 	archive *archive.Archive // Nil without one.
 	node    *daemon.Node
-	storage *storage
+	sink    *sink
 	hosts   *hostTable
 	// startErr is why the relay may not publish yet, or nil.
 	startErr atomic.Pointer[error]
@@ -43,22 +40,17 @@ type recordKeeper struct {
 
 	// The remaining fields belong to the goroutine that calls start and then run.
 	reservedSeq int64 // As this disk last wrote it to the record, or zero.
+	isCurrent   bool  // The disk is known not to be old or empty.
 	isMerged    bool  // The disk has the archive's policies.
 }
 
-func openRecordKeeper(node *daemon.Node, storage *storage, hosts *hostTable) (*recordKeeper, error) {
-	k := &recordKeeper{archive: hosts.archive, node: node, storage: storage, hosts: hosts}
+func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, isCurrent bool) (_ *recordKeeper, err error) {
+	k := &recordKeeper{archive: hosts.archive, node: node, sink: sink, hosts: hosts, isCurrent: isCurrent}
 	if k.archive != nil {
 		k.startErr.Store(new(errors.New("the relay is reading its record from the archive")))
 		k.laggingSince.Store(new(time.Now()))
-		promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "mumble_archive_lag_seconds", Help: "How long the relay has tried to bring its archive up to date.",
-		}, k.measureLagSeconds)
 	}
-	_, err := store.View(storage.db, []byte(reservedSeqKey), func(value []byte) error {
-		k.reservedSeq, _ = binary.Varint(value)
-		return nil
-	})
+	k.reservedSeq, err = sink.loadInteger(reservedSeqKey)
 	return k, err
 }
 
@@ -77,61 +69,59 @@ func (k *recordKeeper) checkStarted() error {
 	return nil
 }
 
-// start returns once the relay may publish. It must precede the first Submit.
-func (k *recordKeeper) start(ctx context.Context) error {
+// skipStart replaces start for a state that continues its sequence numbers. Then run brings it together with the archive.
+func (k *recordKeeper) skipStart() { k.startErr.Store(nil) }
+
+// start returns the next sequence number, once the relay may publish. clockSeq is the result of computeClockSeq.
+func (k *recordKeeper) start(ctx context.Context, clockSeq int64) (nextSeq int64, err error) {
 	if k.archive == nil {
-		return nil
+		return clockSeq, nil
 	}
-	if k.storage.isCurrent {
+	if k.isCurrent {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, currentDiskTimeout)
 		defer cancel()
 	}
-	err := k.adoptRecord(ctx)
-	for ; errors.Is(err, archive.ErrUnavailable) && !k.storage.isCurrent; err = k.adoptRecord(ctx) {
+	nextSeq, err = k.adoptRecord(ctx, clockSeq)
+	for ; errors.Is(err, archive.ErrUnavailable) && !k.isCurrent; nextSeq, err = k.adoptRecord(ctx, clockSeq) {
 		k.startErr.Store(new(fmt.Errorf("the relay's disk may be old, so it waits for its record: %w", err)))
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(recordRetryDelay):
+		if err := syncutil.Sleep(ctx, recordRetryDelay, nil); err != nil {
+			return 0, err
 		}
 	}
 	if errors.Is(err, archive.ErrUnavailable) {
-		err = k.storage.setNextSeq(k.selectNextSeq(k.reservedSeq))
+		nextSeq, err = k.selectNextSeq(k.reservedSeq, clockSeq), nil
 	}
 	if err == nil {
 		k.startErr.Store(nil)
 	}
-	return err
+	return nextSeq, err
 }
 
 // selectNextSeq continues the log if no other disk has reserved numbers since this one did. Otherwise it starts above
 // every reservation, and above the numbers that the relay took from its clock before it had an archive.
-func (k *recordKeeper) selectNextSeq(archivedReservedSeq int64) int64 {
-	if k.storage.isCurrent && k.reservedSeq != 0 && k.reservedSeq == archivedReservedSeq {
-		return k.storage.log.LastSeq() + 1
+func (k *recordKeeper) selectNextSeq(archivedReservedSeq, clockSeq int64) int64 {
+	if k.isCurrent && k.reservedSeq != 0 && k.reservedSeq == archivedReservedSeq {
+		return k.sink.publisher.NextSeq()
 	}
-	return max(k.storage.nextSeq, archivedReservedSeq+1)
+	return max(k.sink.publisher.NextSeq(), clockSeq, archivedReservedSeq+1)
 }
 
-func (k *recordKeeper) adoptRecord(ctx context.Context) error {
-	if _, err := k.archive.ReadRecord(ctx); err != nil && !errors.Is(err, archive.ErrNotFound) {
-		return err // With a wrong key, nothing may be written.
-	}
+func (k *recordKeeper) adoptRecord(ctx context.Context, clockSeq int64) (nextSeq int64, err error) {
 	if err := k.mergePolicies(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	if err := k.storage.published.load(ctx, k.archive, k.storage.wasEmpty); err != nil {
-		return err
+	if err := k.sink.published.load(ctx, k.archive, k.sink.isEmpty()); err != nil {
+		return 0, err
 	}
-	var nextSeq int64
-	if err := k.reserveSeqs(ctx, func(reservedSeq int64) int64 { nextSeq = k.selectNextSeq(reservedSeq); return nextSeq }); err != nil {
-		return err
-	}
-	return k.storage.setNextSeq(nextSeq)
+	err = k.reserveSeqs(ctx, func(reservedSeq int64) int64 { nextSeq = k.selectNextSeq(reservedSeq, clockSeq); return nextSeq })
+	return nextSeq, err
 }
 
 func (k *recordKeeper) mergePolicies(ctx context.Context) error {
+	if _, err := k.archive.ReadRecord(ctx); err != nil && !errors.Is(err, archive.ErrNotFound) {
+		return err // With a wrong key, nothing may be written.
+	}
 	err := k.hosts.mergePolicies(ctx)
 	k.isMerged = err == nil
 	return err
@@ -148,7 +138,7 @@ func (k *recordKeeper) reserveSeqs(ctx context.Context, selectFirst func(reserve
 		return err
 	}
 	k.reservedSeq = record.ReservedSeq
-	return k.storage.db.Set([]byte(reservedSeqKey), binary.AppendVarint(nil, k.reservedSeq), pebble.Sync)
+	return k.sink.writeRow(reservedSeqKey, binary.AppendVarint(nil, k.reservedSeq))
 }
 
 // run keeps the archive current until ctx ends. An idle relay writes nothing.
@@ -180,7 +170,7 @@ func (k *recordKeeper) run(ctx context.Context) error {
 }
 
 func (k *recordKeeper) writeChanges(ctx context.Context) error {
-	if lastSeq := k.storage.log.LastSeq(); k.reservedSeq-lastSeq < reservedSeqCount-reservedSeqCount/8 {
+	if lastSeq := k.sink.group.GetNextSeq() - 1; k.reservedSeq-lastSeq < reservedSeqCount-reservedSeqCount/8 {
 		if err := k.reserveSeqs(ctx, func(int64) int64 { return lastSeq }); err != nil {
 			return err
 		}
@@ -193,5 +183,5 @@ func (k *recordKeeper) writeChanges(ctx context.Context) error {
 			return err
 		}
 	}
-	return k.storage.published.save(ctx, k.archive)
+	return k.sink.published.save(ctx, k.archive)
 }

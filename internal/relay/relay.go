@@ -2,32 +2,36 @@
 // durable sequence. It also holds the mirror, which copies that sequence to
 // add egress capacity.
 //
-// Verification, ordering and repair are those of package reposync. A Relay and
-// a Mirror are safe for concurrent use.
+// A relay is a replicated group, of one member by default. The leader's session
+// crawls the hosts with an engine of package reposync and answers requests, and
+// every member serves the stream. A Relay and a Mirror are safe for concurrent use.
 package relay
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"sync"
+	"net/http"
+	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
-	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// Config configures a relay. URLs are normalized.
+// Config configures one member of a relay. URLs are normalized.
 type Config struct {
 	DirectoryURL     string
 	DirectoryOptions identity.Options
@@ -36,127 +40,152 @@ type Config struct {
 	CacheBytes       int64
 	// DefaultAccountLimit applies to a host that joins by requestCrawl. Zero is unlimited.
 	DefaultAccountLimit int64
+	// Replication has the members and their secret.
+	Replication replication.Config
 }
 
-// Relay is a daemon.Service.
+// Relay is one member. It implements daemon.Service, daemon.Replicated and daemon.Drainer.
 type Relay struct {
-	node       *daemon.Node
-	storage    *storage
-	identities *identity.Mirror
-	engine     *reposync.Engine
-	hosts      *hostTable
-	record     *recordKeeper
-	stream     *stream.Server
-	scanSlot   chan struct{} // Held by the one getCommits request that is scanning the log.
+	node          *daemon.Node
+	config        Config
+	storage       storage
+	group         *replication.Group
+	identities    *identity.Mirror
+	engineMetrics *reposync.Metrics
+	stream        *stream.Server
+	session       atomic.Pointer[session] // Nil unless this member leads.
 
-	heldListings     *rate.Limiter
-	incarnationMutex sync.Mutex // Held from the comparison with a stored incarnation until its replacement.
-
-	config          Config
-	unknownAccounts reposync.UnknownAccounts
+	scanSlot     chan struct{} // Held by the one getCommits request that is scanning the log.
+	heldListings *rate.Limiter
 }
 
-// Open opens the relay's storage and registers its endpoints.
+// Open opens the member's storage and registers its endpoints.
 func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	node.GuardDiskSpace()
 	node.Network.Trust(config.DirectoryURL)
 	node.Network.Trust(config.HostURLs...)
-	r := &Relay{node: node, scanSlot: make(chan struct{}, 1), heldListings: rate.NewLimiter(heldListingsPerSecond, heldListingsPerSecond), config: config}
+	r := &Relay{
+		node: node, config: config, engineMetrics: reposync.NewMetrics(node),
+		scanSlot: make(chan struct{}, 1), heldListings: rate.NewLimiter(heldListingsPerSecond, heldListingsPerSecond),
+	}
 	if r.storage, err = openStorage(node, config); err != nil {
 		return nil, err
 	}
+	r.group = r.storage.group
 	// Most of the memory caches rows, which are ten times cheaper to read than the stores' blocks.
 	r.identities, err = identity.OpenMirror(node, identity.Config{
 		DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, KeepsLog: true, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2,
 	})
 	if err != nil {
-		return nil, errors.Join(err, r.storage.close())
+		return nil, errors.Join(err, r.group.Close())
 	}
-	r.engine, err = reposync.NewEngine(node, reposync.Config{
-		Role: repostate.RoleRelay, Mirror: r.identities, Metrics: reposync.NewMetrics(node), Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 8 * 3,
-		IsSinkCurrent: r.storage.isCurrent, Forward: func(commits []stream.ProvisionalCommit) { r.stream.Forward(commits) },
-	}, r.storage)
-	if err == nil {
-		r.hosts, err = loadHostTable(node, r.storage.db, r.engine, config)
-	}
-	if err == nil {
-		r.record, err = openRecordKeeper(node, r.storage, r.hosts)
-	}
-	if err != nil {
-		return nil, errors.Join(err, r.Close())
+	if node.Archive != nil {
+		promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "mumble_archive_lag_seconds", Help: "How long the leader has tried to bring the relay's archive up to date.",
+		}, r.measureArchiveLag)
 	}
 	r.stream = stream.NewServer(node, stream.Config{
-		Log: r.storage.log, Ready: r.record.checkStarted, ExtractFrame: extractFrame, AnnouncesFrames: true, GetMaxIssuedSeq: r.storage.maxIssuedSeq.Load,
+		Log: r.storage.log, Ready: r.checkStream, Barrier: r.group.ReadBarrier, ExtractFrame: replication.ExtractContent, AnnouncesFrames: true,
+		GetMaxIssuedSeq: func() int64 { return r.group.GetNextSeq() - 1 },
 	})
 	r.registerEndpoints()
-	hostmembers.ServeOnRelay(node)
 	return r, nil
 }
 
 // Run implements daemon.Service.
 func (r *Relay) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
+	groupCtx, stopGroup := context.WithCancel(context.WithoutCancel(ctx)) // A session writes while it stops.
+	tasks.Go(func() error { return r.group.Run(groupCtx) })
+	tasks.Go(func() error {
+		defer stopGroup()
+		return r.group.Lead(ctx, r.lead)
+	})
 	tasks.Go(func() error { return r.identities.Run(ctx) })
-	tasks.Go(func() error {
-		if err := r.storage.confirmFirstSeq(ctx, r.node, r.config.DirectoryURL); err != nil || ctx.Err() != nil {
-			return err
-		}
-		if err := r.record.start(ctx); ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		tasks.Go(func() error { return r.record.run(ctx) })
-		return r.engine.Run(ctx)
-	})
-	tasks.Go(func() error {
-		return hostmembers.DiscoverConfiguredHosts(ctx, r.node, r.identities, r.config.HostURLs, func(hostURL string) bool {
-			source, _ := r.engine.GetSource(hostURL)
-			return !source.Banned // A stored listing does not suffice, because provisional members are not stored.
-		})
-	})
-	tasks.Go(func() error { return r.expireSeals(ctx) })
 	tasks.Go(func() error { return expireEvents(ctx, r.node, r.storage.log) })
-	tasks.Go(func() error { return r.storage.runFlushes(ctx) })
-	tasks.Go(func() error {
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-r.storage.failures:
-			return fmt.Errorf("the relay's store failed: %w", err)
-		}
-	})
+	if len(r.config.Replication.Members) > 0 {
+		tasks.Go(func() error { return reposync.LearnMembers(ctx, r.node.Network, r.listCrawledHosts) })
+	}
 	return tasks.Wait()
 }
 
 // Ready implements daemon.Service.
 func (r *Relay) Ready() error {
-	return cmp.Or(r.record.checkStarted(), errors.Join(r.identities.CheckDirectory(), r.engine.Ready()))
+	if err := cmp.Or(r.checkStream(), r.identities.CheckDirectory()); err != nil {
+		return err
+	}
+	if s := r.session.Load(); s != nil {
+		return s.checkCaughtUp()
+	}
+	if !r.storage.hasCaughtUp() {
+		return errLeaderIsStarting
+	}
+	return r.identities.Ready() // Without it, this member could not take over.
 }
 
-// Close implements daemon.Service.
-func (r *Relay) Close() error {
-	var err error
-	if r.engine != nil {
-		err = r.storage.storeCheckpoint(r.engine.BuildFinalCheckpoint())
+var errLeaderIsStarting = errors.New("the relay's leader is starting")
+
+// checkStream fails while this member cannot tell a cursor that the relay has issued from one in the future.
+func (r *Relay) checkStream() error {
+	if err := r.group.Ready(); err != nil {
+		return err
 	}
-	return errors.Join(err, r.identities.Close(), r.storage.close())
+	s := r.session.Load()
+	switch {
+	case s != nil && s.isStarted.Load(), r.group.CountMembers() > 1 && r.storage.isCurrent():
+		return nil
+	case s != nil:
+		return cmp.Or(s.record.checkStarted(), errors.New("the relay has no sequence numbers yet; an empty one waits for the directory's time"))
+	}
+	return errLeaderIsStarting
+}
+
+func (r *Relay) measureArchiveLag() float64 {
+	if s := r.session.Load(); s != nil {
+		return s.record.measureLagSeconds()
+	}
+	return 0
+}
+
+// IsLeader implements daemon.Replicated.
+func (r *Relay) IsLeader() bool { return r.group.IsLeader() }
+
+// Drain implements daemon.Drainer.
+func (r *Relay) Drain(ctx context.Context) { r.group.Drain(ctx) }
+
+// Close implements daemon.Service.
+func (r *Relay) Close() error { return errors.Join(r.identities.Close(), r.group.Close()) }
+
+// serveOnLeader returns a handler that runs handler in the leader's session, whichever member received the request.
+func (r *Relay) serveOnLeader(handler sessionHandler) xrpc.HandlerFunc {
+	return r.group.ForwardToLeader(r.bindToSession(handler))
+}
+
+// serveAdminOnLeader is serveOnLeader for a handler that requires the administration token.
+func (r *Relay) serveAdminOnLeader(handler sessionHandler) xrpc.HandlerFunc {
+	return r.group.ServeAdminOnLeader(r.bindToSession(handler))
 }
 
 func (r *Relay) registerEndpoints() {
 	router := r.node.Router
 	router.Query(stream.NSID, r.stream.Serve)
-	router.Procedure("com.atproto.sync.requestCrawl", r.requirePolicies(r.handleRequestCrawl))
-	router.Query("com.atproto.sync.listHosts", r.requirePolicies(r.handleListHosts))
-	router.Query("com.atproto.sync.getHostStatus", r.requirePolicies(r.handleGetHostStatus))
-	router.Query("com.atproto.sync.listRepos", r.requireReady(r.handleListRepos))
-	router.Query("com.atproto.sync.getRepoStatus", r.requireReady(r.handleGetRepoStatus))
-	router.Query("com.atproto.sync.getLatestCommit", r.requireReady(r.handleGetLatestCommit))
-	router.Query("com.atproto.sync.getRepo", r.redirectToHost)
-	router.Procedure("social.mumble.sync.getCommits", r.handleGetCommits)
-	router.Query(hostapi.MethodListHeldCommits, r.handleListHeldCommits)
-	router.Query(hostapi.MethodListSeals, r.handleListSeals)
-	inspection.RegisterEndpoints(r.node, r)
-	router.Procedure(MethodUpdateHost, r.node.RequireAdmin(r.requirePolicies(r.handleUpdateHost)))
+	router.Procedure("com.atproto.sync.requestCrawl", r.serveOnLeader(requirePolicies((*session).handleRequestCrawl)))
+	router.Query("com.atproto.sync.listHosts", r.serveOnLeader(requirePolicies((*session).handleListHosts)))
+	router.Query("com.atproto.sync.getHostStatus", r.serveOnLeader(requirePolicies((*session).handleGetHostStatus)))
+	router.Query("com.atproto.sync.listRepos", r.serveOnLeader(requireReady((*session).handleListRepos)))
+	router.Query("com.atproto.sync.getRepoStatus", r.serveOnLeader(requireReady((*session).handleGetRepoStatus)))
+	router.Query("com.atproto.sync.getLatestCommit", r.serveOnLeader(requireReady((*session).handleGetLatestCommit)))
+	router.Query("com.atproto.sync.getRepo", r.serveOnLeader((*session).redirectToHost))
+	router.Procedure("social.mumble.sync.getCommits", r.serveOnLeader((*session).handleGetCommits))
+	router.Query(hostapi.MethodListHeldCommits, r.serveOnLeader((*session).handleListHeldCommits))
+	router.Query(hostapi.MethodListSeals, r.serveOnLeader((*session).handleListSeals))
+	router.Procedure(MethodUpdateHost, r.serveAdminOnLeader(requirePolicies((*session).handleUpdateHost)))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))
+	router.Query(inspection.MethodTraceRepo, r.serveOnLeader(func(s *session, w http.ResponseWriter, request *http.Request) error {
+		return inspection.ServeTrace(s, w, request)
+	}))
+	router.Procedure(inspection.MethodRequestRepair, r.serveAdminOnLeader(func(s *session, w http.ResponseWriter, request *http.Request) error {
+		return inspection.ServeRepairRequest(s, w, request)
+	}))
+	hostmembers.ServeOnRelay(r.node)
 }

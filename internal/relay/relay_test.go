@@ -100,11 +100,19 @@ func (n *network) waitForHead(did ids.DID, expected ids.TID) {
 var errReachedRevision = errors.New("reached the revision")
 
 // readUntil returns the stream's frames after cursor, through the one with lastRev.
-func readUntil(t *testing.T, serviceURL string, cursor int64, lastRev ids.TID) (summaries []firehose.Summary) {
+func readUntil(t *testing.T, serviceURL string, cursor int64, lastRev ids.TID) []firehose.Summary {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
+	summaries, err := tryReadUntil(t.Context(), serviceURL, cursor, lastRev)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return summaries
+}
+
+func tryReadUntil(ctx context.Context, serviceURL string, cursor int64, lastRev ids.TID) (summaries []firehose.Summary, err error) {
+	ctx, cancel := context.WithTimeout(ctx, daemontest.Timeout)
 	defer cancel()
-	err := stream.Subscribe(ctx, netclient.NewUnguarded(), stream.Request{URL: serviceURL, Cursor: &cursor}, func(frames [][]byte) error {
+	err = stream.Subscribe(ctx, netclient.NewUnguarded(), stream.Request{URL: serviceURL, Cursor: &cursor}, func(frames [][]byte) error {
 		for _, frame := range frames {
 			summary, _ := firehose.Peek(frame)
 			if summaries = append(summaries, summary); summary.Rev == lastRev {
@@ -114,9 +122,9 @@ func readUntil(t *testing.T, serviceURL string, cursor int64, lastRev ids.TID) (
 		return nil
 	})
 	if !errors.Is(err, errReachedRevision) {
-		t.Fatalf("reading %s: %v, after %+v", serviceURL, err, summaries)
+		return nil, fmt.Errorf("reading %s: %w, after %+v", serviceURL, err, summaries)
 	}
-	return summaries
+	return summaries, nil
 }
 
 func TestStreamHasEachCommitOnceAcrossRestarts(t *testing.T) {

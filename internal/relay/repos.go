@@ -13,30 +13,28 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/sync/repostate"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // crawlWaitTime is how long a relay that has started empty expects the hosts that it had to request a crawl again.
 const crawlWaitTime = 10 * time.Minute
 
 // requireReady keeps a relay with an old disk from reporting old heads.
-func (r *Relay) requireReady(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-	return func(w http.ResponseWriter, request *http.Request) error {
-		if err := r.engine.Ready(); err != nil {
+func requireReady(handler sessionHandler) sessionHandler {
+	return func(s *session, w http.ResponseWriter, request *http.Request) error {
+		if err := s.checkCaughtUp(); err != nil {
 			return xrpc.Unavailable("the relay is catching up: %v", err)
 		}
-		return handler(w, request)
+		return handler(s, w, request)
 	}
 }
 
 // requirePolicies keeps a relay with an old or empty disk from reporting or changing policies that the archive has replaced.
-func (r *Relay) requirePolicies(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-	return func(w http.ResponseWriter, request *http.Request) error {
-		if err := r.record.checkStarted(); err != nil {
+func requirePolicies(handler sessionHandler) sessionHandler {
+	return func(s *session, w http.ResponseWriter, request *http.Request) error {
+		if err := s.record.checkStarted(); err != nil {
 			return xrpc.Unavailable("%v", err)
 		}
-		return handler(w, request)
+		return handler(s, w, request)
 	}
 }
 
@@ -44,16 +42,16 @@ func newRepoNotFoundError(did ids.DID) error {
 	return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this relay has no repository for %s", did)
 }
 
-func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, repostate.Head, error) {
+func (s *session) loadRequestedHead(request *http.Request) (ids.DID, repostate.Head, error) {
 	did, err := ids.ParseDID(request.URL.Query().Get("did"))
 	if err != nil {
 		return "", repostate.Head{}, xrpc.InvalidRequest("did: %v", err)
 	}
-	unconfirmed := r.engine.GetUnconfirmed()
-	head, err := r.storage.LoadHead(did)
+	unconfirmed := s.engine.GetUnconfirmed()
+	head, err := s.storage.LoadHead(did)
 	switch {
 	case err != nil:
-	case r.isUnconfirmed(unconfirmed, did, head):
+	case s.isUnconfirmed(unconfirmed, did, head):
 		err = xrpc.Unavailable("this relay has not confirmed %s with its host yet", did)
 	case !head.Exists():
 		err = newRepoNotFoundError(did)
@@ -62,16 +60,16 @@ func (r *Relay) loadRequestedHead(request *http.Request) (ids.DID, repostate.Hea
 }
 
 // isUnconfirmed takes a set that was obtained before head was read.
-func (r *Relay) isUnconfirmed(unconfirmed repostate.Unconfirmed, did ids.DID, head repostate.Head) bool {
+func (s *session) isUnconfirmed(unconfirmed repostate.Unconfirmed, did ids.DID, head repostate.Head) bool {
 	if head.Exists() {
 		return unconfirmed.Contains(did, head.Host, true)
 	}
-	account, isKnown := r.identities.Lookup(did)
-	isNew := r.node.Now().Sub(r.storage.createdAt) < crawlWaitTime
+	account, isKnown := s.identities.Lookup(did)
+	isNew := s.node.Now().Sub(s.createdAt) < crawlWaitTime
 	if !isKnown {
-		return r.unknownAccounts.IsUnconfirmed(unconfirmed, r.identities.Resolver(), did) || isNew && !did.IsPLC() && len(r.engine.ListSources()) == 0
+		return s.unknownAccounts.IsUnconfirmed(unconfirmed, s.identities.Resolver(), did) || isNew && !did.IsPLC() && len(s.engine.ListSources()) == 0
 	}
-	source, isCrawled := r.engine.GetSource(account.Host)
+	source, isCrawled := s.engine.GetSource(account.Host)
 	isAwaited := isCrawled && !source.IsListed && !source.Banned && !source.Throttled || !isCrawled && isNew && account.Host != "" && !account.Tombstoned
 	return isAwaited || unconfirmed.Contains(did, repostate.NewHostID(account.Host), false)
 }
@@ -93,8 +91,8 @@ func describePublicStatus(head repostate.Head) (isActive bool, status string) {
 	return describeStatus(head)
 }
 
-func (r *Relay) handleGetRepoStatus(w http.ResponseWriter, request *http.Request) error {
-	did, head, err := r.loadRequestedHead(request)
+func (s *session) handleGetRepoStatus(w http.ResponseWriter, request *http.Request) error {
+	did, head, err := s.loadRequestedHead(request)
 	if err != nil {
 		return err
 	}
@@ -107,8 +105,8 @@ func (r *Relay) handleGetRepoStatus(w http.ResponseWriter, request *http.Request
 
 var inactiveErrorNames = map[string]string{"takendown": "RepoTakendown", "suspended": "RepoSuspended", "deactivated": "RepoDeactivated"}
 
-func (r *Relay) handleGetLatestCommit(w http.ResponseWriter, request *http.Request) error {
-	did, head, err := r.loadRequestedHead(request)
+func (s *session) handleGetLatestCommit(w http.ResponseWriter, request *http.Request) error {
+	did, head, err := s.loadRequestedHead(request)
 	if err != nil {
 		return err
 	}
@@ -125,7 +123,7 @@ func (r *Relay) handleGetLatestCommit(w http.ResponseWriter, request *http.Reque
 	return xrpc.WriteJSON(w, hostapi.LatestCommit{CID: head.Commit, Rev: head.Rev})
 }
 
-func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) error {
+func (s *session) handleListRepos(w http.ResponseWriter, request *http.Request) error {
 	limit, err := xrpc.ParseLimit(request.URL.Query(), 500, 1000)
 	if err != nil {
 		return err
@@ -137,11 +135,8 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 		}
 		bounds.LowerBound = []byte(headPrefix + cursor + "\x00")
 	}
-	page, unconfirmed := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}, r.engine.GetUnconfirmed()
-	if err := r.storage.overlay.flush(pebble.NoSync); err != nil {
-		return err
-	}
-	err = store.Scan(r.storage.db, bounds, func(key, value []byte) error {
+	page, unconfirmed := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}, s.engine.GetUnconfirmed()
+	err = s.storage.scanRows(bounds, func(key, value []byte) error {
 		head, _, err := repostate.DecodeHead(value)
 		if err != nil || !head.Commit.Defined() {
 			return err
@@ -152,7 +147,7 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 		}
 		isActive, status := describePublicStatus(head)
 		did := ids.DID(key[len(headPrefix):])
-		if isActive && r.isUnconfirmed(unconfirmed, did, head) {
+		if isActive && s.isUnconfirmed(unconfirmed, did, head) {
 			status = hostapi.StatusDesynchronized
 		}
 		page.Repos = append(page.Repos, hostapi.ListedRepo{
@@ -166,12 +161,12 @@ func (r *Relay) handleListRepos(w http.ResponseWriter, request *http.Request) er
 	return xrpc.WriteJSON(w, page)
 }
 
-func (r *Relay) redirectToHost(w http.ResponseWriter, request *http.Request) error {
-	did, _, err := r.loadRequestedHead(request)
+func (s *session) redirectToHost(w http.ResponseWriter, request *http.Request) error {
+	did, _, err := s.loadRequestedHead(request)
 	if err != nil {
 		return err
 	}
-	account, isKnown := r.identities.Lookup(did)
+	account, isKnown := s.identities.Lookup(did)
 	if !isKnown || account.Host == "" {
 		return newRepoNotFoundError(did)
 	}
@@ -181,24 +176,24 @@ func (r *Relay) redirectToHost(w http.ResponseWriter, request *http.Request) err
 }
 
 // TraceRepo implements inspection.Subject.
-func (r *Relay) TraceRepo(_ context.Context, did ids.DID) (inspection.RepoState, error) {
-	head, err := r.storage.LoadHead(did)
+func (s *session) TraceRepo(_ context.Context, did ids.DID) (inspection.RepoState, error) {
+	head, err := s.storage.LoadHead(did)
 	if err != nil {
 		return inspection.RepoState{}, err
 	}
-	ingestion, err := r.engine.GetRepoStatus(did)
+	ingestion, err := s.engine.GetRepoStatus(did)
 	if err != nil {
 		return inspection.RepoState{}, err
 	}
 	state := inspection.RepoState{
 		Found: head.Exists(), Rev: head.Rev, Active: head.Active(), Status: head.Status.String(), SyncState: head.State.String(),
-		IdentityAgeMs: time.Since(r.engine.IdentityTime()).Milliseconds(),
+		IdentityAgeMs: time.Since(s.engine.IdentityTime()).Milliseconds(),
 	}
 	state.Ingestion, err = json.Marshal(ingestion)
 	return state, err
 }
 
 // RequestRepair implements inspection.Subject.
-func (r *Relay) RequestRepair(ctx context.Context, did ids.DID) error {
-	return r.engine.RequestRepair(ctx, did)
+func (s *session) RequestRepair(ctx context.Context, did ids.DID) error {
+	return s.engine.RequestRepair(ctx, did)
 }

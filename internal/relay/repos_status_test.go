@@ -3,8 +3,6 @@ package relay
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -31,7 +29,7 @@ func TestStatusOfAnAccountInANewEpoch(t *testing.T) {
 	} {
 		link := cid.SumCBOR(nil)
 		head := repostate.Head{Rev: 1, Commit: link, Data: link, Epoch: link, Status: test.stored, State: repostate.AwaitingHost}
-		if err := instance.Service.storage.db.Set([]byte(headPrefix+testDID), head.Append(nil), pebble.NoSync); err != nil {
+		if err := instance.Service.session.Load().sink.writeRow(string(headPrefix+testDID), head.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
 		if status, err := client.GetRepoStatus(t.Context(), testDID); err != nil || status.Active || status.Status != test.expectedStatus {

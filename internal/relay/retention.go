@@ -31,15 +31,7 @@ type Retention struct {
 	Age   time.Duration
 }
 
-// openLog takes eventlog.Options.BeforeTrim.
-func openLog(node *daemon.Node, retention Retention, beforeTrim func(seq int64) error) (*eventlog.Log, error) {
-	log, err := eventlog.Open(eventlog.Options{
-		FS: node.FS, Dir: node.FS.PathJoin(node.DataDir, "events"),
-		RetentionBytes: retention.Bytes, RetentionAge: retention.Age, TailBytes: tailBytes, BeforeTrim: beforeTrim,
-	})
-	if err != nil {
-		return nil, err
-	}
+func warnOfShortRetention(node *daemon.Node, retention Retention, log *eventlog.Log) {
 	capacityBytes := cmp.Or(retention.Bytes, math.MaxInt64)
 	if node.Disk != nil {
 		capacityBytes = min(capacityBytes, log.SizeBytes()+node.Disk.GetAvailableBytes())
@@ -48,7 +40,6 @@ func openLog(node *daemon.Node, retention Retention, beforeTrim func(seq int64) 
 		node.Logger.Warn("at peak load, --retention-bytes, --retention-age or the disk lets subscribers replay less than the recommended duration",
 			"duration", duration, "recommended", minReplayDuration, "commitsPerSecond", peakCommitsPerSecond, "capacityBytes", capacityBytes)
 	}
-	return log, nil
 }
 
 // computeReplayDuration returns how much of the peak stream a log retains, up to minReplayDuration. A maxAge of zero is unlimited.

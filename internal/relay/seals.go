@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -32,33 +30,19 @@ const (
 	maxSealPageBytes = 1 << 20
 )
 
-// deleteRecoveryStores removes the skipped frames, the exports and the work queues that those releases kept beside the seals.
-func deleteRecoveryStores(node *daemon.Node, db *pebble.DB) error {
-	if _, isUpgraded, err := store.Get(db, []byte(sealsKeptSinceKey)); isUpgraded || err != nil {
-		return err
-	}
-	for _, name := range []string{"recovery", "recovery-backfill"} {
-		if err := node.FS.RemoveAll(node.FS.PathJoin(node.DataDir, name)); err != nil {
-			return err
-		}
-	}
-	if err := deletePrefixes(db, "B", "T", "g", "r"); err != nil {
-		return err
-	}
-	return db.Set([]byte(sealsKeptSinceKey), binary.AppendVarint(nil, node.Now().Unix()), pebble.Sync)
-}
+// obsoletePrefixes are those of the work queues that those releases kept beside the seals, and of their other rows.
+var obsoletePrefixes = []string{"B", "F", "T", appliedSeqKey, "g", "o", "r"}
 
-// deletePrefixes also compacts each range that had a row, so that the rows leave the disk.
-func deletePrefixes(db *pebble.DB, prefixes ...string) error {
+// deletePrefixes deletes each range that has a row, so that the rows leave the disk.
+func (s *session) deletePrefixes(prefixes []string) error {
 	for _, prefix := range prefixes {
-		bounds := store.PrefixBounds([]byte(prefix))
-		hasRow := false
-		err := store.Scan(db, bounds, func(_, _ []byte) error {
+		bounds, hasRow := store.PrefixBounds([]byte(prefix)), false
+		err := s.storage.scanRows(bounds, func(_, _ []byte) error {
 			hasRow = true
 			return store.ErrStopScan
 		})
 		if hasRow {
-			err = errors.Join(err, db.DeleteRange(bounds.LowerBound, bounds.UpperBound, pebble.Sync), db.Compact(context.Background(), bounds.LowerBound, bounds.UpperBound, false))
+			err = s.sink.write(func(update *pebble.Batch) error { return update.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil) })
 		}
 		if err != nil {
 			return err
@@ -67,24 +51,28 @@ func deletePrefixes(db *pebble.DB, prefixes ...string) error {
 	return nil
 }
 
-// expireSeals deletes the seals once the retention age has passed since the upgrade.
-func (r *Relay) expireSeals(ctx context.Context) error {
-	row, _, err := store.Get(r.storage.db, []byte(sealsKeptSinceKey))
-	if err != nil || r.config.Retention.Age == 0 {
+// expireSeals deletes the obsolete rows at the upgrade, and the seals once the retention age has passed since.
+func (s *session) expireSeals(ctx context.Context) error {
+	keptSince, err := s.storage.loadInteger(sealsKeptSinceKey)
+	if keptSince == 0 && err == nil {
+		if keptSince, err = s.node.Now().Unix(), s.deletePrefixes(obsoletePrefixes); err == nil {
+			err = s.sink.writeRow(sealsKeptSinceKey, binary.AppendVarint(nil, keptSince))
+		}
+	}
+	if err != nil || s.config.Retention.Age == 0 {
 		return err
 	}
-	keptSince, _ := binary.Varint(row)
 	select {
 	case <-ctx.Done():
 		return nil
-	case <-time.After(time.Unix(keptSince, 0).Add(r.config.Retention.Age).Sub(r.node.Now())):
-		return deletePrefixes(r.storage.db, sealPrefixes...)
+	case <-time.After(time.Unix(keptSince, 0).Add(s.config.Retention.Age).Sub(s.node.Now())):
+		return s.deletePrefixes(sealPrefixes)
 	}
 }
 
-func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) error {
+func (s *session) handleListSeals(w http.ResponseWriter, request *http.Request) error {
 	query := request.URL.Query()
-	hostURL, err := r.resolveHostname(query.Get("hostname"))
+	hostURL, err := s.resolveHostname(query.Get("hostname"))
 	if err != nil {
 		return err
 	}
@@ -95,12 +83,12 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return xrpc.InvalidRequest("cursor=%.100q is not a cursor of listSeals", query.Get("cursor"))
 	}
-	page, err := listSeals(r.storage.db, hostURL, afterKey)
+	page, err := s.storage.listSeals(hostURL, afterKey)
 	if err != nil {
 		return err
 	}
 	if len(page.Seals) > 0 { // No other host is contacted.
-		if err := r.authenticateHost(request.Context(), request.Header, hostapi.MethodListSeals, hostURL); err != nil {
+		if err := s.authenticateHost(request.Context(), request.Header, hostapi.MethodListSeals, hostURL); err != nil {
 			return err
 		}
 	}
@@ -108,7 +96,7 @@ func (r *Relay) handleListSeals(w http.ResponseWriter, request *http.Request) er
 }
 
 // listSeals returns a page of the host's seals whose key sorts above afterKey.
-func listSeals(db *pebble.DB, hostURL string, afterKey []byte) (hostapi.SealList, error) {
+func (s storage) listSeals(hostURL string, afterKey []byte) (hostapi.SealList, error) {
 	page, byteCount := hostapi.SealList{Seals: []hostapi.ListedSeal{}}, 0
 	for _, table := range sealPrefixes {
 		prefix := table + hostURL + " "
@@ -116,7 +104,7 @@ func listSeals(db *pebble.DB, hostURL string, afterKey []byte) (hostapi.SealList
 		if bounds.LowerBound = []byte(max(prefix, string(afterKey)+"\x00")); bytes.Compare(bounds.LowerBound, bounds.UpperBound) >= 0 {
 			continue
 		}
-		err := store.Scan(db, bounds, func(key, seal []byte) error {
+		err := s.scanRows(bounds, func(key, seal []byte) error {
 			did, _, _ := strings.Cut(string(key[len(prefix):]), " ")
 			page.Seals = append(page.Seals, hostapi.ListedSeal{DID: ids.DID(did), Seal: bytes.Clone(seal)})
 			if byteCount += len(key) + len(seal); byteCount < maxSealPageBytes {

@@ -34,12 +34,12 @@ func TestStoredSealsAreServedOnlyToTheirHostUntilTheRetentionAgeEnds(t *testing.
 		_ = xrpc.WriteJSON(w, incarnation)
 	}))
 	defer mockHost.Close()
-	instance := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+	instance := daemontest.New(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
 		return relay.Open(node, relay.Config{DirectoryURL: directory.URL, Retention: relay.Retention{Age: retentionAge}})
 	})
-	// The disk becomes that of an earlier release, with every kind of row of a seal, on several pages.
+	// The disk is that of an earlier release, with every kind of row of a seal, on several pages.
 	recoveryDirectory := filepath.Join(instance.Config.DataDir, "recovery")
-	err := errors.Join(instance.Stop(), os.Mkdir(recoveryDirectory, 0o700))
+	err := errors.Join(os.Mkdir(recoveryDirectory, 0o700), os.WriteFile(filepath.Join(instance.Config.DataDir, "format.json"), []byte(`{"role":"relay","version":2}`), 0o600))
 	db, openErr := store.Open(store.Options{FS: vfs.Default, Dir: filepath.Join(instance.Config.DataDir, "store"), Logger: slog.New(slog.DiscardHandler)})
 	if err := errors.Join(err, openErr); err != nil {
 		t.Fatal(err)
@@ -48,10 +48,11 @@ func TestStoredSealsAreServedOnlyToTheirHostUntilTheRetentionAgeEnds(t *testing.
 		key := fmt.Sprintf([]string{"e%s did:plc:%d", "e%s did:plc:%d ", "Ee%s did:plc:%d digest"}[index%3], mockHost.URL, index)
 		err = errors.Join(err, db.Set([]byte(key), bytes.Repeat([]byte{byte(index)}, 600<<10), pebble.Sync))
 	}
-	if err := errors.Join(err, db.Delete([]byte("U"), pebble.Sync), db.Close()); err != nil {
+	if err := errors.Join(err, db.Close()); err != nil {
 		t.Fatal(err)
 	}
 	instance.Start()
+	instance.WaitUntilReady()
 	countSeals := func(key signing.PrivateKey, issuedAt time.Time) (count int, err error) {
 		client := hostapi.Client{XRPC: instance.Client()}
 		if key.Defined() {

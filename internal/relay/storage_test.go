@@ -1,38 +1,80 @@
 package relay
 
 import (
+	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const testDID = ids.DID("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa")
 
-func openTestStorage(t *testing.T, filesystem vfs.FS, now time.Time) *storage {
-	t.Helper()
-	node := &daemon.Node{FS: filesystem, DataDir: "/data", Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return now }}
-	s, err := openStorage(node, Config{})
-	if err != nil {
-		t.Fatal(err)
+// testStorage is the sink of a standalone relay without an engine.
+type testStorage struct {
+	*sink
+	isStarted atomic.Bool
+	node      *daemon.Node
+}
+
+func (s *testStorage) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.group.Run(ctx) })
+	tasks.Go(func() error {
+		return s.group.Lead(ctx, func(ctx context.Context) (err error) {
+			if s.publisher, err = s.group.NewPublisher(ctx); err == nil {
+				err = s.startAt(ctx, computeClockSeq("", s.node.Now()))
+			}
+			s.isStarted.Store(err == nil)
+			return err
+		})
+	})
+	return tasks.Wait()
+}
+
+func (s *testStorage) Ready() error {
+	if !s.isStarted.Load() {
+		return errLeaderIsStarting
 	}
-	t.Cleanup(func() { s.close() })
-	return s
+	return nil
+}
+
+func (s *testStorage) Close() error { return s.group.Close() }
+
+func openTestStorage(t *testing.T, filesystem vfs.FS, now time.Time) *sink {
+	t.Helper()
+	return openTestStorageWith(t, filesystem, now, Config{})
+}
+
+func openTestStorageWith(t *testing.T, filesystem vfs.FS, now time.Time, config Config) *sink {
+	t.Helper()
+	return daemontest.Start(t, "relay", func(node *daemon.Node) (*testStorage, error) {
+		node.FS, node.DataDir, node.Now = filesystem, "/data", func() time.Time { return now }
+		if err := durable.CreateDirectory(filesystem, node.DataDir); err != nil {
+			return nil, err
+		}
+		opened, err := openStorage(node, config)
+		return &testStorage{sink: &sink{storage: opened}, node: node}, err
+	}, func(config *daemon.Config) { config.WitnessDir = "" }).Service.sink
 }
 
 // storeRevision stores a batch whose head, checkpoint and frames all name rev.
-func storeRevision(t *testing.T, s *storage, rev ids.TID, frameCount int) {
+func storeRevision(t *testing.T, s *sink, rev ids.TID, frameCount int) {
 	t.Helper()
 	change := repostate.Change{DID: testDID, Head: repostate.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}}
 	for range frameCount {
@@ -65,15 +107,15 @@ func TestPowerLossKeepsFramesHeadsAndCursorsTogether(t *testing.T) {
 		}
 		frameCount := 0
 		err = s.scanLog(t.Context(), s.log.TrimmedSeq(), func(event eventlog.Event) error {
-			summary, err := firehose.Peek(extractFrame(event.Payload))
+			summary, err := firehose.Peek(replication.ExtractContent(event.Payload))
 			if frameCount++; summary.Seq != event.Seq {
 				t.Errorf("event %d holds a frame with seq=%d", event.Seq, summary.Seq)
 			}
 			return err
 		})
-		if err != nil || frameCount != expectedFrameCount || s.nextSeq <= publishedSeq {
+		if err != nil || frameCount != expectedFrameCount || s.publisher.NextSeq() <= publishedSeq {
 			t.Fatalf("after power loss: %d frames, nextSeq=%d, error=%v; expected %d frames and nextSeq above %d",
-				frameCount, s.nextSeq, err, expectedFrameCount, publishedSeq)
+				frameCount, s.publisher.NextSeq(), err, expectedFrameCount, publishedSeq)
 		}
 		for range random.IntN(10) {
 			rev++
@@ -93,8 +135,8 @@ func TestSequenceNumbersAreNotReusedAfterTheLossOfADisk(t *testing.T) {
 	storeRevision(t, s, 1, 1000)
 	publishedSeq := s.log.LastSeq()
 
-	if restored := openTestStorage(t, oldDisk, start.Add(time.Second)); restored.nextSeq <= publishedSeq {
-		t.Errorf("old disk: nextSeq = %d, expected above %d", restored.nextSeq, publishedSeq)
+	if restored := openTestStorage(t, oldDisk, start.Add(time.Second)); restored.publisher.NextSeq() <= publishedSeq {
+		t.Errorf("old disk: nextSeq = %d, expected above %d", restored.publisher.NextSeq(), publishedSeq)
 	}
 	if empty := openTestStorage(t, vfs.NewMem(), start.Add(time.Second)); empty.log.TrimmedSeq() <= publishedSeq {
 		t.Errorf("empty disk: TrimmedSeq = %d, expected cursor %d to be outdated", empty.log.TrimmedSeq(), publishedSeq)
@@ -103,12 +145,7 @@ func TestSequenceNumbersAreNotReusedAfterTheLossOfADisk(t *testing.T) {
 
 func TestStoreHasTheUpdatesThatRetentionRemovesFromTheLog(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
-	node := &daemon.Node{FS: filesystem, DataDir: "/data", Logger: slog.New(slog.DiscardHandler), Now: time.Now}
-	s, err := openStorage(node, Config{Retention: Retention{Bytes: 32 << 10}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.close()
+	s := openTestStorageWith(t, filesystem, time.Now(), Config{Retention: Retention{Bytes: 32 << 10}})
 	const lastRev = 1000
 	for rev := range ids.TID(lastRev) {
 		storeRevision(t, s, rev+1, 1)

@@ -1,4 +1,4 @@
-// Package replication_test runs replicated hosts and directories as real processes, under faults and through each
+// Package replication_test runs replicated hosts, directories and relays as real processes, under faults and through each
 // procedure of docs/replication.md.
 package replication_test
 

@@ -13,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/testing/history"
 )
@@ -28,6 +29,9 @@ const (
 type eventStream struct {
 	events  map[int64]firehose.Summary // By sequence number.
 	lastSeq int64
+	// For a relay: the sequence number that followed each cursor, and that of each commit.
+	successors map[int64]int64
+	commitSeqs map[cid.CID]int64
 }
 
 // changeSubscriber is the state of a consumer of a view's changes.
@@ -47,7 +51,7 @@ func (w *world) startSubscribers() {
 		})
 	}
 	for _, s := range slices.Concat(w.hosts, w.relays) {
-		w.streams[s] = &eventStream{events: make(map[int64]firehose.Summary)}
+		w.streams[s] = &eventStream{events: make(map[int64]firehose.Summary), successors: make(map[int64]int64), commitSeqs: make(map[cid.CID]int64)}
 		repeat(func() error {
 			return w.consumeEvents(s, drawElement(w, 0, w.streams[s].lastSeq, w.streams[s].lastSeq), w.drawDuration(connectionLifetime))
 		})
@@ -94,6 +98,9 @@ func (w *world) consumeEvents(s *service, cursor int64, lifetime time.Duration) 
 		if err != nil {
 			w.reportViolation("P3", "%s sent a malformed frame: %v", m.name, err)
 		}
+		if s.role == "relay" && !hasOverlap(w.diskLosses, s, 0, history.Now()) {
+			w.checkRelayEvent(m, cursor, event, frame)
+		}
 		if event.Seq == 0 {
 			w.logf("subscriber", "%s sent %q at cursor %d", m.name, frame, cursor)
 			return
@@ -116,6 +123,27 @@ func (w *world) consumeEvents(s *service, cursor int64, lifetime time.Duration) 
 			w.addSighting(s, string(event.DID), event.Rev.String())
 		}
 	})
+}
+
+// checkRelayEvent requires that a relay which has kept a majority of its disks sends one stream on every member, without a
+// gap, a repeated commit or a refused cursor (F4).
+func (w *world) checkRelayEvent(m *machine, cursor int64, event firehose.Summary, frame []byte) {
+	stream := w.streams[m.service]
+	if event.Seq == 0 {
+		w.reportViolation("F4", "%s sent %q at cursor=%d", m.name, frame, cursor)
+		return
+	}
+	if successor, isKnown := stream.successors[cursor]; isKnown && successor != event.Seq {
+		w.reportViolation("F4", "%s sent seq=%d after cursor=%d, which seq=%d has followed", m.name, event.Seq, cursor, successor)
+	}
+	stream.successors[cursor] = event.Seq
+	if event.Type != firehose.TypeCommit {
+		return
+	}
+	if seq, isKnown := stream.commitSeqs[event.Commit]; isKnown && seq != event.Seq {
+		w.reportViolation("F4", "%s repeated the commit of seq=%d: %+v", m.name, seq, event)
+	}
+	stream.commitSeqs[event.Commit] = event.Seq
 }
 
 // consumeChanges keeps the messages before each #cursor, as a transactional consumer does.

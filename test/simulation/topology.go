@@ -110,7 +110,7 @@ func (w *world) createNetwork() {
 	w.plcDirectory = w.addService("directory", "directory", 1000, w.drawMemberCount(25))
 	w.hosts = []*service{w.addService("host0", "host", 2000, w.drawMemberCount(60)), w.addService("host1", "host", 2100, w.drawMemberCount(10))}
 	for index := range drawElement(w, 1, 2) {
-		w.relays = append(w.relays, w.addService(fmt.Sprint("relay", index), "relay", 3000+100*index, 1))
+		w.relays = append(w.relays, w.addService(fmt.Sprint("relay", index), "relay", 3000+100*index, w.drawMemberCount(35)))
 	}
 	viewRelayURLs := listURLs(w.relays)
 	if w.drawChance(25) {
@@ -151,8 +151,8 @@ func (w *world) configureSources() {
 		}
 	}
 	for _, s := range w.relays {
-		s.open = func(node *daemon.Node, _ replication.Config) (daemon.Service, error) {
-			return relay.Open(node, relay.Config{DirectoryURL: w.plcDirectory.url, HostURLs: listURLs(w.hosts), CacheBytes: cacheBytes})
+		s.open = func(node *daemon.Node, group replication.Config) (daemon.Service, error) {
+			return relay.Open(node, relay.Config{DirectoryURL: w.plcDirectory.url, HostURLs: listURLs(w.hosts), CacheBytes: cacheBytes, Replication: group})
 		}
 	}
 }

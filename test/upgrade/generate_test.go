@@ -30,7 +30,7 @@ func TestWriteFixture(t *testing.T) {
 	lockFixturePorts(t)
 	dataDir := t.TempDir()
 	n := startNetwork(t, *previousBinary, dataDir, cluster.Topology{
-		DirectoryReplicas: 1, Hosts: 1, HostReplicas: 1, Relays: 1, RelayMirrors: 1, Views: 2, ViewPartitions: 1, ViewReplicas: 1,
+		DirectoryReplicas: 1, Hosts: 1, HostReplicas: 1, Relays: 1, RelayReplicas: 1, RelayMirrors: 1, Views: 2, ViewPartitions: 1, ViewReplicas: 1,
 		Services: map[string]cluster.ServiceOverride{"view-1": {QueryNodes: 1}}, BasePort: fixtureBasePort,
 	})
 	manifest := populateNetwork(n)

@@ -41,7 +41,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			newBinary, link := clustertest.BuildBinary(t), filepath.Join(t.TempDir(), "mumble")
 			requireNoError(t, os.Symlink(*previousBinary, link))
 			n := startNetwork(t, link, t.TempDir(), cluster.Topology{
-				DirectoryReplicas: 3, Hosts: 2, HostReplicas: 3, Relays: 2, RelayMirrors: 1,
+				DirectoryReplicas: 3, Hosts: 2, HostReplicas: 3, Relays: 2, RelayReplicas: 1, RelayMirrors: 1,
 				Views: 1, ViewPartitions: 2, ViewReplicas: 3, ViewQueryNodes: 2,
 			})
 			requireNoError(t, errors.Join(os.Remove(link), os.Symlink(newBinary, link)))

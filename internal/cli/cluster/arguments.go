@@ -84,14 +84,14 @@ func (p *Plan) buildRoleArgs(node *NodeSpec) []string {
 	case RoleLyingDirectory:
 		return directory
 	case RoleLyingRelay:
-		return repeatFlag("--relay", p.selectNodes(node.Service, RoleRelay))
+		return repeatFlag("--relay", p.selectNodes(node.Service, RoleRelay)[:1])
 	case RoleHost:
 		if liars := p.selectNodes(node.Service, RoleLyingDirectory); len(liars) > 0 {
 			directory = repeatFlag("--directory", liars)
 		}
 		return slices.Concat(directory, p.buildMemberArgs(node), p.buildHostArgs(node))
 	case RoleRelay:
-		return slices.Concat(directory, repeatFlag("--host", p.selectFirstNodes(RoleHost, p.topology.Hosts)))
+		return slices.Concat(directory, p.buildMemberArgs(node), repeatFlag("--host", p.selectFirstNodes(RoleHost, p.topology.Hosts)))
 	case RoleMirror:
 		return append([]string{"--relay", p.selectStreamOrigin(node.Service).URL}, repeatFlag("--peer", p.selectNodes(node.Service, RoleMirror))...)
 	case RoleIndexer:

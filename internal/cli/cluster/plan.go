@@ -131,7 +131,11 @@ func (p *Plan) addNodes() {
 	}
 	for index := range t.Relays {
 		service := formatServiceName(RoleRelay, index)
-		p.addNode(service, service, RoleRelay)
+		if cmp.Or(t.Services[service].Replicas, t.RelayReplicas) == 1 {
+			p.addNode(service, service, RoleRelay)
+		} else {
+			p.addGroup(service, service, RoleRelay, t.RelayReplicas)
+		}
 	}
 	for index := range t.Relays {
 		service := formatServiceName(RoleRelay, index)

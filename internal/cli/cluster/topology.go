@@ -48,6 +48,7 @@ type Topology struct {
 	Hosts             int `yaml:"hosts"`
 	HostReplicas      int `yaml:"hostReplicas"`
 	Relays            int `yaml:"relays"`
+	RelayReplicas     int `yaml:"relayReplicas"`
 	RelayMirrors      int `yaml:"relayMirrors"` // Per relay.
 	Views             int `yaml:"views"`
 	ViewPartitions    int `yaml:"viewPartitions"`
@@ -90,7 +91,7 @@ type MachinePool struct {
 
 // DefaultTopology returns the network that `mumble up` starts without flags.
 func DefaultTopology() Topology {
-	return Topology{DirectoryReplicas: 1, Hosts: 4, HostReplicas: 1, Relays: 3, Views: 2, ViewPartitions: 1, ViewReplicas: 1, BasePort: 4000}
+	return Topology{DirectoryReplicas: 1, Hosts: 4, HostReplicas: 1, Relays: 3, RelayReplicas: 1, Views: 2, ViewPartitions: 1, ViewReplicas: 1, BasePort: 4000}
 }
 
 // ReadTopology reads a YAML or JSON file over the defaults.
@@ -113,6 +114,7 @@ func (t Topology) Validate() error {
 	problems := []error{
 		checkReplicaCount("directoryReplicas", t.DirectoryReplicas),
 		checkReplicaCount("hostReplicas", t.HostReplicas),
+		checkReplicaCount("relayReplicas", t.RelayReplicas),
 		checkReplicaCount("viewReplicas", t.ViewReplicas),
 		checkRange("hosts", t.Hosts, 1, maxServiceCount),
 		checkRange("relays", t.Relays, 1, 100),

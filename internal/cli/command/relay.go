@@ -26,7 +26,7 @@ func getRetention(command *cli.Command) relay.Retention {
 func newRelayCommand() *cli.Command {
 	return &cli.Command{
 		Name: "relay", Category: categoryNetwork, Usage: "verify the streams of hosts and republish them as one",
-		Flags: newDaemonFlags("4200", append(newDirectoryOptionFlags(newRetentionFlags()...),
+		Flags: newDaemonFlags("4200", append(newDirectoryOptionFlags(append(newRetentionFlags(), newReplicationFlags()...)...),
 			newURLFlag("directory", "`URL` of the directory", true),
 			newURLListFlag("host", "`URL` of a host to crawl; others join by requestCrawl", false),
 			newByteSizeFlag("cache-bytes", "`SIZE` of all caches", "512MiB"),
@@ -34,6 +34,10 @@ func newRelayCommand() *cli.Command {
 			&cli.Uint32Flag{Name: "default-account-limit", Value: 100_000, Usage: "accounts accepted from a host that joins by requestCrawl; 0 is unlimited"},
 		)...),
 		Action: func(ctx context.Context, command *cli.Command) error {
+			replicationConfig, err := getReplicationConfig(command)
+			if err != nil {
+				return err
+			}
 			prepareRelayHeap(ctx, getByteSize(command, "cache-bytes"), getByteSize(command, "buffer-bytes"))
 			return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) {
 				return relay.Open(node, relay.Config{
@@ -43,6 +47,7 @@ func newRelayCommand() *cli.Command {
 					Retention:           getRetention(command),
 					CacheBytes:          getByteSize(command, "cache-bytes"),
 					DefaultAccountLimit: int64(command.Uint32("default-account-limit")),
+					Replication:         replicationConfig,
 				})
 			})
 		},

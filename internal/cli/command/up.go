@@ -32,6 +32,7 @@ var topologyFlags = []struct {
 	{"base-port", "first TCP port; 0 selects free ports", func(t *cluster.Topology) *int { return &t.BasePort }},
 	{"directory-replicas", "members of the directory: 1, 3 or 5", func(t *cluster.Topology) *int { return &t.DirectoryReplicas }},
 	{"host-replicas", "members of each host: 1, 3 or 5", func(t *cluster.Topology) *int { return &t.HostReplicas }},
+	{"relay-replicas", "members of each relay: 1, 3 or 5", func(t *cluster.Topology) *int { return &t.RelayReplicas }},
 	{"relay-mirrors", "mirrors of each relay", func(t *cluster.Topology) *int { return &t.RelayMirrors }},
 	{"view-partitions", "partitions of each view", func(t *cluster.Topology) *int { return &t.ViewPartitions }},
 	{"view-replicas", "members of each partition: 1, 3 or 5", func(t *cluster.Topology) *int { return &t.ViewReplicas }},

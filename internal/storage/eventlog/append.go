@@ -38,8 +38,8 @@ func (l *Log) Append(events ...Event) error {
 	if err := validateEvents(events, l.active.lastSeq); err != nil {
 		return err
 	}
-	for _, event := range events {
-		if l.active.size >= l.options.SegmentBytes {
+	for index, event := range events {
+		if l.active.size >= l.options.SegmentBytes && (index == 0 || l.options.EndsBatch == nil) { // Open reads only the last segment.
 			l.startSegment()
 		}
 		l.appendEvent(event)

@@ -48,6 +48,30 @@ func (s *segment) checkTornTail(file vfs.File, scan segmentScan, syncedSeq int64
 	return nil
 }
 
+// discardPartialBatch shortens the scan of the segment after baseSeq to its last complete batch. See Options.EndsBatch.
+func (scan *segmentScan) discardPartialBatch(file vfs.File, baseSeq int64, options Options) error {
+	for len(scan.index) > 0 {
+		start := scan.index[len(scan.index)-1].offset
+		block, err := readAt(file, start, int(scan.validBytes-start))
+		if err != nil {
+			return err
+		}
+		scan.validBytes = start
+		for offset := 0; offset < len(block); {
+			next := record(block[offset:])
+			if offset += next.size(); next.seq() <= options.SyncedSeq || options.EndsBatch(next.event()) {
+				scan.lastSeq, scan.validBytes = next.seq(), start+int64(offset)
+			}
+		}
+		if scan.validBytes > start {
+			return nil
+		}
+		scan.index = scan.index[:len(scan.index)-1]
+	}
+	scan.lastSeq = baseSeq
+	return nil
+}
+
 // skipDamage advances scan to the next valid record whose sequence number is at most lastSeq, if there is one.
 func (scan *segmentScan) skipDamage(file vfs.File, lastSeq int64) (isFound bool, err error) {
 	if scan.lastSeq >= lastSeq {

@@ -77,6 +77,9 @@ type Options struct {
 	BeforeWrite func() error
 	// BeforeTrim, if set, is called before the events through seq are removed, except by Reset. An error keeps them.
 	BeforeTrim func(seq int64) error
+	// EndsBatch, if set, makes each call of Append atomic. It must select the last event of each call, and no other. Open then
+	// discards the events after the last such one, or after SyncedSeq, as part of a torn tail.
+	EndsBatch func(Event) bool
 	// SyncedSeq is the number of an event that the caller knows to have been synced. Open never takes it for a torn tail.
 	SyncedSeq int64
 	// ToleratesDamage makes Open succeed although the last file is damaged, for a caller that can reproduce the events
@@ -189,6 +192,9 @@ func (l *Log) recoverLastSegment() error {
 	case l.options.ToleratesDamage && errors.Is(err, ErrCorrupt): // Without its header, no event of the file is readable.
 		last.lastSeq = max(last.baseSeq, l.options.SyncedSeq)
 		return nil
+	}
+	if err == nil && l.options.EndsBatch != nil {
+		err = scan.discardPartialBatch(file, last.baseSeq, l.options)
 	}
 	if err != nil {
 		return err

@@ -88,5 +88,5 @@ func (g *Group) commitLog() error {
 		return err
 	}
 	g.witnessFloor = entryID{}
-	return g.witness.Record(uint64(g.log.Files.AppendedSeq()))
+	return g.witness.Record(g.getWitnessPosition())
 }

@@ -164,6 +164,8 @@ func (g *Group) applyBatch(state storedState, entries []*raftpb.Entry, proposals
 		case entry.GetType() == entryService:
 			service, _ := decodeService(entry.GetData()) // updateMembership has checked it.
 			tx.AdvanceSeq(service.FirstSeq)
+		case entry.GetType() == entryPublication:
+			err = g.applyPublication(tx, entry.GetData())
 		case entry.GetType() == entryPrepare:
 			err, proposals[result.entryCount] = g.applyPrepare(tx, entry, proposals[result.entryCount]), nil
 		case entry.GetType() == entryRelease || entry.GetType() == entryCancel:

@@ -36,6 +36,7 @@ var redoPrefix = []byte{ReservedPrefix, 'r'}
 type committer struct {
 	db            *pebble.DB
 	workers       parallel.Workers
+	overlay       *store.Overlay // Nil without Config.IsPublisher.
 	snapshotMutex sync.RWMutex
 	// previous is set while the store may have only a part of a transaction.
 	previous *sharedSnapshot
@@ -96,7 +97,22 @@ func (c *committer) commitBuffers(buffers []*writeBuffer) (err error) {
 			return err
 		}
 	}
-	return head.Commit(pebble.NoSync)
+	if c.overlay == nil {
+		return head.Commit(pebble.NoSync)
+	}
+	if err := c.overlay.Commit(head); err != nil || c.overlay.SizeBytes() < 2*overlayFlushBytes {
+		return err
+	}
+	return c.overlay.Flush()
+}
+
+// flushOverlay must precede a snapshot that has to include every committed transaction. The position is in the overlay
+// too, so the store without it is an earlier state.
+func (c *committer) flushOverlay() error {
+	if c.overlay == nil {
+		return nil
+	}
+	return c.overlay.Flush()
 }
 
 func (c *committer) commitConcurrently(head *pebble.Batch, branches []*pebble.Batch) error {

@@ -58,6 +58,9 @@ type Config struct {
 	// IsRecomputable means that the role derives its whole state from other services. A sole voter then saves the second
 	// fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
 	IsRecomputable bool
+	// IsPublisher means that every command comes from a Publisher, and that Apply reads nothing and emits no event. The
+	// writes then collect in memory for some seconds, so read the store only through Group.View and Group.NewSnapshot.
+	IsPublisher bool
 
 	// Migrations[i] leads from format version daemon.FormatVersion+i to the next. A new group starts at the last version.
 	Migrations []Migration
@@ -132,6 +135,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--election-timeout=%v is below the minimum of %v", c.ElectionTimeout, MinElectionTimeout)
 	case c.ArchivesLog && c.UsesBranches:
 		return errors.New("ArchivesLog excludes UsesBranches, because one entry can release several commands")
+	case c.IsPublisher && (c.ArchivesLog || c.UsesBranches):
+		return errors.New("IsPublisher excludes ArchivesLog and UsesBranches")
 	case c.IsSpare && len(c.Members) == 1:
 		return errors.New("--spare requires --member with at least one member of its group, and a --member-url of its own")
 	case c.DeadMemberTimeout < 5*c.ElectionTimeout:

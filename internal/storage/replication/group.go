@@ -30,6 +30,7 @@ import (
 	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/transport"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // stallTimeout bounds the wait for goroutines after a failure. Pebble blocks writes for as long as flushes fail.
@@ -52,6 +53,7 @@ type Group struct {
 	witness   *witness.Witness // Of the last durable record of the Raft log.
 	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. logWriteMutex protects it.
 	witnessFloor entryID
+	witnessedSeq int64  // The last durable event of a standalone publisher, and otherwise zero. logWriteMutex protects it too.
 	groupID      string // Set before Raft starts.
 	generations  generationTable
 	archiver     *archiver
@@ -137,7 +139,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		return nil, err
 	}
 	// From here on, the log can receive commands of the latest version.
-	if err := node.MigrateFormat(directoryName, make([]daemon.Migration, len(config.Migrations))...); err != nil {
+	if err := node.MigrateFormat(DirectoryName, make([]daemon.Migration, len(config.Migrations))...); err != nil {
 		return nil, err
 	}
 	g := &Group{
@@ -150,9 +152,10 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error
-	if g.replica, err = openReplica(node.FS, node.FS.PathJoin(node.DataDir, directoryName), config, node.Logger, g.stop); err != nil {
+	if g.replica, err = openReplica(node.FS, node.FS.PathJoin(node.DataDir, DirectoryName), config, node.Logger, g.stop); err != nil {
 		return nil, err
 	}
+	g.trimCtx = g.lifetime
 	if err := g.initialize(); err != nil {
 		return nil, errors.Join(err, g.closeFiles())
 	}
@@ -187,7 +190,16 @@ func (g *Group) initialize() error {
 	if err := g.machine.Reload(g.db); err != nil {
 		return fmt.Errorf("load state: %w", err)
 	}
-	g.witness, err = g.node.OpenWitness(directoryName, uint64(g.log.Files.AppendedSeq()))
+	if g.hasEventCommands.Load() {
+		if err := g.replayEventCommands(); err != nil {
+			return fmt.Errorf("replay the logs: %w", err)
+		}
+		g.witnessedSeq = g.events.LastSeq()
+	}
+	if g.witness, err = g.node.OpenWitness(DirectoryName, g.getWitnessPosition()); g.id != standaloneID {
+		g.witnessedSeq = 0
+		g.hasEventCommands.Store(false)
+	}
 	return err
 }
 
@@ -311,6 +323,14 @@ func (g *Group) IsDiskCurrent() bool {
 // With Config.UsesBranches, it can show a part of a transaction whose proposals have not returned yet.
 func (g *Group) Reader() pebble.Reader {
 	return g.db
+}
+
+// View is store.View for this member's store.
+func (g *Group) View(key []byte, visit func(value []byte) error) (found bool, err error) {
+	if overlay := g.committer.overlay; overlay != nil {
+		return overlay.View(key, visit)
+	}
+	return store.View(g.db, key, visit)
 }
 
 // Events returns the log of emitted events, for reading only. It holds only committed events. A follower's log can be

@@ -16,6 +16,9 @@ const (
 	eventSyncBytes = 512 << 10
 	// eventSyncInterval applies retention to an idle log.
 	eventSyncInterval = 30 * time.Second
+	// A publisher's store is flushed after overlayFlushInterval, and once its overlay has overlayFlushBytes.
+	overlayFlushInterval = 10 * time.Second
+	overlayFlushBytes    = 32 << 20
 	// catchUpFactor relates Config.CatchUpBytes to the log kept for a member that is catching up (this much more), and
 	// to the log that a follower keeps in case it becomes the leader (this much less).
 	catchUpFactor = 8
@@ -45,7 +48,7 @@ func (g *Group) runEventWriter(ctx context.Context) error {
 func (g *Group) runMaintenance(ctx context.Context) error {
 	ticker := time.NewTicker(idleTrimInterval)
 	defer ticker.Stop()
-	for {
+	for flushedAt := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -58,7 +61,8 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 		if err := g.log.SyncMark(); err != nil {
 			return err
 		}
-		if time.Duration(g.unflushedApplyTime.Load()) > g.config.MaxReplayTime {
+		if time.Duration(g.unflushedApplyTime.Load()) > g.config.MaxReplayTime || g.isOverlayDue(flushedAt) {
+			flushedAt = time.Now()
 			if err := g.flushStore(ctx); err != nil {
 				return err
 			}
@@ -69,18 +73,24 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 	}
 }
 
+// isOverlayDue reports whether a publisher's store should be flushed. An idle one writes nothing.
+func (g *Group) isOverlayDue(flushedAt time.Time) bool {
+	overlay := g.committer.overlay
+	return overlay != nil && overlay.SizeBytes() > 0 && (overlay.SizeBytes() >= overlayFlushBytes || time.Since(flushedAt) >= overlayFlushInterval)
+}
+
 // trimRaftLog discards the entries that are flushed and that no follower needs.
 func (g *Group) trimRaftLog(ctx context.Context) error {
-	flushedIndex, err := readFlushedIndex(g.db)
-	if err == nil && flushedIndex < g.log.FindTrimIndex(g.config.MaxReplayBytes) {
+	flushed, err := readFlushedPosition(g.db)
+	if err == nil && flushed.Index < g.log.FindTrimIndex(g.config.MaxReplayBytes) {
 		if err = g.flushStore(ctx); err == nil {
-			flushedIndex, err = readFlushedIndex(g.db)
+			flushed, err = readFlushedPosition(g.db)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return g.log.TrimThrough(min(flushedIndex, g.findDispensableIndex(true)))
+	return g.log.TrimThrough(min(flushed.Index, g.findDispensableIndex(true)))
 }
 
 // findDispensableIndex returns the highest index that need not be kept for Raft or, if isKeptForOthers, for another member

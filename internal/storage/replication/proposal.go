@@ -27,6 +27,8 @@ type Proposal struct {
 	local      any
 	id         entryID // Set when the command enters the log.
 	isDeferred bool    // See ProposeDeferred.
+	// leadership, if set, is the context of the only leadership that may take the command.
+	leadership context.Context
 
 	done   chan struct{} // Closed after result and err are set.
 	result any
@@ -60,6 +62,8 @@ func (p *Proposal) isResolved() bool {
 		return false
 	}
 }
+
+func (p *Proposal) isObsolete() bool { return p.leadership != nil && p.leadership.Err() != nil }
 
 func (p *Proposal) finish(err error) {
 	p.err, p.command, p.local = err, nil, nil
@@ -103,6 +107,9 @@ func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
 	if !isQueued {
 		g.pipeline.wakeWorker()                             // The pending proposals may all be deferred.
 		_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
+			if proposal.isObsolete() {
+				return true
+			}
 			if g.leadership == nil {
 				isForming := g.raft == nil && len(g.config.Members) == 1
 				return !g.isSoleVoter() && !isForming // A group of one is about to have this member as its leader.
@@ -190,7 +197,7 @@ func (q *proposalQueue) tryEnqueue(proposal *Proposal) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	isDecision := proposal.entryType == entryRelease || proposal.entryType == entryCancel // The pending ones may wait for it.
-	if !q.isOpen || q.pendingBytes.Load() >= maxPendingBytes && !isDecision {
+	if !q.isOpen || proposal.isObsolete() || q.pendingBytes.Load() >= maxPendingBytes && !isDecision {
 		return false
 	}
 	q.pendingBytes.Add(int64(len(proposal.command) + proposalOverheadBytes))

@@ -15,8 +15,8 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 )
 
-// directoryName is the part of a data directory that holds a member's replica.
-const directoryName = "replica"
+// DirectoryName is the part of a data directory that holds a member's replica.
+const DirectoryName = "replica"
 
 // segmentsPerReplay divides Config.MaxReplayBytes into files.
 const segmentsPerReplay = 4
@@ -34,6 +34,10 @@ type replica struct {
 	events       *eventlog.Log
 	log          *raftlog.Log
 	initial      storedState // The store's state when it was opened.
+	// hasEventCommands says that the disk is a standalone publisher's, whose events are durable before the store
+	// reflects them. See eventcommands.go.
+	hasEventCommands atomic.Bool
+	trimCtx          context.Context // Bounds flushEventCommands. Nil while the files are opened.
 	// unflushedApplyTime is the time.Duration spent applying commands since the last flush began.
 	unflushedApplyTime atomic.Int64
 	// emittingID is the last committed entry that may have emitted an event. It stays nil in a group of one.
@@ -65,11 +69,18 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		return err
 	}
 	applied := r.initial.Position
-	r.events, err = eventlog.Open(eventlog.Options{
+	if config.IsPublisher {
+		r.committer.overlay = store.NewOverlay(r.db)
+		r.hasEventCommands.Store(r.initial.Membership.GroupID == "" && (applied.Index > 0 || len(config.Members) == 0))
+	}
+	eventOptions := eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "events"), SyncedSeq: applied.EmittedSeq, ToleratesDamage: true, BeforeWrite: r.saveEmittingID,
 		RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge, TailBytes: config.TailBytes,
-	})
-	if err != nil {
+	}
+	if r.hasEventCommands.Load() {
+		eventOptions.ToleratesDamage, eventOptions.EndsBatch, eventOptions.BeforeTrim = false, HasCommand, r.flushEventCommands
+	}
+	if r.events, err = eventlog.Open(eventOptions); err != nil {
 		return err
 	}
 	if err := redoBranches(r.db); err != nil { // The first write, and so the first possible flush.
@@ -94,12 +105,17 @@ func (r *replica) saveEmittingID() error {
 }
 
 func (r *replica) prepareFlush() error {
-	r.unflushedApplyTime.Store(0)
+	if r.unflushedApplyTime.Store(0); r.hasEventCommands.Load() { // A Sync can be waiting for this flush, to trim the log.
+		return nil
+	}
 	return r.events.Sync()
 }
 
 // flushStore makes every applied command durable in the store. Pebble retries a failed flush until ctx ends.
 func (r *replica) flushStore(ctx context.Context) error {
+	if err := r.committer.flushOverlay(); err != nil {
+		return err
+	}
 	flushed, err := r.db.AsyncFlush()
 	if err != nil {
 		return err

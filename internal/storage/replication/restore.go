@@ -301,7 +301,7 @@ func createReplica(ctx context.Context, fs vfs.FS, dataDir, role string, run run
 		return err
 	}
 	defer lock.Close()
-	finalPath := fs.PathJoin(dataDir, directoryName)
+	finalPath := fs.PathJoin(dataDir, DirectoryName)
 	if err := removeEmptyReplica(fs, finalPath); err != nil {
 		return err
 	}

@@ -81,13 +81,12 @@ func readStoredState(reader store.Getter) (storedState, error) {
 	return state, nil
 }
 
-// readFlushedIndex returns the applied index that the store would have after a power loss.
-func readFlushedIndex(db *pebble.DB) (uint64, error) {
-	var flushed position
+// readFlushedPosition returns the position that the store would have after a power loss.
+func readFlushedPosition(db *pebble.DB) (flushed position, err error) {
 	bounds := store.PrefixBounds(positionKey)
 	bounds.OnlyReadGuaranteedDurable = true
-	err := store.Scan(db, bounds, func(_, encoded []byte) error { return decodePosition(encoded, &flushed) })
-	return flushed.Index, err
+	err = store.Scan(db, bounds, func(_, encoded []byte) error { return decodePosition(encoded, &flushed) })
+	return flushed, err
 }
 
 // Snapshot is a consistent view of the store between two commands. The caller closes it.
@@ -99,6 +98,9 @@ type Snapshot struct {
 
 // NewSnapshot returns the current state of this member's store. Call ReadBarrier first for a linearizable read.
 func (g *Group) NewSnapshot() (Snapshot, error) {
+	if err := g.committer.flushOverlay(); err != nil {
+		return Snapshot{}, err
+	}
 	snapshot := g.committer.newSnapshot()
 	applied, err := readPosition(snapshot)
 	if err != nil {

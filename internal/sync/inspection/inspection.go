@@ -51,35 +51,41 @@ type RepairRequest struct {
 
 // RegisterEndpoints serves traceRepo to everyone, and requestRepair to the operator.
 func RegisterEndpoints(node *daemon.Node, subject Subject) {
-	node.Router.Query(MethodTraceRepo, func(w http.ResponseWriter, r *http.Request) error {
-		did, err := ids.ParseDID(r.URL.Query().Get("did"))
-		if err != nil {
-			return xrpc.InvalidRequest("did: %v", err)
-		}
-		state, err := subject.TraceRepo(r.Context(), did)
-		if err != nil {
-			return err
-		}
-		return xrpc.WriteJSON(w, state)
-	})
-	node.Router.Procedure(MethodRequestRepair, node.RequireAdmin(func(w http.ResponseWriter, r *http.Request) error {
-		var input RepairRequest
-		if err := xrpc.ReadJSON(r, maxInputBytes, &input); err != nil {
-			return err
-		}
-		if _, err := ids.ParseDID(string(input.DID)); err != nil {
-			return xrpc.InvalidRequest("did: %v", err)
-		}
-		ctx, cancel := context.WithTimeout(r.Context(), repairRequestTimeout)
-		defer cancel()
-		switch err := subject.RequestRepair(ctx, input.DID); {
-		case errors.Is(err, reposync.ErrUnknownDID):
-			return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "%v", err)
-		case errors.Is(err, context.DeadlineExceeded):
-			return xrpc.Unavailable("a repair needs the directory, which did not answer within %v", repairRequestTimeout)
-		case err != nil:
-			return err
-		}
-		return xrpc.WriteJSON(w, struct{}{})
-	}))
+	node.Router.Query(MethodTraceRepo, func(w http.ResponseWriter, r *http.Request) error { return ServeTrace(subject, w, r) })
+	node.Router.Procedure(MethodRequestRepair, node.RequireAdmin(func(w http.ResponseWriter, r *http.Request) error { return ServeRepairRequest(subject, w, r) }))
+}
+
+// ServeTrace answers traceRepo.
+func ServeTrace(subject Subject, w http.ResponseWriter, r *http.Request) error {
+	did, err := ids.ParseDID(r.URL.Query().Get("did"))
+	if err != nil {
+		return xrpc.InvalidRequest("did: %v", err)
+	}
+	state, err := subject.TraceRepo(r.Context(), did)
+	if err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, state)
+}
+
+// ServeRepairRequest answers requestRepair. The caller has checked the administration token.
+func ServeRepairRequest(subject Subject, w http.ResponseWriter, r *http.Request) error {
+	var input RepairRequest
+	if err := xrpc.ReadJSON(r, maxInputBytes, &input); err != nil {
+		return err
+	}
+	if _, err := ids.ParseDID(string(input.DID)); err != nil {
+		return xrpc.InvalidRequest("did: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), repairRequestTimeout)
+	defer cancel()
+	switch err := subject.RequestRepair(ctx, input.DID); {
+	case errors.Is(err, reposync.ErrUnknownDID):
+		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "%v", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return xrpc.Unavailable("a repair needs the directory, which did not answer within %v", repairRequestTimeout)
+	case err != nil:
+		return err
+	}
+	return xrpc.WriteJSON(w, struct{}{})
 }

@@ -28,11 +28,20 @@ type memberDiscovery struct {
 // canceled. A replica that runs no Engine yet needs them: the failure that makes it the leader may
 // also have stopped the member at a service's URL, and only that member can name the others.
 func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *identity.Mirror, relays []string) error {
+	return LearnMembers(ctx, network, func() ([]string, error) { return slices.Concat(relays, mirror.Hosts()), nil })
+}
+
+// LearnMembers is LearnSourceMembers for the URLs of listServices, whose error it returns.
+func LearnMembers(ctx context.Context, network *netclient.Client, listServices func() ([]string, error)) error {
 	discoveries := make(map[string]*memberDiscovery)
 	for {
+		services, err := listServices()
+		if err != nil {
+			return err
+		}
 		var requests errgroup.Group
 		requests.SetLimit(maxConcurrentDiscoveries)
-		for _, service := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(relays, mirror.Hosts())))) { // A host can be a relay too.
+		for _, service := range slices.Compact(slices.Sorted(slices.Values(services))) { // A host can be a relay too.
 			discovery := discoveries[service]
 			if discovery == nil {
 				discovery = &memberDiscovery{}

@@ -106,8 +106,8 @@ func (w *Workload) validate() error {
 		return fmt.Errorf("warmup=%v and duration=%v, expected at most %v together", w.Warmup, w.Duration, workload.MaxDuration)
 	case topology.Hosts < 2 || topology.Views != 1:
 		return fmt.Errorf("topology has hosts=%d and views=%d, expected at least 2 hosts and exactly 1 view", topology.Hosts, topology.Views)
-	case topology.HostReplicas != 1 || topology.DirectoryReplicas != 1 || topology.RelayMirrors != 0:
-		return errors.New("topology has hostReplicas, directoryReplicas or relayMirrors, which synthetic nodes do not support")
+	case topology.HostReplicas != 1 || topology.DirectoryReplicas != 1 || topology.RelayReplicas != 1 || topology.RelayMirrors != 0:
+		return errors.New("topology has hostReplicas, directoryReplicas, relayReplicas or relayMirrors, which synthetic nodes do not support")
 	case damage.Repositories < 0 || damage.Repositories >= w.Dataset.Accounts:
 		return fmt.Errorf("damage.repositories is %d, expected 0 to %d", damage.Repositories, w.Dataset.Accounts-1)
 	case damage.At < 0 || damage.Duration < 0 || damage.At+damage.Duration >= w.Duration || w.MigrationAt != nil && (*w.MigrationAt < 0 || *w.MigrationAt >= w.Duration):

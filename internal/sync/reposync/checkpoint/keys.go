@@ -26,6 +26,9 @@ const (
 	MigrationPrefix    = "m/"               // + DID: decimal HostID of the host that it has migrated to beyond the account limit.
 	EvidencePrefix     = "e/"               // + DID: the latest Evidence, as JSON.
 
+	// IdentityEventPrefix + URL + " /" + a slot: the seq and the DID of an #identity event that a relay has republished.
+	IdentityEventPrefix = "i/"
+
 	// LegacyUnlistedPrefix + DID marks an account that an earlier release has stored before its host had reported it.
 	LegacyUnlistedPrefix = "u/"
 )

@@ -109,7 +109,7 @@ func (g *Pipeline) deliver(in *repotable.Input, now time.Time) bool {
 	case *firehose.Account:
 		entry.ObserveStatusHint(repostate.ParseAccountStatus(event.Active, event.Status), now)
 	case *firehose.Identity:
-		entry.ObserveIdentityHint(now)
+		g.deliverIdentityEvent(in, now)
 	}
 	entry.Settle(now)
 	return true

@@ -69,6 +69,8 @@ type subscription struct {
 	blockSwitch   *stream.BlockSwitch
 	isSeqDirty    bool // It is in Pipeline.dirtySources.
 
+	identityEvents identityEvents
+
 	webBarrierCount, webBytes int
 	webDelayedAt              time.Time // When one of its did:web barriers last exceeded MaxPacedWebTime.
 }

@@ -41,7 +41,11 @@ func (g *Pipeline) runSource(ctx context.Context, src *subscription) error {
 	if err != nil {
 		return err
 	}
-	g.env.WithLock(func() { src.Seq, src.ResumedSeq = seq, seq })
+	events, err := g.loadIdentityEvents(src, seq)
+	if err != nil {
+		return err
+	}
+	g.env.WithLock(func() { src.Seq, src.ResumedSeq, src.identityEvents = seq, seq, events })
 	for failureCount, failingSince := 0, time.Now(); ; failureCount++ {
 		startedAt := time.Now()
 		err := g.subscribe(ctx, src)
