@@ -1,18 +1,16 @@
 package jsondeflate
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 const (
 	endOfBlock          = 256
 	literalSymbolCount  = 286 // Bytes, endOfBlock and the lengths of matches.
 	distanceSymbolCount = 30
-	// maxCodeLength lets four literals, or one match, fit in a word beside 7 pending bits.
-	maxCodeLength = 14
+	// maxCodeLength lets four literals, or one match, fit in a word beside 7 pending bits. With minCodeLength, they fill a byte.
+	minCodeLength, maxCodeLength = 2, 14
 )
 
 // code is a string of bits in the order of output, above 8 bits that hold its length.
@@ -65,19 +63,36 @@ type codeSet struct {
 	// header holds, up to headerEnd, the start of a block with these codes.
 	header    [512]byte
 	headerEnd bitWriter
+	tables    slotTables
 }
 
-func newCodeSet(counts symbolCounts) *codeSet {
-	s := new(codeSet)
-	buildCodes(s.literals[:], counts.literals[:], maxCodeLength)
+// slotTables has the codes of the literals, for the vector encoder. That of zero is empty.
+type slotTables struct {
+	lowBytes, highBytes, lengths [256]byte
+	// order arranges the words of a vector so that unpacking its bytes gives its two halves.
+	order [8]uint64
+}
+
+func newCodeSet(counts *symbolCounts) *codeSet {
+	s := &codeSet{tables: slotTables{order: [8]uint64{0, 4, 1, 5, 2, 6, 3, 7}}}
 	buildCodes(s.distances[:], counts.distances[:], maxCodeLength)
+	s.setLiteralCodes(&counts.literals)
+	return s
+}
+
+// setLiteralCodes takes a few microseconds.
+func (s *codeSet) setLiteralCodes(counts *[literalSymbolCount]int) {
+	buildCodes(s.literals[:], counts[:], maxCodeLength)
 	for length := minMatchLength; length <= maxMatchLength; length++ {
 		symbol, extra := splitLength(length)
 		prefix := s.literals[symbol]
 		s.lengths[length] = newCode(int(prefix>>8|extra>>8<<prefix.getLength()), prefix.getLength()+extra.getLength())
 	}
+	for literal := 1; literal < endOfBlock; literal++ {
+		c := s.literals[literal]
+		s.tables.lowBytes[literal], s.tables.highBytes[literal], s.tables.lengths[literal] = byte(c>>8), byte(c>>16), byte(c)
+	}
 	s.buildHeader()
-	return s
 }
 
 // lengthCodeOrder is the order in which a block header lists the code for the lengths of codes.
@@ -86,7 +101,7 @@ var lengthCodeOrder = [...]int{16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 1
 // buildHeader uses none of the format's symbols for runs of lengths.
 func (s *codeSet) buildHeader() {
 	const dynamicBlock, maxLengthCodeLength = 0b100, 7
-	described := slices.Concat(s.literals[:], s.distances[:])
+	described := append(append(make([]code, 0, literalSymbolCount+distanceSymbolCount), s.literals[:]...), s.distances[:]...)
 	var lengthCounts [len(lengthCodeOrder)]int
 	for _, c := range described {
 		lengthCounts[c.getLength()]++
@@ -107,37 +122,44 @@ func (s *codeSet) buildHeader() {
 
 // buildCodes assigns the canonical prefix code for the lengths of chooseLengths.
 func buildCodes(codes []code, counts []int, maxLength int) {
-	lengths, next := chooseLengths(counts, maxLength), 0
+	chooseLengths(codes, counts, maxLength)
+	var nextValues [maxCodeLength + 2]int
+	for _, c := range codes {
+		nextValues[c+1] += 2
+	}
 	for length := 1; length <= maxLength; length++ {
-		for symbol := range codes {
-			if lengths[symbol] == length {
-				codes[symbol] = newCode(int(bits.Reverse16(uint16(next))>>(16-length)), length)
-				next++
-			}
-		}
-		next *= 2
+		nextValues[length] += 2 * nextValues[length-1]
+	}
+	for symbol, length := range codes {
+		codes[symbol] = newCode(int(bits.Reverse16(uint16(nextValues[length]))>>(16-length)), int(length))
+		nextValues[length]++
 	}
 }
 
-// chooseLengths returns the lengths of a complete prefix code, which decoders require. It starts
-// from maxLength, and repeatedly shortens the code that saves most for the code space that it takes.
-// Some code can be shortened while any space is free, because the free space is a multiple of what
-// the longest code takes.
-func chooseLengths(counts []int, maxLength int) []int {
-	type step struct{ symbol, length, benefit int } // It shortens a code from length.
-	var steps []step
+// chooseLengths sets codes to the lengths of a complete prefix code, which decoders require. It rounds the ideal lengths up,
+// and then shortens the codes that save most for the code space that they take. Some code can be shortened while any space is
+// free, because the free space is a multiple of what the longest code takes.
+func chooseLengths(codes []code, counts []int, maxLength int) {
+	total := 1
+	for _, count := range counts {
+		total += count
+	}
+	// A symbol's share of the code space is 1 + count*scale>>scaleBits.
+	const scaleBits = 32
+	freeSpace := 1 << maxLength
+	scale := (freeSpace - len(counts)) << scaleBits / total
 	for symbol, count := range counts {
-		for length := maxLength; length > 1; length-- {
-			steps = append(steps, step{symbol, length, (4*count + 1) << length})
+		spaceBits := min(bits.Len(uint(1+count*scale>>scaleBits))-1, maxLength-minCodeLength)
+		codes[symbol], freeSpace = code(maxLength-spaceBits), freeSpace-1<<spaceBits
+	}
+	// A code is shortened if its share is sixteenths/16 of its space. The last factor is repeated until no space is free.
+	factors := [...]int{28, 24, 21, 18, 14, 0}
+	for step := 0; freeSpace > 0; step++ {
+		sixteenths := factors[min(step, len(factors)-1)]
+		for symbol := 0; symbol < len(codes) && freeSpace > 0; symbol++ {
+			if space := 1 << (maxLength - int(codes[symbol])); 16*counts[symbol]*scale>>scaleBits >= sixteenths*space && space <= freeSpace && codes[symbol] > minCodeLength {
+				codes[symbol], freeSpace = codes[symbol]-1, freeSpace-space
+			}
 		}
 	}
-	slices.SortFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(b.benefit, a.benefit), a.symbol-b.symbol) })
-	lengths, freeSpace := slices.Repeat([]int{maxLength}, len(counts)), 1<<maxLength-len(counts)
-	for _, next := range steps {
-		if space := 1 << (maxLength - next.length); lengths[next.symbol] == next.length && space <= freeSpace {
-			lengths[next.symbol]--
-			freeSpace -= space
-		}
-	}
-	return lengths
 }

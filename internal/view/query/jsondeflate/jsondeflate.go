@@ -2,7 +2,7 @@
 //
 // What repeats in a response is member names, URIs and whole objects, all of which start at punctuation.
 // The rest is hashes and short texts. So matches are sought only at punctuation, and the Huffman codes are
-// fixed. Any input is encoded correctly. See journal/response-compression.md. All functions are pure.
+// fixed, except that they adapt to text in other scripts than Latin. Any input is encoded correctly. See journal/response-compression.md. All functions are pure.
 package jsondeflate
 
 import (
@@ -39,24 +39,19 @@ func appendBlock(dst, input []byte) []byte {
 	// No input byte takes more than two bytes. The room that the header leaves covers the last whole vector.
 	dst = slices.Grow(dst, len(jsonCodes.header)+2*len(input))
 	output := dst[len(dst):cap(dst)]
-	copy(output, jsonCodes.header[:])
-	writer, isWritten := jsonCodes.writeVectorTokens(output, input)
+	codes := jsonCodes
+	if !isNearlyASCII(input) {
+		codes = codeSetPool.Get().(*codeSet)
+		defer codeSetPool.Put(codes)
+		codes.adaptToText(input)
+	}
+	copy(output, codes.header[:])
+	writer, isWritten := codes.writeVectorTokens(output, input)
 	if !isWritten {
-		writer = jsonCodes.writeTokens(output, input)
+		writer = codes.writeTokens(output, input)
 	}
-	end := writer.addCode(jsonCodes.literals[endOfBlock]).addCode(newCode(storedBlock, 3)).flush(output)
+	end := writer.addCode(codes.literals[endOfBlock]).addCode(newCode(storedBlock, 3)).flush(output)
 	return append(dst[:len(dst)+end.length+int(end.pendingCount+7)/8], emptyLength...)
-}
-
-// IsSuitable estimates from a sample whether input is nearly all ASCII. For posts in other scripts than
-// Latin, AppendBlocks writes at least 40% more than a general encoder.
-func IsSuitable(input []byte) bool {
-	const sampleStride, maxShareDivisor = 128, 50
-	count := 0
-	for position := 0; position+wordBytes <= len(input); position += sampleStride {
-		count += bits.OnesCount64(loadWord(input, position) & highBits)
-	}
-	return count*sampleStride/wordBytes <= len(input)/maxShareDivisor
 }
 
 func loadWord(input []byte, position int) uint64 {

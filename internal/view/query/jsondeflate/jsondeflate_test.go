@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -58,7 +59,7 @@ func expectRoundTrip(t *testing.T, input []byte) {
 func TestRandomRepetitionsDecodeToTheInput(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 3))
 	for range 1000 {
-		alphabet := []string{"\"", " \"", " aeio\"/.", "abcdefghijklmnopqrstuvwxyz234567\"", "\x01\x7f\x80\xff\""}[random.IntN(5)]
+		alphabet := []string{"\"", " \"", " aeio\"/.", "abcdefghijklmnopqrstuvwxyz234567\"", "\x01\x7f\x80\xff\"", "\xd0\xd0\xd0\xd0\xd0\xd0\xb0\""}[random.IntN(6)]
 		length, maxLiteralCount, maxMatchBytes := random.IntN(1<<random.IntN(18)), 1+random.IntN(1<<random.IntN(9)), 1+random.IntN(1<<random.IntN(10))
 		var input []byte
 		for len(input) < length {
@@ -76,11 +77,30 @@ func TestRandomRepetitionsDecodeToTheInput(t *testing.T) {
 
 // writeSlots passes an incomplete byte through at most one slot, and only a slot before a match has under four literals.
 func TestMatchesAndFullSlotsHaveAtLeastAByte(t *testing.T) {
-	findShortest := func(codes []code) int {
-		return slices.MinFunc(codes, func(a, b code) int { return a.getLength() - b.getLength() }).getLength()
+	for distance := 1; distance <= maxDistance; distance++ {
+		if symbol, extra := splitDistance(distance); minCodeLength+jsonCodes.distances[symbol].getLength()+extra.getLength() < 8 {
+			t.Fatalf("a match at the distance %d can have fewer than 8 bits", distance)
+		}
 	}
-	if matchBits, slotBits := findShortest(jsonCodes.lengths[wordBytes:])+findShortest(jsonCodes.distances[:]), 4*findShortest(jsonCodes.literals[:endOfBlock]); min(matchBits, slotBits) < 8 {
-		t.Errorf("the shortest match has %d bits and the shortest full slot %d, expected at least 8", matchBits, slotBits)
+}
+
+func TestCodesOfAnyCountsAreCompleteAndWithinTheLimits(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 5))
+	for range 2000 {
+		var counts [literalSymbolCount]int
+		for range random.IntN(1 << random.IntN(10)) {
+			counts[random.IntN(len(counts))] = random.IntN(1 << random.IntN(22))
+		}
+		codes, space := *jsonCodes, 0
+		codes.setLiteralCodes(&counts)
+		for _, c := range codes.literals {
+			if space += 1 << maxCodeLength >> c.getLength(); c.getLength() < minCodeLength || c.getLength() > maxCodeLength {
+				t.Fatalf("counts=%v: a code has %d bits", counts, c.getLength())
+			}
+		}
+		if space != 1<<maxCodeLength {
+			t.Fatalf("counts=%v: the codes take %d of the code space, expected %d", counts, space, 1<<maxCodeLength)
+		}
 	}
 }
 
@@ -95,13 +115,26 @@ func newLibraryEncoder() func(dst, input []byte) []byte {
 	}
 }
 
-func TestSuitableInputIsNearlyAsSmallAsWithTheLibrary(t *testing.T) {
-	page := newPage()
-	if length, limit := len(AppendBlocks(nil, page)), len(newLibraryEncoder()(nil, page))*13/10; !IsSuitable(page) || length > limit {
-		t.Errorf("IsSuitable = %t, length = %d, expected true and at most %d", IsSuitable(page), length, limit)
-	}
-	if IsSuitable(bytes.ReplaceAll(page, []byte(" w"), []byte(" слово"))) {
-		t.Error("a page with Cyrillic text is reported as suitable")
+// translatePage replaces the letters of the texts with as many characters from firstLetter on.
+func translatePage(page []byte, firstLetter rune) []byte {
+	return regexp.MustCompile(`[a-z]* [a-z ]*`).ReplaceAllFunc(page, func(text []byte) []byte {
+		return bytes.Map(func(letter rune) rune {
+			if letter == ' ' {
+				return letter
+			}
+			return letter - 'a' + firstLetter
+		}, text)
+	})
+}
+
+func TestPageInAnyScriptIsNearlyAsSmallAsWithTheLibrary(t *testing.T) {
+	// These texts have only 33 distinct words, which the library matches.
+	for firstLetter, maxPercent := range map[rune]int{'a': 130, 'а': 150, 'あ': 160} {
+		page := translatePage(newPage(), firstLetter)
+		expectRoundTrip(t, page)
+		if length, limit := len(AppendBlocks(nil, page)), len(newLibraryEncoder()(nil, page))*maxPercent/100; length > limit {
+			t.Errorf("firstLetter=%c: length = %d, expected at most %d", firstLetter, length, limit)
+		}
 	}
 }
 

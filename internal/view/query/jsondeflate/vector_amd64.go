@@ -46,22 +46,6 @@ type workspace struct {
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// slotTables has the codes of the literals. That of zero is empty.
-type slotTables struct {
-	lowBytes, highBytes, lengths [256]byte
-	// order arranges the words of a vector so that unpacking its bytes gives its two halves.
-	order [8]uint64
-}
-
-var jsonTables = func() *slotTables {
-	tables := &slotTables{order: [8]uint64{0, 4, 1, 5, 2, 6, 3, 7}}
-	for literal := 1; literal < len(tables.lengths); literal++ {
-		c := jsonCodes.literals[literal]
-		tables.lowBytes[literal], tables.highBytes[literal], tables.lengths[literal] = byte(c>>8), byte(c>>16), byte(c)
-	}
-	return tables
-}()
-
 //go:noescape
 func findMatches(input *byte, s *search)
 
@@ -91,7 +75,7 @@ func (s *codeSet) writeVectorTokens(output, input []byte) (bitWriter, bool) {
 	slotLength, covered := buildSlots(&input[0], w.findAllMatches(input), s, &w.slots[0], &w.matchWords[0])
 	slots, writer := append(w.slots[:slotLength], input[covered:]...), s.headerEnd
 	vectorLength := len(slots) / vectorBytes * vectorBytes
-	matchWords := w.matchWords[writeSlots(jsonTables, slots[:vectorLength], &w.matchWords[0], &output[0], &writer):]
+	matchWords := w.matchWords[writeSlots(&s.tables, slots[:vectorLength], &w.matchWords[0], &output[0], &writer):]
 	for slot := range slices.Chunk(slots[vectorLength:], slotBytes) {
 		if slot[0] != 0 {
 			writer = s.writeLiterals(writer, output, bytes.TrimRight(slot, "\x00"))

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/flate"
 	"github.com/maypok86/otter/v2"
 
 	"mumble.social/mumble/internal/view/query/jsondeflate"
@@ -55,32 +54,13 @@ func NewEncoder(capacityBytes int64) *Encoder {
 
 type stream struct{ output []byte }
 
-func (s *stream) Write(data []byte) (int, error) {
-	s.output = append(s.output, data...)
-	return len(data), nil
-}
-
 var streamPool = sync.Pool{New: func() any { return new(stream) }}
-
-var writerPool = sync.Pool{New: func() any {
-	writer, _ := flate.NewWriter(nil, flate.BestSpeed) // It fails only for an invalid level.
-	return writer
-}}
 
 // deflate appends blocks that refer to no earlier data and end at a byte boundary, and returns them.
 func (s *stream) deflate(data []byte) []byte {
 	start := len(s.output)
-	switch {
-	case len(data) == 0:
-	case jsondeflate.IsSuitable(data):
+	if len(data) > 0 {
 		s.output = jsondeflate.AppendBlocks(s.output, data)
-	default:
-		writer := writerPool.Get().(*flate.Writer)
-		defer writerPool.Put(writer)
-		writer.Reset(s)
-		// Writing to s cannot fail.
-		_, _ = writer.Write(data)
-		_ = writer.Flush()
 	}
 	return s.output[start:]
 }
