@@ -87,57 +87,92 @@ type attempt[T any] struct {
 	err    error
 }
 
+// memberCalls is the state of one callMembers.
+type memberCalls[T any] struct {
+	*Partition
+	ctx           context.Context
+	members       []groupMember
+	prefersLeader bool
+	call          func(context.Context, Member) (T, error)
+	attempts      chan attempt[T]
+	startedCount  int
+	goroutines    sync.WaitGroup
+}
+
 // callMembers returns the first final answer of any member. It asks the next one when one fails
-// or is slow, so call must be safe to repeat.
+// or is slow, so call must be safe to repeat. The first attempt runs on the caller's goroutine, and usually is the only one.
 func callMembers[T any](ctx context.Context, p *Partition, prefersLeader bool, call func(context.Context, Member) (T, error)) (result T, err error) {
 	members := p.rankMembers(prefersLeader)
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	attempts := make(chan attempt[T], len(members))
-	startedCount := 0
-	startNext := func() {
-		if index := startedCount; index < len(members) {
-			startedCount++
-			calls.Go(func() {
-				start := time.Now()
-				result, err := call(ctx, members[index].Member)
-				if !prefersLeader { // The leader's calls wait for the directory.
-					p.observeAttempt(members[index], time.Since(start), err)
-				}
-				attempts <- attempt[T]{index, result, err}
-			})
-		}
+	if len(members) == 0 {
+		return result, p.newUnavailableError(nil)
 	}
-	ticker := time.NewTicker(p.computeHedgeDelay())
+	ctx, cancel := context.WithCancel(ctx)
+	c := &memberCalls[T]{Partition: p, ctx: ctx, members: members, prefersLeader: prefersLeader, call: call, attempts: make(chan attempt[T], len(members)), startedCount: 1}
+	hedged := make(chan struct{})
+	hedgeTimer := time.AfterFunc(p.computeHedgeDelay(), func() {
+		c.startHedge()
+		result, err = c.awaitAnswer()
+		cancel()
+		close(hedged)
+	})
+	if c.runAttempt(0); hedgeTimer.Stop() {
+		result, err = c.awaitAnswer()
+	} else {
+		<-hedged
+	}
+	cancel()
+	c.goroutines.Wait()
+	return result, err
+}
+
+func (c *memberCalls[T]) runAttempt(index int) {
+	start := time.Now()
+	result, err := c.call(c.ctx, c.members[index].Member)
+	if !c.prefersLeader { // The leader's calls wait for the directory.
+		c.observeAttempt(c.members[index], time.Since(start), err)
+	}
+	c.attempts <- attempt[T]{index, result, err}
+}
+
+func (c *memberCalls[T]) startNext() {
+	if index := c.startedCount; index < len(c.members) {
+		c.startedCount++
+		c.goroutines.Go(func() { c.runAttempt(index) })
+	}
+}
+
+func (c *memberCalls[T]) startHedge() {
+	if c.startedCount < len(c.members) && c.hedges.Allow() {
+		c.startNext()
+	}
+}
+
+func (c *memberCalls[T]) awaitAnswer() (result T, err error) {
+	ticker := time.NewTicker(c.computeHedgeDelay())
 	defer ticker.Stop()
-	startNext()
-	for failedCount := 0; failedCount < len(members); {
+	for failedCount := 0; failedCount < len(c.members); {
 		select {
 		case <-ticker.C:
-			if startedCount < len(members) && p.hedges.Allow() {
-				startNext()
-			}
-		case finished := <-attempts:
+			c.startHedge()
+		case finished := <-c.attempts:
 			if isFinal(finished.err) {
-				for _, overtaken := range members[:finished.index] {
+				for _, overtaken := range c.members[:finished.index] {
 					overtaken.raiseCondition(conditionSlow)
 				}
-				members[finished.index].setCondition(conditionReady)
+				c.members[finished.index].setCondition(conditionReady)
 				return finished.result, finished.err
 			}
-			if ctx.Err() != nil {
-				return result, ctx.Err()
+			if c.ctx.Err() != nil {
+				return result, c.ctx.Err()
 			}
-			members[finished.index].recordFailure(finished.err)
+			c.members[finished.index].recordFailure(finished.err)
 			if failedCount++; !errors.Is(err, viewstate.ErrUnavailable) { // A member's own reason says more.
 				err = finished.err
 			}
-			startNext()
+			c.startNext()
 		}
 	}
-	return result, p.newUnavailableError(err)
+	return result, c.newUnavailableError(err)
 }
 
 // Fill implements viewstate.Partition.
