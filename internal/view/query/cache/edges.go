@@ -53,7 +53,24 @@ type edgeLoad struct {
 
 // Relation answers whether one account has an entry for a key, or a source has one for the account.
 // It is valid until the end of the assembly in which it was obtained.
-type Relation struct{ set *edgeSet }
+type Relation struct {
+	set *edgeSet
+	// filter has Key.high of the other end of every entry.
+	filter relation.Filter
+}
+
+// MayContain returns false only if FindRecordKey would find nothing for otherKey, without a miss.
+func (r *Relation) MayContain(otherKey Key) bool { return r.filter.MayContain(otherKey.high) }
+
+func newRelation(set *edgeSet) Relation {
+	switch {
+	case set.follows != nil || set.overflowed || set.omittedPostKey != 0:
+		return Relation{set, relation.FullFilter}
+	case set.others != nil:
+		return Relation{set, set.others.GetFilter()}
+	}
+	return Relation{set: set}
+}
 
 // Outbound returns the entries of a Distinct index whose source is did, whose key is didKey.
 func (r *Reader) Outbound(index viewstate.IndexID, did ids.DID, didKey Key) Relation {
@@ -69,15 +86,17 @@ func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbo
 	set := find[edgeSet](r, key)
 	if set == nil {
 		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound, load: &edgeLoad{accounts: r.generation.accounts}})
-	} else if set.others != nil {
-		if subjects, _ := set.others.GetArrays(); len(subjects) <= maxPrefetchedHashes {
-			prefetchSlice(subjects)
+		return Relation{}
+	}
+	if set.others != nil {
+		if filter := set.others.GetFilter(); len(filter) <= maxPrefetchedFilterWords {
+			prefetchSlice(filter)
 		}
 	} else if set.follows != nil {
 		subjects, _ := set.follows.GetArrays()
 		prefetchSlice(subjects)
 	}
-	return Relation{set}
+	return newRelation(set)
 }
 
 // IsEmpty reports whether the relation is known to have no entry, or is a miss.
@@ -89,9 +108,13 @@ func (r Relation) IsEmpty() bool {
 // otherKey. It returns the zero value if there is none, and on a miss.
 func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relation.RecordKey {
 	switch set := edges.set; {
-	case set == nil:
+	case !edges.MayContain(otherKey):
 	case set.others != nil:
-		if recordKey := set.others.Find(otherKey.high); !recordKey.IsZero() || !set.mayOmit(other) {
+		var recordKey relation.RecordKey
+		if set.others.GetFilter().MayContain(otherKey.high) {
+			recordKey = set.others.Find(otherKey.high)
+		}
+		if !recordKey.IsZero() || !set.mayOmit(other) {
 			return recordKey
 		}
 		return parseRecordKey(r.Lookup(set.index, other, set.owner))
@@ -100,7 +123,7 @@ func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relat
 	case set.overflowed && set.inbound:
 		// An account that writes much usually reads too, so its own entries are often cached.
 		if opposite := find[edgeSet](r, otherKey.derive(roleOutbound, set.index)); opposite != nil && !opposite.overflowed {
-			return r.FindRecordKey(Relation{opposite}, HashDID(set.owner), string(set.owner))
+			return r.FindRecordKey(newRelation(opposite), HashDID(set.owner), string(set.owner))
 		}
 		return parseRecordKey(r.Lookup(set.index, string(set.owner), ids.DID(other)))
 	case set.overflowed:

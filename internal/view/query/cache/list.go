@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -31,6 +32,8 @@ type Item struct {
 	uriLength uint16
 	// Flags is set in an author feed only.
 	Flags bsky.FeedFlags
+	// isPost reports that the entry's record is a post.
+	isPost bool
 }
 
 // URI returns the AT URI of the record that the entry was extracted from.
@@ -208,6 +211,7 @@ func (l *List) newItem(entry *viewstate.Entry) Item {
 		SortTime:  l.getPosition(entry).SortTime,
 		didLength: uint16(len(entry.Source)),
 		uriLength: uint16(len("at:///") + len(entry.Source) + len(entry.Path)),
+		isPost:    strings.HasPrefix(entry.Path, bsky.PostCollection+"/"),
 	}
 	var value string
 	switch {

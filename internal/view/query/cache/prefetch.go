@@ -16,15 +16,16 @@ import (
 const (
 	// maxPrefetchBytes bounds the prefetch of one array or fragment.
 	maxPrefetchBytes = 2048
-	// maxPrefetchedHashes is the size of a set above which a page searches only a small part of it.
-	maxPrefetchedHashes = 128
+	// maxPrefetchedFilterWords is the size of a filter above which a page tests only a small part of it.
+	maxPrefetchedFilterWords = 128
 	// postPrefetchLevels covers a post, its parent or quote, and what those quote.
 	postPrefetchLevels = 3
 
 	// These are the sizes of the leading parts of blocks that a page reads.
-	actorPrefetchBytes = headerBytes + unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
-	edgesPrefetchBytes = headerBytes + unsafe.Sizeof(edgeSet{}) + unsafe.Sizeof(relation.Set[uint64]{})
-	postPrefetchBytes  = headerBytes + unsafe.Sizeof(Post{})
+	actorPrefetchBytes  = headerBytes + unsafe.Offsetof(Actor{}.Account) + unsafe.Offsetof(Actor{}.Account.SigningKey)
+	edgesPrefetchBytes  = headerBytes + unsafe.Sizeof(edgeSet{}) + unsafe.Sizeof(relation.Set[uint64]{})
+	postPrefetchBytes   = headerBytes + unsafe.Sizeof(Post{})
+	recordPrefetchBytes = headerBytes + unsafe.Offsetof(Record{}.Record)
 )
 
 func prefetchString(text string) {
@@ -66,7 +67,8 @@ func (c *prefetchedCell) getValue(pin *snapshot) unsafe.Pointer {
 
 // prefetchState holds the cells of the current level. A Reader keeps it for its buffers.
 type prefetchState struct {
-	posts, linked, actors []prefetchedCell
+	posts, linked, actors, records []prefetchedCell
+	links                          []*Links
 }
 
 func (s *store) addPrefetchedCell(cells []prefetchedCell, key Key) []prefetchedCell {
@@ -77,13 +79,35 @@ func (s *store) addPrefetchedCell(cells []prefetchedCell, key Key) []prefetchedC
 // PrefetchItems starts loading what the views of items need.
 func (r *Reader) PrefetchItems(items []*Item) {
 	state, store := &r.prefetching, r.store
-	state.posts, state.linked, state.actors = state.posts[:0], state.linked[:0], state.actors[:0]
 	for _, item := range items {
 		prefetchString(item.text)
-		state.linked = store.addPrefetchedCell(state.linked, item.post.Key.derive(rolePost, 0))
+		if item.isPost || item.Flags&bsky.FeedRepost != 0 {
+			state.linked = store.addPrefetchedCell(state.linked, item.post.Key.derive(rolePost, 0))
+		} else {
+			state.records = store.addPrefetchedCell(state.records, item.post.Key.derive(roleRecord, 0))
+		}
 	}
 	for _, item := range items {
-		state.actors = store.addPrefetchedCell(state.actors, HashDID(item.Source()).derive(roleActor, 0))
+		if !item.isPost {
+			state.actors = store.addPrefetchedCell(state.actors, HashDID(item.Source()).derive(roleActor, 0))
+		}
+	}
+	r.prefetchLevels()
+}
+
+// PrefetchPosts starts loading what the views of the posts at uris need. Any text is accepted.
+func (r *Reader) PrefetchPosts(uris []string) {
+	for _, uri := range uris {
+		r.prefetching.linked = r.store.addPrefetchedCell(r.prefetching.linked, HashString(uri).derive(rolePost, 0))
+	}
+	r.prefetchLevels()
+}
+
+// prefetchLevels follows the references of the cells in r.prefetching, and empties it.
+func (r *Reader) prefetchLevels() {
+	state, store := &r.prefetching, r.store
+	for _, record := range state.records {
+		store.prefetchBlock(record.key, recordPrefetchBytes)
 	}
 	actorCount := 0
 	for level := 0; level < postPrefetchLevels; level++ {
@@ -97,9 +121,10 @@ func (r *Reader) PrefetchItems(items []*Item) {
 		}
 		for index := range state.posts {
 			if post := (*Post)(state.posts[index].getValue(r.pin)); post != nil && post.Found {
-				state.visitPost(store, post, level > 0 || items[index].Flags&bsky.FeedRepost != 0)
+				state.visitPost(store, post)
 			}
 		}
+		state.followLinks(store)
 	}
 	for index := range state.actors[:actorCount] {
 		if actor := (*Actor)(state.actors[index].getValue(r.pin)); actor != nil {
@@ -108,15 +133,21 @@ func (r *Reader) PrefetchItems(items []*Item) {
 	}
 	clear(state.posts)
 	clear(state.actors)
+	state.posts, state.linked, state.actors, state.records = state.posts[:0], state.linked[:0], state.actors[:0], state.records[:0]
 }
 
-func (p *prefetchState) visitPost(store *store, post *Post, needsAuthor bool) {
+func (p *prefetchState) visitPost(store *store, post *Post) {
 	prefetchString(post.Fields)
 	prefetchString(post.Media)
-	if needsAuthor {
-		p.actors = store.addPrefetchedCell(p.actors, post.author.derive(roleActor, 0))
+	p.actors = store.addPrefetchedCell(p.actors, post.author.derive(roleActor, 0))
+	if post.Links != nil {
+		prefetch(unsafe.Pointer(post.Links), int(unsafe.Sizeof(Links{})))
+		p.links = append(p.links, post.Links)
 	}
-	if links := post.Links; links != nil {
+}
+
+func (p *prefetchState) followLinks(store *store) {
+	for _, links := range p.links {
 		if links.Parent.URI != "" {
 			p.linked = store.addPrefetchedCell(p.linked, links.Parent.Key.derive(rolePost, 0))
 		}
@@ -127,6 +158,8 @@ func (p *prefetchState) visitPost(store *store, post *Post, needsAuthor bool) {
 			p.linked = store.addPrefetchedCell(p.linked, links.Quote.Key.derive(rolePost, 0))
 		}
 	}
+	clear(p.links)
+	p.links = p.links[:0]
 }
 
 // PrefetchRelations starts loading the account whose DID has the given key, and its relations.

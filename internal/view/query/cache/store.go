@@ -125,8 +125,9 @@ type store struct {
 	arena     arena
 	pins      pinnedSnapshots
 	log       eventLog
-	// changed has every revision that a header can reach, about in the order of their versions.
-	changed []*revision
+	// changed and unmerged have every revision that a header can reach, about in the order of their versions.
+	// Those in unmerged do not fit in their blocks.
+	changed, unmerged []*revision
 
 	capacityBytes int64
 	cellCount     int64
@@ -212,21 +213,32 @@ func (s *store) moveCell(stored *header, references uint32) {
 	s.putCell(stored.key, stored.getCell(valid.firstVersion), valid, references, stored)
 }
 
-// mergeRevisions makes the revisions up to version, which no pin precedes, the base values of their cells. It leaves
-// a part of a backlog, as the end of a slow read causes, to later calls.
-func (s *store) mergeRevisions(version uint64) {
-	const minMergeCount, backlogDivisor = 1024, 16
-	for remainingCount := max(minMergeCount, len(s.changed)/backlogDivisor); remainingCount > 0 && len(s.changed) > 0 && s.changed[0].version <= version; s.changed[0], s.changed = nil, s.changed[1:] {
-		remainingCount--
-		switch merged, stored := s.changed[0], s.changed[0].owner; {
-		case stored.latest.Load() != merged:
-			merged.previous.Store(nil)
-		case cellTypes[stored.kind].layout.Overwrite(stored.getPayload(), merged.value):
+// mergeRevisions makes the revisions that no pin precedes the base values of their cells, which spares each read two cache
+// misses. One that needs a new block waits until moveVersion has reached it, so that a cell that keeps changing is rarely copied.
+func (s *store) mergeRevisions(moveVersion uint64) {
+	drainRevisions(&s.changed, s.pins.getOldest(), func(merged *revision) {
+		if stored := merged.owner; cellTypes[stored.kind].layout.Overwrite(stored.getPayload(), merged.value) {
 			stored.latest.Store(nil)
-		default:
-			s.moveCell(stored, stored.references.Load())
+		} else {
+			s.unmerged = append(s.unmerged, merged)
 		}
+	})
+	// A move can add revisions to s.changed, but not to s.unmerged.
+	drainRevisions(&s.unmerged, moveVersion, func(merged *revision) { s.moveCell(merged.owner, merged.owner.references.Load()) })
+}
+
+// drainRevisions removes the revisions up to version, which no pin precedes, and passes those that are still the latest to
+// merge. It leaves a part of a backlog, as the end of a slow read causes, to later calls.
+func drainRevisions(queue *[]*revision, version uint64, merge func(*revision)) {
+	const minMergeCount, backlogDivisor = 1024, 16
+	rest := *queue
+	for remainingCount := max(minMergeCount, len(rest)/backlogDivisor); remainingCount > 0 && len(rest) > 0 && rest[0].version <= version; remainingCount-- {
+		if rest[0].previous.Store(nil); rest[0].owner.latest.Load() == rest[0] {
+			merge(rest[0])
+		}
+		rest[0], rest = nil, rest[1:]
 	}
+	*queue = rest
 }
 
 const (

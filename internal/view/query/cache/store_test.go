@@ -113,3 +113,22 @@ func TestGarbageCollectorDoesNotScanCells(t *testing.T) {
 	}
 	runtime.KeepAlive(s)
 }
+
+func TestChangedCountIsInItsBlockOnceNoPinPrecedesIt(t *testing.T) {
+	s, key := newTestStore(1<<20), HashString("count")
+	s.putCell(key, &countCell{subject: "subject"}, validity{}, 0, nil)
+	s.addRecord(0, "former")
+	s.applyEvent(s.findHeader(key), event{entry: new(viewstate.EntryChange)}, 1)
+	s.applyEvent(s.findHeader(getRecordCellKey(0)), event{record: &viewstate.RecordChange{Record: viewstate.Record{Value: []byte("later")}}}, 1)
+	s.pins.advance(&snapshot{version: 1})
+	s.mergeRevisions(0)
+	if stored := s.findHeader(key); stored.latest.Load() != nil || (*countCell)(stored.getBase()).count != 1 {
+		t.Error("the count is not the base value of its cell")
+	}
+	runtime.GC()
+	s.expectText(t, 0, 1, "later")
+	if s.mergeRevisions(1); s.findHeader(getRecordCellKey(0)).latest.Load() != nil {
+		t.Error("the record has not moved to a new block")
+	}
+	s.expectText(t, 0, 1, "later")
+}

@@ -12,8 +12,8 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// Author feeds are merged from the feed index. What that lacks comes from their lists: older items, and everything
-// while the index is being loaded. See journal/timeline-index.md.
+// Author feeds are merged from the feed index. A feed whose head is exhausted continues in its list, and while the index
+// is being loaded every head is. See journal/timeline-index.md.
 
 const (
 	// These are the numbers of feeds above which a merge is a long read, with and without the index.
@@ -31,7 +31,7 @@ var ErrTooManyFollows = errors.New("too many follows")
 func (c *Cache) IsLoadingFeeds() bool { return c.current.Load().feedIndex.IsLoading() }
 
 // AddTimeline adds the author feeds of viewer and of the accounts in its outbound relation of follows. omitsUnknownFeed
-// reports that one of those IsUnknown and has no entries, so that no item reveals the omission. It must not be called after Next.
+// reports that one of those IsUnknown and has no entries, so that no item reveals the omission. It must be called once, before Next.
 func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed bool, err error) {
 	r := m.reader
 	var followed []accountid.ID
@@ -47,83 +47,67 @@ func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed
 		defer prefetchSlice(recordKeys) // The views of the items need these next.
 	}
 	index, isComplete := r.generation.feedIndex.GetSnapshot(r.pin.version)
-	if !isComplete || m.indexed.IsStarted() {
-		m.AddList(r.List(bsky.IndexAuthorFeed, string(viewer)))
-		return m.addListedFeeds(followed, viewer), nil
-	}
-	if len(followed) > longIndexedFeeds && !r.RequireLongRead() {
+	if (len(followed) > longIndexedFeeds || !isComplete && len(followed) > longListedFeeds) && !r.RequireLongRead() {
 		return false, nil
 	}
-	m.indexed.Start(index, followed, r.findAccountID(viewer), m.after)
-	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || !r.HasUnknownAccounts() {
+	m.indexed.Start(index, followed, r.getViewerID(viewer), m.after)
+	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || isComplete && !r.HasUnknownAccounts() {
 		return m.indexed.HasUnknownEmptyFeed, nil
 	}
 	// No change announces an account that the view has lost.
-	finder := unknownFinder{reader: r}
-	for _, account := range followed {
-		if account != 0 && !index.HasItems(account) {
-			finder.checkEmptyFeed(r.generation.accounts.GetDID(account))
+	return r.hasUnknownEmptyFeed(followed, func(account accountid.ID) bool {
+		if isComplete {
+			return !index.HasItems(account)
 		}
-	}
-	return finder.hasUnknown, nil
+		list := r.getAuthorFeed(account)
+		return list != nil && list.newestTime == emptyListTime
+	}), nil
 }
 
-func (r *Reader) findAccountID(did ids.DID) accountid.ID {
+func (r *Reader) getViewerID(did ids.DID) accountid.ID {
 	if actor := find[Actor](r, HashDID(did).derive(roleActor, 0)); actor != nil && actor.id != 0 {
 		return actor.id
 	}
-	return r.generation.accounts.Find(did)
+	return r.generation.accounts.Intern(did)
 }
 
-// addListedFeeds adds the lists of accounts, except that of excluded, and reports whether an empty one IsUnknown.
-func (m *Merger) addListedFeeds(accounts []accountid.ID, excluded ids.DID) bool {
-	r, finder := m.reader, unknownFinder{reader: m.reader}
-	if len(accounts) > longListedFeeds && !r.RequireLongRead() {
-		return false
+// getAuthorFeed returns nil on a miss.
+func (r *Reader) getAuthorFeed(account accountid.ID) *List {
+	if len(r.misses) >= maxMissesPerRound {
+		return nil
 	}
+	return r.List(bsky.IndexAuthorFeed, string(r.generation.accounts.GetDID(account)))
+}
+
+// hasUnknownEmptyFeed reports whether one of the accounts that isEmpty accepts IsUnknown.
+func (r *Reader) hasUnknownEmptyFeed(accounts []accountid.ID, isEmpty func(accountid.ID) bool) bool {
+	emptyCount := 0
 	for _, account := range accounts {
-		if account == 0 || len(r.misses) >= maxMissesPerRound {
+		if account == 0 || !isEmpty(account) {
 			continue
 		}
-		if did := r.generation.accounts.GetDID(account); did != excluded {
-			list := r.List(bsky.IndexAuthorFeed, string(did))
-			if m.AddList(list); list != nil && list.newestTime == emptyListTime {
-				finder.checkEmptyFeed(did)
-			}
+		if emptyCount++; emptyCount > maxCheckedEmptyFeeds {
+			r.NoteUseOfAllAccounts()
+			break
+		}
+		if actor := r.Actor(r.generation.accounts.GetDID(account)); actor != nil && actor.IsUnknown() {
+			return true
 		}
 	}
-	return finder.hasUnknown
+	return false
 }
 
-// unknownFinder looks for an account that IsUnknown among those whose feeds are empty.
-type unknownFinder struct {
-	reader       *Reader
-	checkedCount int
-	hasUnknown   bool
-}
-
-func (f *unknownFinder) checkEmptyFeed(did ids.DID) {
-	if f.checkedCount++; f.checkedCount > maxCheckedEmptyFeeds {
-		f.reader.NoteUseOfAllAccounts()
-	} else if !f.hasUnknown {
-		actor := f.reader.Actor(did)
-		f.hasUnknown = actor != nil && actor.IsUnknown()
-	}
-}
-
-// AddAuthorFeeds adds the feeds of distinct DIDs. It must not be called after Next.
+// AddAuthorFeeds adds the feeds of distinct DIDs. It must not be called after Next, or with AddTimeline.
 func (m *Merger) AddAuthorFeeds(dids iter.Seq[string]) {
-	r := m.reader
-	index, isComplete := r.generation.feedIndex.GetSnapshot(r.pin.version)
-	if !isComplete || m.indexed.IsStarted() {
-		for did := range dids {
-			m.AddList(r.List(bsky.IndexAuthorFeed, did))
-		}
-		return
+	g := m.reader.generation
+	index, isComplete := g.feedIndex.GetSnapshot(m.reader.pin.version)
+	getID := g.accounts.Find // Every account with an item has one, once the index is loaded.
+	if !isComplete {
+		getID = g.accounts.Intern
 	}
 	var accounts []accountid.ID
 	for did := range dids {
-		accounts = append(accounts, r.generation.accounts.Find(ids.DID(did)))
+		accounts = append(accounts, getID(ids.DID(did)))
 	}
 	m.indexed.Start(index, accounts, 0, m.after)
 }
@@ -150,7 +134,7 @@ func (m *Merger) takeIndexed(feed *feedindex.Feed) *Item {
 	if !m.after.IsZero() && m.after.SortTime < feed.RestBound {
 		cursor = m.after
 	}
-	source := mergeSource{list: m.reader.List(bsky.IndexAuthorFeed, string(m.reader.generation.accounts.GetDID(feed.Account)))}
+	source := mergeSource{list: m.reader.getAuthorFeed(feed.Account)}
 	if source.list != nil && m.seek(&source, cursor) && source.updateTime() {
 		m.push(source)
 	}
@@ -184,7 +168,7 @@ func (r *Reader) newIndexedItem(feed *feedindex.Feed) *Item {
 	b.text = feed.Items.AppendRepostedURI(text)
 	b.items = append(b.items, Item{
 		SortTime: feed.Items.SortTime(), Flags: feed.Items.Flags(), text: unsafe.String(&b.text[start], len(b.text)-start),
-		didLength: uint16(didLength), uriLength: uint16(uriLength),
+		didLength: uint16(didLength), uriLength: uint16(uriLength), isPost: feed.Items.Flags()&bsky.FeedRepost == 0,
 	})
 	item := &b.items[len(b.items)-1]
 	_, uri := item.Post()

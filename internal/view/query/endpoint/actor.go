@@ -21,7 +21,7 @@ func getProfile(c *Call) error {
 
 func getProfiles(c *Call) error {
 	var dids []ids.DID
-	return c.serveBatch("actors", `{"profiles":[`, func(text string) error {
+	return c.serveBatch("actors", `{"profiles":[`, nil, func(text string) error {
 		did, err := c.resolveIdentifier("actors", text)
 		if did == "" || slices.Contains(dids, did) {
 			return err

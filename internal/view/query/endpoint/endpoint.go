@@ -176,13 +176,17 @@ func (c *Call) FinishBatch() error {
 // A host reads a page of its private lists from one state, with the extension "moreKeys". That continues
 // the parameter, after one empty value. The response then omits each withheld account, ends at the size limit
 // of a page, and says in "keyCount" how many keys it covers. "unknownKeys" has the omitted posts that may exist.
-func (c *Call) serveBatch(name, opening string, appendKey func(text string) error) error {
+// prefetch, which may be nil, gets the first keys.
+func (c *Call) serveBatch(name, opening string, prefetch func(texts []string), appendKey func(text string) error) error {
 	texts, err := c.Params.getBatch(name)
 	moreKeys := slices.Collect(c.Params.listValues("moreKeys"))
 	if len(moreKeys) > maxPageLength {
 		return xrpc.InvalidRequest("parameter \"moreKeys\" has more than %d values", maxPageLength)
 	} else if err != nil {
 		return err
+	}
+	if prefetch != nil {
+		prefetch(texts)
 	}
 	keyCount, isExtended := 0, len(moreKeys) > 0
 	var unknownKeys []string

@@ -16,7 +16,7 @@ import (
 
 func getPosts(c *Call) error {
 	var uris []string
-	return c.serveBatch("uris", `{"posts":[`, func(text string) error {
+	return c.serveBatch("uris", `{"posts":[`, c.Reader.PrefetchPosts, func(text string) error {
 		uri, err := c.resolveURI("uris", text)
 		if uri != "" && !slices.Contains(uris, uri) {
 			uris = append(uris, uri)

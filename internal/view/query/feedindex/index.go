@@ -154,15 +154,18 @@ type Snapshot struct {
 	accounts *accountid.Table
 	store    *store
 	version  uint64
+	// isPartial means that the index was still being loaded. Every head is then empty, and its whole feed is the rest.
+	isPartial bool
 }
 
-// GetSnapshot returns false if the index lacks version.
+// GetSnapshot returns false, with a snapshot that has no item of any feed, if the index lacks version.
 func (x *Index) GetSnapshot(version uint64) (_ Snapshot, isComplete bool) {
 	s := x.store.Load()
-	return Snapshot{x.accounts, s, version}, s.firstVersion.Load() <= version
+	isComplete = s.firstVersion.Load() <= version
+	return Snapshot{x.accounts, s, version, !isComplete}, isComplete
 }
 
-// HasItems reports whether the head of account has an item.
+// HasItems reports whether the head of account has an item. It requires a complete snapshot.
 func (s Snapshot) HasItems(account accountid.ID) bool {
 	defer runtime.KeepAlive(s.store)
 	found := s.store.findBlock(blockRef(s.store.keys.Load(uint64(account))), s.version)

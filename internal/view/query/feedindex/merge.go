@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"mumble.social/mumble/internal/platform/offheap"
@@ -61,14 +62,15 @@ func (m *Merge) Clear() {
 	*m = Merge{keys: m.keys[:0], feeds: m.feeds[:0], heap: m.heap[:0]}
 }
 
-// IsStarted reports whether Start was called after Clear.
-func (m *Merge) IsStarted() bool { return m.snapshot.store != nil }
-
 // Start selects the items that follow the cursor after in the feeds of accounts, which must be distinct or zero, and of owner,
 // which may be among them or be zero.
 func (m *Merge) Start(snapshot Snapshot, accounts []accountid.ID, owner accountid.ID, after viewstate.Position) {
 	m.Clear()
 	m.snapshot, m.after = snapshot, after
+	if snapshot.isPartial {
+		m.addUnloadedFeeds(accounts, owner)
+		return
+	}
 	keys, allKeys := slices.Grow(m.keys, len(accounts)+1)[:len(accounts)+1], &snapshot.store.keys
 	offheap.Gather(allKeys, keys, accounts)
 	if keys[len(accounts)] = 0; !slices.Contains(accounts, owner) {
@@ -78,6 +80,22 @@ func (m *Merge) Start(snapshot Snapshot, accounts []accountid.ID, owner accounti
 	m.closedKeys, m.closedBound = m.keys, math.MaxInt64
 	if !after.IsZero() { // The feeds that reach the cursor must be read in any case.
 		m.openFeeds(moveLargerKeys(m.closedKeys, makeKey(min(after.SortTime, math.MaxInt64/2), math.MaxUint32)))
+	}
+}
+
+// addUnloadedFeeds adds an exhausted head for each account. Their bounds descend, so they are a heap without ties.
+func (m *Merge) addUnloadedFeeds(accounts []accountid.ID, owner accountid.ID) {
+	const firstBound = 1 << 60 // Above every sort time.
+	addFeed := func(account accountid.ID) {
+		if feed := (Feed{RestBound: firstBound - int64(len(m.feeds)), Account: account}); account != 0 {
+			m.heap, m.feeds = append(m.heap, heapEntry{feed.getRank(), len(m.feeds)}), append(m.feeds, feed)
+		}
+	}
+	addFeed(owner)
+	for _, account := range accounts {
+		if account != owner {
+			addFeed(account)
+		}
 	}
 }
 
@@ -100,8 +118,11 @@ func selectLargest(keys []uint64, minCount int) (count int, boundary uint64) {
 		if count+len(candidates) < minCount+minCount/4 {
 			return count + len(candidates), boundary
 		}
-		last := len(candidates) - 1
-		a, b, c := candidates[0], candidates[last/2], candidates[last]
+		// Fixed samples would make this quadratic, because accounts are often numbered in the order of their keys.
+		const sampleBits = 21
+		random, length := rand.Uint64(), uint64(len(candidates))
+		drawKey := func(shift int) uint64 { return candidates[random>>shift%(1<<sampleBits)*length>>sampleBits] }
+		a, b, c := drawKey(0), drawKey(sampleBits), drawKey(2*sampleBits)
 		pivot := max(min(a, b), min(max(a, b), c))
 		if len(candidates) > 4*minCount { // Few of the keys are needed.
 			pivot = max(a, b, c)

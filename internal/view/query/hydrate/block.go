@@ -62,7 +62,16 @@ func (b *Builder) HasBlock(actor *cache.Actor) bool {
 	return isBlocked || !isKnown
 }
 
+// mayHaveBlock is a quick test that excludes any block between the viewer and most accounts.
+func (b *Builder) mayHaveBlock(actor *cache.Actor) bool {
+	viewer := &b.viewer
+	return viewer.hasListBlocks || actor.ListBlockCount != 0 || viewer.blocks.MayContain(actor.Key) || viewer.blockers.MayContain(actor.Key)
+}
+
 func (b *Builder) checkBlocks(actor *cache.Actor) (isBlocked, isKnown bool) {
+	if !b.mayHaveBlock(actor) {
+		return false, true
+	}
 	if b.IsBlocking(actor) {
 		return true, true
 	}

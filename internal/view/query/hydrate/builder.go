@@ -56,6 +56,7 @@ type viewer struct {
 	actor                           *cache.Actor // Nil unless the viewer's own records are used.
 	follows, likes, reposts, blocks cache.Relation
 	followers, blockers             cache.Relation
+	hasListBlocks                   bool
 }
 
 // Reset starts an anonymous response, and keeps the buffer.
@@ -89,7 +90,7 @@ func (b *Builder) SetViewer(did ids.DID, actor *cache.Actor) {
 		blockers:  reader.Inbound(bsky.IndexBlocks, did, key),
 	}
 	if actor == nil || !actor.Account.Withheld {
-		b.viewer.actor = actor
+		b.viewer.actor, b.viewer.hasListBlocks = actor, actor != nil && actor.ListBlockCount != 0
 		b.viewer.follows = reader.Outbound(bsky.IndexFollows, did, key)
 		b.viewer.likes = reader.Outbound(bsky.IndexLikes, did, key)
 		b.viewer.reposts = reader.Outbound(bsky.IndexReposts, did, key)
@@ -118,11 +119,14 @@ func (b *Builder) AppendIdentifier(prefix, identifier string) {
 
 // AppendInt appends prefix, and then value.
 func (b *Builder) AppendInt(prefix string, value int64) {
-	if b.Body = append(b.Body, prefix...); uint64(value) < 10 {
-		b.Body = append(b.Body, '0'+byte(value))
-	} else {
-		b.Body = strconv.AppendInt(b.Body, value, 10)
+	b.Body = appendInt(append(b.Body, prefix...), value)
+}
+
+func appendInt(dst []byte, value int64) []byte {
+	if uint64(value) < 10 {
+		return append(dst, '0'+byte(value))
 	}
+	return strconv.AppendInt(dst, value, 10)
 }
 
 // appendCount appends prefix, and then the length of the list of key in index, if that is known.

@@ -115,19 +115,23 @@ func (b *Builder) appendPostMembers(post *Post) {
 	b.Append(post.Content.Fields)
 	b.MergeLabels(len(b.Body)-len(post.Content.Fields), post.URI)
 	b.appendAuthorAndCounts(post)
-	b.appendEmbed(`,"embed":`, post, 1, "")
+	if post.Content.Links != nil || post.Content.Media != "" {
+		b.appendEmbed(`,"embed":`, post, 1, "")
+	}
 	if post.Author.GateCount > 0 && post.ParentLink() == nil {
 		b.AppendThreadgate(b.FindThreadgate(post))
 	}
 	if viewer := &b.viewer; viewer.did != "" {
 		b.Append(`,"viewer":{`)
-		if post.Content.Counts[bsky.IndexLikes] > 0 || post.Content.LacksCounts {
+		if viewer.likes.MayContain(post.ref.Key) && (post.Content.Counts[bsky.IndexLikes] > 0 || post.Content.LacksCounts) {
 			b.appendRecordURI(`"like":`, viewer.did, bsky.LikeCollection, b.Reader.FindRecordKey(viewer.likes, post.ref.Key, post.URI))
 		}
-		if post.Content.Counts[bsky.IndexReposts] > 0 || post.Content.LacksCounts {
+		if viewer.reposts.MayContain(post.ref.Key) && (post.Content.Counts[bsky.IndexReposts] > 0 || post.Content.LacksCounts) {
 			b.appendRecordURI(`"repost":`, viewer.did, bsky.RepostCollection, b.Reader.FindRecordKey(viewer.reposts, post.ref.Key, post.URI))
 		}
-		b.appendGateState(post)
+		if post.Author.GateCount != 0 || post.ParentLink() != nil {
+			b.appendGateState(post)
+		}
 		if viewer.actor != nil && post.Author.Key == viewer.key {
 			if pinnedURI, _ := render.GetPinnedPost(viewer.actor.ProfileRecord()); pinnedURI == post.URI {
 				b.AppendSeparator()
@@ -150,13 +154,13 @@ func (b *Builder) appendAuthorAndCounts(post *Post) {
 	}
 	b.Reader.NoteUseOfCounts(post.URI)
 	if replyCount, isExact := b.CountReplies(post); isExact {
-		b.AppendInt(`,"replyCount":`, replyCount)
+		b.Body = appendInt(append(b.Body, `,"replyCount":`...), replyCount)
 	} else {
 		b.OmitsGatedCount = true
 	}
-	b.AppendInt(`,"repostCount":`, int64(counts[bsky.IndexReposts]))
-	b.AppendInt(`,"likeCount":`, int64(counts[bsky.IndexLikes]))
-	b.AppendInt(`,"quoteCount":`, int64(counts[bsky.IndexQuotes]))
+	body := appendInt(append(b.Body, `,"repostCount":`...), int64(counts[bsky.IndexReposts]))
+	body = appendInt(append(body, `,"likeCount":`...), int64(counts[bsky.IndexLikes]))
+	b.Body = appendInt(append(body, `,"quoteCount":`...), int64(counts[bsky.IndexQuotes]))
 }
 
 func hasQuote(post *Post) bool {

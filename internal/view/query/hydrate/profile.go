@@ -86,21 +86,34 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	if viewer.did == "" {
 		return
 	}
+	if b.mayHaveBlock(actor) {
+		b.openBlockState(actor)
+	} else {
+		b.Append(`,"viewer":{"blockedBy":false`)
+	}
+	if len(b.MutedLists) > 0 {
+		b.appendListMute(actor)
+	}
+	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
+	if viewer.followers.MayContain(actor.Key) {
+		if recordKey := b.findInbound(viewer.followers, actor); !recordKey.IsZero() && !b.IsBlocking(actor) {
+			b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, recordKey)
+		}
+	}
+	b.Append("}")
+}
+
+// openBlockState starts a viewerState with the members about blocks.
+func (b *Builder) openBlockState(actor *cache.Actor) {
 	if isBlocked, isKnown := b.IsBlockedBy(actor); isKnown {
 		b.AppendBool(`,"viewer":{"blockedBy":`, isBlocked)
 	} else {
 		b.Append(`,"viewer":{`)
 	}
-	b.appendRecordURI(`"blocking":`, viewer.did, bsky.BlockCollection, b.findOutbound(viewer.blocks, actor))
+	b.appendRecordURI(`"blocking":`, b.viewer.did, bsky.BlockCollection, b.findOutbound(b.viewer.blocks, actor))
 	if uri := b.findBlockingList(actor); uri != "" {
 		b.appendListBlock(actor, uri)
 	}
-	b.appendListMute(actor)
-	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
-	if recordKey := b.findInbound(viewer.followers, actor); !recordKey.IsZero() && !b.IsBlocking(actor) {
-		b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, recordKey)
-	}
-	b.Append("}")
 }
 
 // appendListBlock appends the members of a viewerState for the viewer's block through the list at uri.

@@ -52,6 +52,8 @@ func compareEdges[S Subject](a, b Edge[S]) int { return cmp.Compare(a.Subject, b
 
 // Set takes the size of a subject and 8 bytes for each record whose key is a TID. The zero value is empty. Readers may share one.
 type Set[S Subject] struct {
+	// filter is empty unless the subjects are hashes, most of whose searches find nothing.
+	filter Filter
 	// These three are never modified.
 	subjects   []S // Ascending.
 	recordKeys []uint64
@@ -69,8 +71,20 @@ func NewSet[S Subject](edges []Edge[S]) Set[S] {
 			s.appendEdge(*edge)
 		}
 	}
+	s.buildFilter()
 	return s
 }
+
+func isHash[S Subject]() bool { return ^S(0)>>31 > 1 }
+
+func (s *Set[S]) buildFilter() {
+	if isHash[S]() {
+		s.filter = newFilter(s.subjects)
+	}
+}
+
+// GetFilter returns a filter that has every subject, if those are hashes.
+func (s *Set[S]) GetFilter() Filter { return s.filter }
 
 // orderEdges returns the indexes of edges, sorted by subject. Subjects are about uniform, so a counting sort by their
 // leading bits leaves little for the comparisons, whose branches are unpredictable.
@@ -135,7 +149,7 @@ func (s *Set[S]) Find(subject S) RecordKey {
 	}
 	// This is a binary search without branches on the values.
 	subjects, index, length := s.subjects, 0, len(s.subjects)
-	if isHash := ^S(0)>>31 > 1; isHash && length > 4*estimateLength {
+	if isHash[S]() && length > 4*estimateLength {
 		if first := estimateRange(subjects, subject); subjects[first] <= subject && subject < subjects[first+estimateLength] {
 			index, length = first, estimateLength
 		}
@@ -189,6 +203,8 @@ func (s *Set[S]) Put(subject S, recordKey RecordKey) {
 	const minSubjectsPerChange = 1024
 	if len(s.changes)*len(s.changes) > len(s.subjects) || len(s.subjects) < minSubjectsPerChange {
 		s.mergeChanges()
+	} else if isHash[S]() {
+		s.filter.addHash(uint64(subject))
 	}
 }
 
@@ -204,6 +220,7 @@ func (s *Set[S]) mergeChanges() {
 		merged.subjects, merged.recordKeys = append(merged.subjects, s.subjects[start:end]...), append(merged.recordKeys, s.recordKeys[start:end]...)
 	}, merged.appendEdge)
 	merged.count = len(merged.subjects)
+	merged.buildFilter()
 	*s = merged
 }
 

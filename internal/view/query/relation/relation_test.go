@@ -78,3 +78,33 @@ func TestSetOfHashesFindsItsSubjectsWhateverTheirDistribution(t *testing.T) {
 		}
 	}
 }
+
+func TestFilterHasTheSubjectsOfASetAndOfItsClonesAndFewOthers(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var set Set[uint64]
+	var subjects []uint64
+	for length := 1; length <= 3000; length++ {
+		previous := set
+		set, subjects = set.Clone(), append(subjects, random.Uint64())
+		set.Put(subjects[length-1], RecordKey{TID: 1})
+		if removedIndex := length / 2; length%3 == 0 {
+			set.Put(subjects[removedIndex], RecordKey{})
+		}
+		for _, version := range []*Set[uint64]{&previous, &set} {
+			for _, subject := range []uint64{subjects[length-1], subjects[length/2], subjects[random.IntN(length)]} {
+				if !version.Find(subject).IsZero() && !version.GetFilter().MayContain(subject) {
+					t.Fatalf("length=%d: the filter lacks the subject %x", length, subject)
+				}
+			}
+		}
+	}
+	falsePositiveCount := 0
+	for range 10_000 {
+		if set.GetFilter().MayContain(random.Uint64()) {
+			falsePositiveCount++
+		}
+	}
+	if falsePositiveCount > 400 {
+		t.Errorf("%d of 10,000 other hashes pass the filter, expected at most 400", falsePositiveCount)
+	}
+}

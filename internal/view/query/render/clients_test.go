@@ -1,8 +1,10 @@
 package render
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 )
@@ -40,6 +42,16 @@ func TestTruncatedTextIsWithinTheLimitOfEachUnicodeVersion(t *testing.T) {
 	} {
 		if actual := TruncateText(strings.Repeat(cluster, 7), 1000, 6); actual != strings.Repeat(cluster, expectedCount) {
 			t.Errorf("TruncateText = %+q, expected %d times %+q", actual, expectedCount, cluster)
+		}
+	}
+}
+
+func TestDatetimeEqualsThatOfTheStandardLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		microseconds := random.Int64() >> random.IntN(64) * int64(1-2*random.IntN(2))
+		if actual, expected := string(AppendDatetime([]byte("x"), microseconds)), time.UnixMicro(microseconds).UTC().Format(`x"2006-01-02T15:04:05.000Z"`); actual != expected {
+			t.Fatalf("AppendDatetime(%d) = %s, expected %s", microseconds, actual, expected)
 		}
 	}
 }

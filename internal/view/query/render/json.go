@@ -21,10 +21,25 @@ import (
 // AppendDatetime appends a quoted timestamp with millisecond precision.
 func AppendDatetime(dst []byte, unixMicroseconds int64) []byte {
 	timestamp := time.UnixMicro(unixMicroseconds).UTC()
-	// The RFC 3339 layout has a fast path in the standard library, but no fixed-width fraction.
-	dst = timestamp.AppendFormat(append(dst, '"'), time.RFC3339)
+	year, month, day := timestamp.Date()
+	if year < 0 || year > 9999 {
+		return timestamp.AppendFormat(dst, `"2006-01-02T15:04:05.000Z"`)
+	}
+	hour, minute, second := timestamp.Clock()
 	milliseconds := timestamp.Nanosecond() / 1e6
-	return append(dst[:len(dst)-1], '.', byte('0'+milliseconds/100), byte('0'+milliseconds/10%10), byte('0'+milliseconds%10), 'Z', '"')
+	dst = append(dst, `"0000-00-00T00:00:00.000Z"`...)
+	text := (*[26]byte)(dst[len(dst)-26:])
+	putPair := func(index, value int) { text[index], text[index+1] = '0'+byte(value)/10, '0'+byte(value)%10 }
+	putPair(1, year/100)
+	putPair(3, year%100)
+	putPair(6, int(month))
+	putPair(9, day)
+	putPair(12, hour)
+	putPair(15, minute)
+	putPair(18, second)
+	putPair(21, milliseconds/10)
+	text[23] += byte(milliseconds % 10)
+	return dst
 }
 
 // IsDatetime reports whether text is valid as a lexicon datetime.
