@@ -42,7 +42,7 @@ func (l *Log) Append(events ...Event) error {
 		if l.active.size >= l.options.SegmentBytes && (index == 0 || l.options.EndsBatch == nil) { // Open reads only the last segment.
 			l.startSegment()
 		}
-		l.appendEvent(event)
+		l.appendRecord(event, l.active.syncedBytes.Load())
 	}
 	return nil
 }
@@ -60,18 +60,20 @@ func validateEvents(events []Event, previousSeq int64) error {
 	return nil
 }
 
-// appendEvent requires appendMutex, as do the functions up to startSegment.
-func (l *Log) appendEvent(event Event) {
+// appendRecord requires appendMutex, as do the functions up to startSegment.
+func (l *Log) appendRecord(event Event, syncedBytes int64) {
 	size := recordHeaderBytes + len(event.Payload)
 	if l.activeChunk == nil || cap(l.activeChunk.data)-len(l.activeChunk.data) < size {
 		l.addChunk(size)
 	}
-	data := appendRecord(l.activeChunk.data, event, l.active.salt, l.active.syncedBytes.Load())
+	data := appendRecord(l.activeChunk.data, event, l.active.salt, syncedBytes)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activeChunk.data = data
-	l.active.index = extendIndex(l.active.index, event.Seq, l.active.size)
+	if syncedBytes != reservedMarker {
+		l.active.index = extendIndex(l.active.index, event.Seq, l.active.size)
+	}
 	l.active.lastSeq = event.Seq
 	l.active.size += int64(size)
 	l.unsyncedBytes.Add(int64(size))

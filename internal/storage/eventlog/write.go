@@ -28,6 +28,7 @@ type segmentWriter struct {
 	writtenBytes int64 // Length of file, without padding.
 	paddedBytes  int64 // End of the last padding.
 	isRecycled   bool  // The file's blocks are allocated, and hold the records of a trimmed segment.
+	copier       tailCopier
 }
 
 // Commit makes every event appended before the call durable, with one fsync, and then publishes it.

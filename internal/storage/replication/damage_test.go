@@ -177,3 +177,24 @@ func TestDamageJustBeforeAPowerLossIsReported(t *testing.T) {
 		t.Errorf("TryStart() = %v, expected ErrShortened", err)
 	}
 }
+
+func TestSoleVoterRepairsDamageJustBeforeAPowerLoss(t *testing.T) {
+	t.Parallel()
+	disk, member, text := vfs.NewCrashableMem(), newStandalone(t, replication.Config{}), rand.Text()
+	member.Config.FS, member.Config.DataDir = disk, "/data"
+	member.Start()
+	for range 16 { // The log then stores each small commit twice.
+		appendValue(t, member, "b=1")
+	}
+	appendValue(t, member, "a="+text)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	stopMembers(t, member)
+	const path = "/data/replica/raft/0000000000000000000.segment"
+	content, err := durable.ReadFile(crashed, path)
+	requireNoError(t, err)
+	content[bytes.LastIndex(content, []byte(text))]++
+	requireNoError(t, durable.WriteFile(crashed, path, content))
+	member.Config.FS = crashed
+	member.Start()
+	requireList(t, member, "a", text)
+}
