@@ -4,14 +4,6 @@ package signing
 
 import libsecp256k1 "github.com/ethereum/go-ethereum/crypto/secp256k1"
 
-func signK256(scalar, digest []byte) ([]byte, error) {
-	recoverable, err := libsecp256k1.Sign(digest, scalar)
-	if err != nil {
-		return nil, err
-	}
-	return recoverable[:SignatureSize:SignatureSize], nil
-}
-
 // verifyK256 relies on libsecp256k1 to reject a high S and a point that is not on the curve.
 func verifyK256(point, digest, signature []byte) bool {
 	return libsecp256k1.VerifySignature(point, digest, signature)
