@@ -185,6 +185,7 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 		if entries := message.GetEntries(); len(entries) > 0 {
 			g.lastID = raftlog.GetEntryID(entries[len(entries)-1])
 		}
+		g.dropRepeatedAcknowledgements(message)
 		g.pipeline.addAppend(message)
 	case raft.LocalApplyThread:
 		g.pipeline.addApply(applyTask{message: message})
@@ -196,7 +197,9 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 			g.stepRaft(message)
 		}
 	default:
-		g.sendMessage(message)
+		if !g.isSupersededCommitNotice(message) {
+			g.sendMessage(message)
+		}
 	}
 }
 
