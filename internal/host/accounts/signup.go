@@ -194,7 +194,7 @@ func (s *Service) publishIdentity(ctx context.Context, account *state.Account, r
 		return nil, err
 	}
 	// An identity whose account is then not stored belongs to nobody, so an outage must not create one for each attempt.
-	if err := s.Store.FlushToArchive(ctx); err != nil {
+	if err := s.Store.CheckArchive(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.SubmitOperation(ctx, genesis.DID(), genesis); err != nil {

@@ -41,7 +41,8 @@ type Store struct {
 	secrets       atomic.Pointer[Secrets]
 	lastStorageID atomic.Uint64
 	// writable is set while this member leads and has started its term.
-	writable atomic.Bool
+	writable        atomic.Bool
+	archiveActivity archiveActivity
 }
 
 // Open opens the state in the node's data directory.

@@ -56,7 +56,7 @@ func (s *Store) loadSecrets() error {
 
 // StartTerm executes command as the start of a term. A new leader must call it before it emits an event.
 func (s *Store) StartTerm(ctx context.Context, command *Command) error {
-	// A restart needs no archive. The rotation key is first published after FlushToArchive.
+	// A restart needs no archive. The rotation key is first published after CheckArchive.
 	command.TermID, command.Durability = 1+mathrand.Int64N(math.MaxInt64), Recoverable
 	if !s.HasSecrets() {
 		command.Require(secretsKey, nil)
