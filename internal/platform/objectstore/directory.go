@@ -29,6 +29,7 @@ const (
 	abandonedUploadAge = 24 * time.Hour
 	lockName           = ".lock"
 	lockRetryInterval  = time.Millisecond
+	syncStepBytes      = 2 << 20
 )
 
 // Directory is a Store with one file for each object. The file system must support hard links and flock.
@@ -156,10 +157,7 @@ func (d *Directory) writeFile(ctx context.Context, key string, body io.Reader, p
 		return err
 	}
 	defer os.Remove(file.Name())
-	if _, err = io.Copy(file, body); err == nil {
-		err = file.Sync()
-	}
-	if err := errors.Join(err, file.Close(), context.Cause(ctx)); err != nil {
+	if err := errors.Join(copyAndSync(file, body), file.Close(), context.Cause(ctx)); err != nil {
 		return err
 	}
 	// A caller whose condition fails goes on to rely on the stored object, so its entry must be durable too.
@@ -168,6 +166,22 @@ func (d *Directory) writeFile(ctx context.Context, key string, body io.Reader, p
 		return err
 	}
 	return publishErr
+}
+
+// copyAndSync syncs after every syncStepBytes, because the fsync of any log on the same disk waits for all that has been written.
+func copyAndSync(file interface {
+	io.Writer
+	Sync() error
+}, body io.Reader) error {
+	for {
+		byteCount, err := io.Copy(file, io.LimitReader(body, syncStepBytes))
+		if err == nil {
+			err = file.Sync()
+		}
+		if err != nil || byteCount < syncStepBytes {
+			return err
+		}
+	}
 }
 
 // List implements Store.
