@@ -56,7 +56,7 @@ type Config struct {
 	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
 	TrustDisk bool
 	// IsRecomputable means that the role derives its whole state from other services. A sole voter then saves the second
-	// fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
+	// copy or fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
 	IsRecomputable bool
 	// IsPublisher means that every command comes from a Publisher, and that Apply reads nothing and emits no event. The
 	// writes then collect in memory for some seconds, so read the store only through Group.View and Group.NewSnapshot.
