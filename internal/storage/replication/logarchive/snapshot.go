@@ -20,7 +20,7 @@ const (
 )
 
 // uploadSnapshot stores the leader's state, which is at or beyond end. No manifest lists it yet.
-func (u *Uploader) uploadSnapshot(ctx context.Context, number uint64, end Position, afterSeq int64) (Snapshot, error) {
+func (u *Uploader) uploadSnapshot(ctx context.Context, number uint64, end Position, afterSeq int64, paced pacer) (Snapshot, error) {
 	ctx, progress := newProgressMonitor(ctx)
 	defer progress.stop()
 	snapshot := Snapshot{Position: end, Number: number, Name: formatName(snapshotPrefix, number) + "-" + rand.Text()}
@@ -29,7 +29,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, number uint64, end Positi
 	go func() {
 		defer close(written)
 		var err error
-		snapshot.ID, snapshot.TakenAt, err = u.source.WriteSnapshot(ctx, io.MultiWriter(writer, progress), afterSeq)
+		snapshot.ID, snapshot.TakenAt, err = u.source.WriteSnapshot(ctx, io.MultiWriter(writer, progress, paced), afterSeq)
 		writer.CloseWithError(err)
 	}()
 	err := u.archive.WriteStream(ctx, snapshot.Name, reader)
@@ -42,7 +42,11 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, number uint64, end Positi
 // addSnapshot uploads a snapshot and lists it. With startsTimeline, the log continues from it and not from end.
 func (u *Uploader) addSnapshot(ctx context.Context, manifest *Manifest, end Position, afterSeq int64, startsTimeline bool) (Manifest, error) {
 	lastTimeline := manifest.getLastTimeline().Number
-	snapshot, err := u.uploadSnapshot(ctx, manifest.getLastSnapshot().Number+1, end, afterSeq)
+	var paced pacer
+	if !startsTimeline {
+		paced = newSnapshotPacer(ctx, manifest.getLastSnapshot().SizeBytes)
+	}
+	snapshot, err := u.uploadSnapshot(ctx, manifest.getLastSnapshot().Number+1, end, afterSeq, paced)
 	if snapshot.Timeline = lastTimeline; startsTimeline {
 		snapshot.Timeline++
 	} else if err == nil {
@@ -93,7 +97,7 @@ func (u *Uploader) Register(ctx context.Context, origin string, mayReplace bool)
 	if nextSegment > 1 && !mayReplace {
 		return errors.New("the archive has a log of this service, but its record is missing; put the record back, or use another --archive")
 	}
-	snapshot, err := u.uploadSnapshot(ctx, 1, Position{Segment: nextSegment}, math.MaxInt64)
+	snapshot, err := u.uploadSnapshot(ctx, 1, Position{Segment: nextSegment}, math.MaxInt64, pacer{})
 	if snapshot.Timeline = 1; err != nil {
 		return err
 	}
