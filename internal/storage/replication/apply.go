@@ -44,6 +44,9 @@ func (g *Group) applyTasks(ctx context.Context, tasks []applyTask) error {
 			if err := g.applyLocalChange(task.localChange); err != nil {
 				return err
 			}
+			if err := g.limitTable(ctx); err != nil {
+				return err
+			}
 		}
 		if task.snapshotURL != "" {
 			snapshotTask = task
@@ -141,6 +144,9 @@ func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry) error
 		g.unflushedApplyTime.Add(int64(duration))
 		g.metrics.applySeconds.Add(duration.Seconds())
 		g.publishBatch(batch, entries[:batch.entryCount], proposals[:batch.entryCount])
+		if err := g.limitTable(ctx); err != nil {
+			return err
+		}
 		state, entries, proposals = batch.state, entries[batch.entryCount:], proposals[batch.entryCount:]
 	}
 	return nil

@@ -253,7 +253,7 @@ func (s archiveSource) ReadEntries(ctx context.Context, afterID entryID, maxByte
 }
 
 func (s archiveSource) WriteSnapshot(ctx context.Context, output io.Writer, afterSeq int64) (entryID, time.Time, error) {
-	snapshot := s.committer.newSnapshot()
+	snapshot := s.getDatabase().NewSnapshot()
 	defer snapshot.Close()
 	takenAt := s.node.Now()
 	applied, err := s.writeStateFile(ctx, output, snapshot, BackupOptions{AfterSeq: afterSeq, skipsDamage: true})

@@ -68,12 +68,12 @@ type BackupOptions struct {
 // Backup writes a consistent copy of this member's store and retained events to output, in bounded memory, while the
 // member keeps serving. Call ReadBarrier first to include every acknowledged command. Restore reads the copy.
 func (g *Group) Backup(ctx context.Context, output io.Writer, options BackupOptions) error {
-	snapshot, err := g.NewSnapshot()
-	if err != nil {
+	if err := g.drainStore(ctx); err != nil {
 		return err
 	}
+	snapshot := g.db.NewSnapshot()
 	defer snapshot.Close()
-	_, err = g.writeStateFile(ctx, output, snapshot, options)
+	_, err := g.writeStateFile(ctx, output, snapshot, options)
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,18 +33,29 @@ func openTestStore(t *testing.T, fs vfs.FS) *pebble.DB {
 	return db
 }
 
-// writeRandomRows writes keys that start with owner, most of them several times, and counters that all owners share.
+func openBranchedReplica(t *testing.T, disk vfs.FS, config Config) *replica {
+	config.UsesBranches = true
+	r, err := openReplica(disk, "/replica", config.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	checkError(t, err)
+	return r
+}
+
+// writeRandomRows writes rows and counters whose keys start with owner, most of them several times.
 // It returns the results of the reads between those writes.
-func writeRandomRows(t *testing.T, writer store.ReadWriter, owner int, seed uint64) (reads []string) {
+func writeRandomRows(t *testing.T, writer interface {
+	store.Getter
+	store.Writer
+	DeleteRange(start, end []byte) error
+}, owner int, seed uint64) (reads []string) {
 	random := rand.New(rand.NewPCG(seed, uint64(owner)))
 	newKey := func(number int) []byte { return fmt.Appendf(nil, "%d/%03d", owner, number) }
-	for index := range 20 + 200*int(seed%2) { // Odd seeds exceed minParallelWrites.
+	for index := range 20 + 200*int(seed%2) { // Odd seeds are committed concurrently.
 		number := random.IntN(100)
 		switch choice := random.IntN(400); {
 		case choice == 0:
 			checkError(t, writer.DeleteRange(newKey(number), newKey(number+20)))
 		case choice < 100:
-			checkError(t, writer.Merge(fmt.Appendf(nil, "c%02d", number), store.AppendCounter(nil, 1)))
+			checkError(t, writer.Merge(fmt.Appendf(nil, "c%02d/%d", number, owner), store.AppendCounter(nil, 1)))
 		case choice < 200:
 			checkError(t, writer.Delete(newKey(number)))
 		default:
@@ -58,18 +68,19 @@ func writeRandomRows(t *testing.T, writer store.ReadWriter, owner int, seed uint
 	return reads
 }
 
-// writeBranches returns a transaction with one branch per owner, and the results of their reads.
-func writeBranches(t *testing.T, db *pebble.DB, seed uint64) (tx *Transaction, reads []string) {
-	tx = &Transaction{writeBuffer: newWriteBuffer(db), replica: &replica{db: db, committer: &committer{db: db}}}
+// commitBranches commits a transaction with one branch per owner, and returns the results of their reads.
+func commitBranches(t *testing.T, r *replica, seed uint64) (reads []string) {
+	tx := newTransaction(r, position{Index: seed})
 	for owner := range testBranchCount {
-		reads = append(reads, writeRandomRows(t, tx.NewBranch(), owner, seed)...)
+		reads = append(reads, writeRandomRows(t, tx.Branched().NewBranch(), owner, seed)...)
 	}
-	return tx, reads
+	checkError(t, errors.Join(tx.commit(), tx.close()))
+	return reads
 }
 
-// commitSerially has the effect and the reads of writeBranches, without branches.
+// commitSerially has the effect and the reads of commitBranches, without branches.
 func commitSerially(t *testing.T, db *pebble.DB, seed uint64) (reads []string) {
-	tx := &Transaction{writeBuffer: newWriteBuffer(db), replica: &replica{committer: &committer{db: db}}}
+	tx := &Transaction{writeBuffer: newWriteBuffer(db), replica: new(replica)}
 	for owner := range testBranchCount {
 		reads = append(reads, writeRandomRows(t, tx, owner, seed)...)
 	}
@@ -95,17 +106,38 @@ func requireSameRows(t *testing.T, actual, expected *pebble.DB) {
 
 func TestBranchesMatchOneTransaction(t *testing.T) {
 	t.Parallel()
-	actual, expected := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())
+	actual, expected := openBranchedReplica(t, vfs.NewMem(), Config{}), openTestStore(t, vfs.NewMem())
 	for seed := range uint64(40) {
-		tx, reads := writeBranches(t, actual, seed)
-		checkError(t, errors.Join(tx.commit(), tx.close()))
-		if !slices.Equal(reads, commitSerially(t, expected, seed)) {
+		if !slices.Equal(commitBranches(t, actual, seed), commitSerially(t, expected, seed)) {
 			t.Fatalf("seed=%d: branches read other values than one transaction", seed)
 		}
-		requireSameRows(t, actual, expected)
+		if seed%3 == 0 {
+			checkError(t, actual.drainStore(t.Context()))
+			requireSameRows(t, actual.db, expected)
+		}
 	}
+	checkError(t, actual.closeFiles())
 }
 
+func TestPowerLossKeepsWholeTransactionsWithTheirPosition(t *testing.T) {
+	t.Parallel()
+	disk, expected := vfs.NewCrashableMem(), openTestStore(t, vfs.NewMem())
+	r := openBranchedReplica(t, disk, Config{})
+	commitSerially(t, expected, 1)
+	commitBranches(t, r, 1)
+	checkError(t, r.flushStore(t.Context()))
+	commitBranches(t, r, 3)
+	checkError(t, r.db.Flush())
+	recovered, err := store.Open(store.Options{FS: disk.CrashClone(vfs.CrashCloneCfg{}), Dir: r.storeOptions.Dir})
+	checkError(t, err)
+	requireSameRows(t, recovered, expected)
+	if stored, err := readPosition(recovered); err != nil || stored.Index != 1 {
+		t.Errorf("the disk has index=%d, error=%v; expected 1", stored.Index, err)
+	}
+	checkError(t, errors.Join(recovered.Close(), r.closeFiles()))
+}
+
+// Release 68e91c97 committed a redo record of each branch, and then the branches one by one.
 func TestPowerLossBetweenBranchesKeepsTheWholeTransaction(t *testing.T) {
 	t.Parallel()
 	expected := openTestStore(t, vfs.NewMem())
@@ -115,21 +147,17 @@ func TestPowerLossBetweenBranchesKeepsTheWholeTransaction(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		db := openTestStore(t, disk)
 		commitSerially(t, db, 1)
-		tx, _ := writeBranches(t, db, 3)
-		var batches []*pebble.Batch
-		for _, branch := range tx.branches {
+		for owner := range testBranchCount {
+			branch, redoKey := newWriteBuffer(db), append(slices.Clip(redoPrefix), byte(owner))
+			writeRandomRows(t, &branch, owner, 3)
 			batch, err := branch.joinWrites()
-			checkError(t, err)
-			batches = append(batches, batch)
-		}
-		first, err := tx.replica.committer.addRedoRecords(tx.unread, batches)
-		checkError(t, errors.Join(err, first.Commit(pebble.NoSync)))
-		for index, batch := range batches {
-			if flushedBranches&(1<<index) != 0 {
+			checkError(t, errors.Join(err, batch.Delete(redoKey, nil), db.Set(redoKey, batch.Repr(), pebble.NoSync)))
+			if flushedBranches&(1<<owner) != 0 {
 				checkError(t, batch.Commit(pebble.NoSync))
 			}
+			checkError(t, branch.close())
 		}
-		checkError(t, errors.Join(tx.close(), db.Flush()))
+		checkError(t, db.Flush())
 		recovered := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 		for range 2 { // A second recovery must not add to the counters again.
 			checkError(t, redoBranches(recovered))
@@ -138,49 +166,25 @@ func TestPowerLossBetweenBranchesKeepsTheWholeTransaction(t *testing.T) {
 	}
 }
 
-func TestSnapshotsHaveWholeTransactions(t *testing.T) {
+func TestIngestionReplacesRowsThatAreNotDrained(t *testing.T) {
 	t.Parallel()
-	const transactionCount, keyCount = 200, 2 * minParallelWrites
-	c := &committer{db: openTestStore(t, vfs.NewMem())}
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	writer.Go(func() {
-		for number := range transactionCount {
-			var buffers []*writeBuffer
-			for range testBranchCount {
-				buffers = append(buffers, new(newWriteBuffer(c.db)))
-			}
-			for key := range keyCount {
-				_ = buffers[key%testBranchCount].Set(fmt.Appendf(nil, "%04d", key), []byte{byte(number)}) // The commit reports a failure.
-			}
-			if err := c.commitBuffers(buffers); err != nil {
-				t.Error(err)
-			}
-		}
-	})
-	for counts := map[byte]int{}; counts[transactionCount-1] == 0 && !t.Failed(); {
-		clear(counts)
-		snapshot := c.newSnapshot()
-		checkError(t, store.Scan(snapshot, &pebble.IterOptions{}, func(_, value []byte) error {
-			counts[value[0]]++
-			return nil
-		}))
-		checkError(t, snapshot.Close())
-		for number, count := range counts {
-			if count != keyCount {
-				t.Fatalf("a snapshot has %d keys of transaction %d, expected %d", count, number, keyCount)
-			}
-		}
+	r := openBranchedReplica(t, vfs.NewMem(), Config{})
+	first := newTransaction(r, r.initial.Position).Branched()
+	checkError(t, errors.Join(first.Set([]byte("key"), []byte("old")), first.commit(), first.close()))
+	tx := newTransaction(r, r.initial.Position).Branched()
+	checkError(t, tx.IngestTable(nil, func(table store.Writer) error { return table.Set([]byte("key"), []byte("new")) }))
+	if value, _, err := store.Get(r.recent, []byte("key")); err != nil || string(value) != "new" {
+		t.Errorf("the key has value=%q, error=%v; expected the ingested one", value, err)
 	}
+	checkError(t, errors.Join(tx.close(), r.closeFiles()))
 }
 
 func TestRepeatedIngestionHasTheSameResult(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewCrashableMem()
 	for range 2 { // The second member applies the command again, after a power loss before its commit.
-		r, err := openReplica(disk, "/replica", Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
-		checkError(t, err)
-		tx := newTransaction(r, r.initial.Position)
+		r := openBranchedReplica(t, disk, Config{})
+		tx := newTransaction(r, r.initial.Position).Branched()
 		increment := func(table store.Writer) error { return table.Merge([]byte("count"), store.AppendCounter(nil, 1)) }
 		checkError(t, tx.IngestTable(&pebble.KeyRange{Start: []byte("c"), End: []byte("d")}, increment))
 		checkError(t, tx.IngestTable(nil, increment))
@@ -194,9 +198,8 @@ func TestRepeatedIngestionHasTheSameResult(t *testing.T) {
 
 func TestIngestedDeletionHidesTheKeyOfAnEarlierTable(t *testing.T) {
 	t.Parallel()
-	r, err := openReplica(vfs.NewMem(), "/replica", Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
-	checkError(t, err)
-	tx, key := newTransaction(r, r.initial.Position), []byte("key")
+	r := openBranchedReplica(t, vfs.NewMem(), Config{})
+	tx, key := newTransaction(r, r.initial.Position).Branched(), []byte("key")
 	checkError(t, tx.IngestTable(nil, func(table store.Writer) error { return table.Set(key, []byte("value")) }))
 	checkError(t, tx.IngestTable(nil, func(table store.Writer) error {
 		return errors.Join(table.Set([]byte("first"), nil), table.Delete(key)) // Pebble never marks a table's first key as obsolete.
@@ -211,9 +214,8 @@ func TestConcurrentIngestionsSetAndDeleteKeys(t *testing.T) {
 	t.Parallel()
 	const rangeCount, tablesPerRange, keysPerTable = 8, 8, 12
 	config := Config{TuneStore: func(options *pebble.Options) { options.Experimental.IngestSplit = func() bool { return true } }}
-	r, err := openReplica(vfs.NewMem(), "/replica", config.applyDefaults(""), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
-	checkError(t, err)
-	tx, expected := newTransaction(r, r.initial.Position), openTestStore(t, vfs.NewMem())
+	r := openBranchedReplica(t, vfs.NewMem(), config)
+	tx, expected := newTransaction(r, r.initial.Position).Branched(), openTestStore(t, vfs.NewMem())
 	checkError(t, parallel.Run(rangeCount, func(index int) (err error) {
 		random, replaced := rand.New(rand.NewPCG(1, uint64(index))), &pebble.KeyRange{Start: []byte{'e', byte(index)}, End: []byte{'e', byte(index + 1)}}
 		for range tablesPerRange {

@@ -89,11 +89,12 @@ type Config struct {
 	CacheBytes int64
 	// TuneStore adjusts Pebble's options.
 	TuneStore func(*pebble.Options)
-	// UsesBranches gives each command its own Transaction, which Transaction.NewBranch and Transaction.IngestTable
-	// require. It is off because that costs a commit per command, and because Group.Reader can then show a part of a
-	// transaction. Turn it on for a state machine with large commands, whose reads of related keys use
-	// Group.NewSnapshot. See journal/parallel-apply.md.
+	// UsesBranches gives each command its own Transaction, which it uses through Transaction.Branched, and keeps recent
+	// writes in Group.Store. It is off because that costs a commit per command, and has its own types of readers. Turn it
+	// on for a state machine with large commands and random keys. See journal/write-back-tables.md.
 	UsesBranches bool
+	// UniformPrefixes is that of writeback.Options.
+	UniformPrefixes [][]byte
 	// RetentionBytes, RetentionAge and TailBytes are those of eventlog.Options, for the emitted events.
 	RetentionBytes int64
 	RetentionAge   time.Duration

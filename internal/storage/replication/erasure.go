@@ -84,18 +84,26 @@ func (g *Group) eraseMarkedRanges(ctx context.Context, pending []logErasure) (_ 
 	}
 	var pass logErasure
 	var ranges []pebble.KeyRange
-	err = store.Scan(g.db, store.PrefixBounds(reclaimPrefix), func(key, end []byte) error {
+	addMark := func(key, end []byte) error {
 		if !isPending[string(key)] {
 			key = bytes.Clone(key)
 			pass.markKeys, ranges = append(pass.markKeys, key), append(ranges, pebble.KeyRange{Start: key[reclaimHeaderBytes:], End: bytes.Clone(end)})
 		}
 		return nil
-	})
+	}
+	if g.recent != nil {
+		err = store.Scan(g.recent, store.PrefixBounds(reclaimPrefix), addMark)
+	} else {
+		err = store.Scan(g.db, store.PrefixBounds(reclaimPrefix), addMark)
+	}
 	if err != nil || len(ranges) == 0 {
 		return pending, 0, err
 	}
 	// Prepared commands and redo records are copies of the state machine's values.
 	ranges = append(ranges, pebble.KeyRange{Start: preparedPrefix, End: preparedEnd}, pebble.KeyRange{Start: redoPrefix, End: store.PrefixEnd(redoPrefix)})
+	if err := g.drainStore(ctx); err != nil {
+		return nil, 0, err
+	}
 	if err := store.WaitForOpenSnapshots(ctx, g.db); err != nil {
 		return nil, 0, err
 	}
@@ -138,5 +146,5 @@ func (g *Group) eraseRaftLog(ctx context.Context, pass logErasure) (isErased boo
 		return false, err
 	}
 	g.metrics.erasedRanges.Add(float64(len(pass.markKeys)))
-	return true, removals.Commit(pebble.NoSync)
+	return true, g.updateDatabase(ctx, func() error { return removals.Commit(pebble.NoSync) })
 }

@@ -67,6 +67,7 @@ type Group struct {
 	driverSignal      signal
 	maintenanceSignal signal
 	eventSignal       signal
+	drainSignal       signal
 	rollbacksSignal   signal
 	pipeline          pipeline
 	isLeading         atomic.Bool                 // Whether leadership is set.
@@ -144,7 +145,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	}
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
-		driverSignal: newSignal(), eventSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
+		driverSignal: newSignal(), eventSignal: newSignal(), drainSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
 		pipeline: pipeline{wakeups: newSignal()},
 		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		callerURLs: make(map[string]bool), spareOffers: make(map[string]time.Time),
@@ -252,6 +253,9 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(g.runMigrations)
 	g.startTask(g.runErasure)
 	g.startTask(g.runDiskWatch)
+	if g.recent != nil {
+		g.startTask(g.runDrainer)
+	}
 	if g.archiver.log != nil {
 		g.startTask(g.runArchiver)
 		g.startTask(g.watchRecord)
@@ -320,14 +324,13 @@ func (g *Group) IsDiskCurrent() bool {
 }
 
 // Reader returns this member's store, which must not be closed. Call ReadBarrier first for a linearizable read.
-// With Config.UsesBranches, it can show a part of a transaction whose proposals have not returned yet.
 func (g *Group) Reader() pebble.Reader {
-	return g.db
+	return g.getDatabase()
 }
 
 // View is store.View for this member's store.
 func (g *Group) View(key []byte, visit func(value []byte) error) (found bool, err error) {
-	if overlay := g.committer.overlay; overlay != nil {
+	if overlay := g.overlay; overlay != nil {
 		return overlay.View(key, visit)
 	}
 	return store.View(g.db, key, visit)

@@ -16,12 +16,12 @@ import (
 
 // IngestTable adds the strictly ascending keys that write produces to the store as one table, which bypasses the
 // memtable and usually all compactions. If replaced is not nil, the table lies in that range and replaces its content.
-// It requires Config.UsesBranches, and is safe for concurrent use.
+// It is safe for concurrent use.
 //
 // The table is not part of the transaction: it is durable and visible on return, so after a crash the store can have it
 // and lack earlier commands. Nothing may therefore read the keys until the command is committed, and a command must
 // start each range with a replacement, so that applying it again has the same result.
-func (tx *Transaction) IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error {
+func (tx BranchedTransaction) IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error {
 	path, table, err := tx.replica.createStagedTable()
 	if err != nil {
 		return err
@@ -29,11 +29,14 @@ func (tx *Transaction) IngestTable(replaced *pebble.KeyRange, write func(table s
 	if err := errors.Join(write(table), table.Close()); err != nil {
 		return err
 	}
-	if replaced == nil {
-		return tx.db.Ingest(context.Background(), []string{path})
-	}
-	_, err = tx.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, *replaced)
-	return err
+	ctx := context.Background()
+	return tx.replica.updateDatabase(ctx, func() error {
+		if replaced == nil {
+			return tx.db.Ingest(ctx, []string{path})
+		}
+		_, err := tx.db.IngestAndExcise(ctx, []string{path}, nil, nil, *replaced)
+		return err
+	})
 }
 
 // createStagedTable starts a table with the options of the last level. Ingestion or the next start removes its file.

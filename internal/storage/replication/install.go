@@ -47,7 +47,7 @@ func (r *replica) installStateFile(ctx context.Context, source *stateFileReader)
 	if err := r.flushStore(ctx); err != nil {
 		return err
 	}
-	return r.db.Ingest(ctx, tables.paths)
+	return r.updateDatabase(ctx, func() error { return r.db.Ingest(ctx, tables.paths) })
 }
 
 func (r *replica) stageRecords(source *stateFileReader, tables *tableStager) error {

@@ -75,7 +75,7 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 
 // isOverlayDue reports whether a publisher's store should be flushed. An idle one writes nothing.
 func (g *Group) isOverlayDue(flushedAt time.Time) bool {
-	overlay := g.committer.overlay
+	overlay := g.overlay
 	return overlay != nil && overlay.SizeBytes() > 0 && (overlay.SizeBytes() >= overlayFlushBytes || time.Since(flushedAt) >= overlayFlushInterval)
 }
 

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 // DirectoryName is the part of a data directory that holds a member's replica.
@@ -30,7 +31,8 @@ type replica struct {
 	directory    string
 	storeOptions store.Options
 	db           *pebble.DB
-	committer    *committer
+	recent       *writeback.Store // Nil without Config.UsesBranches.
+	overlay      *store.Overlay   // Nil without Config.IsPublisher.
 	events       *eventlog.Log
 	log          *raftlog.Log
 	initial      storedState // The store's state when it was opened.
@@ -61,16 +63,24 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "store"), Logger: logger, CacheBytes: config.CacheBytes,
 		DisableWAL: true, BeforeFlush: r.prepareFlush, OnFailure: onFailure, Tune: config.TuneStore, CompactionScheduler: config.CompactionScheduler,
 	}
-	if r.db, err = store.Open(r.storeOptions); err != nil {
+	options, tableBytes := r.storeOptions, min(config.CacheBytes/tableCacheDivisor, maxTableBytes)
+	if config.UsesBranches {
+		options.Tune = func(tuned *pebble.Options) {
+			if tuned.CacheSize -= tableBytes; config.TuneStore != nil {
+				config.TuneStore(tuned)
+			}
+			writeback.TuneOptions(tuned)
+		}
+	}
+	if r.db, err = store.Open(options); err != nil {
 		return err
 	}
-	r.committer = &committer{db: r.db, workers: config.CommitWorkers}
 	if r.initial, err = readStoredState(r.db); err != nil { // No branch writes it.
 		return err
 	}
 	applied := r.initial.Position
 	if config.IsPublisher {
-		r.committer.overlay = store.NewOverlay(r.db)
+		r.overlay = store.NewOverlay(r.db)
 		r.hasEventCommands.Store(r.initial.Membership.GroupID == "" && (applied.Index > 0 || len(config.Members) == 0))
 	}
 	eventOptions := eventlog.Options{
@@ -85,6 +95,9 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	}
 	if err := redoBranches(r.db); err != nil { // The first write, and so the first possible flush.
 		return err
+	}
+	if config.UsesBranches {
+		r.recent = writeback.New(r.db, writeback.Options{TableBytes: tableBytes, UniformPrefixes: config.UniformPrefixes, Workers: config.CommitWorkers})
 	}
 	r.log, err = raftlog.Open(eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),
@@ -113,8 +126,8 @@ func (r *replica) prepareFlush() error {
 
 // flushStore makes every applied command durable in the store. Pebble retries a failed flush until ctx ends.
 func (r *replica) flushStore(ctx context.Context) error {
-	if err := r.committer.flushOverlay(); err != nil {
-		return err
+	if err := r.drainStore(ctx); err != nil {
+		return fmt.Errorf("flush store: %w", err)
 	}
 	flushed, err := r.db.AsyncFlush()
 	if err != nil {
@@ -130,8 +143,11 @@ func (r *replica) flushStore(ctx context.Context) error {
 
 func (r *replica) closeFiles() error {
 	var err error
+	if r.recent != nil {
+		err = r.recent.Close()
+	}
 	if r.db != nil {
-		err = r.db.Close()
+		err = errors.Join(err, r.db.Close())
 	}
 	if r.events != nil {
 		err = errors.Join(err, r.events.Close())

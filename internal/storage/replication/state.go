@@ -98,10 +98,10 @@ type Snapshot struct {
 
 // NewSnapshot returns the current state of this member's store. Call ReadBarrier first for a linearizable read.
 func (g *Group) NewSnapshot() (Snapshot, error) {
-	if err := g.committer.flushOverlay(); err != nil {
+	if err := g.drainStore(g.lifetime); err != nil {
 		return Snapshot{}, err
 	}
-	snapshot := g.committer.newSnapshot()
+	snapshot := g.getDatabase().NewSnapshot()
 	applied, err := readPosition(snapshot)
 	if err != nil {
 		return Snapshot{}, errors.Join(err, snapshot.Close())

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/eventlog"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 // StateMachine is the deterministic part of a replicated service. Its methods are never called concurrently.
@@ -23,7 +24,7 @@ type StateMachine interface {
 // It is valid only during Apply. Keys and values are copied.
 type Transaction struct {
 	writeBuffer
-	branches    []*branch
+	branches    []*writeback.Batch // The first has the transaction's own writes. It is empty without Config.UsesBranches.
 	replica     *replica
 	position    position
 	loggedSeq   int64 // Events up to this number are already in the log, from before a restart or from a snapshot.
@@ -31,7 +32,11 @@ type Transaction struct {
 }
 
 func newTransaction(r *replica, applied position) *Transaction {
-	return &Transaction{writeBuffer: newWriteBuffer(r.db), replica: r, position: applied, loggedSeq: r.events.AppendedSeq()}
+	tx := &Transaction{writeBuffer: newWriteBuffer(r.db), replica: r, position: applied, loggedSeq: r.events.AppendedSeq()}
+	if r.recent != nil {
+		tx.branches = append(tx.branches, r.recent.NewBatch())
+	}
+	return tx
 }
 
 // commit makes the writes and the position visible in the store, atomically, and runs the callbacks.
@@ -39,11 +44,7 @@ func (tx *Transaction) commit() error {
 	if err := writePosition(tx.unread, tx.position); err != nil {
 		return err
 	}
-	buffers := []*writeBuffer{&tx.writeBuffer}
-	for _, branch := range tx.branches {
-		buffers = append(buffers, &branch.writeBuffer)
-	}
-	if err := tx.replica.committer.commitBuffers(buffers); err != nil {
+	if err := tx.commitWrites(); err != nil {
 		return err
 	}
 	for _, callback := range tx.afterCommit {
@@ -52,10 +53,28 @@ func (tx *Transaction) commit() error {
 	return nil
 }
 
+func (tx *Transaction) commitWrites() error {
+	if len(tx.branches) > 0 {
+		return tx.commitBranches()
+	}
+	batch, err := tx.joinWrites()
+	if err != nil {
+		return err
+	}
+	overlay := tx.replica.overlay
+	if overlay == nil {
+		return batch.Commit(pebble.NoSync)
+	}
+	if err := overlay.Commit(batch); err != nil || overlay.SizeBytes() < 2*overlayFlushBytes {
+		return err
+	}
+	return overlay.Flush()
+}
+
 func (tx *Transaction) close() error {
 	err := tx.writeBuffer.close()
 	for _, branch := range tx.branches {
-		err = errors.Join(err, branch.close())
+		err = errors.Join(err, branch.Close())
 	}
 	return err
 }

@@ -51,16 +51,28 @@ func PrefixBounds(prefix []byte) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: prefix, UpperBound: PrefixEnd(prefix)}
 }
 
-// Iterable is the range-read part of a database, a snapshot, an indexed batch or a replicated transaction.
-type Iterable interface {
-	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
+// IterableOf opens iterators of type I.
+type IterableOf[I Iterator] interface {
+	NewIter(options *pebble.IterOptions) (I, error)
 }
+
+// Iterable is the range-read part of a database, a snapshot, an indexed batch or a replicated transaction.
+type Iterable = IterableOf[*pebble.Iterator]
 
 // ErrStopScan ends a Scan without an error when its visit function returns it.
 var ErrStopScan = errors.New("stop scan")
 
+// Iterator is the part of pebble.Iterator that Scan uses.
+type Iterator interface {
+	First() bool
+	Next() bool
+	Key() []byte
+	ValueAndErr() ([]byte, error)
+	Close() error
+}
+
 // Scan calls visit for each key within bounds, in ascending order. visit must not retain key or value.
-func Scan(reader Iterable, bounds *pebble.IterOptions, visit func(key, value []byte) error) error {
+func Scan[I Iterator](reader IterableOf[I], bounds *pebble.IterOptions, visit func(key, value []byte) error) error {
 	iterator, err := reader.NewIter(bounds)
 	if err != nil {
 		return err

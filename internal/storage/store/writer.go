@@ -7,12 +7,3 @@ type Writer interface {
 	Merge(key, operand []byte) error
 	Delete(key []byte) error
 }
-
-// ReadWriter is a batch whose reads see its own writes.
-type ReadWriter interface {
-	Getter
-	Iterable
-	Writer
-	// DeleteRange removes the keys in [start, end).
-	DeleteRange(start, end []byte) error
-}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // CheckpointEntry is one key of the Engine's progress: a source, audit or directory cursor, or
@@ -38,19 +40,16 @@ func (c Checkpoint) Store(prefix []byte, set func(key, value []byte) error, remo
 }
 
 // ReadCheckpoint implements Sink.ScanCheckpoint for entries that Store wrote to Pebble.
-func ReadCheckpoint(reader pebble.Reader, prefix []byte, start, end string, limit int) (Checkpoint, error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{
-		LowerBound: slices.Concat(prefix, []byte(start)),
-		UpperBound: slices.Concat(prefix, []byte(end)),
+func ReadCheckpoint[I store.Iterator](reader store.IterableOf[I], prefix []byte, start, end string, limit int) (entries Checkpoint, err error) {
+	bounds := &pebble.IterOptions{LowerBound: slices.Concat(prefix, []byte(start)), UpperBound: slices.Concat(prefix, []byte(end))}
+	err = store.Scan(reader, bounds, func(key, value []byte) error {
+		if len(entries) >= limit {
+			return store.ErrStopScan
+		}
+		entries = append(entries, CheckpointEntry{string(key[len(prefix):]), slices.Clone(value)})
+		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	var entries Checkpoint
-	for valid := iterator.First(); valid && len(entries) < limit; valid = iterator.Next() {
-		entries = append(entries, CheckpointEntry{string(iterator.Key()[len(prefix):]), slices.Clone(iterator.Value())})
-	}
-	return entries, iterator.Close()
+	return entries, err
 }
 
 // Append appends the checkpoint's binary encoding to dst.

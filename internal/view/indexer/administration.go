@@ -37,7 +37,7 @@ func (x *Indexer) UpdateTakedown(ctx context.Context, takedown repostore.Takedow
 
 func (s *session) updateTakedown(ctx context.Context, takedown repostore.Takedown) error {
 	x := s.indexer
-	head, err := x.machine.LoadHead(x.group.Reader(), takedown.DID)
+	head, err := x.machine.LoadHead(x.group.Store(), takedown.DID)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func TestIdentityEventOfANewEpochStoresItsKey(t *testing.T) {
 		if err := wait(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		store := member.Service.group.Reader()
+		store := member.Service.group.Store()
 		metadata, _ := member.Service.loadMetadata(store)
 		results, err := member.Service.reader.Fill(t.Context(), store, metadata.Layout, []viewstate.Query{{Kind: viewstate.QueryAccount, DID: current.DID}},
 			func(context.Context) (scheduler.Ticket, error) { return scheduler.Ticket{}, nil })

@@ -20,7 +20,7 @@ const (
 )
 
 func (x *Indexer) loadDirectoryMembers() (string, error) {
-	value, err := repostore.LoadCheckpointValue(x.group.Reader(), directoryMembersKey)
+	value, err := repostore.LoadCheckpointValue(x.group.Store(), directoryMembersKey)
 	if err != nil {
 		return "", err
 	}

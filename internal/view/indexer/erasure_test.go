@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -102,4 +104,12 @@ func TestMoveLeavesNoDeletedAccountInTheSuccessorsRaftLog(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// getStore returns the member's database, with every command that it has applied.
+func (x *Indexer) getStore() *pebble.DB {
+	if err := x.group.Store().Drain(context.Background()); err != nil {
+		panic(err)
+	}
+	return x.group.Store().Database()
 }

@@ -8,8 +8,6 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -17,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -39,7 +38,7 @@ func (x *Indexer) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.Signe
 }
 
 // loadExportedHead returns a head that is Active only if the account is confirmed and visible, and has a Block only then.
-func (x *Indexer) loadExportedHead(reader pebble.Reader, unconfirmed repostate.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
+func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostate.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
 	head := hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}
 	account, err := repostore.LoadSignedAccount(reader, did)
 	if account == nil {
@@ -120,7 +119,7 @@ type repoExport struct {
 	ctx       context.Context
 	scheduler *scheduler.Scheduler
 	ticket    scheduler.Ticket
-	reader    pebble.Reader
+	reader    writeback.Reader
 	head      repo.Head
 	nodes     nodeSpool
 	output    io.Writer

@@ -91,7 +91,7 @@ func TestExportNeedsTheSignatureAndTheSignedRoot(t *testing.T) {
 	view.WriteCommits(5)
 	view.waitForExports(routing)
 	did, current := view.Accounts[0].DID, waitForSession(t, member)
-	head, err := member.Service.machine.LoadHead(member.Service.group.Reader(), did)
+	head, err := member.Service.machine.LoadHead(member.Service.group.Store(), did)
 	if err != nil {
 		t.Fatal(err)
 	}

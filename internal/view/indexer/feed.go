@@ -151,7 +151,7 @@ func (r *feedReader) checkIdleFeed() error {
 // buildBatch reads the metadata after the events, so that the feed ID is one that covers them.
 func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, error) {
 	x := r.indexer
-	metadata, err := x.loadFeedMetadata(x.group.Reader(), x.isCaughtUp())
+	metadata, err := x.loadFeedMetadata(x.group.Store(), x.isCaughtUp())
 	if err != nil {
 		return remote.FeedBatch{}, err
 	}

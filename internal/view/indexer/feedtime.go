@@ -77,7 +77,7 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 	if result.FeedPosition, err = x.findFeedPosition(ctx, unixMicroseconds); err != nil {
 		return result, err
 	}
-	metadata, err := x.loadMetadata(x.group.Reader())
+	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return result, err
 	}
@@ -90,7 +90,7 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 		}
 		result.IsTrimmed = !isComplete
 	}
-	if result.Bursts, err = repostore.LoadBursts(x.group.Reader()); err != nil {
+	if result.Bursts, err = repostore.LoadBursts(x.group.Store()); err != nil {
 		return result, err
 	}
 	result.Bursts = slices.DeleteFunc(result.Bursts, func(burst viewstate.Burst) bool { return burst.End <= unixMicroseconds })
@@ -99,7 +99,7 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 
 // recordClockStep makes the feed's time follow a clock that has been corrected, so that no horizon stays in the future.
 func (x *Indexer) recordClockStep(ctx context.Context) error {
-	feedTime, err := repostore.LoadFeedTime(x.group.Reader())
+	feedTime, err := repostore.LoadFeedTime(x.group.Store())
 	if session := x.session.Load(); err == nil && session != nil && feedTime > x.node.Now().Add(repostore.MaxFeedTimeLead).UnixMicro() {
 		return session.storeCheckpointEntries(context.WithoutCancel(ctx))
 	}
@@ -111,7 +111,7 @@ const lostTimeKey = "viewLostTime"
 
 // findGaps sets the fields of result that describe lost changes.
 func (x *Indexer) findGaps(result *viewstate.SeekResult, unixMicroseconds int64) error {
-	reader, now := x.group.Reader(), x.node.Now()
+	reader, now := x.group.Store(), x.node.Now()
 	feedStart, startErr := repostore.LoadFeedStart(reader)
 	rollbacks, rollbacksErr := repostore.LoadRollbacks(reader)
 	digits, lostTimeErr := repostore.LoadCheckpointValue(reader, lostTimeKey)
@@ -148,7 +148,7 @@ func (x *Indexer) findFeedPosition(ctx context.Context, unixMicroseconds int64) 
 	if position, err = x.loadServedPosition(); err != nil || unixMicroseconds == math.MaxInt64 {
 		return position, err
 	}
-	if unixMicroseconds, err = repostore.AdjustSeekTime(x.group.Reader(), unixMicroseconds); err != nil {
+	if unixMicroseconds, err = repostore.AdjustSeekTime(x.group.Store(), unixMicroseconds); err != nil {
 		return viewstate.FeedPosition{}, err
 	}
 	events := x.group.Events()

@@ -27,7 +27,7 @@ const maxBriefQueries, maxBriefRows = 48, 512
 
 // fillSnapshot is a state that may be served.
 type fillSnapshot struct {
-	replication.Snapshot
+	replication.BranchedSnapshot
 	position viewstate.FeedPosition
 	layout   *repostore.Layout
 	// unconfirmed is set by openFillState only.
@@ -175,5 +175,5 @@ func (x *Indexer) openServedSnapshot(minPosition viewstate.FeedPosition) (fillSn
 	if err != nil {
 		return fillSnapshot{}, errors.Join(err, snapshot.Close())
 	}
-	return fillSnapshot{Snapshot: snapshot, position: viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, layout: metadata.Layout}, nil
+	return fillSnapshot{BranchedSnapshot: snapshot, position: viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: snapshot.LastSeq}, layout: metadata.Layout}, nil
 }

@@ -100,7 +100,7 @@ func (v *handleVerifier) run(ctx context.Context) error {
 
 func (v *handleVerifier) listDueTasks(afterTime int64, afterDID ids.DID) ([]repostore.HandleTask, error) {
 	x := v.session.indexer
-	snapshot, err := x.group.NewSnapshot()
+	snapshot, err := x.group.NewBranchedSnapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +172,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 
 func (v *handleVerifier) isMoving(did ids.DID) bool {
 	x := v.session.indexer
-	head, _ := x.machine.LoadHead(x.group.Reader(), did) // A failure of the store stops the member.
+	head, _ := x.machine.LoadHead(x.group.Store(), did) // A failure of the store stops the member.
 	return head.State == repostate.AwaitingHost
 }
 

@@ -127,9 +127,9 @@ func TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving(t *testi
 		resolver.isPresent.Store(isPresent)
 		stored := &repostore.Identity{Host: account.Host, SigningKey: account.SigningKey, ClaimedHandle: account.Handle}
 		applyUpdates(t, session, repostore.Update{DID: account.DID, Head: repostate.Head{Rev: 1, Epoch: cid.SumCBOR(nil), State: state}, Identity: stored})
-		tasks, err := repostore.ListHandleTasks(member.Service.group.Reader(), 0, "", time.Now().Add(48*time.Hour).UnixMicro(), 1)
+		tasks, err := repostore.ListHandleTasks(member.Service.group.Store(), 0, "", time.Now().Add(48*time.Hour).UnixMicro(), 1)
 		requireNoError(t, err, session.handles.verifyHandles(t.Context(), tasks))
-		result, err := repostore.LoadSignedAccount(member.Service.group.Reader(), account.DID)
+		result, err := repostore.LoadSignedAccount(member.Service.group.Store(), account.DID)
 		requireNoError(t, err)
 		return result.Handle
 	}

@@ -77,7 +77,7 @@ func (x *Indexer) changePhase(ctx context.Context, control repostore.Control) er
 }
 
 func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
-	metadata, err := s.loadMetadata(s.group.Reader())
+	metadata, err := s.loadMetadata(s.group.Store())
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
 		return s.newUnavailableError("is not retired, so its checkpoint is not final")
 	}
 	start := min(r.URL.Query().Get("start"), checkpointKeyLimit)
-	checkpoint, err := repostore.ScanCheckpoint(s.group.Reader(), start, checkpointKeyLimit, checkpointPageSize)
+	checkpoint, err := repostore.ScanCheckpoint(s.group.Store(), start, checkpointKeyLimit, checkpointPageSize)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ type historyProgress struct {
 // isHistoryComplete reports whether a successor has copied every change of its source from unixMicroseconds on.
 func (x *Indexer) isHistoryComplete(unixMicroseconds int64) (bool, error) {
 	var progress historyProgress
-	stored, err := repostore.LoadHistoryProgress(x.group.Reader())
+	stored, err := repostore.LoadHistoryProgress(x.group.Store())
 	if err == nil && stored != nil {
 		err = json.Unmarshal(stored, &progress)
 	}
@@ -44,7 +44,7 @@ func (x *Indexer) isHistoryComplete(unixMicroseconds int64) (bool, error) {
 }
 
 func (c *historyCopier) run(ctx context.Context) error {
-	stored, err := repostore.LoadHistoryProgress(c.indexer.group.Reader())
+	stored, err := repostore.LoadHistoryProgress(c.indexer.group.Store())
 	if err == nil && stored != nil {
 		err = json.Unmarshal(stored, &c.progress)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -59,7 +59,7 @@ func hashHead(did ids.DID, head *repostate.Head) uint64 {
 }
 
 // loadHeads adds the state from before the session's first change, and returns the hosts that have reached their record.
-func (d *hostDigests) loadHeads(reader store.Iterable, checkCanceled func() error) (reached []repostate.HostID, err error) {
+func (d *hostDigests) loadHeads(reader writeback.Iterable, checkCanceled func() error) (reached []repostate.HostID, err error) {
 	sums := make(map[repostate.HostID]uint64)
 	if err := repostore.ScanHeads(reader, func(did ids.DID, head repostate.Head) error {
 		sums[head.Host] += hashHead(did, &head)
@@ -131,7 +131,7 @@ type finalDigests struct {
 // startDigests must precede the engine. Its result loads the stored heads, which has already happened for an old disk,
 // so that its replay is compared from the start.
 func (s *session) startDigests(ctx context.Context, engine *reposync.Engine) (loadHeads func() error, err error) {
-	snapshot, err := s.indexer.group.NewSnapshot()
+	snapshot, err := s.indexer.group.NewBranchedSnapshot()
 	if err != nil {
 		return nil, err
 	}

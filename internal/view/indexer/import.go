@@ -41,7 +41,7 @@ type importer struct {
 
 func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata) error {
 	i := &importer{session: s, metadata: metadata, cursor: scan.Cursor{IsCopying: true}}
-	progress, err := repostore.LoadImportProgress(s.indexer.group.Reader())
+	progress, err := repostore.LoadImportProgress(s.indexer.group.Store())
 	if err == nil && progress != nil {
 		err = json.Unmarshal(progress, &i.cursor)
 	}

@@ -191,7 +191,7 @@ func TestImportWaitsForTheClaimOfAnUnverifiedHandle(t *testing.T) {
 	if err := copier.applySteps(t.Context(), []scan.Step{{Page: page, Cursor: copier.cursor}}, nil); err != nil {
 		t.Fatal(err)
 	}
-	if tasks, err := repostore.ListHandleTasks(target.Service.group.Reader(), 0, "", math.MaxInt64-1, 10); err != nil || len(tasks) != 1 {
+	if tasks, err := repostore.ListHandleTasks(target.Service.group.Store(), 0, "", math.MaxInt64-1, 10); err != nil || len(tasks) != 1 {
 		t.Errorf("tasks = %v, error = %v; expected the verification of the claimed handle", tasks, err)
 	}
 }

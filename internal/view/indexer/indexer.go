@@ -28,6 +28,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/hostmembers"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -91,8 +92,8 @@ type Indexer struct {
 	finalDigests  atomic.Pointer[finalDigests]
 	archiveStatus archiveStatus
 	exports       *semaphore.Weighted
-	// newSnapshot is group.NewSnapshot, which a test wraps.
-	newSnapshot     func() (replication.Snapshot, error)
+	// newSnapshot is group.NewBranchedSnapshot, which a test wraps.
+	newSnapshot     func() (replication.BranchedSnapshot, error)
 	unfetchedClaims unfetchedClaims
 
 	// session is nil unless this member leads.
@@ -148,10 +149,10 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.RetentionAge = cmp.Or(config.RetentionAge, DefaultRetentionAge)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
-	groupConfig.TuneStore, groupConfig.UsesBranches = repostore.TuneOptions, true
+	groupConfig.TuneStore, groupConfig.UsesBranches, groupConfig.UniformPrefixes = repostore.TuneOptions, true, repostore.ListUniformPrefixes()
 	groupConfig.Migrations = []replication.Migration{
 		func(tx *replication.Transaction) (isDone bool, _ error) {
-			return true, repostore.ReclaimFormat2Deletions(tx)
+			return true, repostore.ReclaimFormat2Deletions(tx.Branched())
 		},
 		func(tx *replication.Transaction) (isDone bool, _ error) {
 			tx.AfterCommit(func() {
@@ -159,7 +160,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 					signal(session.jobSignal)
 				}
 			})
-			return indexer.machine.MigrateToFormat4(tx)
+			return indexer.machine.MigrateToFormat4(tx.Branched())
 		},
 		nil, // Format 5 only sets viewstate.Change.HasSpacedTimes.
 		nil, // Format 6 only stores bursts, replays and reversed takedowns, for streams.
@@ -173,7 +174,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine, indexer}); err != nil {
 		return nil, err
 	}
-	if _, err = indexer.loadMetadata(indexer.group.Reader()); err == nil {
+	if _, err = indexer.loadMetadata(indexer.group.Store()); err == nil {
 		indexer.mirror, err = identity.OpenMirror(node, identity.Config{
 			DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, RelayURLs: config.Relays,
 			Slots: config.Slots, GatewayURL: config.GatewayURL, CacheBytes: config.CacheBytes / 6,
@@ -183,13 +184,13 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		return nil, errors.Join(err, indexer.group.Close())
 	}
 	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes)
-	indexer.newSnapshot = indexer.group.NewSnapshot
+	indexer.newSnapshot = indexer.group.NewBranchedSnapshot
 	indexer.registerRoutes()
 	return indexer, nil
 }
 
 // loadMetadata returns the stored metadata, after checking that it is this partition's.
-func (x *Indexer) loadMetadata(reader pebble.Reader) (*repostore.Metadata, error) {
+func (x *Indexer) loadMetadata(reader writeback.Reader) (*repostore.Metadata, error) {
 	metadata, err := x.reader.LoadMetadata(reader)
 	if err == nil && metadata.ID != 0 && metadata.Slots != x.config.Slots {
 		return nil, fmt.Errorf("the stored partition has slots %s, not %s; `mumble partition split` changes slot ranges", metadata.Slots, x.config.Slots)
@@ -204,9 +205,9 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.mirror.Run(ctx) })
 	tasks.Go(func() error { return hostmembers.Discover(ctx, x.node, x.mirror, x.config.Relays) })
 	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
-	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.getStore()) })
-	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Reader()) })
-	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.getStore()) })
+	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.group.Store()) })
+	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Store()) })
+	tasks.Go(func() error { return x.machine.ReclaimDeferred(ctx, x.group.Store()) })
 	tasks.Go(func() error { return x.retained.run(ctx) })
 	tasks.Go(func() error { return x.maintainIndexes(ctx) })
 	tasks.Go(func() error { return x.maintainText(ctx) })
@@ -227,9 +228,6 @@ func (x *Indexer) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// getStore returns the group's store, for maintenance that changes no content.
-func (x *Indexer) getStore() *pebble.DB { return x.group.Reader().(*pebble.DB) }
-
 // Ready returns nil if the member answers every read and can stay current, and otherwise the reason.
 func (x *Indexer) Ready() error {
 	metadata, err := x.checkServing()
@@ -247,12 +245,12 @@ func (x *Indexer) checkServing() (*repostore.Metadata, error) {
 	if err := x.group.Ready(); err != nil {
 		return nil, err
 	}
-	return x.loadServedMetadata(x.group.Reader(), x.isCaughtUp())
+	return x.loadServedMetadata(x.group.Store(), x.isCaughtUp())
 }
 
 // getBackupOrigin implements replication.Config.GetBackupOrigin.
 func (x *Indexer) getBackupOrigin() (string, error) {
-	metadata, err := x.loadMetadata(x.group.Reader())
+	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return "", err
 	}
@@ -278,7 +276,7 @@ func (x *Indexer) isCaughtUp() bool {
 func (x *Indexer) hasFormat7() bool { return x.group.FormatVersion() >= 7 }
 
 // openSnapshot returns the current state, and whether the member had caught up before it.
-func (x *Indexer) openSnapshot() (snapshot replication.Snapshot, isCurrent bool, err error) {
+func (x *Indexer) openSnapshot() (snapshot replication.BranchedSnapshot, isCurrent bool, err error) {
 	isCurrent = x.isCaughtUp()
 	snapshot, err = x.newSnapshot()
 	return snapshot, isCurrent, err
@@ -287,7 +285,7 @@ func (x *Indexer) openSnapshot() (snapshot replication.Snapshot, isCurrent bool,
 // loadServedMetadata returns the metadata of a state that may be served. If it may not, the error
 // wraps viewstate.ErrUnavailable and the metadata is still returned. isCurrent must have been loaded
 // before reader's state was fixed: a snapshot from before the catch-up stays stale after it.
-func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*repostore.Metadata, error) {
+func (x *Indexer) loadServedMetadata(reader writeback.Reader, isCurrent bool) (*repostore.Metadata, error) {
 	metadata, err := x.loadMetadata(reader)
 	if err != nil {
 		return nil, err
@@ -315,7 +313,7 @@ func (x *Indexer) loadServedMetadata(reader pebble.Reader, isCurrent bool) (*rep
 
 // loadFeedMetadata is loadServedMetadata, except that the feed of a retired partition stays
 // readable, because its successors need the end of it.
-func (x *Indexer) loadFeedMetadata(reader pebble.Reader, isCurrent bool) (*repostore.Metadata, error) {
+func (x *Indexer) loadFeedMetadata(reader writeback.Reader, isCurrent bool) (*repostore.Metadata, error) {
 	metadata, err := x.loadServedMetadata(reader, isCurrent)
 	if metadata != nil && metadata.Phase == repostore.PhaseRetired {
 		return metadata, nil
@@ -358,6 +356,10 @@ type stateMachine struct {
 	indexer *Indexer
 }
 
+func (m stateMachine) Reload(database pebble.Reader) error {
+	return m.Machine.Reload(writeback.WrapReader(database))
+}
+
 func (m stateMachine) Apply(tx *replication.Transaction, encoded []byte, local any) (result any, err error) {
 	turn := m.indexer.acquireLiveTurn("apply")
 	tx.AfterCommit(turn.Release) // A transaction that is not committed stops the member.
@@ -367,7 +369,7 @@ func (m stateMachine) Apply(tx *replication.Transaction, encoded []byte, local a
 			return nil, err
 		}
 	}
-	return m.Machine.Apply(tx, command)
+	return m.Machine.Apply(tx.Branched(), command)
 }
 
 // sleep waits for duration, or returns the error of ctx.

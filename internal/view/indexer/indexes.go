@@ -32,7 +32,7 @@ func (x *Indexer) hasOwnCatalog(metadata *repostore.Metadata) bool {
 // maintainIndexes builds this member's new indexes and removes its dropped ones, until ctx is canceled.
 func (x *Indexer) maintainIndexes(ctx context.Context) error {
 	for ctx.Err() == nil {
-		metadata, err := x.loadMetadata(x.group.Reader())
+		metadata, err := x.loadMetadata(x.group.Store())
 		if err != nil {
 			return err
 		}
@@ -89,7 +89,7 @@ func (x *Indexer) reclaimEntriesIfDue(ctx context.Context, erased repostore.Eras
 	}
 	var totalBytes uint64
 	for _, span := range repostore.EntryRanges() {
-		tableBytes, err := x.getStore().EstimateDiskUsage(span.Start, span.End)
+		tableBytes, err := x.group.Store().Database().EstimateDiskUsage(span.Start, span.End)
 		if err != nil {
 			return err
 		}
@@ -107,11 +107,11 @@ func (x *Indexer) runInBackground(ctx context.Context, work func(repostore.Backg
 	hasTurn := false
 	defer turn.Release()
 	return work(repostore.Background{
-		Reader: x.group.Reader(),
+		Reader: x.group.Store(),
 		Apply: func(change func(repostore.Transaction) error) error {
 			turn.Release()
 			hasTurn = false
-			return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return change(tx) })
+			return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return change(tx.Branched()) })
 		},
 		Yield: func() (err error) {
 			if hasTurn {
@@ -132,7 +132,7 @@ func (x *Indexer) runIndexStep(ctx context.Context, step func(repostore.Transact
 	}
 	ticket.Charge(scheduler.Slice) // The step runs on the goroutine that applies commands.
 	ticket.Release()
-	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return step(tx) })
+	return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return step(tx.Branched()) })
 }
 
 func (x *Indexer) listBuildingIndexes(metadata *repostore.Metadata) (names []string) {

@@ -26,7 +26,7 @@ func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.
 		if !x.config.Slots.Contains(update.DID.Slot()) {
 			return "", x.newUnavailableError("does not own the subject of a takedown")
 		}
-		stored, err := repostore.LoadLabelTakedowns(x.group.Reader(), update.DID, update.Path)
+		stored, err := repostore.LoadLabelTakedowns(x.group.Store(), update.DID, update.Path)
 		if err != nil {
 			return "", err
 		}

@@ -222,7 +222,7 @@ func (k *policyKeeper) ownsPolicy(key string) bool {
 }
 
 func (k *policyKeeper) loadPolicy(key string) (policy, error) {
-	reader := k.indexer.group.Reader()
+	reader := k.indexer.group.Store()
 	value, valueErr := repostore.LoadCheckpointValue(reader, key)
 	digits, versionErr := repostore.LoadCheckpointValue(reader, policyVersionPrefix+key)
 	version, _ := strconv.ParseInt(string(digits), 10, 64) // An absent version is zero.
@@ -248,7 +248,7 @@ func (k *policyKeeper) loadPolicies() (policySet, error) {
 }
 
 func (k *policyKeeper) scanCheckpoint(prefix string) (repostate.Checkpoint, error) {
-	return repostore.ScanCheckpoint(k.indexer.group.Reader(), prefix, string(store.PrefixEnd([]byte(prefix))), math.MaxInt)
+	return repostore.ScanCheckpoint(k.indexer.group.Store(), prefix, string(store.PrefixEnd([]byte(prefix))), math.MaxInt)
 }
 
 // storePolicies applies the values that differ from the stored ones, and then stores all versions. It requires mutex.

@@ -68,7 +68,7 @@ func (x *Indexer) confirmProgress(ctx context.Context) error {
 	if err := x.group.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	if sessionID, err := repostore.LoadSessionID(x.group.Reader()); err != nil || sessionID != session.id {
+	if sessionID, err := repostore.LoadSessionID(x.group.Store()); err != nil || sessionID != session.id {
 		return cmp.Or(err, replication.ErrNotLeader)
 	}
 	report.offset, report.requestTime = x.group.Events().LastSeq(), time.Now()

@@ -164,7 +164,7 @@ func (s *session) maintainRecord(ctx context.Context) error {
 
 func (s *session) updateArchive(ctx context.Context, written *recordedPosition) error {
 	x := s.indexer
-	metadata, err := x.loadMetadata(x.group.Reader())
+	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (s *session) updateArchive(ctx context.Context, written *recordedPosition) 
 
 // writeFinalRecord runs once the member has stopped. Any member may be the last, so each writes unless the record is ahead.
 func (x *Indexer) writeFinalRecord() {
-	metadata, err := x.loadServedMetadata(x.group.Reader(), x.isCaughtUp())
+	metadata, err := x.loadServedMetadata(x.group.Store(), x.isCaughtUp())
 	if x.archive == nil || err != nil {
 		return
 	}

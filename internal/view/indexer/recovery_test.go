@@ -162,8 +162,8 @@ func TestPowerLossAfterIngestingListsCountsEachEntryOnce(t *testing.T) {
 	waitForSession(t, member)
 	query := viewstate.Query{Kind: viewstate.QueryCount, Index: bsky.IndexFollows, Key: string(subject)}
 	admitWorker := func(context.Context) (scheduler.Ticket, error) { return scheduler.Ticket{}, nil }
-	metadata, _ := member.Service.loadMetadata(member.Service.group.Reader())
-	results, err := member.Service.reader.Fill(t.Context(), member.Service.group.Reader(), metadata.Layout, []viewstate.Query{query}, admitWorker)
+	metadata, _ := member.Service.loadMetadata(member.Service.group.Store())
+	results, err := member.Service.reader.Fill(t.Context(), member.Service.group.Store(), metadata.Layout, []viewstate.Query{query}, admitWorker)
 	if err != nil || results[0].Count != followerCount {
 		t.Errorf("results = %+v, error = %v; expected a count of %d", results, err, followerCount)
 	}
@@ -206,9 +206,9 @@ func TestSnapshotFromBeforeTheCatchUpIsNotServed(t *testing.T) {
 	x := daemontest.Start(t, "indexer", func(node *daemon.Node) (*Indexer, error) {
 		x, err := Open(node, view.newConfig(ids.AllSlots))
 		if err == nil {
-			x.newSnapshot = func() (replication.Snapshot, error) {
+			x.newSnapshot = func() (replication.BranchedSnapshot, error) {
 				defer x.isCurrent.CompareAndSwap(false, endsCatchUp.Load())
-				return x.group.NewSnapshot()
+				return x.group.NewBranchedSnapshot()
 			}
 		}
 		return x, err

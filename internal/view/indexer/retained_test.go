@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -33,8 +34,8 @@ func TestRetainedStatesAnswerFromTheEarliestAndCloseEachOnce(t *testing.T) {
 		selected, release := retained.findState(minPosition, now)
 		if release == nil {
 			selected, release = retained.selectState(fillSnapshot{
-				Snapshot: replication.Snapshot{Reader: closeRecorder{onClose: func() { closed = append(closed, offset) }}},
-				position: viewstate.FeedPosition{FeedID: 1, Offset: offset}, layout: new(repostore.Layout), unconfirmed: []byte(unconfirmed),
+				BranchedSnapshot: replication.BranchedSnapshot{Snapshot: writeback.WrapReader(closeRecorder{onClose: func() { closed = append(closed, offset) }})},
+				position:         viewstate.FeedPosition{FeedID: 1, Offset: offset}, layout: new(repostore.Layout), unconfirmed: []byte(unconfirmed),
 			}, minPosition, now)
 		}
 		if selected.position.Offset != expected {

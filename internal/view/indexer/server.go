@@ -132,7 +132,7 @@ func (s *server) admit(admitted chan struct{}) (release func(), err error) {
 }
 
 func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error {
-	metadata, err := s.loadMetadata(s.group.Reader())
+	metadata, err := s.loadMetadata(s.group.Store())
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	if err := s.beginTerm(ctx); err != nil {
 		return err
 	}
-	metadata, err := x.loadMetadata(x.group.Reader())
+	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (x *Indexer) runSession(ctx context.Context) error {
 // beginTerm makes s the partition's writer, and records the changes that readers may have seen and the disk may lack.
 func (s *session) beginTerm(ctx context.Context) error {
 	x := s.indexer
-	metadata, err := x.loadMetadata(x.group.Reader())
+	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (s *session) beginTerm(ctx context.Context) error {
 	}
 	if s.diskAge == diskOld || s.diskAge == diskUnverified && metadata.ID != 0 {
 		term.Rollback = &viewstate.Rollback{End: s.clock.getWatermark(x.node.Now().UnixMicro()), IsRestore: s.diskAge == diskOld}
-		if term.Rollback.Start, err = repostore.LoadFeedTime(x.group.Reader()); err != nil {
+		if term.Rollback.Start, err = repostore.LoadFeedTime(x.group.Store()); err != nil {
 			return err
 		}
 	}
@@ -191,7 +191,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engine) error {
 	x := s.indexer
 	for {
-		metadata, err := x.loadMetadata(x.group.Reader())
+		metadata, err := x.loadMetadata(x.group.Store())
 		if err != nil {
 			return err
 		}
@@ -248,7 +248,7 @@ func (s *session) executeWithoutJobs(ctx context.Context, control repostore.Cont
 		return err
 	}
 	for {
-		hasJobs, err := repostore.HasJobs(s.indexer.group.Reader())
+		hasJobs, err := repostore.HasJobs(s.indexer.group.Store())
 		if err == nil && !hasJobs {
 			return s.executeControl(ctx, control)
 		}
@@ -261,7 +261,7 @@ func (s *session) executeWithoutJobs(ctx context.Context, control repostore.Cont
 // buildLists waits for the jobs of a bulk load, and applies the changes to lists that it deferred.
 func (s *session) buildLists(ctx context.Context) error {
 	for execute := s.executeWithoutJobs; ; execute = s.executeControl {
-		metadata, err := s.indexer.loadMetadata(s.indexer.group.Reader())
+		metadata, err := s.indexer.loadMetadata(s.indexer.group.Store())
 		if err != nil || metadata.DeferredBuckets == 0 {
 			return err
 		}

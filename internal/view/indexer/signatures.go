@@ -32,7 +32,7 @@ func (s *session) completeSignatures(ctx context.Context) error {
 			return err
 		}
 	}
-	if marker, err := repostore.LoadCheckpointValue(x.group.Reader(), signaturesCompleteKey); err != nil || marker != nil {
+	if marker, err := repostore.LoadCheckpointValue(x.group.Store(), signaturesCompleteKey); err != nil || marker != nil {
 		return err
 	}
 	for delay := time.Second; ; delay = min(2*delay, maxSignatureRetryDelay) {
@@ -55,7 +55,7 @@ func (s *session) fetchMissingSignatures(ctx context.Context) (isComplete bool, 
 	isHostSkipped := make(map[string]bool)
 	for after := ids.DID(""); ; {
 		var unsigned []viewstate.Account
-		if unsigned, after, err = repostore.ListUnsignedAccounts(s.indexer.group.Reader(), after, signatureScanLimit); err != nil || after == "" {
+		if unsigned, after, err = repostore.ListUnsignedAccounts(s.indexer.group.Store(), after, signatureScanLimit); err != nil || after == "" {
 			return isComplete, err
 		}
 		for hostURL, dids := range groupByHost(unsigned) {
@@ -95,7 +95,7 @@ func (s *session) fetchCommitBlocks(ctx context.Context, hostURL string, dids []
 	defer cancel()
 	heads, err := hostapi.NewClient(s.indexer.node.Network.HTTP(), hostURL).GetHeads(ctx, dids)
 	for _, head := range heads {
-		if stored, _ := s.indexer.machine.LoadHead(s.indexer.group.Reader(), head.DID); stored.Commit == cid.SumCBOR(head.Block) {
+		if stored, _ := s.indexer.machine.LoadHead(s.indexer.group.Store(), head.DID); stored.Commit == cid.SumCBOR(head.Block) {
 			blocks = append(blocks, head.Block)
 		}
 	}
@@ -110,7 +110,7 @@ func (x *Indexer) GetCommitBlocks(ctx context.Context, dids []ids.DID) ([][]byte
 	}
 	blocks := make([][]byte, len(dids))
 	for index, did := range dids {
-		account, err := repostore.LoadSignedAccount(x.group.Reader(), did)
+		account, err := repostore.LoadSignedAccount(x.group.Store(), did)
 		if err != nil {
 			return nil, err
 		} else if account != nil {

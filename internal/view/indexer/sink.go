@@ -78,7 +78,7 @@ func (s *sink) runPrefetchTask(ctx context.Context, prefetch *repostore.Prefetch
 		return err
 	}
 	defer turn.Release()
-	return prefetch.RunTask(s.indexer.group.Reader())
+	return prefetch.RunTask(s.indexer.group.Store())
 }
 
 // preparedSnapshot is the diff between a snapshot and the stored records.
@@ -90,11 +90,11 @@ type preparedSnapshot struct {
 }
 
 func (s *sink) LoadHead(did ids.DID) (repostate.Head, error) {
-	return s.indexer.machine.LoadHead(s.indexer.group.Reader(), did)
+	return s.indexer.machine.LoadHead(s.indexer.group.Store(), did)
 }
 
 func (s *sink) ScanCheckpoint(start, end string, limit int) (repostate.Checkpoint, error) {
-	return repostore.ScanCheckpoint(s.indexer.group.Reader(), start, end, limit)
+	return repostore.ScanCheckpoint(s.indexer.group.Store(), start, end, limit)
 }
 
 func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.Context) error, error) {
@@ -233,7 +233,7 @@ func (s *sink) diffRecords(did ids.DID, records iter.Seq2[repostate.Record, erro
 	if !s.indexer.machine.MayHaveAccount(did) {
 		return repostore.DiffNewRecords(did, records, visit)
 	}
-	snapshot, err := s.indexer.group.NewSnapshot()
+	snapshot, err := s.indexer.group.NewBranchedSnapshot()
 	if err != nil {
 		return err
 	}

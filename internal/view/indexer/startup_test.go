@@ -50,7 +50,7 @@ func TestChangesOfStatusDoNotKeepANewPartitionFromServing(t *testing.T) {
 	daemontest.WaitUntil(t, "the partition serves", func() error {
 		view.SetActive(view.Accounts[changeCount%accountCount], changeCount/accountCount%2 == 1)
 		changeCount++
-		if hasJobs, _ := repostore.HasJobs(member.Service.group.Reader()); hasJobs {
+		if hasJobs, _ := repostore.HasJobs(member.Service.group.Store()); hasJobs {
 			_ = awaitedHost.Close()
 		}
 		return member.Service.Ready()

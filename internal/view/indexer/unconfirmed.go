@@ -48,7 +48,7 @@ func (x *Indexer) isUnfetched(unconfirmed repostate.Unconfirmed, did ids.DID) bo
 
 // withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.
 func (s *session) withholdUnconfirmed(ctx context.Context) error {
-	unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
+	unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Store())
 	if err != nil || unconfirmed.IsEmpty() {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *session) withholdUnconfirmed(ctx context.Context) error {
 // that is no longer declared gone.
 func (s *session) revealConfirmed(ctx context.Context) error {
 	for previous := repostate.Unconfirmed(nil); ; {
-		unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Reader())
+		unconfirmed, err := repostore.LoadUnconfirmed(s.indexer.group.Store())
 		if err == nil && unconfirmed.AddsStaleHost(previous) {
 			err = s.updateWithholding(ctx, unconfirmed, true)
 		}
@@ -74,7 +74,7 @@ func (s *session) revealConfirmed(ctx context.Context) error {
 
 func (s *session) updateWithholding(ctx context.Context, unconfirmed repostate.Unconfirmed, isWithheld bool) error {
 	for after := ids.DID(""); ; {
-		withholding, err := repostore.FindWithholding(s.indexer.group.Reader(), unconfirmed, isWithheld, after)
+		withholding, err := repostore.FindWithholding(s.indexer.group.Store(), unconfirmed, isWithheld, after)
 		if err != nil || len(withholding.DIDs) == 0 {
 			return err
 		}
@@ -100,9 +100,9 @@ func (s *session) unlistOverdueAccounts(ctx context.Context) error {
 // maintainWithheldKeys runs on every member.
 func (x *Indexer) maintainWithheldKeys(ctx context.Context) error {
 	for sleep(ctx, unconfirmedPollInterval) == nil {
-		metadata, err := x.loadMetadata(x.group.Reader())
+		metadata, err := x.loadMetadata(x.group.Store())
 		if err == nil && metadata.IsPublished {
-			err = x.machine.UpdateWithheldKeys(x.group.Reader(), time.Now())
+			err = x.machine.UpdateWithheldKeys(x.group.Store(), time.Now())
 		}
 		if err != nil {
 			return err
@@ -139,7 +139,7 @@ func (x *Indexer) trackUnfetchedClaims(ctx context.Context) error {
 	claims.update(func() { claims.claimants = make(map[string][]ids.DID) })
 	for seq, delay := int64(0), time.Duration(0); sleep(ctx, delay) == nil; {
 		delay = unconfirmedPollInterval
-		unconfirmed, err := repostore.LoadUnconfirmed(x.group.Reader())
+		unconfirmed, err := repostore.LoadUnconfirmed(x.group.Store())
 		if err != nil {
 			return err
 		}
@@ -179,6 +179,6 @@ func (x *Indexer) pruneUnfetchedClaims() (hasCapacity bool) {
 
 // isUnstored is also true if the store fails, which stops the member.
 func (x *Indexer) isUnstored(did ids.DID) bool {
-	head, _ := x.machine.LoadHead(x.group.Reader(), did)
+	head, _ := x.machine.LoadHead(x.group.Store(), did)
 	return !head.Exists()
 }

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -137,7 +138,7 @@ func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
 	}
 	defer db.Close()
 	open := func() (Snapshot, viewstate.FeedPosition, *repostore.Layout, error) {
-		return db.NewSnapshot(), viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, testLayout, nil
+		return writeback.WrapReader(db.NewSnapshot()), viewstate.FeedPosition{FeedID: s.feedID, Offset: int64(len(s.keys))}, testLayout, nil
 	}
 	start, _, err := s.cache.scanBuckets(t.Context(), open, repostore.ListFilterBuckets)
 	if err != nil {

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -19,7 +19,7 @@ const entriesPerSnapshot = 1 << 16
 
 // Snapshot is a member's state at one position of its feed.
 type Snapshot interface {
-	store.Iterable
+	writeback.Iterable
 	io.Closer
 }
 

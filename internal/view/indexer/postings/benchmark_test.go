@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 // BenchmarkIndex adds b.N documents of 20 Zipf terms in no order of position, and then searches. Run it with -benchtime 3000000x.
@@ -23,7 +24,7 @@ func BenchmarkIndex(b *testing.B) {
 		}
 		changes.Add(binary.BigEndian.AppendUint64(encodePosition(x.random.Uint32()), uint64(number)), 0, NewTerms(terms))
 		if number%maintenanceItems == 0 {
-			x.check(x.commit(func(tx store.ReadWriter) { x.log.Append(tx, &changes) }))
+			x.check(x.commit(func(tx writeback.ReadWriter) { x.log.Append(tx, &changes) }))
 			start := time.Now()
 			x.finishMaintenance()
 			maintenanceTime += time.Since(start)

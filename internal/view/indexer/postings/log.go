@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/wire"
 )
 
@@ -86,7 +87,7 @@ type Log struct {
 }
 
 // OpenLog returns the writer of the index whose keys start with prefix.
-func OpenLog(reader store.Iterable, prefix []byte) (*Log, error) {
+func OpenLog(reader writeback.Iterable, prefix []byte) (*Log, error) {
 	rows, err := openRows(reader, prefix)
 	if err != nil {
 		return nil, err

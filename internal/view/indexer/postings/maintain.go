@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/wire"
 )
 
@@ -28,9 +29,9 @@ const (
 // Maintainer does the background work of one index. Only one may run on an index at a time.
 type Maintainer struct {
 	Prefix []byte
-	Reader store.Iterable
+	Reader writeback.Iterable
 	// Commit applies writes atomically, and returns once Reader shows them.
-	Commit func(write func(tx store.ReadWriter)) error
+	Commit func(write func(tx writeback.ReadWriter)) error
 	// Yield is called after about a millisecond of work. Its error ends the work.
 	Yield func() error
 }
@@ -145,7 +146,7 @@ func selectMerge(segments []segment) []segment {
 	return nil
 }
 
-func (j *job) commit(write func(tx store.ReadWriter)) {
+func (j *job) commit(write func(tx writeback.ReadWriter)) {
 	if j.rows.err == nil {
 		j.rows.fail(j.Commit(write))
 	}
@@ -159,22 +160,22 @@ func (j *job) yieldPeriodically(index int) bool {
 	return j.rows.err == nil
 }
 
-func (j *job) deleteSegment(tx store.ReadWriter, id uint64) {
+func (j *job) deleteSegment(tx writeback.ReadWriter, id uint64) {
 	tx.DeleteRange(newNumberKey(j.Prefix, kindSegment, id), newNumberKey(j.Prefix, kindSegment, id+1))
 }
 
 // removeUnfinishedSegment deletes the rows of a job that was interrupted.
 func (j *job) removeUnfinishedSegment() {
 	if key, _ := j.rows.seekRow(newNumberKey(j.Prefix, kindSegment, j.nextSegmentID), len(j.Prefix)+1); key != nil {
-		j.commit(func(tx store.ReadWriter) { j.deleteSegment(tx, j.nextSegmentID) })
+		j.commit(func(tx writeback.ReadWriter) { j.deleteSegment(tx, j.nextSegmentID) })
 	}
 }
 
 // addSegment writes a segment, and stores the manifest with it, together with the writes of finish.
-func (j *job) addSegment(build func(*segmentWriter), finish func(tx store.ReadWriter)) {
+func (j *job) addSegment(build func(*segmentWriter), finish func(tx writeback.ReadWriter)) {
 	j.removeUnfinishedSegment()
 	var pending wire.Encoder
-	writePending := func(tx store.ReadWriter) {
+	writePending := func(tx writeback.ReadWriter) {
 		for decoder := wire.NewDecoder(pending.Buffer); !decoder.IsAtEnd(); {
 			tx.Set(decoder.ViewBytes(), decoder.ViewBytes())
 		}
@@ -195,7 +196,7 @@ func (j *job) addSegment(build func(*segmentWriter), finish func(tx store.ReadWr
 	if writer.finish(); writer.documentCount > 0 {
 		j.segments, j.nextSegmentID = append(j.segments, writer.segment), j.nextSegmentID+1
 	}
-	j.commit(func(tx store.ReadWriter) {
+	j.commit(func(tx writeback.ReadWriter) {
 		writePending(tx)
 		finish(tx)
 		tx.Set(newManifestKey(j.Prefix), j.encode())
@@ -235,7 +236,7 @@ func (j *job) seal() {
 				return
 			}
 		}
-	}, func(tx store.ReadWriter) { deleteKeys(tx, logKeys) })
+	}, func(tx writeback.ReadWriter) { deleteKeys(tx, logKeys) })
 }
 
 // sortByTerm is a stable radix sort, which is several times as fast as comparisons here.
@@ -304,7 +305,7 @@ func (j *job) merge(segments []segment) {
 	j.addSegment(func(writer *segmentWriter) {
 		j.mergeDocuments(inputs, writer)
 		j.mergePostings(inputs, writer)
-	}, func(tx store.ReadWriter) {
+	}, func(tx writeback.ReadWriter) {
 		for _, merged := range segments {
 			j.deleteSegment(tx, merged.id)
 		}
@@ -404,7 +405,7 @@ func (j *job) markDeleted(keys, logKeys [][]byte) {
 		}
 		j.segments[index] = segment.segment
 	}
-	j.commit(func(tx store.ReadWriter) {
+	j.commit(func(tx writeback.ReadWriter) {
 		for key, bitmap := range bitmaps {
 			tx.Set([]byte(key), bitmap)
 		}

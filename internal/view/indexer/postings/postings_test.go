@@ -2,6 +2,7 @@ package postings
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,18 +11,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
-
-type testBatch struct{ *pebble.Batch }
-
-func (b testBatch) Set(key, value []byte) error         { return b.Batch.Set(key, value, nil) }
-func (b testBatch) Merge(key, value []byte) error       { return b.Batch.Merge(key, value, nil) }
-func (b testBatch) Delete(key []byte) error             { return b.Batch.Delete(key, nil) }
-func (b testBatch) DeleteRange(start, end []byte) error { return b.Batch.DeleteRange(start, end, nil) }
 
 var (
 	testPrefix     = []byte("x")
@@ -49,17 +43,20 @@ func encodePosition(position uint32) []byte { return binary.BigEndian.AppendUint
 type testIndex struct {
 	Maintainer
 	t         testing.TB
-	db        *pebble.DB
+	db        *writeback.Store
 	log       *Log
 	random    *rand.Rand
 	documents []documentKey // A multiset.
 }
 
 func newTestIndex(t testing.TB, seed uint64) *testIndex {
-	db, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store", DisableWAL: true})
+	database, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store", DisableWAL: true, Tune: writeback.TuneOptions})
+	if err != nil {
+		t.Fatal(err)
+	}
+	db := writeback.New(database, writeback.Options{TableBytes: 256 << 10})
 	x := &testIndex{t: t, db: db, random: rand.New(rand.NewPCG(seed, 1))}
-	x.check(err)
-	t.Cleanup(func() { x.check(db.Close()) })
+	t.Cleanup(func() { x.check(errors.Join(db.Close(), database.Close())) })
 	x.Maintainer = Maintainer{Prefix: testPrefix, Reader: db, Commit: x.commit, Yield: func() error { return nil }}
 	x.reopenLog()
 	return x
@@ -78,11 +75,14 @@ func (x *testIndex) reopenLog() {
 	x.check(err)
 }
 
-func (x *testIndex) commit(write func(store.ReadWriter)) error {
-	batch := x.db.NewIndexedBatch()
+func (x *testIndex) commit(write func(writeback.ReadWriter)) error {
+	batch := x.db.NewBatch()
 	defer batch.Close()
-	write(testBatch{batch})
-	return batch.Commit(pebble.NoSync)
+	write(batch)
+	if err := x.db.Commit(batch); err != nil || x.db.MeasureFill() < 1 {
+		return err
+	}
+	return x.db.Drain(context.Background())
 }
 
 // writeRandomChanges uses few positions, so that keys repeat.
@@ -99,7 +99,7 @@ func (x *testIndex) writeRandomChanges(count int, removalPercent int, positionCo
 		changes.Add(encodePosition(key.position), key.version, NewTerms(key.getTerms()))
 		x.documents = append(x.documents, key)
 	}
-	x.check(x.commit(func(tx store.ReadWriter) { x.log.Append(tx, &changes) }))
+	x.check(x.commit(func(tx writeback.ReadWriter) { x.log.Append(tx, &changes) }))
 }
 
 func (x *testIndex) finishMaintenance() {
@@ -162,7 +162,7 @@ func TestSearchesMatchTheModelThroughInterruptedMaintenance(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			x, positionCount := newTestIndex(t, seed), uint32(2000)<<(2*seed)
-			x.Commit = func(write func(store.ReadWriter)) error {
+			x.Commit = func(write func(writeback.ReadWriter)) error {
 				if x.random.IntN(10) == 0 {
 					return errInterrupted
 				}
@@ -195,7 +195,7 @@ func TestLargeSegmentsApplyRemovalsAndSurviveAnInterruptedWrite(t *testing.T) {
 	x := newTestIndex(t, 1)
 	x.writeRandomChanges(2*documentsPerBitmap+100, 0, positionCount)
 	commitCount := 0
-	x.Commit = func(write func(store.ReadWriter)) error {
+	x.Commit = func(write func(writeback.ReadWriter)) error {
 		if commitCount++; commitCount == 3 {
 			return errInterrupted
 		}

@@ -24,9 +24,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/wire"
 )
 
@@ -54,12 +53,12 @@ func parseKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(
 // rowReader reads one state of an index through one iterator. After an error it finds no rows.
 type rowReader struct {
 	prefix    []byte
-	iterator  *pebble.Iterator
+	iterator  *writeback.Iterator
 	readCount int
 	err       error
 }
 
-func openRows(reader store.Iterable, prefix []byte) (*rowReader, error) {
+func openRows(reader writeback.Iterable, prefix []byte) (*rowReader, error) {
 	iterator, err := reader.NewIter(store.PrefixBounds(prefix))
 	return &rowReader{prefix: prefix, iterator: iterator}, err
 }

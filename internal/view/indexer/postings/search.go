@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/wire"
 )
 
@@ -39,7 +39,7 @@ type matcher struct {
 }
 
 // NewSearch starts a search of the index whose keys start with prefix. The caller must close it.
-func NewSearch(reader store.Iterable, prefix []byte, query Query) (*Search, error) {
+func NewSearch(reader writeback.Iterable, prefix []byte, query Query) (*Search, error) {
 	rows, err := openRows(reader, prefix)
 	if err != nil {
 		return nil, err

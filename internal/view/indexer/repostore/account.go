@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -205,7 +206,7 @@ func (m *Machine) LoadHead(db store.Getter, did ids.DID) (repostate.Head, error)
 }
 
 // scanHeads visits rows of tableAccount or tableWithheld, both of which start with a head.
-func scanHeads(reader store.Iterable, bounds *pebble.IterOptions, visit func(ids.DID, repostate.Head) error) error {
+func scanHeads(reader writeback.Iterable, bounds *pebble.IterOptions, visit func(ids.DID, repostate.Head) error) error {
 	return store.Scan(reader, bounds, func(key, value []byte) error {
 		did, _, didErr := compact.DecodeDID(key[1:])
 		head, _, headErr := repostate.DecodeHead(value)

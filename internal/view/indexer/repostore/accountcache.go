@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 // accountSlotBytes holds the key and row, with its signature, of an account whose handle and host have usual lengths.
@@ -91,7 +92,7 @@ func (slot *accountSlot) setRow(key, value []byte) {
 // cachingBranch maintains an accountCache and a keyFilter, and answers reads from them if it can.
 // The value of a Get is valid until the next one.
 type cachingBranch struct {
-	store.ReadWriter
+	writeback.ReadWriter
 	accounts *accountCache
 	filter   *keyFilter
 	buffer   []byte

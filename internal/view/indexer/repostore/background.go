@@ -3,13 +3,13 @@ package repostore
 import (
 	"errors"
 
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/postings"
 )
 
 // Background is what a member's own work needs to run beside the commands.
 type Background struct {
-	Reader store.Iterable
+	Reader writeback.Iterable
 	// Apply runs change between two commands, and returns once Reader shows its writes.
 	Apply func(change func(Transaction) error) error
 	// Yield lets other work use the processor.
@@ -67,7 +67,7 @@ func (m *Machine) runBackground(background Background, work func(Background, []p
 		}
 		return err
 	}
-	commit := func(write func(store.ReadWriter)) error {
+	commit := func(write func(writeback.ReadWriter)) error {
 		return guarded.Apply(func(tx Transaction) error { write(tx); return nil })
 	}
 	var maintainers []postings.Maintainer
@@ -84,7 +84,7 @@ func (m *Machine) runBackground(background Background, work func(Background, []p
 	if err != nil || !isOpen {
 		return err
 	}
-	if err = work(guarded, maintainers); err != nil && errors.Is(commit(func(store.ReadWriter) {}), errStoreReplaced) {
+	if err = work(guarded, maintainers); err != nil && errors.Is(commit(func(writeback.ReadWriter) {}), errStoreReplaced) {
 		return nil
 	}
 	return err

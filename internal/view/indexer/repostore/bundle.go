@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 )
@@ -42,7 +43,7 @@ func canBundle(update *Update) bool {
 
 // bundleWriter collects the rows that are set in bundledTables, and passes on everything else.
 type bundleWriter struct {
-	store.ReadWriter
+	writeback.ReadWriter
 	encoder wire.Encoder
 }
 
@@ -96,7 +97,7 @@ func (e bundleExpander) writeRows(writer store.Writer, table byte, bundleKey, bu
 }
 
 // expandBundle replaces the bundle of did, if it has one, with its rows.
-func (e bundleExpander) expandBundle(tx store.ReadWriter, did ids.DID) error {
+func (e bundleExpander) expandBundle(tx writeback.ReadWriter, did ids.DID) error {
 	key := newDIDKey(tableBundle, did)
 	bundle, found, err := store.Get(tx, key)
 	if !found || err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
@@ -29,7 +30,7 @@ var format2Definitions = [...]struct{ name, definition string }{
 
 // deriveFormat2Catalog describes a store that has accounts and no catalog. The indexes of apps are
 // dropped, because their definitions are unknown, and so are all indexes of an interrupted reindexing.
-func deriveFormat2Catalog(reader store.Iterable, encodedMetadata []byte, memberURL string) (*Catalog, error) {
+func deriveFormat2Catalog(reader writeback.Iterable, encodedMetadata []byte, memberURL string) (*Catalog, error) {
 	var metadata struct {
 		Schema       string `json:"schema"`
 		IsReindexing bool   `json:"reindexing"`
@@ -71,7 +72,7 @@ const format2PostPrefix = "app.bsky.feed.post/"
 
 // findInvalidPost reports whether a stored post is outside the data model. A member of format 2 receives one
 // only from an upgraded leader, and gives it entries that the current indexes would never remove.
-func findInvalidPost(reader store.Iterable) (found bool, err error) {
+func findInvalidPost(reader writeback.Iterable) (found bool, err error) {
 	checkRow := func(key, value []byte) error {
 		did, encodedPath, err := compact.DecodeDID(key[1:])
 		if err != nil || !bytes.HasPrefix(encodedPath, []byte(format2PostPrefix)) {

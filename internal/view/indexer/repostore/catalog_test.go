@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -99,7 +97,9 @@ func TestFormat2StoreKeepsOnlyItsStandardIndexes(t *testing.T) {
 		const subject = "at://" + string(bob) + "/app.bsky.feed.post/1"
 		h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{}), h.newPut(alice, bsky.LikeCollection+"/1", map[string]any{"subject": map[string]any{"uri": subject}})))
 		slots, _ := json.Marshal(h.loadMetadata().Slots)
-		h.check(h.db.Set(metadataKey, fmt.Appendf(nil, `{"id":"1","slots":%s,"phase":"active","published":true,"feedId":"1",%s}`, slots, encodedState), pebble.NoSync))
+		h.runTransaction(func(tx Transaction) error {
+			return tx.Set(metadataKey, fmt.Appendf(nil, `{"id":"1","slots":%s,"phase":"active","published":true,"feedId":"1",%s}`, slots, encodedState))
+		})
 
 		h.restart(indexes)
 		h.submit(h.newUpdate(bob))

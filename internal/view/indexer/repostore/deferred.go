@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
@@ -69,7 +70,7 @@ func (m *Machine) buildLists(tx Transaction) error {
 // ReclaimDeferred compacts the deleted bundles and deferred changes after each publication, until
 // ctx is canceled. They are as large as the rows that they became, and Pebble would keep up to
 // half of them until later writes cause compactions there.
-func (m *Machine) ReclaimDeferred(ctx context.Context, db *pebble.DB) error {
+func (m *Machine) ReclaimDeferred(ctx context.Context, db *writeback.Store) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -77,7 +78,7 @@ func (m *Machine) ReclaimDeferred(ctx context.Context, db *pebble.DB) error {
 		case <-m.publishSignal:
 		}
 		for _, table := range []byte{tableBundle, tableDeferred} {
-			if err := db.Compact(ctx, []byte{table}, []byte{table, 0xff}, false); err != nil && ctx.Err() == nil {
+			if err := db.Compact(ctx, []byte{table}, []byte{table, 0xff}); err != nil && ctx.Err() == nil {
 				return err
 			}
 		}
@@ -87,7 +88,7 @@ func (m *Machine) ReclaimDeferred(ctx context.Context, db *pebble.DB) error {
 // bucketBuilder belongs to one goroutine.
 type bucketBuilder struct {
 	tx       Transaction
-	branch   store.ReadWriter
+	branch   writeback.ReadWriter
 	limits   limits
 	expander bundleExpander
 	sorter   listSorter

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"iter"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -22,7 +21,7 @@ var ErrDraining = errors.New("an earlier snapshot is still being applied")
 // are in path order, and with the cost of applying it, in units of one small record. visit may
 // copy the write. It returns the first error of records or of visit, so nothing is inferred from a truncated snapshot.
 // It returns ErrDraining or ErrBundled before it reads any record.
-func DiffRecords(reader pebble.Reader, did ids.DID, records iter.Seq2[repostate.Record, error], visit func(write *Write, cost int) error) (err error) {
+func DiffRecords(reader writeback.Reader, did ids.DID, records iter.Seq2[repostate.Record, error], visit func(write *Write, cost int) error) (err error) {
 	account, _, err := loadAccount(reader, did)
 	if err != nil {
 		return err
@@ -68,7 +67,7 @@ func (d *recordDiffer) mergeRecords(did ids.DID, records iter.Seq2[repostate.Rec
 
 // recordDiffer merges the stored records of one repository with its new ones.
 type recordDiffer struct {
-	stored       *pebble.Iterator // Nil if the account is not stored.
+	stored       *writeback.Iterator // Nil if the account is not stored.
 	prefixLength int
 	visit        func(write *Write, cost int) error
 	write        Write

@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -118,7 +119,7 @@ func (s *Schema) loadMember(reader store.Getter, source ids.DID, index *indexSch
 }
 
 // findFirstKey returns a copy of the smallest key in [start, end).
-func findFirstKey(reader store.Iterable, start, end []byte) (first []byte, found bool, err error) {
+func findFirstKey(reader writeback.Iterable, start, end []byte) (first []byte, found bool, err error) {
 	err = store.Scan(reader, &pebble.IterOptions{LowerBound: start, UpperBound: end}, func(key, _ []byte) error {
 		first, found = bytes.Clone(key), true
 		return store.ErrStopScan

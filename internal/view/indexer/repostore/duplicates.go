@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 // duplicateTable is tableDuplicate for the open account. Removals share one iterator, because opening
 // one costs many times as much as a seek.
 type duplicateTable struct {
-	iterator *pebble.Iterator // Nil until a removal needs it, and after each insertion.
+	iterator *writeback.Iterator // Nil until a removal needs it, and after each insertion.
 	// deletedKeys has the rows that were deleted since iterator was opened, which it still shows.
 	deletedKeys map[string]bool
 }
@@ -23,7 +22,7 @@ func (t *duplicateTable) insert(tx store.Writer, key []byte) {
 }
 
 // removeFirst deletes the first row at or above start that has prefix, and returns its key, or nil.
-func (t *duplicateTable) removeFirst(tx store.ReadWriter, prefix, start []byte) (key []byte, err error) {
+func (t *duplicateTable) removeFirst(tx writeback.ReadWriter, prefix, start []byte) (key []byte, err error) {
 	if t.iterator == nil {
 		if t.iterator, err = tx.NewIter(nil); err != nil {
 			return nil, err

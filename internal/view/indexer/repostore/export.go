@@ -5,6 +5,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -58,7 +59,7 @@ func LoadSignedAccount(reader store.Getter, did ids.DID) (*SignedAccount, error)
 }
 
 // ScanRecords calls visit with each record of did, in path order. The partition must be published.
-func ScanRecords(reader store.Iterable, did ids.DID, visit func(viewstate.Record) error) error {
+func ScanRecords(reader writeback.Iterable, did ids.DID, visit func(viewstate.Record) error) error {
 	prefix := newDIDKey(tableRecord, did)
 	return store.Scan(reader, store.PrefixBounds(prefix), func(key, value []byte) error {
 		record, err := decodeRecord(did, key[len(prefix):], value)
@@ -77,7 +78,7 @@ func LoadRecordValue(reader store.Getter, did ids.DID, path string) ([]byte, err
 
 // ListUnsignedAccounts reads up to scanLimit accounts above a DID, and returns the active ones whose head has no
 // signature. last is the last account that it read, or empty at the end.
-func ListUnsignedAccounts(reader store.Iterable, after ids.DID, scanLimit int) (unsigned []viewstate.Account, last ids.DID, err error) {
+func ListUnsignedAccounts(reader writeback.Iterable, after ids.DID, scanLimit int) (unsigned []viewstate.Account, last ids.DID, err error) {
 	bounds := store.PrefixBounds([]byte{tableAccount})
 	bounds.LowerBound = newSuccessorKey(newDIDKey(tableAccount, after))
 	err = store.Scan(reader, bounds, func(key, value []byte) (err error) {

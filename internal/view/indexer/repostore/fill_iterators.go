@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -17,9 +18,9 @@ import (
 // every level for each key, which is most of its cost; an iterator keeps them open for nearby keys.
 // It belongs to one goroutine, and a value is valid until the next Get.
 type iteratorReader struct {
-	pebble.Reader
-	points, ranges *pebble.Iterator // Opened at first use.
-	expectsRows    bool             // Nearly every Get finds its key, so the filters of the last level are of no use.
+	writeback.Reader
+	points, ranges *writeback.Iterator // Opened at first use.
+	expectsRows    bool                // Nearly every Get finds its key, so the filters of the last level are of no use.
 }
 
 func (r *iteratorReader) Get(key []byte) (value []byte, _ io.Closer, err error) {
@@ -28,27 +29,23 @@ func (r *iteratorReader) Get(key []byte) (value []byte, _ io.Closer, err error) 
 			return nil, nil, err
 		}
 	}
-	if !r.points.SeekPrefixGE(key) {
-		return nil, nil, cmp.Or(r.points.Error(), pebble.ErrNotFound)
-	}
-	value, err = r.points.ValueAndErr()
-	return value, noopCloser{}, err
+	return r.points.Get(key)
 }
 
-// getRangeIterator returns an iterator with bounds and zero statistics, which is valid until the next call.
-func (r *iteratorReader) getRangeIterator(bounds *pebble.IterOptions) (_ *pebble.Iterator, err error) {
+// getRangeIterator returns an iterator with bounds and no visited rows, which is valid until the next call.
+func (r *iteratorReader) getRangeIterator(bounds *pebble.IterOptions) (_ *writeback.Iterator, err error) {
 	if r.ranges == nil {
 		r.ranges, err = r.Reader.NewIter(bounds)
 		return r.ranges, err
 	}
 	r.ranges.SetBounds(bounds.LowerBound, bounds.UpperBound)
-	r.ranges.ResetStats()
+	r.ranges.TakeVisitedCount()
 	return r.ranges, nil
 }
 
 // Close closes the iterators, but not the snapshot.
 func (r *iteratorReader) Close() (err error) {
-	for _, iterator := range [...]*pebble.Iterator{r.points, r.ranges} {
+	for _, iterator := range [...]*writeback.Iterator{r.points, r.ranges} {
 		if iterator != nil {
 			err = errors.Join(err, iterator.Close())
 		}

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -185,7 +186,7 @@ func (t HandleTask) NewResult(outcome identity.HandleResult) HandleResult {
 
 // ListHandleTasks returns the first limit tasks that follow (afterTime, afterDID), and are due by
 // untilTime, in that order.
-func ListHandleTasks(reader pebble.Reader, afterTime int64, afterDID ids.DID, untilTime int64, limit int) (tasks []HandleTask, err error) {
+func ListHandleTasks(reader writeback.Reader, afterTime int64, afterDID ids.DID, untilTime int64, limit int) (tasks []HandleTask, err error) {
 	if untilTime < afterTime {
 		return nil, nil
 	}

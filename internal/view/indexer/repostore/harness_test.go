@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -30,10 +31,10 @@ const (
 	bob   ids.DID = "did:plc:bbbbbbbbbbbbbbbbbbbbbbbb"
 )
 
-// harness drives a Machine over a store in memory, with one Pebble batch per command.
+// harness drives a Machine over a store in memory, which it drains after every few commands.
 type harness struct {
 	t       testing.TB
-	db      *pebble.DB
+	db      *writeback.Store
 	schema  *Schema
 	machine *Machine
 	reader  *Reader
@@ -46,6 +47,7 @@ type harness struct {
 	isFollower        bool
 	formatVersion     int // The default is the latest.
 	lastSeq           int64
+	transactionCount  int
 	reclaimedPrefixes []string
 	iteratorCount     atomic.Int64 // Of all branches.
 	onChange          func(viewstate.Change)
@@ -58,11 +60,20 @@ func newHarness(t testing.TB, indexes []viewstate.Index) *harness {
 }
 
 func newUnpublishedHarness(t testing.TB, indexes []viewstate.Index) *harness {
-	db, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store", DisableWAL: true, Tune: TuneOptions})
+	tune := func(options *pebble.Options) {
+		TuneOptions(options)
+		writeback.TuneOptions(options)
+	}
+	database, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store", DisableWAL: true, Tune: tune})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { db.Close() })
+	db := writeback.New(database, writeback.Options{TableBytes: 256 << 10, UniformPrefixes: ListUniformPrefixes()})
+	t.Cleanup(func() {
+		if err := errors.Join(db.Close(), database.Close()); err != nil {
+			t.Error(err)
+		}
+	})
 	h := &harness{t: t, db: db, now: time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), onChange: func(viewstate.Change) {}}
 	h.restart(indexes)
 	h.beginTerm(true)
@@ -95,18 +106,17 @@ func (h *harness) beginTerm(isRestart bool) {
 	h.execute(&Command{Control: &Control{BeginTerm: &BeginTerm{Slots: ids.AllSlots, Phase: PhaseActive, IsRestart: isRestart}}})
 }
 
-// testBatch is a store.ReadWriter.
+// testBatch is a store.Writer.
 type testBatch struct{ *pebble.Batch }
 
-func (b testBatch) Set(key, value []byte) error         { return b.Batch.Set(key, value, nil) }
-func (b testBatch) Merge(key, value []byte) error       { return b.Batch.Merge(key, value, nil) }
-func (b testBatch) Delete(key []byte) error             { return b.Batch.Delete(key, nil) }
-func (b testBatch) DeleteRange(start, end []byte) error { return b.Batch.DeleteRange(start, end, nil) }
+func (b testBatch) Set(key, value []byte) error   { return b.Batch.Set(key, value, nil) }
+func (b testBatch) Merge(key, value []byte) error { return b.Batch.Merge(key, value, nil) }
+func (b testBatch) Delete(key []byte) error       { return b.Batch.Delete(key, nil) }
 
 type testTransaction struct {
-	testBatch
+	*writeback.Batch
 	harness  *harness
-	branches []testBatch
+	branches []*writeback.Batch
 }
 
 func (tx *testTransaction) FormatVersion() int { return cmp.Or(tx.harness.formatVersion, 4) }
@@ -117,24 +127,24 @@ func (tx *testTransaction) Reclaim(start, _ []byte) {
 	tx.harness.reclaimedPrefixes = append(tx.harness.reclaimedPrefixes, string(start))
 }
 
-func (tx *testTransaction) NewBranch() store.ReadWriter {
-	tx.branches = append(tx.branches, testBatch{tx.harness.db.NewIndexedBatch()})
+func (tx *testTransaction) NewBranch() writeback.ReadWriter {
+	tx.branches = append(tx.branches, tx.harness.db.NewBatch())
 	return countingBranch{tx.branches[len(tx.branches)-1], &tx.harness.iteratorCount}
 }
 
 type countingBranch struct {
-	testBatch
+	*writeback.Batch
 	iteratorCount *atomic.Int64
 }
 
-func (b countingBranch) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+func (b countingBranch) NewIter(options *pebble.IterOptions) (*writeback.Iterator, error) {
 	b.iteratorCount.Add(1)
-	return b.testBatch.NewIter(options)
+	return b.Batch.NewIter(options)
 }
 
 // IngestTable commits a batch, after checking that a table could hold it.
 func (tx *testTransaction) IngestTable(replaced *pebble.KeyRange, write func(store.Writer) error) error {
-	db := tx.harness.db
+	db := tx.harness.db.Database()
 	table := testBatch{db.NewBatch()}
 	defer table.Close()
 	if err := write(table); err != nil {
@@ -148,12 +158,14 @@ func (tx *testTransaction) IngestTable(replaced *pebble.KeyRange, write func(sto
 		}
 		previousKey = key
 	}
-	if replaced != nil {
-		if err := db.DeleteRange(replaced.Start, replaced.End, pebble.NoSync); err != nil {
-			return err
+	return tx.harness.db.Update(context.Background(), func() error {
+		if replaced != nil {
+			if err := db.DeleteRange(replaced.Start, replaced.End, pebble.NoSync); err != nil {
+				return err
+			}
 		}
-	}
-	return table.Commit(pebble.NoSync)
+		return table.Commit(pebble.NoSync)
+	})
 }
 
 func (tx *testTransaction) Emit(_ uint16, payload []byte) int64 {
@@ -193,11 +205,15 @@ func (h *harness) finishIndexWork() {
 
 func (h *harness) runTransaction(run func(Transaction) error) {
 	h.t.Helper()
-	tx := &testTransaction{testBatch: testBatch{h.db.NewIndexedBatch()}, harness: h}
+	tx := &testTransaction{Batch: h.db.NewBatch(), harness: h}
 	h.check(run(tx))
 	slices.Reverse(tx.branches) // Their order must not matter.
-	for _, batch := range append([]testBatch{tx.testBatch}, tx.branches...) {
-		h.check(errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+	h.check(h.db.Commit(tx.Batch, tx.branches...))
+	for _, batch := range append(tx.branches, tx.Batch) {
+		h.check(batch.Close())
+	}
+	if h.transactionCount++; h.transactionCount%7 == 0 {
+		h.check(h.db.Drain(context.Background()))
 	}
 }
 

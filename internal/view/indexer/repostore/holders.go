@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // holderTable is tableDistinct for the open account. New rows are buffered and written in key
 // order, which is several times cheaper than interleaving them with the account's records.
 type holderTable struct {
-	tx     store.ReadWriter
+	tx     writeback.ReadWriter
 	prefix []byte // The account's key in the table, with spare capacity for a group.
 	// isEmpty means that the account has no rows except the pending ones.
 	isEmpty  bool
@@ -29,7 +30,7 @@ type pendingHolder struct {
 	start, end int // The locator in holderTable.locators.
 }
 
-func (t *holderTable) open(tx store.ReadWriter, account *account) {
+func (t *holderTable) open(tx writeback.ReadWriter, account *account) {
 	t.tx, t.prefix = tx, slices.Grow(compact.AppendDID(append(t.prefix[:0], tableDistinct), account.did), keyCapacity)
 	t.isEmpty = !slices.ContainsFunc(account.entryCounts, func(count int64) bool { return count != 0 })
 }

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -54,7 +55,7 @@ func discardUnusedStaging(tx Transaction) error {
 }
 
 // findNextDID returns the smallest DID above after that has a row in table.
-func findNextDID(reader store.Iterable, table byte, after ids.DID) (did ids.DID, found bool, err error) {
+func findNextDID(reader writeback.Iterable, table byte, after ids.DID) (did ids.DID, found bool, err error) {
 	key, found, err := findFirstKey(reader, store.PrefixEnd(newDIDKey(table, after)), []byte{table + 1})
 	if found && err == nil {
 		did, _, err = compact.DecodeDID(key[1:])
@@ -63,7 +64,7 @@ func findNextDID(reader store.Iterable, table byte, after ids.DID) (did ids.DID,
 }
 
 // HasJobs reports whether some account has an unfinished job.
-func HasJobs(reader store.Iterable) (bool, error) {
+func HasJobs(reader writeback.Iterable) (bool, error) {
 	_, found, err := findNextDID(reader, tableJob, "")
 	return found, err
 }

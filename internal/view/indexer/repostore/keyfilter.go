@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/bloom"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
@@ -70,7 +71,7 @@ func (f *keyFilter) invalidate() {
 }
 
 // loadKeys adds the stored keys. Keys that are written meanwhile are added by their writer.
-func (f *keyFilter) loadKeys(ctx context.Context, reader store.Iterable) error {
+func (f *keyFilter) loadKeys(ctx context.Context, reader writeback.Iterable) error {
 	version := f.storeVersion.Load()
 	for _, table := range filteredTables {
 		for start := []byte{table}; start != nil; {
@@ -95,7 +96,7 @@ func (f *keyFilter) loadKeys(ctx context.Context, reader store.Iterable) error {
 
 // LoadFilter scans db after each Reload, until ctx is canceled. Until a scan has ended, the machine
 // reads rows that it could have excluded.
-func (m *Machine) LoadFilter(ctx context.Context, db store.Iterable) error {
+func (m *Machine) LoadFilter(ctx context.Context, db writeback.Iterable) error {
 	for {
 		select {
 		case <-ctx.Done():

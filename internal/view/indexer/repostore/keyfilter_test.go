@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 )
 
@@ -16,9 +14,9 @@ func TestKeyFilterExcludesOnlyAbsentKeys(t *testing.T) {
 	newTestKey := func(number int) []byte { return binary.BigEndian.AppendUint32([]byte{tableDistinct}, uint32(number)) }
 	batch := h.db.NewBatch()
 	for number := range keyCount {
-		h.check(batch.Set(newTestKey(number), nil, nil))
+		h.check(batch.Set(newTestKey(number), nil))
 	}
-	h.check(batch.Commit(pebble.NoSync))
+	h.check(h.db.Commit(batch))
 	if filter.invalidate(); !filter.mayContain(newTestKey(0)) {
 		t.Fatal("a stored key was excluded before the filter was loaded")
 	}

@@ -6,11 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -38,7 +37,7 @@ func LoadLabelTakedowns(reader store.Getter, did ids.DID, path string) (takedown
 }
 
 // ListLabelTakedowns implements viewstate.LabelTakedownStore.ListLabelTakedowns.
-func ListLabelTakedowns(reader pebble.Reader, cursor string) (page viewstate.LabelTakedownPage, err error) {
+func ListLabelTakedowns(reader writeback.Reader, cursor string) (page viewstate.LabelTakedownPage, err error) {
 	entries, err := ScanCheckpoint(reader, labelTakedownKeyPrefix+cursor, string(store.PrefixEnd([]byte(labelTakedownKeyPrefix))), viewstate.MaxLabelTakedowns+1)
 	if len(entries) > viewstate.MaxLabelTakedowns {
 		entries, page.Cursor = entries[:viewstate.MaxLabelTakedowns], strings.TrimPrefix(entries[viewstate.MaxLabelTakedowns].Key, labelTakedownKeyPrefix)

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -32,7 +33,7 @@ func hashFilteredList(list listHash, index StoredID) uint64 {
 
 // AddStored adds the stored lists of whole buckets, from firstBucket on, until it has read minEntryCount
 // entries. It returns the first bucket that remains, or ListFilterBuckets.
-func (f ListFilter) AddStored(reader store.Iterable, firstBucket, minEntryCount int) (nextBucket int, err error) {
+func (f ListFilter) AddStored(reader writeback.Iterable, firstBucket, minEntryCount int) (nextBucket int, err error) {
 	const prefixesPerBucket = 1 << 16 / ListFilterBuckets
 	bounds := &pebble.IterOptions{
 		LowerBound: binary.BigEndian.AppendUint16([]byte{tableEntry}, uint16(firstBucket*prefixesPerBucket)),

@@ -15,16 +15,17 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/postings"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// Transaction is the part of replication.Transaction that a Machine uses. The errors of its writes
+// Transaction is the part of replication.BranchedTransaction that a Machine uses. The errors of its writes
 // are reported when the command ends, so this package does not check them.
 type Transaction interface {
-	store.ReadWriter
-	NewBranch() store.ReadWriter
+	writeback.ReadWriter
+	NewBranch() writeback.ReadWriter
 	IngestTable(replaced *pebble.KeyRange, write func(table store.Writer) error) error
 	Reclaim(start, end []byte)
 	FormatVersion() int
@@ -131,7 +132,7 @@ func (m *Machine) countWorkers(itemCount, minItemsPerWorker int) int {
 }
 
 // Reload reads the machine's memory state from the store.
-func (m *Machine) Reload(reader pebble.Reader) error {
+func (m *Machine) Reload(reader writeback.Reader) error {
 	value, _, err := store.Get(reader, metadataKey)
 	if err != nil {
 		return err
@@ -160,7 +161,7 @@ func (m *Machine) Reload(reader pebble.Reader) error {
 }
 
 // reconcileCatalog adapts the catalog in memory to the schema. Without accounts, there is nothing to build.
-func (m *Machine) reconcileCatalog(reader pebble.Reader, encodedMetadata []byte) error {
+func (m *Machine) reconcileCatalog(reader writeback.Reader, encodedMetadata []byte) error {
 	_, hasAccounts, err := findNextDID(reader, tableAccount, "")
 	if err != nil {
 		return err
@@ -396,6 +397,6 @@ func signal(channel chan<- struct{}) {
 	}
 }
 
-func deletePrefix(tx store.ReadWriter, prefix []byte) {
+func deletePrefix(tx writeback.ReadWriter, prefix []byte) {
 	tx.DeleteRange(prefix, store.PrefixEnd(prefix))
 }

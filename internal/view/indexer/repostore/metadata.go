@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -97,7 +96,7 @@ func decodeMetadata(value []byte) (*Metadata, error) {
 }
 
 // ScanCheckpoint implements repostate.Sink.ScanCheckpoint.
-func ScanCheckpoint(reader pebble.Reader, start, end string, limit int) (repostate.Checkpoint, error) {
+func ScanCheckpoint(reader writeback.Reader, start, end string, limit int) (repostate.Checkpoint, error) {
 	return repostate.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
 }
 

@@ -119,13 +119,13 @@ func TestRandomCommandsMatchTheModel(t *testing.T) {
 				run.finishJobs()
 				run.check(run.model.Check(run.random, run.fill))
 				run.check(run.replica.Check(run.model))
-				run.check(run.db.Flush())
+				run.check(errors.Join(run.db.Drain(t.Context()), run.db.Database().Flush()))
 			}
 			for did, repository := range run.model.Repositories {
 				clear(repository.Records)
 				run.submit(run.newUpdate(did, run.diffRecords(did, nil)...))
 			}
-			run.check(run.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			run.check(run.db.Compact(t.Context(), []byte{0}, []byte{0xff}))
 			run.check(run.model.Check(run.random, run.fill))
 			for _, table := range []byte{tableRecord, tableDistinct, tableDuplicate, tableStaged, tableJob} {
 				if rowCount := run.countRows(table); rowCount != 0 {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // See journal/view-compaction.md for the measurements behind these values.
@@ -36,4 +38,10 @@ func TuneOptions(options *pebble.Options) {
 	// Reader.CompactDeletedRanges does that only where tombstones slow down reads.
 	options.Experimental.TombstoneDenseCompactionThreshold = 2 // Of a ratio that is at most 1.
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
+}
+
+// ListUniformPrefixes returns writeback.Options.UniformPrefixes: the tables that every commit writes, as far as their
+// keys start with a hash or a did:plc.
+func ListUniformPrefixes() [][]byte {
+	return [][]byte{{tableAccount, compact.PLCTag}, {tableEntry}, {tableRecord, compact.PLCTag}, {tableDistinct, compact.PLCTag}}
 }

@@ -46,7 +46,7 @@ func BenchmarkScanOwnLists(b *testing.B) {
 		h.submit(updates...)
 	}
 	h.publish()
-	h.check(h.db.Compact(b.Context(), []byte{0}, []byte{0xff}, true))
+	h.check(h.db.Compact(b.Context(), []byte{0}, []byte{0xff}))
 	var before, after syscall.Rusage
 	h.check(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	for b.Loop() {

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 // Reading the records that a batch replaces or deletes is most of the work of a purge. The proposer
@@ -128,7 +128,7 @@ func listReplacingWrites(updates []Update) []accountWrite {
 func (p *Prefetch) CountTasks() int { return max(0, len(p.tasks)-int(p.startedCount.Load())) }
 
 // RunTask runs the next task, if there is one, on the store to which the machine's commands are committed.
-func (p *Prefetch) RunTask(db pebble.Reader) error {
+func (p *Prefetch) RunTask(db writeback.Reader) error {
 	reader := &iteratorReader{Reader: db, expectsRows: true} // It opens its iterator at the first read.
 	return errors.Join(p.runTask(reader), reader.Close())
 }

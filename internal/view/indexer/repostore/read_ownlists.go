@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -44,7 +45,7 @@ type listOwners struct {
 // ScanOwnLists visits the list of every account that has one in index or IsUnknown, where the key of each entry is its source. It reads
 // the lists in stored order, so it decodes each block about once. Each of its goroutines runs under acquireWorker.
 func (r *Reader) ScanOwnLists(
-	ctx context.Context, snapshot pebble.Reader, layout *Layout, index viewstate.IndexID, acquireWorker AcquireFunc, newVisitor func() OwnListVisitor,
+	ctx context.Context, snapshot writeback.Reader, layout *Layout, index viewstate.IndexID, acquireWorker AcquireFunc, newVisitor func() OwnListVisitor,
 ) error {
 	if slices.Contains(layout.Unready, index) {
 		return r.schema.NewUnreadyError(index)
@@ -69,7 +70,7 @@ func (r *Reader) ScanOwnLists(
 
 // load replaces the batch with the first accounts within bounds that have entries in index. It returns the key
 // of the next account, or nil.
-func (o *listOwners) load(ctx context.Context, snapshot pebble.Reader, bounds *pebble.IterOptions, index StoredID, acquireWorker AcquireFunc) (nextKey []byte, err error) {
+func (o *listOwners) load(ctx context.Context, snapshot writeback.Reader, bounds *pebble.IterOptions, index StoredID, acquireWorker AcquireFunc) (nextKey []byte, err error) {
 	ticket, err := acquireWorker(ctx)
 	if err != nil {
 		return nil, err
@@ -102,7 +103,7 @@ func (o *listOwners) load(ctx context.Context, snapshot pebble.Reader, bounds *p
 	return nextKey, err
 }
 
-func (o *listOwners) visitLists(ctx context.Context, snapshot pebble.Reader, index *indexSchema, storedID StoredID, acquireWorker AcquireFunc, visitor OwnListVisitor) (err error) {
+func (o *listOwners) visitLists(ctx context.Context, snapshot writeback.Reader, index *indexSchema, storedID StoredID, acquireWorker AcquireFunc, visitor OwnListVisitor) (err error) {
 	ticket, err := acquireWorker(ctx)
 	if err != nil {
 		return err
@@ -126,7 +127,8 @@ func (o *listOwners) visitLists(ctx context.Context, snapshot pebble.Reader, ind
 		}
 		hash := hashListKey(string(decoder.source))
 		start, limit = append(appendListKey(start[:0], storedID, hash), 0), appendListKey(limit[:0], storedID+1, hash)
-		for state := iterator.SeekGEWithLimit(start, limit); state == pebble.IterValid && string(iterator.Key()) < string(limit); state = iterator.NextWithLimit(limit) {
+		iterator.SetBounds(start, limit)
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 			position, err := decoder.decode(iterator.Key()[listKeyBytes:])
 			if err != nil {
 				return err

@@ -10,11 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/platform/parallel"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -69,7 +68,7 @@ func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
 type AcquireFunc func(ctx context.Context) (scheduler.Ticket, error)
 
 // Fill answers queries from snapshot, whose Metadata has layout. Each of its goroutines runs under acquireWorker.
-func (r *Reader) Fill(ctx context.Context, snapshot pebble.Reader, layout *Layout, queries []viewstate.Query, acquireWorker AcquireFunc) ([]viewstate.Result, error) {
+func (r *Reader) Fill(ctx context.Context, snapshot writeback.Reader, layout *Layout, queries []viewstate.Query, acquireWorker AcquireFunc) ([]viewstate.Result, error) {
 	if err := r.ValidateQueries(queries, layout); err != nil {
 		return nil, err
 	}

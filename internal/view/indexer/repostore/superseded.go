@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -131,7 +131,7 @@ func (m *Machine) ListOverdueAccounts(now time.Time) (dids []ids.DID) {
 
 // UpdateWithheldKeys brings the result of GetWithheldKeys up to date with reader, which has a published state.
 // One goroutine calls it, concurrently with Apply.
-func (m *Machine) UpdateWithheldKeys(reader store.Iterable, now time.Time) error {
+func (m *Machine) UpdateWithheldKeys(reader writeback.Iterable, now time.Time) error {
 	s := &m.unknown.superseded
 	loaded, expired := s.selectDue(now)
 	if len(loaded) == 0 && len(expired) == 0 && !s.hasSurplusKeys {
@@ -191,7 +191,7 @@ func (s *supersededAccounts) selectDue(now time.Time) (unloaded map[ids.DID][]ui
 }
 
 // loadKeyHashes returns a slice that is not nil. It omits the lists that only the account itself has entries in.
-func (m *Machine) loadKeyHashes(reader store.Iterable, did ids.DID) ([]uint64, error) {
+func (m *Machine) loadKeyHashes(reader writeback.Iterable, did ids.DID) ([]uint64, error) {
 	hashes := []uint64{viewstate.HashList("", string(did)+"/")} // Makes the set non-empty, for readers of any account's lists.
 	err := ScanRecords(reader, did, func(record viewstate.Record) error {
 		record.IsTakenDown = false // It may be reinstated.

@@ -6,11 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -46,7 +45,7 @@ func ParseTakedownKey(key string) (_ Takedown, isTakedown bool) {
 }
 
 // ListTakedowns returns the first limit takedowns whose Cursor is at least start.
-func ListTakedowns(reader pebble.Reader, start string, limit int) ([]Takedown, error) {
+func ListTakedowns(reader writeback.Reader, start string, limit int) ([]Takedown, error) {
 	entries, err := ScanCheckpoint(reader, TakedownKeyPrefix+start, string(store.PrefixEnd([]byte(TakedownKeyPrefix))), limit)
 	takedowns := make([]Takedown, len(entries))
 	for index, entry := range entries {

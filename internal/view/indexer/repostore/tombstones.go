@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 const (
@@ -39,8 +40,8 @@ func (f *fill) scanPage(bounds *pebble.IterOptions, isDescending bool, visit fun
 }
 
 // reportDeletedRange requests a compaction if iterator has stepped over many more than rowCount rows.
-func (f *fill) reportDeletedRange(iterator *pebble.Iterator, bounds *pebble.IterOptions, isDescending bool, rowCount uint64) {
-	if iterator.Stats().InternalStats.PointCount > rowCount+maxSkippedPoints {
+func (f *fill) reportDeletedRange(iterator *writeback.Iterator, bounds *pebble.IterOptions, isDescending bool, rowCount uint64) {
+	if iterator.TakeVisitedCount() > rowCount+maxSkippedPoints {
 		crossed := keyRange{bounds.LowerBound, bounds.UpperBound}
 		if iterator.Valid() && isDescending {
 			crossed.start = bytes.Clone(iterator.Key())
@@ -54,23 +55,23 @@ func (f *fill) reportDeletedRange(iterator *pebble.Iterator, bounds *pebble.Iter
 	}
 }
 
-func selectDirection(isDescending bool) (first, next func(*pebble.Iterator) bool) {
+func selectDirection(isDescending bool) (first, next func(*writeback.Iterator) bool) {
 	if isDescending {
-		return (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+		return (*writeback.Iterator).Last, (*writeback.Iterator).Prev
 	}
-	return (*pebble.Iterator).First, (*pebble.Iterator).Next
+	return (*writeback.Iterator).First, (*writeback.Iterator).Next
 }
 
 // CompactDeletedRanges compacts the ranges in which reads step over many deleted rows, until ctx
 // is canceled. Other tombstones stay until ordinary compactions reach them.
-func (r *Reader) CompactDeletedRanges(ctx context.Context, db *pebble.DB) error {
+func (r *Reader) CompactDeletedRanges(ctx context.Context, db *writeback.Store) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case deleted := <-r.deletedRanges:
 			start := time.Now()
-			if err := db.Compact(ctx, deleted.start, deleted.end, false); err != nil && ctx.Err() == nil {
+			if err := db.Compact(ctx, deleted.start, deleted.end); err != nil && ctx.Err() == nil {
 				return err
 			}
 			select {

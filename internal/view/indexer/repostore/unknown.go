@@ -4,9 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
@@ -68,7 +67,7 @@ func (p *accountPresence) finishCommand(offset int64, hasUncounted bool) {
 }
 
 // reload scans every account.
-func (u *unknownAccounts) reload(reader pebble.Reader) error {
+func (u *unknownAccounts) reload(reader writeback.Reader) error {
 	for _, presence := range [...]*accountPresence{&u.lost, &u.leaving} {
 		presence.absentOffset.Store(math.MaxInt64)
 		presence.count.Store(0)

@@ -3,6 +3,7 @@ package repostore
 import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
@@ -15,7 +16,7 @@ type Withholding struct {
 
 // FindWithholding returns the command for the next accounts above a DID that must be withheld, or
 // revealed if isWithheld is false. It has no DIDs if there are none.
-func FindWithholding(reader store.Iterable, unconfirmed repostate.Unconfirmed, isWithheld bool, after ids.DID) (*Withholding, error) {
+func FindWithholding(reader writeback.Iterable, unconfirmed repostate.Unconfirmed, isWithheld bool, after ids.DID) (*Withholding, error) {
 	table, withholding := byte(tableWithheld), &Withholding{IsWithheld: isWithheld}
 	if isWithheld {
 		table = tableAccount
@@ -34,7 +35,7 @@ func FindWithholding(reader store.Iterable, unconfirmed repostate.Unconfirmed, i
 }
 
 // ScanHeads visits the head of every account.
-func ScanHeads(reader store.Iterable, visit func(ids.DID, repostate.Head) error) error {
+func ScanHeads(reader writeback.Iterable, visit func(ids.DID, repostate.Head) error) error {
 	return scanHeads(reader, store.PrefixBounds([]byte{tableAccount}), visit)
 }
 

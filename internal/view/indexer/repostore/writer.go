@@ -7,7 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/parallel"
-	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
 	"mumble.social/mumble/internal/view/indexer/postings"
@@ -19,7 +19,7 @@ import (
 type repoWriter struct {
 	// These fields hold for one command.
 	branch            cachingBranch
-	tx                store.ReadWriter // branch, or a bundleWriter over it.
+	tx                writeback.ReadWriter // branch, or a bundleWriter over it.
 	schema            *Schema
 	workers           parallel.Workers
 	versions          *recordVersions
