@@ -106,6 +106,9 @@ func newRestoreFixture(t *testing.T, memberCount int, options ...func(*restoreFi
 		f.waitForRelayStatus(func(status relay.HostStatus) bool { return status.Status == "active" })
 	}
 	f.alice = f.host.CreateAccount("alice")
+	if !f.isRelayRemoved {
+		f.waitForRelayCursor() // If a rotation overtook the sign-up, the relay would publish neither.
+	}
 	return f
 }
 

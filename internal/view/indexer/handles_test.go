@@ -120,7 +120,8 @@ func TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving(t *testi
 	account := identity.Identity{DID: "did:web:alice.test", Handle: "alice.example.com", Host: view.Host.URL, SigningKey: signing.GenerateK256().Public()}
 	member, resolver := view.startGroup(ids.AllSlots, 1, true).Members[0], switchedResolver{hangingResolver{account.DID}, new(atomic.Bool)}
 	requireNoError(t, member.Stop())
-	member.Config.Resolver = resolver
+	stoppedAt := time.Now() // No retry becomes due, so the background verifier takes none of these lookups.
+	member.Config.Resolver, member.Config.Now = resolver, func() time.Time { return stoppedAt }
 	member.Start()
 	session := waitForSession(t, member)
 	lookUpHandle := func(isPresent bool, state repostate.SyncState) (verifiedHandle string) {

@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/freeport"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // Timeout is long enough for any single step on a loaded two-core machine.
@@ -51,6 +52,7 @@ func New[S daemon.Service](t testing.TB, role string, open func(*daemon.Node) (S
 		Config: daemon.Config{
 			Role: role, Listen: reservation.String(), DataDir: t.TempDir(), WitnessDir: filepath.Join(t.TempDir(), "witnesses"),
 			AllowPrivateNetwork: true, LogLevel: slog.LevelWarn, LogOutput: t.Output(),
+			Resolver: netclient.LoopbackNetwork{}, Dial: dialLoopback,
 		},
 		t: t,
 	}
@@ -61,6 +63,14 @@ func New[S daemon.Service](t testing.TB, role string, open func(*daemon.Node) (S
 		reservation.Release()
 	})
 	return instance
+}
+
+// dialLoopback reports every other host as unknown, so that no result depends on the machine's DNS or routes.
+func dialLoopback(ctx context.Context, network, address string) (net.Conn, error) {
+	if !netclient.IsLoopbackURL("http://" + address) {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: &net.DNSError{Err: "no such host", Name: address, IsNotFound: true}}
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
 // Start runs a service and waits until it is ready.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -127,6 +128,10 @@ func TestEveryCellOfAReadHasThePinnedRevision(t *testing.T) {
 // Every post of the pinned revision is deleted before the read asks for it.
 func TestWorkOfAReadDoesNotDependOnLaterWrites(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, testWorkOfARead) // In real time, the writes would count toward the read's timeout.
+}
+
+func testWorkOfARead(t *testing.T) {
 	countAssemblies := func(commitsPerWait int) (assemblyCount int) {
 		network, random := querytest.NewNetwork(t, 1, bsky.Indexes()), rand.New(rand.NewPCG(1, 2))
 		alice := &author{Account: network.CreateAccount("alice"), postsByRev: new(sync.Map)}
