@@ -211,3 +211,21 @@ The test now waits for the stopped state before it posts. Its assertions are unc
 
 It failed a full run with "no repository was fetched". The test cut each relay's spool file in half. A listing of the files in the failing runs showed that
 the two first halves were complementary, so no frame was lost, and the view was right to fetch nothing. The test now keeps a quarter of each file, with the same assertions.
+
+## A resolved `did:web` was forgotten
+
+`TestHangingDocumentsOfOneHostDelayNoOther` timed out once in its setup. We first inferred that the first audit had left the account to the stream, and published its commit.
+That was wrong: a first audit leaves nothing to a stream. **The product was wrong.** The periodic check forgets a `did:web` that has neither an account nor an entry, and an audit creates the
+entry only after it has resolved the whole page. The account then counted as absent until the next retry, which that test postpones by an hour. Two sleeps that force this order
+reproduced the timeout. An audit now retains the identities that it resolves, and the test has its first setup again.
+`TestListedWebIdentityIsKeptWhileAnotherDocumentOfItsPageHangs` fails without that.
+
+## Found with [one process per test](one-process-per-test.md)
+
+These runs had load averages of 70 to 500 on 32 processors.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestRelayDoesNotDemoteAHostForTheEventsThatItsRestorePublishesAgain`, 6 of 220 | A key rotation overtook the sign-up, so the relay first accepted the next post, and had no copy of the rotation's commit. The restore rightly fenced the account. Waiting for the relay's first listing, my first guess, changed nothing. | The fixture waits until the relay has the sign-up. |
+| `TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving`, always without a network | Its node dialed `alice.example.com` through the machine's DNS. By reading, it also raced with a retry after 100 ms. | Nodes of `daemontest` reach only loopback. The test stops its node's wall clock. |
+| `TestWorkOfAReadDoesNotDependOnLaterWrites` | It writes 4,000 records within a read's timeout. | It runs in virtual time. |

@@ -20,7 +20,7 @@ import (
 )
 
 // Timeout is long enough for any single step on a loaded two-core machine.
-const Timeout = 60 * time.Second
+const Timeout = slowdownFactor * time.Minute
 
 // Instance is a service with a fixed address and data directory.
 type Instance[S daemon.Service] struct {

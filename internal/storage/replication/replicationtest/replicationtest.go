@@ -5,6 +5,7 @@ package replicationtest
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -58,7 +59,7 @@ func (c *Cluster[S]) NewMember() *daemontest.Instance[S] {
 	member.Config.PublicURL = c.URL
 	member.Open = func(node *daemon.Node) (S, error) {
 		// On a slow machine an election can outlast the default LeaderTimeout. A test that expects ErrNoLeader sets its own.
-		config := replication.Config{MemberURL: member.URL, Secret: "secret of the test group", LeaderTimeout: daemontest.Timeout}
+		config := replication.Config{MemberURL: member.URL, Secret: "secret of the test group", LeaderTimeout: time.Minute}
 		for _, listed := range c.Members {
 			config.Members = append(config.Members, listed.URL)
 		}
