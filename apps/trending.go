@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -88,9 +87,9 @@ func readEngagement(reader app.Reader, entry app.Entry) (_ engagement, isFound b
 
 func getLevelProbability(level int) float64 {
 	if level == levelCount-1 {
-		return math.Pow(0.25, float64(level))
+		return 1 / float64(int(1)<<(2*level))
 	}
-	return 0.75 * math.Pow(0.25, float64(level))
+	return 0.75 / float64(int(1)<<(2*level))
 }
 
 // sample holds the newest entries of each level.
@@ -119,23 +118,40 @@ func rankPosts(reader app.Reader, asOf time.Time, halfLife time.Duration) []stri
 			newest = levels[level][0].Time
 		}
 	}
-	scores, largestExcess, isCounted := make(map[string]float64), make(map[string]float64), make(map[engagement]bool)
+	const expectedCount = levelCount * samplesPerLevel / 2
+	scores, postIndexes, isCounted := make([]postScore, 0, expectedCount), make(map[string]int, expectedCount), make(map[engagement]bool, expectedCount)
 	for _, entries := range levels {
 		for _, entry := range entries {
-			if parsed, isFound := readEngagement(reader, entry); isFound && !isCounted[parsed] {
-				isCounted[parsed] = true
-				// Decaying from the newest entry gives the same order, and no underflow when idle.
-				decay := math.Exp2(-float64(newest.Sub(entry.Time)) / float64(halfLife))
-				weight := parsed.getWeight() * decay
-				estimate := weight / levels.getInclusionProbability(entry.Time)
-				scores[parsed.post], largestExcess[parsed.post] = scores[parsed.post]+estimate, max(largestExcess[parsed.post], estimate-weight)
+			parsed, isFound := readEngagement(reader, entry)
+			if !isFound || isCounted[parsed] {
+				continue
 			}
+			isCounted[parsed] = true
+			index, isScored := postIndexes[parsed.post]
+			if !isScored {
+				index, postIndexes[parsed.post] = len(scores), len(scores)
+				scores = append(scores, postScore{uri: parsed.post})
+			}
+			// Decaying from the newest entry gives the same order, and no underflow when idle.
+			weight := parsed.getWeight() * math.Exp2(-float64(newest.Sub(entry.Time))/float64(halfLife))
+			estimate, score := weight/levels.getInclusionProbability(entry.Time), &scores[index]
+			score.total, score.largestExcess = score.total+estimate, max(score.largestExcess, estimate-weight)
 		}
 	}
-	for post, excess := range largestExcess {
-		scores[post] -= excess
-	}
-	return slices.SortedFunc(maps.Keys(scores), func(a, b string) int {
-		return cmp.Or(cmp.Compare(scores[b], scores[a]), cmp.Compare(b, a))
+	slices.SortFunc(scores, func(a, b postScore) int {
+		if order := cmp.Compare(b.total-b.largestExcess, a.total-a.largestExcess); order != 0 {
+			return order
+		}
+		return cmp.Compare(b.uri, a.uri)
 	})
+	uris := make([]string, len(scores))
+	for index := range scores {
+		uris[index] = scores[index].uri
+	}
+	return uris
+}
+
+type postScore struct {
+	uri                  string
+	total, largestExcess float64
 }

@@ -2,7 +2,6 @@ package bsky
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"net/url"
 	"regexp"
@@ -243,8 +242,16 @@ func extractPostTerms(record viewstate.Record, post Post, emit emitFunc) {
 
 // TokenizeName returns the searchable tokens of the name in a profile, a feed generator or a starter pack.
 func TokenizeName(record dagcbor.Value) []string {
-	name := cmp.Or(record.Get("displayName").Text(), record.Get("name").Text())
-	return fulltext.Tokenize(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
+	return fulltext.Tokenize(strings.ToValidUTF8(string(GetSearchedName(record)), ""))
+}
+
+// GetSearchedName returns the text of TokenizeName.
+func GetSearchedName(record dagcbor.Value) []byte {
+	name := record.Get("displayName").TextBytes()
+	if len(name) == 0 {
+		name = record.Get("name").TextBytes()
+	}
+	return name[:min(len(name), maxNameBytes)]
 }
 
 func extractNameTerms(record viewstate.Record, emit emitFunc) {

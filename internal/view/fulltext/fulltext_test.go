@@ -85,3 +85,21 @@ func FuzzQueryTermsAreIndexed(f *testing.F) {
 		}
 	})
 }
+
+func TestNameMayHaveEachPartOfItsTokens(t *testing.T) {
+	random, alphabet := rand.New(rand.NewPCG(5, 6)), []rune("aZ09,;._- @[`É")
+	for range 5000 {
+		name := make([]rune, random.IntN(100))
+		for index := range name {
+			name[index] = alphabet[random.IntN(len(alphabet)-len(name)%2)]
+		}
+		for _, token := range Tokenize(string(name)) {
+			if part := token[random.IntN(len(token)):]; !MayHaveSubstring([]byte(string(name)), part) {
+				t.Fatalf("MayHaveSubstring(%q, %q) = false", string(name), part)
+			}
+		}
+	}
+	if MayHaveSubstring([]byte("Alice"), "bo") {
+		t.Error(`MayHaveSubstring("Alice", "bo") = true`)
+	}
+}

@@ -1,6 +1,7 @@
 package fulltext
 
 import (
+	"bytes"
 	"strings"
 	"unicode/utf8"
 )
@@ -31,6 +32,19 @@ func FormatPattern(tokens []string, anchoring Anchoring) string {
 		pattern += " "
 	}
 	return pattern
+}
+
+// MayHaveSubstring is a quick test, which returns false only if part is in no token of name.
+func MayHaveSubstring(name []byte, part string) bool {
+	var buffer [64]byte
+	lowercase := buffer[:0]
+	for _, character := range name {
+		if character >= utf8.RuneSelf {
+			return true
+		}
+		lowercase = append(lowercase, character|' ') // That changes no digit, comma or semicolon.
+	}
+	return bytes.Contains(lowercase, []byte(part))
 }
 
 // ListQueryGrams returns terms that EmitNameGrams emits for any pattern that contains this one.

@@ -7,7 +7,7 @@ import (
 
 // A read holds a response buffer only while it assembles and sends, so a few buffers serve all reads
 // and stay in the processor's cache. A response counts toward the budget with its whole buffer,
-// so the buffers that large responses have grown are kept apart, for long reads.
+// so the buffers that large responses have grown are kept apart, for other large ones.
 const (
 	initialBodyBytes  = 96 << 10
 	maxSmallBodyBytes = 256 << 10
@@ -18,16 +18,24 @@ const (
 var smallBodyPool, largeBodyPool sync.Pool // Of *[]byte.
 
 // acquireBody replaces the exchange's buffer with an empty one.
-func (x *exchange) acquireBody(isLarge bool) {
+func (x *exchange) acquireBody() {
 	x.releaseBody()
-	pool := &smallBodyPool
-	if isLarge {
-		pool = &largeBodyPool
-	}
-	if x.pooledBody, _ = pool.Get().(*[]byte); x.pooledBody == nil {
+	if x.pooledBody, _ = smallBodyPool.Get().(*[]byte); x.pooledBody == nil {
 		x.pooledBody = new(make([]byte, 0, initialBodyBytes))
 	}
 	x.call.Body = (*x.pooledBody)[:0]
+}
+
+// EnlargeBody implements endpoint.BodyOwner.
+func (x *exchange) EnlargeBody() {
+	if cap(x.call.Body) > maxSmallBodyBytes {
+		return
+	}
+	if large, isPooled := largeBodyPool.Get().(*[]byte); isPooled {
+		body := append((*large)[:0], x.call.Body...)
+		x.releaseBody()
+		x.pooledBody, x.call.Body = large, body
+	}
 }
 
 // shrinkBody moves a response that fills less than half of a reusable buffer to one of its own size.

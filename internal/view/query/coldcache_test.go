@@ -67,7 +67,7 @@ func TestReadsThatOutgrowTheirFillTurnsAreLimitedButNotRefused(t *testing.T) {
 			}
 			handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
 				if resolve(call.Reader, "small", 1); !call.Reader.HasMissed() {
-					resolve(call.Reader, "large", maxSmallFillCells)
+					resolve(call.Reader, "large", cache.MaxPromptMisses)
 				}
 				return nil
 			}})
@@ -76,7 +76,7 @@ func TestReadsThatOutgrowTheirFillTurnsAreLimitedButNotRefused(t *testing.T) {
 		for _, response := range responses {
 			response.expectResult(t, http.StatusOK, "")
 		}
-		if count := maxLargeCellCount.Load(); count == 0 || count > minFillingReads*maxSmallFillCells {
+		if count := maxLargeCellCount.Load(); count == 0 || count > minFillingReads*cache.MaxPromptMisses {
 			t.Errorf("%d cells of large reads were filled at once, expected those of 1 to %d reads", count, minFillingReads)
 		}
 	})

@@ -61,7 +61,11 @@ type exchange struct {
 	fields      fastconn.Fields
 }
 
-var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
+var exchangePool = sync.Pool{New: func() any {
+	x := new(exchange)
+	x.call.BodyOwner = x
+	return x
+}}
 
 // admitExchange passes the gate. A verified viewer has a share of its own, since a host proxies many. Other requests
 // have one for each address and method. A read with a minimum revision follows a write, so it is refused last.
@@ -223,7 +227,7 @@ func (x *exchange) FinishWait(context.Context) error {
 
 // Assemble implements cache.Assembler.
 func (x *exchange) Assemble(reader *cache.Reader) error {
-	x.acquireBody(reader.IsLong())
+	x.acquireBody()
 	x.call.Reset(reader, x.request.params)
 	x.call.SetLabels(x.labels)
 	x.viewerRev, x.identityAge = 0, reader.IdentityAge()

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/view/query/cache"
 )
 
 // See journal/read-overload.md for how these values were chosen.
@@ -21,8 +22,7 @@ const (
 	cacheBytesPerFillingRead = 2 << 20
 	minFillingReads          = 8
 	maxFillingReads          = 512
-	// Most reads miss at most maxSmallFillCells. They have turns of their own, for less of the cache each.
-	maxSmallFillCells        = 128
+	// The reads that miss at most cache.MaxPromptMisses have turns of their own, for less of the cache each.
 	smallFillsPerFillingRead = 8
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
@@ -146,7 +146,7 @@ func (p *permits) getFillKey() scheduler.Key {
 
 // beginCacheFill is beginFilling for a read that has missed missCount cells in all.
 func (p *permits) beginCacheFill(ctx context.Context, missCount int64) (err error) {
-	if p.isFilling || missCount > maxSmallFillCells {
+	if p.isFilling || missCount > cache.MaxPromptMisses {
 		return p.beginFilling(ctx)
 	}
 	if p.endTurn(); !p.hasSmallFill {

@@ -2,20 +2,25 @@ package apphost
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
 )
 
 const (
 	// rankingInterval is how long one ranking serves first pages.
 	rankingInterval = time.Second
+	// maxRankingAge bounds how long it serves them while another read computes the next one.
+	maxRankingAge = 5 * time.Second
 	// maxRankingBytes bounds the rankings that a feed keeps for later pages.
 	maxRankingBytes = 8 << 20
 )
@@ -25,6 +30,43 @@ const (
 type rankings struct {
 	now    func() time.Time
 	byTime *otter.Cache[int64, []string]
+	// latest is the last interval whose ranking is complete, and claimed the last that a read has begun.
+	latest, claimed atomic.Pointer[interval]
+}
+
+// interval is the ranking that the first pages of one rankingInterval share.
+type interval struct {
+	asOf  int64
+	owner *endpoint.Call // Of a claim.
+	mark  cache.Mark     // Of a complete ranking.
+}
+
+// coversMinRevs reports whether the ranking includes the revisions that call requires.
+func (i *interval) coversMinRevs(call *endpoint.Call) bool {
+	return !call.HasMinRevs || !slices.ContainsFunc(call.Revs, func(reported endpoint.RepoRev) bool {
+		actor := call.Reader.Actor(reported.DID)
+		return actor == nil || !actor.IsCoveredBy(i.mark)
+	})
+}
+
+// selectTime returns that of the ranking for a first page. Only one read computes that of a new interval, because
+// the others would repeat its work for as long as its fills take.
+func (r *rankings) selectTime(call *endpoint.Call) int64 {
+	now := r.now()
+	asOf, latest, claimed := now.Truncate(rankingInterval).UnixMicro(), r.latest.Load(), r.claimed.Load()
+	isClaimed := claimed != nil && claimed.asOf == asOf
+	if latest != nil && latest.coversMinRevs(call) {
+		if age := time.Duration(asOf-latest.asOf) * time.Microsecond; age == 0 || age > 0 && age < maxRankingAge && isClaimed && claimed.owner != call {
+			return latest.asOf
+		}
+	}
+	if call.HasMinRevs {
+		return now.UnixMicro()
+	}
+	if !isClaimed {
+		r.claimed.CompareAndSwap(claimed, &interval{asOf: asOf, owner: call})
+	}
+	return asOf
 }
 
 func newRankings(now func() time.Time) *rankings {
@@ -40,15 +82,11 @@ func newRankings(now func() time.Time) *rankings {
 	})}
 }
 
-// parseCursor returns the time of a ranking and the rest of the cursor. A first page uses the current
-// interval's ranking, or a new one if the client has asked to see its own writes.
+// parseCursor returns the time of a ranking and the rest of the cursor.
 func (r *rankings) parseCursor(call *endpoint.Call) (asOf int64, rest string, err error) {
 	text := call.Params.Get("cursor")
-	if text == "" && call.HasMinRevs {
-		return r.now().UnixMicro(), "", nil
-	}
 	if text == "" {
-		return r.now().Truncate(rankingInterval).UnixMicro(), "", nil
+		return r.selectTime(call), "", nil
 	}
 	timeText, rest, _ := strings.Cut(text, "~")
 	unixMicroseconds, err := strconv.ParseUint(timeText, 10, 62)
@@ -59,7 +97,7 @@ func (r *rankings) parseCursor(call *endpoint.Call) (asOf int64, rest string, er
 }
 
 func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) ([]string, error) {
-	if uris, isCached := f.rankings.byTime.GetIfPresent(asOf); isCached || !call.Reader.RequireLongRead() {
+	if uris, isCached := f.rankings.byTime.GetIfPresent(asOf); isCached {
 		return uris, nil
 	}
 	source := f.newReader(call)
@@ -75,8 +113,13 @@ func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) ([]string, erro
 		}
 	}
 	// A ranking for a time to come, which only a forged cursor asks for, would be stale by then.
-	if asOf <= f.rankings.now().UnixMicro() {
-		uris, _ = f.rankings.byTime.SetIfAbsent(asOf, uris)
+	age := f.rankings.now().Sub(time.UnixMicro(asOf))
+	if age < 0 {
+		return uris, nil
+	}
+	uris, isNew := f.rankings.byTime.SetIfAbsent(asOf, uris)
+	if claimed := f.rankings.claimed.Load(); isNew && claimed != nil && claimed.asOf == asOf {
+		f.rankings.latest.Store(&interval{asOf: asOf, mark: call.Reader.GetMark(age)})
 	}
 	return uris, nil
 }

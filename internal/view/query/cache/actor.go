@@ -3,6 +3,7 @@ package cache
 import (
 	"math"
 	"slices"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -36,6 +37,8 @@ type Actor struct {
 	profileCID    cid.CID
 	// earlierRevs are the revisions that preceded Account.Rev in this epoch, newest first.
 	earlierRevs [6]ids.TID
+	// observedTime is when Account was set. Every later snapshot has the entries of its revision.
+	observedTime clockTime
 }
 
 // Actor returns the account of did, or nil on a miss.
@@ -47,6 +50,17 @@ func (r *Reader) Actor(did ids.DID) *Actor {
 	}
 	return actor
 }
+
+// Mark stands for the changes that the cache had applied at some time.
+type Mark struct{ time clockTime }
+
+// GetMark returns a mark that neither follows the read's snapshot, nor the time that lies age in the past.
+func (r *Reader) GetMark(age time.Duration) Mark {
+	return Mark{min(r.pin.time, readClock()-clockTime(age))}
+}
+
+// IsCoveredBy reports whether the account's revision is known to have been applied before mark.
+func (a *Actor) IsCoveredBy(mark Mark) bool { return a.Found && a.observedTime < mark.time }
 
 func newActor(didKey Key, did ids.DID) *Actor {
 	return &Actor{Key: didKey, Account: viewstate.Account{DID: did}}
@@ -182,7 +196,7 @@ func (a *Actor) setAccount(account *viewstate.Account) {
 		a.Account.LostRevs = previous.LostRevs
 	}
 	a.Account.Withheld = account.Withheld || a.IsUnconfirmed
-	a.Found = true
+	a.Found, a.observedTime = true, readClock()
 	a.HasRev = account.Rev != 0 && !a.Account.Withheld
 	a.Visible = a.Account.Visible()
 	account.Rev.Append(a.RevText[:0])

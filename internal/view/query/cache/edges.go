@@ -132,6 +132,15 @@ func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relat
 	return relation.RecordKey{}
 }
 
+// HasEntry reports whether the entry of source for key in a Distinct index of one collection is that of the record at path. It is false on a miss.
+// An account that writes much usually reads too, so its own entries are often cached, which spares a cell for each.
+func (r *Reader) HasEntry(index viewstate.IndexID, key string, source ids.DID, path string) bool {
+	if own := find[edgeSet](r, HashDID(source).derive(roleOutbound, index)); own != nil {
+		return r.FindRecordKey(newRelation(own), HashString(key), key) == parseRecordKey(path)
+	}
+	return r.Lookup(index, key, source) == path
+}
+
 // FindActorRecordKey is FindRecordKey for an account.
 func (r *Reader) FindActorRecordKey(edges Relation, other *Actor) relation.RecordKey {
 	if set := edges.set; set != nil && set.follows != nil && other.id != 0 {

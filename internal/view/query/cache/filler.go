@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// fillWorkers is the number of batches in flight. Misses that arrive while all workers are
+	// These are the numbers of batches in flight in each lane. Misses that arrive while all of its workers are
 	// busy form the next batch, so batches grow with the load.
-	fillWorkers = 8
+	promptWorkers, bulkWorkers = 8, 4
+	// MaxPromptMisses is the number of cells up to which a read uses the prompt lane. Most reads miss fewer.
+	MaxPromptMisses = 128
 	// A call to a partition costs as much as many cells, on both sides, and most batches call every
 	// partition. Beyond a burst, batches that are not full are therefore paced. The square root of the
 	// partition count divides maxBatchesPerSecond and multiplies the size of a full batch. See journal/fill-cost.md.
@@ -45,6 +47,8 @@ type flight struct {
 	miss
 	waiters []*waiter // Guarded by filler.mu.
 	err     error     // Owned by the worker that has the flight.
+	// lane is the last one that has queued the flight, or nil once a worker has taken it. It is guarded by filler.mu.
+	lane *lane
 	// isLarge moves the flight to the large fill workers instead of completing it.
 	isLarge bool
 	// isPreload means that no read has missed the cell.
@@ -67,35 +71,48 @@ type waiter struct {
 	done         chan struct{}
 }
 
-// filler loads missing cells in batches, with one flight per cell.
-type filler struct {
-	generation *generation
+// lane is a queue of flights with workers of its own.
+type lane struct {
 	// queued has a value whenever queue is not empty and no worker is about to take from it.
-	queued     chan struct{}
-	largeQueue chan *flight
-	pacer      *rate.Limiter
-	batchCells int // Of a full batch.
+	queued chan struct{}
+	pacer  *rate.Limiter
+	queue  []*flight // Guarded by filler.mu.
+}
+
+// filler loads missing cells in batches, with one flight per cell. A read that needs a few cells never waits behind
+// those that need thousands, such as a first unread count or a ranking.
+type filler struct {
+	generation   *generation
+	prompt, bulk lane
+	largeQueue   chan *flight
+	batchCells   int // Of a full batch.
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight
-	queue   []*flight
 }
 
 func newFiller(generation *generation) *filler {
 	scale := math.Sqrt(float64(max(len(generation.feeds), 1)))
+	newLane := func() lane {
+		return lane{queued: make(chan struct{}, 1), pacer: rate.NewLimiter(rate.Limit(maxBatchesPerSecond/scale), batchBurst)}
+	}
 	return &filler{
-		pacer:      rate.NewLimiter(rate.Limit(maxBatchesPerSecond/scale), batchBurst),
+		prompt:     newLane(),
+		bulk:       newLane(),
 		batchCells: min(int(maxBatchCells*scale), maxBatchCellsInAll),
 		generation: generation,
-		queued:     make(chan struct{}, 1),
 		largeQueue: make(chan *flight, maxLargeFlights),
 		flights:    make(map[flightKey]*flight),
 	}
 }
 
-// fillMisses returns once every miss has been published, or as soon as one has failed.
-func (f *filler) fillMisses(ctx context.Context, misses []miss) error {
-	round, err := f.enqueueMisses(misses)
+// fillMisses returns once every miss has been published, or as soon as one has failed. missCount is that of the whole read.
+func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64) error {
+	selected := &f.prompt
+	if missCount > MaxPromptMisses {
+		selected = &f.bulk
+	}
+	round, err := f.enqueueMisses(misses, selected)
 	if err != nil {
 		return err
 	}
@@ -109,7 +126,7 @@ func (f *filler) fillMisses(ctx context.Context, misses []miss) error {
 	}
 }
 
-func (f *filler) enqueueMisses(misses []miss) (*waiter, error) {
+func (f *filler) enqueueMisses(misses []miss, selected *lane) (*waiter, error) {
 	round := &waiter{pendingCount: len(misses), done: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -119,32 +136,38 @@ func (f *filler) enqueueMisses(misses []miss) (*waiter, error) {
 	for _, miss := range misses {
 		key := flightKey{miss.key, miss.after}
 		pending := f.flights[key]
-		if pending == nil {
+		isNew := pending == nil
+		if isNew {
 			pending = &flight{miss: miss}
 			f.flights[key] = pending
-			f.queue = append(f.queue, pending)
+		}
+		if isNew || pending.lane == &f.bulk && selected == &f.prompt {
+			pending.lane, selected.queue = selected, append(selected.queue, pending)
 		}
 		pending.waiters = append(pending.waiters, round)
 	}
-	f.signalQueue()
+	selected.signalQueue()
 	return round, nil
 }
 
-// signalQueue wakes a worker if there is work. The caller holds mu.
-func (f *filler) signalQueue() {
-	if len(f.queue) == 0 {
+// signalQueue wakes a worker if there is work. The caller holds filler.mu.
+func (l *lane) signalQueue() {
+	if len(l.queue) == 0 {
 		return
 	}
 	select {
-	case f.queued <- struct{}{}:
+	case l.queued <- struct{}{}:
 	default:
 	}
 }
 
 func (f *filler) run(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range fillWorkers {
-		workers.Go(func() { f.runBatchWorker(ctx) })
+	for range promptWorkers {
+		workers.Go(func() { f.runBatchWorker(ctx, &f.prompt) })
+	}
+	for range bulkWorkers {
+		workers.Go(func() { f.runBatchWorker(ctx, &f.bulk) })
 	}
 	for range largeFillWorkers {
 		workers.Go(func() { f.runLargeWorker(ctx) })
@@ -152,15 +175,15 @@ func (f *filler) run(ctx context.Context) {
 	workers.Wait()
 }
 
-func (f *filler) runBatchWorker(ctx context.Context) {
+func (f *filler) runBatchWorker(ctx context.Context, own *lane) {
 	loader := newLoader(f.generation)
 	for {
 		select {
-		case <-f.queued:
-			if !f.hasFullBatch() && f.pacer.Wait(ctx) != nil {
+		case <-own.queued:
+			if !f.hasFullBatch(own) && own.pacer.Wait(ctx) != nil {
 				return
 			}
-			if flights := f.takeFlights(); len(flights) > 0 {
+			if flights := f.takeFlights(own); len(flights) > 0 {
 				if missing := f.selectMissing(flights); len(missing) > 0 {
 					loader.loadBatch(ctx, missing)
 				}
@@ -200,21 +223,24 @@ func (f *filler) runLargeWorker(ctx context.Context) {
 	}
 }
 
-func (f *filler) hasFullBatch() bool {
+func (f *filler) hasFullBatch(own *lane) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.queue) >= f.batchCells
+	return len(own.queue) >= f.batchCells
 }
 
-func (f *filler) takeFlights() []*flight {
+func (f *filler) takeFlights(own *lane) []*flight {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	count := min(len(f.queue), f.batchCells)
-	flights := f.queue[:count:count]
-	if f.queue = f.queue[count:]; len(f.queue) == 0 {
-		f.queue = nil
+	count := min(len(own.queue), f.batchCells)
+	flights := slices.DeleteFunc(own.queue[:count:count], func(queued *flight) bool { return queued.lane != own })
+	for _, taken := range flights {
+		taken.lane = nil
 	}
-	f.signalQueue()
+	if own.queue = own.queue[count:]; len(own.queue) == 0 {
+		own.queue = nil
+	}
+	own.signalQueue()
 	return flights
 }
 

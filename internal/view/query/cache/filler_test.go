@@ -2,7 +2,9 @@ package cache_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/querytest"
@@ -85,6 +88,66 @@ func TestCellThatArrivesAfterAMissIsNotFilledAgain(t *testing.T) {
 		if count := fillCount.Swap(0); err != nil || count != 1 {
 			t.Errorf("itemCount=%d: fills = %d, error = %v, expected 1 fill", itemCount, count, err)
 		}
+	}
+}
+
+func TestSmallReadDoesNotWaitBehindLargeOnes(t *testing.T) {
+	const largeReadCount, recordCount = 16, 2000
+	network := querytest.NewNetwork(t, 1, bsky.Indexes())
+	alice, cells := network.CreateAccount("alice"), startCache(t, network, 256<<20)
+	formatURI := func(number int) string { return alice.FormatURI(fmt.Sprint("com.example.note/", number)) }
+	released, blocked := make(chan struct{}), make(chan struct{}, 2*largeReadCount)
+	alice.Partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
+		if len(queries) > cache.MaxPromptMisses {
+			blocked <- struct{}{}
+			<-released
+		}
+	}})
+	var largeReads sync.WaitGroup
+	defer largeReads.Wait()
+	defer close(released)
+	readRecords := func(first, count int) error {
+		return cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+			for number := first; number < first+count; number++ {
+				reader.Record(formatURI(number))
+			}
+		}, func() error { return nil }})
+	}
+	for index := range largeReadCount {
+		largeReads.Go(func() { _ = readRecords(index*recordCount, recordCount) })
+	}
+	for range 4 {
+		<-blocked
+	}
+	for number := range 2 * largeReadCount {
+		if err := readRecords(largeReadCount*recordCount+number, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestMarkCoversOnlyTheRevisionsOfItsSnapshot(t *testing.T) {
+	network := querytest.NewNetwork(t, 1, bsky.Indexes())
+	alice, cells := network.CreateAccount("alice"), startCache(t, network, 1<<20)
+	var marks []cache.Mark
+	// readRev waits for the latest revision, and reports which of the marks cover it.
+	readRev := func() (isCovered []bool) {
+		for rev := ids.TID(0); rev != alice.Rev; runtime.Gosched() {
+			_ = cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+				if actor := reader.Actor(alice.DID); actor != nil && actor.Account.Rev == alice.Rev {
+					rev, marks = alice.Rev, append(marks, reader.GetMark(0))
+					for _, mark := range marks {
+						isCovered = append(isCovered, actor.IsCoveredBy(mark))
+					}
+				}
+			}, func() error { return nil }})
+		}
+		return isCovered
+	}
+	readRev()
+	alice.Create(bsky.PostCollection, querytest.Object{"text": "post"})
+	if isCovered := readRev(); isCovered[0] || !isCovered[1] {
+		t.Errorf("the marks before and after the commit cover it: %v, expected only the second", isCovered)
 	}
 }
 

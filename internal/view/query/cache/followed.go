@@ -14,7 +14,7 @@ func (m *Merger) AddFollowedLists(index viewstate.IndexID, follows Relation) err
 	switch {
 	case set != nil && set.overflowed:
 		return ErrTooManyFollows
-	case set == nil || set.follows == nil || set.follows.Len() > longListedFeeds && !r.RequireLongRead():
+	case set == nil || set.follows == nil:
 		return nil
 	}
 	// Each step waits for memory once for a batch, instead of once for each list.

@@ -14,9 +14,6 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// warmingBatches is the number of batches of hot keys in flight. It leaves fill workers to the reads.
-const warmingBatches = fillWorkers / 2
-
 const warmingPause = 50 * time.Millisecond
 
 // HotKey names a cell, independently of the process and of the cell's content.
@@ -91,7 +88,7 @@ func (c *Cache) ListHotKeys(limit int) []HotKey {
 // cache is nearly full. It pauses, and calls onPause, while any read waits for fills.
 func (c *Cache) Warm(ctx context.Context, keys []HotKey, onPause func()) error {
 	var batches errgroup.Group
-	batches.SetLimit(warmingBatches)
+	batches.SetLimit(bulkWorkers)
 	for batch := range slices.Chunk(keys, maxBatchCells) {
 		for c.fillingReadCount.Load() > 0 && ctx.Err() == nil {
 			onPause()

@@ -118,8 +118,13 @@ type Record struct {
 }
 
 // Record returns the record at uri, which must be accepted by bsky.IsRecordURI, or nil on a miss.
-func (r *Reader) Record(uri string) *Record {
-	key := HashString(uri).derive(roleRecord, 0)
+func (r *Reader) Record(uri string) *Record { return r.getRecord(HashString(uri), uri) }
+
+// GetItemRecord is Record for the URI of an item that is not a repost in an author feed.
+func (r *Reader) GetItemRecord(item *Item) *Record { return r.getRecord(item.post.Key, item.URI()) }
+
+func (r *Reader) getRecord(uriKey Key, uri string) *Record {
+	key := uriKey.derive(roleRecord, 0)
 	record := find[Record](r, key)
 	if record == nil {
 		did, path := bsky.SplitURI(uri)

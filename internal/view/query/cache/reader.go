@@ -43,8 +43,6 @@ type Reader struct {
 	needsLaterPin bool
 	misses        []miss
 	missCount     int64 // Of all rounds of the current read.
-	isLong        bool
-	needsLong     bool
 	prefetching   prefetchState
 	items         itemBuffer
 	unknown       readerUnknowns
@@ -54,7 +52,7 @@ type Reader struct {
 
 // HasMissed reports whether the assembly will be repeated or has failed, which makes its output irrelevant.
 func (r *Reader) HasMissed() bool {
-	return len(r.misses) > 0 || r.needsLong || r.needsLaterPin || r.err != nil
+	return len(r.misses) > 0 || r.needsLaterPin || r.err != nil
 }
 
 // CountMisses returns the number of cells that the current read has missed, including those that it is about to wait for.
@@ -62,16 +60,6 @@ func (r *Reader) CountMisses() int64 { return r.missCount }
 
 // FailForPartialCell fails a read that needs what one of its cells lacks, because a partition did not answer.
 func (r *Reader) FailForPartialCell() { r.err = *r.generation.omissionCause.Load() }
-
-// RequireLongRead declares that the assembly can take a millisecond or more. If it returns false,
-// the assembly should return at once; it is then repeated with IsLong.
-func (r *Reader) RequireLongRead() bool {
-	r.needsLong = !r.isLong
-	return r.isLong
-}
-
-// IsLong reports whether the assembly is being repeated after RequireLongRead.
-func (r *Reader) IsLong() bool { return r.isLong }
 
 // Version returns the number of the read's snapshot.
 func (r *Reader) Version() uint64 { return r.pin.version }
@@ -123,7 +111,7 @@ type Assembler interface {
 // misses between calls. It returns the result of that last call. Any other error wraps
 // viewstate.ErrUnavailable or comes from assembler or ctx.
 func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) error {
-	reader.isLong, reader.missCount = false, 0
+	reader.missCount = 0
 	reader.pinCurrent(c)
 	defer reader.release()
 	for hasTimeout := false; ; {
@@ -135,9 +123,6 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			continue
 		case reader.err != nil:
 			return reader.err
-		case reader.needsLong:
-			reader.isLong = true
-			continue
 		case len(reader.misses) == 0:
 			return err
 		}
@@ -158,7 +143,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			}
 		}
 		c.metrics.waits.Inc()
-		if err := reader.generation.filler.fillMisses(ctx, reader.misses); err != nil && !errors.Is(err, errSuperseded) {
+		if err := reader.generation.filler.fillMisses(ctx, reader.misses, reader.missCount); err != nil && !errors.Is(err, errSuperseded) {
 			return err
 		}
 		if err := assembler.FinishWait(ctx); err != nil {
@@ -170,7 +155,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 func (r *Reader) assemble(assembler Assembler) error {
 	clear(r.misses)
 	r.items.reset()
-	r.misses, r.needsLong, r.needsLaterPin, r.unknown, r.err = r.misses[:0], false, false, readerUnknowns{}, nil
+	r.misses, r.needsLaterPin, r.unknown, r.err = r.misses[:0], false, readerUnknowns{}, nil
 	return assembler.Assemble(r)
 }
 

@@ -16,8 +16,6 @@ import (
 // is being loaded every head is. See journal/timeline-index.md.
 
 const (
-	// These are the numbers of feeds above which a merge is a long read, with and without the index.
-	longIndexedFeeds, longListedFeeds = 10_000, 2000
 	// maxCheckedEmptyFeeds bounds the accounts that a timeline loads to find an unknown one. MaxFollows of them would exceed a cache.
 	maxCheckedEmptyFeeds = 2000
 	// textChunkBytes holds the items of a few pages. maxItemTextBytes is above the text of any indexed item.
@@ -47,9 +45,6 @@ func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed
 		defer prefetchSlice(recordKeys) // The views of the items need these next.
 	}
 	index, isComplete := r.generation.feedIndex.GetSnapshot(r.pin.version)
-	if (len(followed) > longIndexedFeeds || !isComplete && len(followed) > longListedFeeds) && !r.RequireLongRead() {
-		return false, nil
-	}
 	m.indexed.Start(index, followed, r.getViewerID(viewer), m.after)
 	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || isComplete && !r.HasUnknownAccounts() {
 		return m.indexed.HasUnknownEmptyFeed, nil

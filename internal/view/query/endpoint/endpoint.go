@@ -66,10 +66,17 @@ type RepoRev struct {
 	Rev ids.TID // Zero if the view has no verified revision to show.
 }
 
+// BodyOwner manages the buffer of Call.Body.
+type BodyOwner interface {
+	// EnlargeBody may move the content to a buffer that an earlier large response has grown.
+	EnlargeBody()
+}
+
 // Call is the state of one run of a handler. It can be reused after Reset.
 type Call struct {
 	hydrate.Builder
-	Params Params
+	BodyOwner BodyOwner
+	Params    Params
 	// HasMinRevs reports that the client has asked for minimum revisions, which are met.
 	HasMinRevs bool
 	// Revs lists the repositories that the request is about, also if the handler fails.

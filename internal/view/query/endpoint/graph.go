@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
 	"slices"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -46,8 +45,8 @@ func (c *Call) listGraph(list graphList) error {
 func (c *Call) finishRankedGraph(list graphList, subject *cache.Actor) error {
 	accounts := make(map[viewstate.Position]ids.DID)
 	page, err := c.parseRankedPage(defaultPageLength, func(position viewstate.Position) { c.appendAccount(accounts[position]) })
-	if err != nil || !c.Reader.RequireLongRead() {
-		return cmp.Or(err, errMissed)
+	if err != nil {
+		return err
 	}
 	tier := resultTier{evaluate: func(position viewstate.Position) (int64, bool) {
 		return c.Reader.Count(bsky.IndexFollows, string(accounts[position])), true

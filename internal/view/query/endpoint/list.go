@@ -80,9 +80,6 @@ func (c *Call) listMembers(uri string) (map[string]bool, error) {
 	if itemCount > maxListFeedItems {
 		return nil, xrpc.InvalidRequest("the list has %d members, and the limit for a feed is %d", itemCount, maxListFeedItems)
 	}
-	if itemCount > longReadItems && !c.Reader.RequireLongRead() {
-		return nil, errMissed
-	}
 	var items cache.Merger
 	items.Reset(c.Reader, viewstate.Position{})
 	items.AddList(list)

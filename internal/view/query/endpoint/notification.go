@@ -53,7 +53,7 @@ func (c *Call) isNotifying(item *cache.Item) bool {
 
 // isListedReaction reports whether a like or a repost is of a record that exists, and is no duplicate in index. A miss counts as true.
 func (c *Call) isListedReaction(item *cache.Item, index viewstate.IndexID) bool {
-	record := c.Reader.Record(item.URI())
+	record := c.Reader.GetItemRecord(item)
 	if record == nil {
 		return true
 	}
@@ -67,7 +67,7 @@ func (c *Call) isListedReaction(item *cache.Item, index viewstate.IndexID) bool 
 	} else {
 		hasSubject = c.FindRecordOf(collection, uri) != nil
 	}
-	isListed, isViaValid := c.Reader.Lookup(index, uri, item.Source()) == record.Path, item.Value() == "" || c.isRepostOf(bsky.ParseViaURI(record.Record), uri)
+	isListed, isViaValid := c.Reader.HasEntry(index, uri, item.Source(), record.Path), item.Value() == "" || c.isRepostOf(bsky.ParseViaURI(record.Record), uri)
 	return c.Reader.HasMissed() || hasSubject && isListed && isViaValid
 }
 

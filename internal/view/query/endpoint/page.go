@@ -17,8 +17,8 @@ const (
 	// were hidden, or has grown to maxPageBytes.
 	maxScannedItems = 2000
 	maxPageBytes    = 4 << 20
-	// longReadItems is the number of items above which an assembly is a long read.
-	longReadItems = 300
+	// largeBodyBytes is above the size of a usual page of maxPageLength.
+	largeBodyBytes = 192 << 10
 	// itemBatchLength is the number of items whose cells are prefetched together.
 	itemBatchLength = 32
 	// maxReadAheadItems bounds the items beyond a page whose cells one fill loads.
@@ -99,13 +99,13 @@ func (c *Call) visitItemsUntil(merger *cache.Merger, limit int, isEnd, appendIte
 		}
 		c.Reader.PrefetchItems(items[:min(len(items), limit-acceptedCount)])
 		for _, item := range items {
-			if isEnd != nil && isEnd(item) || scannedCount == longReadItems && !c.Reader.RequireLongRead() {
+			if isEnd != nil && isEnd(item) {
 				return nil
 			}
 			if acceptedCount == limit || scannedCount == maxScannedItems || (last != nil && c.isPageFull()) {
 				return last
 			}
-			if appendItem(item) {
+			if c.reserveBody(); appendItem(item) {
 				acceptedCount++
 			}
 			last = item
@@ -118,6 +118,13 @@ func (c *Call) visitItemsUntil(merger *cache.Merger, limit int, isEnd, appendIte
 	}
 }
 
+// reserveBody spares a large response most of its growth. It invalidates slices of Body.
+func (c *Call) reserveBody() {
+	if len(c.Body) > largeBodyBytes {
+		c.BodyOwner.EnlargeBody()
+	}
+}
+
 // isPageFull reports whether nothing more may be appended to the response.
 func (c *Call) isPageFull() bool { return len(c.Body) > maxPageBytes }
 
@@ -125,7 +132,7 @@ func (c *Call) isPageFull() bool { return len(c.Body) > maxPageBytes }
 // it is assembled again with limits that are divided by twice as much. appendPage may stop once isPageFull.
 func (c *Call) fitPage(appendPage func(divisor int) error) error {
 	for divisor := 1; ; divisor *= 2 {
-		if err := appendPage(divisor); err != nil || !c.isPageFull() || divisor > maxPageLength || !c.Reader.RequireLongRead() {
+		if err := appendPage(divisor); err != nil || !c.isPageFull() || divisor > maxPageLength {
 			return err
 		}
 		c.Body, c.SegmentEnds = c.Body[:0], c.SegmentEnds[:0]

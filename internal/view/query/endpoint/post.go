@@ -90,7 +90,7 @@ func refersToVersion(value dagcbor.Value, version string) bool {
 
 func getLikes(c *Call) error {
 	return c.listBacklinks(bsky.IndexLikes, `,"likes":[`, func(item *cache.Item) bool {
-		actor, like := c.Reader.Source(item), c.Reader.Record(item.URI())
+		actor, like := c.Reader.Source(item), c.Reader.GetItemRecord(item)
 		if actor == nil || like == nil {
 			return true
 		}

@@ -171,7 +171,7 @@ func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool)
 			query.Limit = min(unrankedLength<<(2*windowCount), rankedWindowLength)
 		}
 		window, isLoaded := c.findWindow(windowKey{cursor.tier, query})
-		if !isLoaded || (len(window.remaining) > defaultPageLength && !c.Reader.RequireLongRead()) {
+		if !isLoaded {
 			return false
 		}
 		c.addLaterCandidates(window, query.After, tier)

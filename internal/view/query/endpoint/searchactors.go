@@ -28,6 +28,8 @@ const (
 // nameQuery is a search for accounts or feed generators by their names.
 type nameQuery struct {
 	text string
+	// longestToken is part of the handle or the name of every account that text matches, except by its DID.
+	longestToken string
 	// patterns has, for each fulltext.Anchoring, the pattern of each word of text.
 	patterns [fulltext.WordInfix + 1][]string
 }
@@ -38,6 +40,11 @@ func parseNameQuery(text string) (query nameQuery) {
 	}
 	for word := range strings.FieldsSeq(query.text) {
 		tokens := fulltext.Tokenize(word)
+		for _, token := range tokens {
+			if len(token) > len(query.longestToken) {
+				query.longestToken = token
+			}
+		}
 		for anchoring := 0; anchoring < len(query.patterns) && len(tokens) > 0; anchoring++ {
 			query.patterns[anchoring] = append(query.patterns[anchoring], fulltext.FormatPattern(tokens, fulltext.Anchoring(anchoring)))
 		}
@@ -68,6 +75,10 @@ func (c *Call) findAccountTier(query *nameQuery, did ids.DID) int {
 	}
 	handle := actor.Account.Handle
 	if c.HasBlock(actor) && query.text != string(did) && !strings.EqualFold(query.text, handle) {
+		return noTier
+	}
+	if !strings.EqualFold(query.text, string(did)) && !fulltext.MayHaveSubstring([]byte(handle), query.longestToken) &&
+		!fulltext.MayHaveSubstring(bsky.GetSearchedName(actor.ProfileRecord()), query.longestToken) {
 		return noTier
 	}
 	if handle != "" && slices.Contains(bsky.ListIdentifierTerms(did, handle), bsky.AttributeIdentifier.FormatTerm(query.text)) {

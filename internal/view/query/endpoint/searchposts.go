@@ -134,7 +134,7 @@ func (c *Call) addFollowedAuthors(search *viewstate.Search) {
 // listNewestCandidates returns the records of those among the first candidates of search that the viewer may see.
 func (c *Call) listNewestCandidates(search viewstate.Search, limit int) (records []hydrate.Record) {
 	window, isLoaded := c.findWindow(windowKey{query: viewstate.Query{Kind: viewstate.QuerySearch, Index: bsky.IndexPostSearch, Key: search.FormatKey(), Limit: limit}})
-	if !isLoaded || !c.Reader.RequireLongRead() {
+	if !isLoaded {
 		return nil
 	}
 	for _, position := range window.Positions {

@@ -52,7 +52,6 @@ func getPostThread(c *Call) error {
 
 // openPost appends a threadViewPost without its closing brace.
 func (t *threadWriter) openPost(post *hydrate.Post) {
-	t.postCount++
 	t.Append(`{"$type":"app.bsky.feed.defs#threadViewPost","post":`)
 	t.AppendPostView(post)
 }
@@ -60,7 +59,7 @@ func (t *threadWriter) openPost(post *hydrate.Post) {
 func (t *threadWriter) appendAncestors(anchor hydrate.Post, height int) {
 	openCount := 0
 	for _, ancestor := range t.listAncestors(anchor, height) {
-		if t.isPageFull() || t.mustStop() {
+		if t.isPageFull() {
 			break
 		}
 		t.Append(`,"parent":`)

@@ -154,7 +154,7 @@ func (t *flatThreadWriter) appendSubtree(item flatItem) (last *cache.Item) {
 	t.appendItem(&item)
 	for index, reply := range replies {
 		// The cursor covers the first direct reply even of the smallest page.
-		if t.mustStop() || t.isPageFull() && (index > 0 || item.depth > 0) {
+		if t.reserveBody(); t.isPageFull() && (index > 0 || item.depth > 0) {
 			break
 		}
 		t.separateReply(&item.Post, &reply)
@@ -203,7 +203,6 @@ func (t *flatThreadWriter) getRank(reply *hydrate.Post) int {
 }
 
 func (t *flatThreadWriter) appendItem(item *flatItem) {
-	t.postCount++
 	t.AppendSeparator()
 	t.AppendString(`{"uri":`, item.URI)
 	t.AppendInt(`,"depth":`, int64(item.depth))

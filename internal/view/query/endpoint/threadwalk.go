@@ -35,7 +35,6 @@ type threadWalker struct {
 	anchorURI string
 	gate      *hydrate.Gate // Of the anchor's thread, whichever root a reply names.
 	replyPage threadPage
-	postCount int
 	// nestedReplyBudget is the number of deeper replies that may still be examined.
 	nestedReplyBudget int
 	// continuationBudget is the same for the deeper replies of authors to their own posts.
@@ -76,11 +75,6 @@ func (c *Call) resolveAnchor(name string, depth int) (hydrate.Post, error) {
 		c.Reader.List(bsky.IndexNestedReplies, uri)
 	}
 	return anchor, errMissed
-}
-
-// mustStop reports whether the assembly is about to be repeated as a long read.
-func (t *threadWalker) mustStop() bool {
-	return t.postCount > longReadItems && !t.Reader.RequireLongRead()
 }
 
 // listAncestors returns up to height posts, the parent first. Only the last can be other than visible.
@@ -129,9 +123,6 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 	}
 	replyPage.limit -= len(continuations)
 	visitItem := func(item *cache.Item) bool {
-		if t.mustStop() {
-			return true
-		}
 		reply := t.ResolvePost(item.Post())
 		isShown := reply.State == hydrate.PostVisible && reply.URI != t.anchorURI && !t.isRefused(&reply) && visit(t.HideIfBlockedFrom(reply, post))
 		// Hidden replies count toward a nested page, which bounds the work of the whole thread.

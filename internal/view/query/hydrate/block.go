@@ -13,8 +13,6 @@ import (
 const (
 	// MaxBlockedLists is the number of list blocks of one account that can be evaluated.
 	MaxBlockedLists = 1000
-	// longReadBlockedLists is the number of list blocks above which an assembly is a long read.
-	longReadBlockedLists = 100
 	// minMemoizedListBlocks is the number of list blocks from which a scan costs more than an entry of a map.
 	minMemoizedListBlocks = 4
 	// maxThirdPartyBlockedLists is the number of an account's newest list blocks that apply to other viewers.
@@ -137,7 +135,7 @@ func (b *Builder) scanBlockedLists(blocker *cache.Actor, member ids.DID) (found 
 	lists.Reset(b.Reader, viewstate.Position{})
 	lists.AddList(b.Reader.SourceList(bsky.IndexListBlocks, blocker.Account.DID))
 	for listCount, item := 0, lists.Next(); item != nil; listCount, item = listCount+1, lists.Next() {
-		if found.exceedsLimit = listCount == MaxBlockedLists; found.exceedsLimit || listCount == longReadBlockedLists && !b.Reader.RequireLongRead() {
+		if found.exceedsLimit = listCount == MaxBlockedLists; found.exceedsLimit {
 			break
 		}
 		hasMember, unconfirmedOwner := b.checkModerationList(item.Value(), member)

@@ -15,8 +15,6 @@ const (
 	maxCheckedAccounts = 1000
 	// maxCheckedAccountsPerRead is the same for all profiles of a response.
 	maxCheckedAccountsPerRead = 5000
-	// longReadCheckedAccounts is the number of visited accounts above which an assembly is a long read.
-	longReadCheckedAccounts = 300
 )
 
 // RequestBlocks returns the accounts that did blocks directly. On a miss, the next fill loads them.
@@ -75,9 +73,7 @@ func (b *Builder) listBlockCandidates(actor *cache.Actor, followerCount int64) m
 	did := actor.Account.DID
 	directCount := b.Reader.SourceCount(bsky.IndexBlocks, did)
 	blockedCount, listKeys := directCount, []string(nil)
-	if actor.ListBlockCount > longReadBlockedLists && !b.Reader.RequireLongRead() {
-		return nil
-	} else if actor.ListBlockCount > 0 {
+	if actor.ListBlockCount > 0 {
 		for _, item := range b.takeItems(b.Reader.SourceList(bsky.IndexListBlocks, did), min(int64(actor.ListBlockCount), MaxBlockedLists)) {
 			key := bsky.GetListKey(item.Value())
 			memberCount, isKnown := b.Reader.OptionalCount(bsky.IndexListItems, key)
@@ -89,9 +85,7 @@ func (b *Builder) listBlockCandidates(actor *cache.Actor, followerCount int64) m
 		b.HasPartialTotals = true
 		return nil
 	}
-	if b.checkedAccountCount += size; b.checkedAccountCount > longReadCheckedAccounts && !b.Reader.RequireLongRead() {
-		return nil
-	}
+	b.checkedAccountCount += size
 	candidates := make(map[ids.DID]bool, size)
 	if followerCount < blockedCount {
 		for _, item := range b.takeItems(b.Reader.List(bsky.IndexFollows, string(did)), size) {
