@@ -9,6 +9,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -31,6 +32,8 @@ type Config struct {
 	Replication replication.Config
 	// DisableRateLimits suits a private network, whose load comes from few addresses.
 	DisableRateLimits bool
+	// RateLimits replaces policies of DefaultRateLimits.
+	RateLimits ratelimit.Policies
 	// RelayURLs are the normalized URLs of relays that keep a copy of the log. If there are any, no other can register.
 	RelayURLs []string
 	// RegisteredCopyTimeout is how long a recovery that follows no restore or rebuild waits, without progress, for the
@@ -90,7 +93,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 	}
 	node.Network.Trust(config.RelayURLs...)
 	if !config.DisableRateLimits {
-		d.submissionLimiter = ratelimit.New(submissionPolicy)
+		d.submissionLimiter = ratelimit.New(cmp.Or(config.RateLimits[submissionPolicyID], DefaultRateLimits[submissionPolicyID]))
 	}
 	var err error
 	if d.Group, err = replication.Open(node, config.Replication, d.machine); err != nil {

@@ -20,7 +20,10 @@ const maxSubmissionBytes = 64 << 10
 // submissionPolicy bounds what one address adds to a log that is kept forever. A host submits the
 // operations of all its accounts from one address, so the count is far above what one user needs.
 // Invalid operations count too, because each can cost a signature verification.
-var submissionPolicy = ratelimit.Policy{Name: "operations from one address", Count: 10_000, Interval: time.Hour}
+const submissionPolicyID = "operations-per-address"
+
+// DefaultRateLimits are those of a directory that is open to the internet.
+var DefaultRateLimits = ratelimit.Policies{submissionPolicyID: {Name: "operations from one address", Count: 10_000, Interval: time.Hour}}
 
 func (d *Directory) serveSubmission(w http.ResponseWriter, r *http.Request) error {
 	err := d.submit(w, r)

@@ -28,5 +28,6 @@ func registerAccountServices(b *backend.Backend, config Config) (err error) {
 // eraseExpiredData deletes the personal data that the host has no reason to keep any longer.
 func (h *Host) eraseExpiredData(ctx context.Context) error {
 	now := h.backend.Committer.Clock.Now()
-	return errors.Join(h.backend.Store.DeleteExpiredRows(ctx, now), h.backend.Store.TrimExecutedRequests(ctx, now), h.identities.EraseDepartedAccounts(ctx, now))
+	store := h.backend.Store
+	return errors.Join(store.DeleteExpiredRows(ctx, now), store.EraseSignupAddresses(ctx, now), store.TrimExecutedRequests(ctx, now), h.identities.EraseDepartedAccounts(ctx, now))
 }

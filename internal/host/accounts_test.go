@@ -18,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/password"
@@ -286,6 +287,15 @@ func TestWaveOfSignupsIsRefusedAndHandleChangesContinue(t *testing.T) {
 	_, err := f.signUp(object{"handle": f.host.FormatHandle("dave")})
 	f.expectError(err, "RateLimitExceeded")
 	f.check(f.call(f.alice.Client, "com.atproto.identity.updateHandle", object{"handle": f.host.FormatHandle("renamed")}))
+}
+
+func TestConfiguredRateLimitReplacesTheDefault(t *testing.T) {
+	overrides, err := admission.DefaultPolicies.ParseOverrides([]string{"signups-per-address=2/24h"})
+	f := newFixture(t, func(h *hosttest.Host) { h.HostConfig.DisableRateLimits, h.HostConfig.RateLimits = false, overrides })
+	f.check(err)
+	f.host.CreateAccount("bob")
+	_, err = f.signUp(object{"handle": f.host.FormatHandle("carol")})
+	f.expectError(err, "RateLimitExceeded")
 }
 
 func TestPreferences(t *testing.T) {

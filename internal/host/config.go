@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	DisableRateLimits bool
 	// SignupsPerHour bounds the identities that the host creates. Package admission has the default.
 	SignupsPerHour int
+	// RateLimits replaces policies of admission.DefaultPolicies.
+	RateLimits ratelimit.Policies
 	// UsesWeakPasswordHash saves about 20 ms per sign-in. It is only for the simulation, and has no flag, because such a
 	// hash protects nothing. See journal/whole-system-simulation.md.
 	UsesWeakPasswordHash bool

@@ -5,6 +5,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -24,6 +25,7 @@ func TestStateOfFormat3WaitsForEveryMember(t *testing.T) {
 	}
 	for _, err := range []error{
 		f.call(f.alice.Client, createAppPassword, object{"name": "bot"}),
+		f.call(f.host.NewAdminClient(), administration.MethodCreateToken, object{"name": "mod", "role": "moderator"}),
 		f.saveDraft(f.alice, "draft"),
 		f.writeAllPreferences(f.alice, object{"preferences": []object{{"$type": preferences.MutesType}}}),
 		takeDown(hostapi.Subject{Type: hostapi.RecordSubjectType, URI: f.post(f.alice).URI}),

@@ -20,6 +20,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/backend"
@@ -101,10 +102,11 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		Client:    directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL),
 	}
 	b.Mutator = mutation.New(node.PublicURL, store, committer, b.Auth, b.Client)
+	b.Admin = administration.Register(node, store, committer.Clock)
 	b.MaxBlobBytes = cmp.Or(config.MaxBlobBytes, blobs.DefaultMaxBlobBytes)
 	b.AccountStorageBytes = cmp.Or(config.AccountStorageBytes, blobs.DefaultAccountStorageBytes)
 	if !config.DisableRateLimits {
-		b.Limits = admission.NewLimits(cmp.Or(config.SignupsPerHour, admission.DefaultSignupsPerHour))
+		b.Limits = admission.NewLimits(cmp.Or(config.SignupsPerHour, admission.DefaultSignupsPerHour), config.RateLimits)
 	}
 	if err := registerAccountServices(b, config); err != nil {
 		return nil, errors.Join(err, store.Group.Close())

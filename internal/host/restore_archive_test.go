@@ -23,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/preferences"
@@ -174,6 +175,17 @@ var archivedChanges = map[string]func(f *restoreFixture) (verify func()){
 				if row, err := f.host.Service.GetBackend().Store.ReadRow(state.InviteKey(code)); err != nil || (row != nil) != isValid {
 					f.Errorf("the invite code has %q uses, error = %v; expected validity = %t", row, err, isValid)
 				}
+			}
+		}
+	},
+	"operators": func(f *restoreFixture) func() {
+		kept, revoked := f.createOperator("kept", administration.RoleViewer), f.createOperator("revoked", administration.RoleViewer)
+		f.check(f.call(f.host.NewAdminClient(), administration.MethodRevokeToken, object{"name": "revoked"}))
+		return func() {
+			kept.BaseURL, revoked.BaseURL = f.host.URL, f.host.URL
+			f.expectError(revoked.Query(f.Context(), administration.MethodListAuditLog, nil, nil), "AuthenticationRequired")
+			if entries := f.readAuditLog(kept); !slices.Contains(entries, "root revoke-token revoked") {
+				f.Errorf("the audit log is %q, expected the revocation in it", entries)
 			}
 		}
 	},

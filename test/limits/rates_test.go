@@ -89,7 +89,7 @@ func TestPasswordRateLimitOfAnAccount(t *testing.T) {
 
 func TestBlobLimiterCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := admission.NewLimits(admission.DefaultSignupsPerHour).BlobKiB
+		limiter := admission.NewLimits(admission.DefaultSignupsPerHour, nil).BlobKiB
 		checkBoundaries(t, []boundary{{"KiB of blobs", 2 << 20, rateLimited, func(count int) error { return limiter.Take("account", count) }}})
 	})
 }

@@ -25,6 +25,8 @@ type Subject struct {
 // StatusFlag says whether a status is in force.
 type StatusFlag struct {
 	Applied bool `json:"applied"`
+	// Ref is the operator's reference for a takedown.
+	Ref string `json:"ref,omitempty"`
 }
 
 // MethodRotateSigningKey is the procedure by which an account replaces its signing key. It has no input.

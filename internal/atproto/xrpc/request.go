@@ -137,6 +137,15 @@ func ParseInteger(name, text string, defaultValue, minimum, maximum int64) (int6
 	return value, nil
 }
 
+// ParseTime returns the named parameter, which is in the format of RFC 3339, or the zero time if it is absent.
+func ParseTime(query url.Values, name string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339, query.Get(name))
+	if (err != nil || parsed.IsZero()) && query.Has(name) {
+		return time.Time{}, InvalidRequest("%s=%.40q is not a time such as 2026-01-31T12:00:00Z", name, query.Get(name))
+	}
+	return parsed, nil
+}
+
 // DiscardBody drains and closes a short response body, so that its
 // connection can be reused.
 func DiscardBody(response *http.Response) {

@@ -5,13 +5,16 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/urfave/cli/v3"
 
-	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -23,21 +26,20 @@ func newAdminCommand() *cli.Command {
 		Name: "admin", Category: categoryOperate, Usage: "manage a host's invites and accounts, or a relay's bans and quotas",
 		Flags: []cli.Flag{
 			newURLFlag("url", "`URL` of the node", false),
-			&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the node's administration token (admin-token in its data directory)"},
+			&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the node's administration token (admin-token in its data directory), or a host's named token"},
+			&cli.StringFlag{Name: "reason", Usage: "`TEXT` that a host's audit log stores with the change"},
 			newJSONFlag(),
 		},
-		Commands: []*cli.Command{
+		Commands: slices.Concat([]*cli.Command{newListAccountsCommand()}, newPurgeCommands(), []*cli.Command{
 			{
 				Name: "invite", Usage: "create an invite code on a host", Action: withAdminClient(0, createInvite),
 				Flags: []cli.Flag{&cli.IntFlag{Name: "uses", Value: 1, Usage: "`COUNT` of signups that the code allows"}},
 			},
 			{Name: "revoke-invite", Usage: "disable an invite code", ArgsUsage: "CODE", Action: withAdminClient(1, revokeInvite)},
-			newTakedownCommand("takedown", "hide an account, a record or a blob", true),
-			newTakedownCommand("reinstate", "reverse a takedown", false),
-			{Name: "reports", Usage: "list the open reports that users have sent to a host", Action: withAdminClient(0, listReports)},
-			{Name: "resolve-report", Usage: "delete a report that has been dealt with", ArgsUsage: "ID", Action: withAdminClient(1, resolveReport)},
+			newReportsCommand(),
+			{Name: "resolve-report", Usage: "close the reports about a subject, or delete one report", ArgsUsage: "DID|HANDLE|AT-URI|ID", Action: withAdminClient(1, resolveReport)},
+			newAuditLogCommand(), newTokenCommand(),
 			{Name: "reset-password", Usage: "set and print a random password, and end the account's sessions", ArgsUsage: accountArgument, Action: withAdminClient(1, resetPassword)},
-			{Name: "delete-account", Usage: "delete an account and its repository permanently", ArgsUsage: accountArgument, Action: withAdminClient(1, deleteAccountAsAdmin)},
 			{Name: "subscribers", Usage: "show which relays read a host, and their lag", Action: withAdminClient(0, showSubscribers)},
 			{Name: "hosts", Usage: "list the hosts that a relay crawls", Action: withAdminClient(0, listRelayHosts)},
 			{Name: "ban-host", Usage: "stop a relay from reading a host", ArgsUsage: "HOST", Action: withAdminClient(1, setHostBan(true))},
@@ -45,7 +47,7 @@ func newAdminCommand() *cli.Command {
 			{Name: "declare-host-gone", Usage: "make a view serve what it has of a host's accounts, without waiting for the host to confirm them", ArgsUsage: "HOST", Action: withAdminClient(1, setHostGone(true))},
 			{Name: "undeclare-host-gone", Usage: "make a view wait for the host again", ArgsUsage: "HOST", Action: withAdminClient(1, setHostGone(false))},
 			{Name: "limit-host", Usage: "set how many accounts a relay accepts from a host; 0 is unlimited", ArgsUsage: "HOST COUNT", Action: withAdminClient(2, setHostLimit)},
-		},
+		}),
 	}
 }
 
@@ -67,7 +69,8 @@ func withAdminClient(argumentCount int, action adminAction) cli.ActionFunc {
 		}
 		network := netclient.NewUnguarded()
 		defer network.Close()
-		return action(ctx, command, xrpc.Client{HTTP: network.DirectHTTP(), BaseURL: getURL(command, "url"), Token: token})
+		header := http.Header{administration.ReasonHeader: {url.PathEscape(command.String("reason"))}}
+		return action(ctx, command, xrpc.Client{HTTP: network.DirectHTTP(), BaseURL: getURL(command, "url"), Token: token, Header: header})
 	}
 }
 
@@ -87,26 +90,6 @@ func revokeInvite(ctx context.Context, command *cli.Command, client xrpc.Client)
 	return printResult(command, input, "The host accepts no signup with the code %s.", command.Args().First())
 }
 
-func newTakedownCommand(name, usage string, applied bool) *cli.Command {
-	return &cli.Command{
-		Name: name, Usage: usage, ArgsUsage: "DID|HANDLE|AT-URI",
-		Flags: []cli.Flag{&cli.StringFlag{Name: "blob", Usage: "`CID` of a blob of the account, as the subject"}},
-		Action: withAdminClient(1, func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-			subject := hostapi.Subject{Type: hostapi.RepoSubjectType, DID: strings.TrimSpace(command.Args().First())}
-			if command.IsSet("blob") {
-				subject.Type, subject.CID = hostapi.BlobSubjectType, command.String("blob")
-			} else if strings.HasPrefix(subject.DID, "at://") {
-				subject = hostapi.Subject{Type: hostapi.RecordSubjectType, URI: subject.DID}
-			}
-			status := hostapi.SubjectStatus{Subject: subject, Takedown: &hostapi.StatusFlag{Applied: applied}}
-			if err := client.Procedure(ctx, "com.atproto.admin.updateSubjectStatus", status, &status); err != nil {
-				return err
-			}
-			return printResult(command, status, "%s: taken down = %t", cmp.Or(status.Subject.URI, status.Subject.CID, status.Subject.DID), applied)
-		}),
-	}
-}
-
 func resetPassword(ctx context.Context, command *cli.Command, client xrpc.Client) error {
 	password := strings.ToLower(rand.Text())
 	input := map[string]string{"did": command.Args().First(), "password": password}
@@ -114,14 +97,6 @@ func resetPassword(ctx context.Context, command *cli.Command, client xrpc.Client
 		return err
 	}
 	return printResult(command, map[string]string{"password": password}, "%s", password)
-}
-
-func deleteAccountAsAdmin(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-	account := command.Args().First()
-	if err := client.Procedure(ctx, "com.atproto.admin.deleteAccount", map[string]string{"did": account}, nil); err != nil {
-		return err
-	}
-	return printResult(command, map[string]string{"deleted": account}, "Deleted %s.", account)
 }
 
 func showSubscribers(ctx context.Context, command *cli.Command, client xrpc.Client) error {

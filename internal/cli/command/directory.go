@@ -24,6 +24,7 @@ func newDirectoryCommand() *cli.Command {
 			newURLListFlag("relay", "`URL` of each relay whose copy of the log a restore waits for (default: those that register)", false),
 			&cli.StringFlag{Name: "rebuild-key-file", Usage: "`FILE` with the checkpoint key of a directory that has lost every disk, to rebuild it from --relay"},
 			&cli.BoolFlag{Name: "local-witnesses", Usage: "let relays and views ask only their nearest member; a change of an identity then needs every member"},
+			newRateLimitFlag("operations-per-address=50000/1h"),
 			&cli.BoolFlag{Name: "no-rate-limits", Usage: "disable the limit on operations from one address"})...),
 		Action: runDirectory,
 	}
@@ -32,6 +33,9 @@ func newDirectoryCommand() *cli.Command {
 func runDirectory(ctx context.Context, command *cli.Command) (err error) {
 	config := directory.Config{DisableRateLimits: command.Bool("no-rate-limits"), RelayURLs: getURLs(command, "relay"), LocalWitnesses: command.Bool("local-witnesses")}
 	if config.Replication, err = getReplicationConfig(command); err != nil {
+		return err
+	}
+	if config.RateLimits, err = getRateLimits(command, directory.DefaultRateLimits); err != nil {
 		return err
 	}
 	config.Replication.CacheBytes = getByteSize(command, "cache-bytes")

@@ -25,6 +25,7 @@ func newHostCommand() *cli.Command {
 		&cli.StringFlag{Name: "smtp-url", Usage: "`URL` of the mail server, as smtp://USER:PASSWORD@HOST:PORT (STARTTLS) or smtps://...; prefer the environment variable"},
 		&cli.StringFlag{Name: "email-from", Usage: "sender `ADDRESS` of the host's email"},
 		&cli.BoolFlag{Name: "no-rate-limits", Usage: "disable the limits on signups, sign-ins, writes and uploads"},
+		newRateLimitFlag("signups-per-address=5/24h"),
 		&cli.IntFlag{Name: "signups-per-hour", Value: admission.DefaultSignupsPerHour, Usage: "`COUNT` of new identities per hour; keep it below the directory's limit"},
 		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
 		newByteSizeFlag("max-blob-bytes", "`SIZE` of the largest blob", humanize.IBytes(blobs.DefaultMaxBlobBytes)),
@@ -64,6 +65,9 @@ func runHost(ctx context.Context, command *cli.Command) error {
 		SignupsPerHour:    command.Int("signups-per-hour"),
 		CacheBytes:        getByteSize(command, "cache-bytes"),
 		Replication:       replicationConfig,
+	}
+	if config.RateLimits, err = getRateLimits(command, admission.DefaultPolicies); err != nil {
+		return err
 	}
 	if config.SignupsPerHour < 1 {
 		return newUsageError("--signups-per-hour=%d is less than 1", config.SignupsPerHour)

@@ -1,59 +1,73 @@
 package accounts
 
 import (
-	"crypto/rand"
+	"cmp"
 	"net/http"
-	"strconv"
-	"strings"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
+	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
 )
 
-// MaxInviteUses is the number of signups that one invite code can allow.
-const MaxInviteUses = 1_000_000
-
 func (s *Service) registerAdministration() {
-	for nsid, handler := range map[string]xrpc.HandlerFunc{
-		"com.atproto.server.createInviteCode":     s.createInviteCode,
-		"com.atproto.admin.disableInviteCodes":    s.disableInviteCodes,
-		"com.atproto.admin.updateAccountPassword": s.updateAccountPassword,
-		"com.atproto.admin.deleteAccount":         s.deleteAccountAsAdministrator,
-	} {
-		s.Router.Procedure(nsid, s.Store.ServeAdminUpdate(handler))
-	}
+	const viewer, moderator, admin = administration.RoleViewer, administration.RoleModerator, administration.RoleAdmin
+	s.Admin.Query("com.atproto.admin.getAccountInfo", viewer, s.getAccountInfo)
+	s.Admin.Query("com.atproto.admin.getAccountInfos", viewer, s.getAccountInfos)
+	s.Admin.Query("com.atproto.admin.searchAccounts", viewer, s.searchAccounts)
+	s.Admin.Query("com.atproto.admin.getInviteCodes", moderator, s.getInviteCodes)
+	s.Admin.Procedure("com.atproto.server.createInviteCode", moderator, s.createInviteCode)
+	s.Admin.Procedure("com.atproto.server.createInviteCodes", moderator, s.createInviteCodes)
+	s.Admin.Procedure("com.atproto.admin.disableInviteCodes", moderator, s.disableInviteCodes)
+	s.Admin.Procedure("com.atproto.admin.sendEmail", moderator, s.sendEmailAsAdministrator)
+	s.Admin.Procedure("com.atproto.admin.updateAccountEmail", admin, s.updateAccountEmail)
+	s.Admin.Procedure("com.atproto.admin.updateAccountPassword", admin, s.updateAccountPassword)
+	s.Admin.Procedure("com.atproto.admin.deleteAccount", admin, s.deleteAccountAsAdministrator)
 }
 
-func (s *Service) createInviteCode(w http.ResponseWriter, r *http.Request) error {
-	var input struct{ UseCount int }
+// sendEmailAsAdministrator records the email first, so the audit log can list one that the mail server then refused.
+func (s *Service) sendEmailAsAdministrator(w http.ResponseWriter, r *http.Request) error {
+	var input struct{ RecipientDID, Content, Subject, Comment string }
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	if input.UseCount < 1 || input.UseCount > MaxInviteUses {
-		return xrpc.InvalidRequest("useCount=%d is not from 1 to %d", input.UseCount, MaxInviteUses)
+	if input.Content == "" || len(input.Comment) > administration.MaxReasonBytes {
+		return xrpc.InvalidRequest("content is required, and comment has at most %d bytes", administration.MaxReasonBytes)
 	}
-	code := strings.ToLower(rand.Text())
+	account, err := s.Store.FindExistingRepo(input.RecipientDID)
+	if err != nil {
+		return err
+	}
+	if err := s.CheckCanEmail(account); err != nil {
+		return err
+	}
 	var command state.Command
-	command.Set(state.InviteKey(code), []byte(strconv.Itoa(input.UseCount)))
+	administration.Record(r, &command, administration.Entry{Action: "send-email", Subject: string(account.DID), Detail: input.Comment})
 	if err := s.Store.Execute(r.Context(), &command); err != nil {
 		return err
 	}
-	return xrpc.WriteJSON(w, map[string]string{"code": code})
+	if err := s.SendEmail(r.Context(), account, cmp.Or(input.Subject, "A message from "+s.PublicURL), input.Content); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, map[string]bool{"sent": true})
 }
 
-func (s *Service) disableInviteCodes(_ http.ResponseWriter, r *http.Request) error {
-	var input struct{ Codes []string }
+func (s *Service) updateAccountEmail(_ http.ResponseWriter, r *http.Request) error {
+	var input struct{ Account, Email string }
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	var command state.Command
-	for _, code := range input.Codes {
-		command.Delete(state.InviteKey(strings.TrimSpace(code)))
+	account, err := s.Store.FindExistingRepo(input.Account)
+	if err != nil {
+		return err
 	}
-	return s.Store.Execute(r.Context(), &command)
+	if normalizeEmail(input.Email) == "" {
+		return xrpc.InvalidRequest("email is required")
+	}
+	return s.replaceEmail(r, ownership.Confirmation{Account: account}, input.Email)
 }
 
 // updateAccountPassword also ends every session of the account.
@@ -81,6 +95,9 @@ func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Re
 	if err != nil {
 		return err
 	}
-	_, err = s.Mutate(mutation.ByHost(account.DID), s.DeleteAccount)
+	_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
+		administration.Record(r, change.Command, administration.Entry{Action: "delete-account", Subject: string(account.DID)})
+		return s.DeleteAccount(change)
+	})
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/mutation"
@@ -94,6 +95,7 @@ func (s *Service) replaceEmail(r *http.Request, confirmation ownership.Confirmat
 			return err
 		}
 		change.Account.Email, details.EmailConfirmed = email, false
+		administration.Record(r, change.Command, administration.Entry{Action: "update-email", Subject: string(change.DID)})
 		return s.Redeem(change, confirmation)
 	})
 	return err

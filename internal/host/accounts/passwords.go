@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/mutation"
@@ -32,6 +33,7 @@ func (s *Service) replacePassword(r *http.Request, confirmation ownership.Confir
 		}
 		change.Account.PasswordHash, details.AppPasswords = hash, nil
 		change.Account.EndSessions(func(id int64) bool { return id != keptSessionID })
+		administration.Record(r, change.Command, administration.Entry{Action: "reset-password", Subject: string(change.DID)})
 		return s.Redeem(change, confirmation)
 	})
 	return err

@@ -99,6 +99,9 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		default:
 			change.Account, change.SignHead = account, true
 			invite.consume(change.Command)
+			if s.Store.HasFormat(state.Format5) { // An earlier release would not erase it with the account.
+				change.SetSignup(account.DID, state.Signup{CreatedAt: s.Committer.Clock.Now(), InviteCode: invite.code, Address: ratelimit.GetClientKey(r)})
+			}
 		}
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
 		if genesis != nil {
@@ -221,7 +224,10 @@ func (s *Service) checkNewEmail(text string, owner ids.DID) (string, error) {
 }
 
 // inviteRow holds the remaining uses of a code, in decimal. The zero value needs no use.
-type inviteRow state.Row
+type inviteRow struct {
+	state.Row
+	code string
+}
 
 func (s *Service) reserveInvite(ctx context.Context, code string, isReturn bool) (row inviteRow, release func(), err error) {
 	if s.OpenSignup || isReturn {
@@ -230,7 +236,7 @@ func (s *Service) reserveInvite(ctx context.Context, code string, isReturn bool)
 	if release, err = s.Locks.Acquire(ctx, "invite "+code); err != nil {
 		return row, nil, err
 	}
-	row.Key = state.InviteKey(code)
+	row.Key, row.code = state.InviteKey(code), code
 	if row.Value, err = s.Store.ReadRow(row.Key); err == nil && row.Value == nil {
 		err = xrpc.NewError(http.StatusBadRequest, "InvalidInviteCode",
 			"this host requires an unused inviteCode; its operator creates one with `mumble admin invite`")

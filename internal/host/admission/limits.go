@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"mumble.social/mumble/internal/platform/ratelimit"
@@ -19,25 +20,37 @@ type Limits struct {
 	RecordWrites, Refreshes, IdentityChanges, Imports, BlobKiB, Codes, Reports *ratelimit.Limiter
 }
 
-// NewLimits returns the limits of a host that is open to the internet.
-func NewLimits(signupsPerHour int) Limits {
-	return Limits{
-		NewIdentities:    newLimiter("signups on this host", signupsPerHour, time.Hour),
-		SignupPerAddress: newLimiter("signups from one address", 30, time.Hour),
-		SignInPerAddress: newLimiter("password attempts from one address", 50, 5*time.Minute),
-		SignInPerAccount: newLimiter("password attempts for one account", 300, time.Hour),
-		RecordWrites:     newLimiter("record writes by one account", 10_000, time.Hour),
-		Refreshes:        newLimiter("session refreshes by one account", 1000, time.Hour),
-		IdentityChanges:  newLimiter("identity requests for one account", 60, time.Hour),
-		Imports:          newLimiter("imports by one account", 20, time.Hour),
-		Codes:            newLimiter("codes of one kind for one account", 10, time.Hour),
-		Reports:          newLimiter("reports by one account", 100, 24*time.Hour),
-		BlobKiB:          newLimiter("KiB of blobs from one account", 2<<20, time.Hour),
-
-		AuthorizationsPerAddress: newLimiter("authorization requests from one address", 600, time.Minute),
-	}
+// DefaultPolicies are those of a host that is open to the internet.
+var DefaultPolicies = ratelimit.Policies{
+	"signups-per-address":           {Name: "signups from one address", Count: 30, Interval: time.Hour},
+	"sign-ins-per-address":          {Name: "password attempts from one address", Count: 50, Interval: 5 * time.Minute},
+	"authorizations-per-address":    {Name: "authorization requests from one address", Count: 600, Interval: time.Minute},
+	"sign-ins-per-account":          {Name: "password attempts for one account", Count: 300, Interval: time.Hour},
+	"writes-per-account":            {Name: "record writes by one account", Count: 10_000, Interval: time.Hour},
+	"refreshes-per-account":         {Name: "session refreshes by one account", Count: 1000, Interval: time.Hour},
+	"identity-requests-per-account": {Name: "identity requests for one account", Count: 60, Interval: time.Hour},
+	"imports-per-account":           {Name: "imports by one account", Count: 20, Interval: time.Hour},
+	"codes-per-account":             {Name: "codes of one kind for one account", Count: 10, Interval: time.Hour},
+	"reports-per-account":           {Name: "reports by one account", Count: 100, Interval: 24 * time.Hour},
+	"blob-kib-per-account":          {Name: "KiB of blobs from one account", Count: 2 << 20, Interval: time.Hour},
 }
 
-func newLimiter(name string, count int, interval time.Duration) *ratelimit.Limiter {
-	return ratelimit.New(ratelimit.Policy{Name: name, Count: count, Interval: interval})
+// NewLimits applies DefaultPolicies, except where overrides has another.
+func NewLimits(signupsPerHour int, overrides ratelimit.Policies) Limits {
+	newLimiter := func(id string) *ratelimit.Limiter { return ratelimit.New(cmp.Or(overrides[id], DefaultPolicies[id])) }
+	return Limits{
+		NewIdentities:    ratelimit.New(ratelimit.Policy{Name: "signups on this host", Count: signupsPerHour, Interval: time.Hour}),
+		SignupPerAddress: newLimiter("signups-per-address"),
+		SignInPerAddress: newLimiter("sign-ins-per-address"),
+		SignInPerAccount: newLimiter("sign-ins-per-account"),
+		RecordWrites:     newLimiter("writes-per-account"),
+		Refreshes:        newLimiter("refreshes-per-account"),
+		IdentityChanges:  newLimiter("identity-requests-per-account"),
+		Imports:          newLimiter("imports-per-account"),
+		Codes:            newLimiter("codes-per-account"),
+		Reports:          newLimiter("reports-per-account"),
+		BlobKiB:          newLimiter("blob-kib-per-account"),
+
+		AuthorizationsPerAddress: newLimiter("authorizations-per-address"),
+	}
 }

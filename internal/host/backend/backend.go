@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
@@ -28,6 +29,7 @@ type Backend struct {
 	Store     *state.Store
 	Committer *commit.Committer
 	Auth      *auth.Authenticator
+	Admin     *administration.Service
 	Passwords *password.Hasher
 	Limits    admission.Limits
 	Mailer    email.Mailer // Nil if the host sends no email.

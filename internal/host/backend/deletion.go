@@ -17,6 +17,7 @@ func EraseAccount(change *commit.Change) {
 	change.DeletePrefix(state.DetailsKey(current.DID))
 	change.Delete(state.PreferencesKey(current.DID))
 	change.Delete(state.SeenAtKey(current.DID))
+	change.Delete(state.SignupKey(current.DID))
 	directoryclient.ForgetOperations(change.Command)
 }
 

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/directoryclient"
@@ -115,16 +116,35 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
+	return s.changeHandle(r, account, input.Handle)
+}
+
+func (s *Service) updateHandleAsAdministrator(w http.ResponseWriter, r *http.Request) error {
+	var input struct{ DID, Handle string }
+	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
+		return err
+	}
+	account, err := s.Store.FindExistingRepo(input.DID)
+	if err != nil {
+		return err
+	}
+	return s.withTicket(s.trackOperation(s.withAccountLock(func(_ http.ResponseWriter, r *http.Request, current *state.Repo) error {
+		return s.changeHandle(r, current, input.Handle)
+	})))(w, r, account)
+}
+
+func (s *Service) changeHandle(r *http.Request, account *state.Repo, text string) error {
 	resolved, err := s.ResolveIdentity(r.Context(), account.DID)
 	if err != nil {
 		return err
 	}
-	handle, release, err := s.ReserveHandle(r.Context(), input.Handle, resolved)
+	handle, release, err := s.ReserveHandle(r.Context(), text, resolved)
 	if err != nil {
 		return err
 	}
 	defer release()
 	owner := mutation.ByOwner(r, account).AfterAdmission()
+	audited := administration.Entry{Action: "update-handle", Subject: string(account.DID), Detail: handle}
 	unconfirmed, err := s.readRequestedHandles(account.DID)
 	if err != nil {
 		return err
@@ -136,6 +156,7 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 			requested, err := s.readRequestedHandles(change.DID)
 			requested = append(requested[max(0, len(requested)-maxRequestedHandles+1):], handle)
 			change.Set(buildRequestedHandlesKey(change.DID), []byte(strings.Join(requested, " ")))
+			administration.Record(r, change.Command, audited)
 			return data.WithHandle(handle), err
 		})
 		if err != nil {
@@ -147,7 +168,10 @@ func (s *Service) updateHandle(_ http.ResponseWriter, r *http.Request, account *
 		})
 		return convertErrorAfterEffect(err)
 	}
-	_, err = s.Mutate(owner, func(change *commit.Change) error { return setHandle(change, handle) })
+	_, err = s.Mutate(owner, func(change *commit.Change) error {
+		administration.Record(r, change.Command, audited)
+		return setHandle(change, handle)
+	})
 	return err
 }
 

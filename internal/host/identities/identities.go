@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/ownership"
@@ -37,6 +38,7 @@ func Register(b *backend.Backend, viewURL string) *Service {
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
 	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))
 	b.Router.Procedure("com.atproto.identity.updateHandle", s.serveLocked(s.updateHandle))
+	b.Admin.Procedure("com.atproto.admin.updateAccountHandle", administration.RoleAdmin, s.updateHandleAsAdministrator)
 	b.Router.Procedure(hostapi.MethodRotateSigningKey, s.serveLocked(s.rotateSigningKey))
 	b.Router.Procedure("com.atproto.identity.refreshIdentity", b.Store.ServeUpdate(s.refreshIdentity))
 
@@ -53,7 +55,16 @@ func Register(b *backend.Backend, viewURL string) *Service {
 
 // serveLocked runs handler on the leader, with the account's lock held.
 func (s *Service) serveLocked(handler backend.AccountHandler) xrpc.HandlerFunc {
-	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withTicket(s.trackOperation(s.withAccountLock(handler))))))
+	return s.Store.ServeUpdate(s.Authenticate(backend.ReadBodyFirst(s.withTicket(s.trackOperation(s.withRateLimit(s.withAccountLock(handler)))))))
+}
+
+func (s *Service) withRateLimit(handler backend.AccountHandler) backend.AccountHandler {
+	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
+		if err := mutation.CountRequest(r, s.Limits.IdentityChanges, account.DID, 1); err != nil {
+			return err
+		}
+		return handler(w, r, account)
+	}
 }
 
 // withTicket waits for a reservation of the account without its lock, which the reserving request may need.
@@ -65,9 +76,6 @@ func (s *Service) withTicket(handler backend.AccountHandler) backend.AccountHand
 
 func (s *Service) withAccountLock(handler backend.AccountHandler) backend.AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		if err := mutation.CountRequest(r, s.Limits.IdentityChanges, account.DID, 1); err != nil {
-			return err
-		}
 		// No holder of the lock waits for this reservation: r made it with the lock held, and later holders check IsReserved.
 		resumeExpiry := s.ExtendReservation(r, account.DID)
 		release, err := s.Locks.Acquire(r.Context(), string(account.DID))

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
 )
@@ -30,6 +31,12 @@ const (
 	maxReasonTypeBytes = 400
 	maxSubjectBytes    = 2048
 	maxListLimit       = 100
+)
+
+// The kinds of the expiring rows of reports.
+const (
+	openReportKind   = "report"
+	closedReportKind = "closed-report"
 )
 
 // Report is the input and the output of com.atproto.moderation.createReport.
@@ -58,8 +65,8 @@ func (s service) registerReports() {
 		}
 		return storeReport(w, r)
 	})
-	s.Router.Query(MethodListReports, s.RequireAdmin(s.Store.ServeRead(s.listReports)))
-	s.Router.Procedure(MethodResolveReport, s.Store.ServeAdminUpdate(s.resolveReport))
+	s.Admin.Query(MethodListReports, administration.RoleViewer, s.listReports)
+	s.Admin.Procedure(MethodResolveReport, administration.RoleModerator, s.resolveReport)
 }
 
 func checkReport(report Report) error {
@@ -95,7 +102,7 @@ func (s service) createReport(w http.ResponseWriter, r *http.Request, account *s
 	}
 	now := s.Committer.Clock.NewRecordKey().Time().UTC()
 	report.ID, report.ReportedBy, report.CreatedAt = now.UnixMicro(), account.DID, now
-	key := state.ExpiringKey("report", formatReportID(report.ID))
+	key := state.ExpiringKey(openReportKind, formatReportID(report.ID))
 	var command state.Command
 	command.Require(key, nil)
 	if err := command.SetExpiring(key, now.Add(ReportRetention), report); err != nil {
@@ -116,29 +123,16 @@ func (s service) listReports(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	kind := openReportKind
+	if r.URL.Query().Get("closed") == "true" {
+		kind = closedReportKind
+	}
 	var page ReportPage
-	if page.Reports, err = state.ListExpiring[Report](s.Store, "report", formatReportID(afterID), limit, s.Committer.Clock.Now()); err != nil {
+	if page.Reports, err = state.ListExpiring[Report](s.Store, kind, formatReportID(afterID), limit, s.Committer.Clock.Now()); err != nil {
 		return err
 	}
 	if len(page.Reports) == limit {
 		page.Cursor = fmt.Sprint(page.Reports[limit-1].ID)
 	}
 	return xrpc.WriteJSON(w, page)
-}
-
-func (s service) resolveReport(_ http.ResponseWriter, r *http.Request) error {
-	var input struct{ ID int64 }
-	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
-		return err
-	}
-	row, found, err := s.Store.ReadExpiring(state.ExpiringKey("report", formatReportID(input.ID)), s.Committer.Clock.Now(), new(Report))
-	if err != nil {
-		return err
-	}
-	if !found {
-		return xrpc.NewError(http.StatusBadRequest, "ReportNotFound", "there is no open report with id=%d", input.ID)
-	}
-	var command state.Command
-	command.Delete(row.Key)
-	return s.Store.Execute(r.Context(), &command)
 }

@@ -1,4 +1,4 @@
-// Package moderation serves the operator's takedowns, and the reports that users send to the operator.
+// Package moderation serves the operator's selection of accounts, takedowns and deletions, and the reports that users send to the operator.
 // Handlers run concurrently, and those that write run on the leader.
 package moderation
 
@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/contents"
@@ -23,13 +24,23 @@ import (
 // MaxTakedownBytes bounds the paths and CIDs that are taken down in one account, which is about 350 posts.
 const MaxTakedownBytes = 12 << 10
 
+const maxRefBytes = 200
+
+// Actions in the audit log.
+const (
+	actionTakedown  = "takedown"
+	actionReinstate = "reinstate"
+)
+
 type service struct{ *backend.Backend }
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
 	s := service{b}
-	b.Router.Procedure("com.atproto.admin.updateSubjectStatus", b.Store.ServeAdminUpdate(s.updateSubjectStatus))
-	b.Router.Query("com.atproto.admin.getSubjectStatus", b.RequireAdmin(b.Store.ServeRead(s.getSubjectStatus)))
+	b.Admin.Procedure("com.atproto.admin.updateSubjectStatus", administration.RoleModerator, s.updateSubjectStatus)
+	b.Admin.Query("com.atproto.admin.getSubjectStatus", administration.RoleViewer, s.getSubjectStatus)
+	b.Admin.Query(MethodListAccounts, administration.RoleViewer, s.listAccounts)
+	s.registerBatches()
 	s.registerReports()
 }
 
@@ -74,14 +85,15 @@ func (s service) findTarget(subject hostapi.Subject) (t target, err error) {
 }
 
 func (s service) writeStatus(w http.ResponseWriter, t target) error {
-	if t.item == "" {
-		return xrpc.WriteJSON(w, hostapi.SubjectStatus{
-			Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: t.account.Takendown}, Deactivated: &hostapi.StatusFlag{Applied: t.account.IsDeactivated()},
-		})
-	}
 	details, err := s.Store.ReadDetails(t.account.DID)
 	if err != nil {
 		return err
+	}
+	if t.item == "" {
+		return xrpc.WriteJSON(w, hostapi.SubjectStatus{
+			Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: t.account.Takendown, Ref: details.TakedownRef},
+			Deactivated: &hostapi.StatusFlag{Applied: t.account.IsDeactivated()},
+		})
 	}
 	return xrpc.WriteJSON(w, hostapi.SubjectStatus{Subject: t.subject, Takedown: &hostapi.StatusFlag{Applied: details.IsTakendown(t.item)}})
 }
@@ -107,9 +119,11 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	t, err := s.findTarget(input.Subject)
-	if err != nil {
+	takedown := cmp.Or(input.Takedown, new(hostapi.StatusFlag))
+	if err := cmp.Or(err, checkRef(takedown.Ref)); err != nil {
 		return err
 	}
+	subject := formatSubject(t.subject)
 	t.account, err = s.Mutate(mutation.ByCaller(r, t.account.DID), func(change *commit.Change) error {
 		details, err := change.EditDetails()
 		if err != nil {
@@ -118,19 +132,55 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		if isRestriction(input) {
 			change.Durability = state.AppliedFirst
 		}
+		recordFlag(r, change, subject, input.Takedown, actionTakedown, actionReinstate)
+		recordFlag(r, change, subject, input.Deactivated, "deactivate", "activate")
 		if t.item == "" {
 			change.IsDeactivation = input.Deactivated != nil && input.Deactivated.Applied
-			return updateAccountStatus(change.Account, input)
+			return s.updateAccountStatus(change, input)
 		}
 		if input.Takedown == nil || input.Deactivated != nil {
 			return xrpc.InvalidRequest("a record or a blob takes only takedown")
 		}
 		return cmp.Or(s.Store.RequireFormat(state.Format3, "the takedown of a record or blob"), updateTakedowns(details, t, input.Takedown.Applied))
 	})
+	if err == nil && takedown.Applied {
+		_, err = s.closeReports(r, map[string]bool{subject: true}, takedown.Ref, false)
+	}
 	if err != nil {
 		return err
 	}
 	return s.writeStatus(w, t)
+}
+
+func checkRef(ref string) error {
+	if len(ref) > maxRefBytes {
+		return xrpc.InvalidRequest("ref has %d bytes; the limit is %d", len(ref), maxRefBytes)
+	}
+	return nil
+}
+
+// recordFlag adds the assignment of flag, unless that is nil, to the audit log.
+func recordFlag(r *http.Request, change *commit.Change, subject string, flag *hostapi.StatusFlag, setAction, clearAction string) {
+	if flag == nil {
+		return
+	}
+	entry := administration.Entry{Action: clearAction, Subject: subject, Ref: flag.Ref}
+	if flag.Applied {
+		entry.Action = setAction
+	}
+	administration.Record(r, change.Command, entry)
+}
+
+// setAccountTakedown keeps the reference of an earlier takedown, so that reversing a purge leaves that account taken down.
+func (s service) setAccountTakedown(change *commit.Change, isApplied bool, ref string) error {
+	details, err := change.EditDetails()
+	if err != nil || change.Account.Takendown == isApplied {
+		return err
+	}
+	if change.Account.Takendown, details.TakedownRef = isApplied, ""; isApplied && s.Store.HasFormat(state.Format5) {
+		details.TakedownRef = ref
+	}
+	return nil
 }
 
 // isRestriction reports whether input makes nothing visible.
@@ -138,10 +188,13 @@ func isRestriction(input hostapi.SubjectStatus) bool {
 	return (input.Takedown == nil || input.Takedown.Applied) && (input.Deactivated == nil || input.Deactivated.Applied)
 }
 
-func updateAccountStatus(account *state.Account, input hostapi.SubjectStatus) error {
+func (s service) updateAccountStatus(change *commit.Change, input hostapi.SubjectStatus) error {
 	if input.Takedown != nil {
-		account.Takendown = input.Takedown.Applied
+		if err := s.setAccountTakedown(change, input.Takedown.Applied, input.Takedown.Ref); err != nil {
+			return err
+		}
 	}
+	account := change.Account
 	if input.Deactivated == nil {
 		return nil
 	}

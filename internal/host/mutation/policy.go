@@ -67,7 +67,9 @@ var policies = func() map[string]Guards {
 	add(GuardNotOvertaken,
 		"/account", "/oauth/authorize", "com.atproto.server.resetPassword", "com.atproto.server.confirmEmail",
 		"com.atproto.server.createAppPassword", "com.atproto.server.revokeAppPassword", "social.mumble.server.revokeAuthorization",
-		"com.atproto.server.deleteAccount", "com.atproto.admin.updateAccountPassword", "com.atproto.admin.updateSubjectStatus")
+		"com.atproto.server.deleteAccount", "com.atproto.admin.updateAccountPassword", "com.atproto.admin.updateSubjectStatus",
+		"com.atproto.admin.updateAccountEmail", "com.atproto.admin.updateAccountHandle",
+		"social.mumble.admin.takeDownAccounts", "social.mumble.admin.reinstateAccounts", "social.mumble.admin.deleteAccounts")
 	// These change the phase, so they read the identity themselves, and handover.Transition guards them.
 	add(GuardNotOvertaken,
 		"com.atproto.server.activateAccount", "com.atproto.server.deactivateAccount", hostapi.MethodRotateSigningKey,

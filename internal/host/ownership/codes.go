@@ -69,11 +69,8 @@ func (v Verifier) IssueCode(ctx context.Context, account *state.Repo, method str
 
 // SendCode emails the result of IssueCode to the owner of account.
 func (v Verifier) SendCode(ctx context.Context, account *state.Repo, method string) error {
-	if v.Mailer == nil {
-		return ErrNoMailer
-	}
-	if account.Email == "" {
-		return xrpc.InvalidRequest("%s has no email address; set one with updateEmail", account.DID)
+	if err := v.CheckCanEmail(account); err != nil {
+		return err
 	}
 	code, err := v.IssueCode(ctx, account, method)
 	if err != nil {
@@ -85,7 +82,23 @@ func (v Verifier) SendCode(ctx context.Context, account *state.Repo, method stri
 	if warning := v.DescribeFormerCopy(account); warning != "" {
 		body += "\n" + warning + "\n"
 	}
-	if err := v.Mailer.Send(ctx, email.Message{To: account.Email, Subject: purpose.subject, Body: body}); err != nil {
+	return v.SendEmail(ctx, account, purpose.subject, body)
+}
+
+// CheckCanEmail returns the reason why no email can be sent to the owner of account.
+func (v Verifier) CheckCanEmail(account *state.Repo) error {
+	if v.Mailer == nil {
+		return ErrNoMailer
+	}
+	if account.Email == "" {
+		return xrpc.InvalidRequest("%s has no email address; set one with updateEmail", account.DID)
+	}
+	return nil
+}
+
+// SendEmail requires that CheckCanEmail has succeeded.
+func (v Verifier) SendEmail(ctx context.Context, account *state.Repo, subject, body string) error {
+	if err := v.Mailer.Send(ctx, email.Message{To: account.Email, Subject: subject, Body: body}); err != nil {
 		v.Logger.Warn("sending an email failed", "did", account.DID, "error", err)
 		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the mail server did not accept the email; try again, or tell the host's operator")
 	}
@@ -123,8 +136,11 @@ func (v Verifier) CheckCode(r *http.Request, expected *state.Repo, code, method 
 	return Confirmation{Account: account, code: row}, nil
 }
 
-// RevokeCodes makes command delete every invite code and confirmation code, because an old state cannot tell which are used.
+// RevokeCodes makes command delete every invite code, confirmation code and named token, because an old state cannot tell which
+// are used or revoked.
 func RevokeCodes(command *state.Command) {
 	command.DeletePrefix(state.InviteKey(""))
+	command.DeletePrefix(state.InviteDetailsKey(""))
+	command.DeletePrefix(state.OperatorTokenKey(""))
 	command.DeletePrefix(state.ExpiringKey(codeKind, ""))
 }

@@ -22,6 +22,8 @@ type Details struct {
 	EmailConfirmed bool          `json:"emailConfirmed,omitempty"`
 	// Takedowns are the sorted paths of the records, and CIDs of the blobs, that the operator has taken down.
 	Takedowns []string `json:"takedowns,omitempty"`
+	// TakedownRef is the operator's reference for the takedown of the account itself.
+	TakedownRef string `json:"takedownRef,omitempty"`
 	// OutdatedRev is the revision of a head that an activation must sign again, because consumers may have lost commits above it.
 	OutdatedRev ids.TID `json:"outdatedRev,omitzero"`
 	// PendingImport is zero unless the head is an import that has not been signed again.

@@ -77,28 +77,39 @@ func hasExpired(row []byte, now time.Time) bool {
 
 // DeleteExpiredRows must run on the leader.
 func (s *Store) DeleteExpiredRows(ctx context.Context, now time.Time) error {
-	const maxRowsPerCommand = 256
-	var command Command
-	flush := func() error {
-		if len(command.Rows) == 0 {
-			return nil
-		}
-		defer func() { command = Command{} }()
-		command.Durability = Recoverable
-		return s.Execute(ctx, &command)
-	}
+	cleanup := cleanupBatch{store: s}
 	err := store.Scan(s.Group.Reader(), store.PrefixBounds([]byte{tableExpiring}), func(key, row []byte) error {
 		if hasExpired(row, now) {
-			command.Require(slices.Clone(key), slices.Clone(row))
-			command.Delete(slices.Clone(key))
+			cleanup.Require(slices.Clone(key), slices.Clone(row))
+			cleanup.Delete(slices.Clone(key))
 		}
-		if len(command.Rows) < maxRowsPerCommand {
-			return nil
-		}
-		return flush()
+		return cleanup.flushIfFull(ctx)
 	})
 	if err != nil {
 		return err
 	}
-	return flush()
+	return cleanup.flush(ctx)
+}
+
+// cleanupBatch divides the rows of a periodic task among commands. After a restore, the task writes them again.
+type cleanupBatch struct {
+	Command
+	store *Store
+}
+
+func (b *cleanupBatch) flushIfFull(ctx context.Context) error {
+	const maxRowsPerCommand = 256
+	if len(b.Rows) < maxRowsPerCommand {
+		return nil
+	}
+	return b.flush(ctx)
+}
+
+func (b *cleanupBatch) flush(ctx context.Context) error {
+	if len(b.Rows) == 0 {
+		return nil
+	}
+	defer func() { b.Command = Command{} }()
+	b.Durability = Recoverable
+	return b.store.Execute(ctx, &b.Command)
 }

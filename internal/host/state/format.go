@@ -11,7 +11,7 @@ const (
 	Format3 = daemon.FormatVersion + 1
 	// Format4 converts nothing. It adds rows and fields that members of format 3 would ignore or drop.
 	Format4 = daemon.FormatVersion + 2
-	// Format5 adds the archive, and the blobs in it.
+	// Format5 adds the archive, the blobs in it, named tokens, references of takedowns, and each account's Signup.
 	Format5 = daemon.FormatVersion + 3
 )
 

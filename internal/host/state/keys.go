@@ -18,6 +18,7 @@ const (
 	tableGarbage     = 'g' // StorageID -> nothing; marks storage that nothing refers to
 	tableHead        = 'h' // DID -> Head
 	tableInvite      = 'i' // invite code -> remaining uses
+	tableSignup      = 'j' // DID -> Signup
 	tableBlobObject  = 'l' // ID of an object in the archive -> whether a blob refers to it
 	tableMetadata    = 'm' // name -> value
 	tableHandle      = 'n' // handle -> DID
@@ -108,6 +109,12 @@ func HandleKey(handle string) []byte { return buildTextKey(tableHandle, handle) 
 
 // InviteKey returns the key of an invite code.
 func InviteKey(code string) []byte { return buildTextKey(tableInvite, code) }
+
+// InviteDetailsKey returns the key of the description of an invite code, which outlives its uses.
+func InviteDetailsKey(code string) []byte { return MetadataKey("invite\x00" + code) }
+
+// OperatorTokenKey returns the key of a named administration token.
+func OperatorTokenKey(name string) []byte { return MetadataKey("operator\x00" + name) }
 
 // MetadataKey returns the key of a value that belongs to the whole host.
 func MetadataKey(name string) []byte { return buildTextKey(tableMetadata, name) }

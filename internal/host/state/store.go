@@ -100,6 +100,15 @@ func (s *Store) FindRepo(identifier string) (*Repo, error) {
 	return found, err
 }
 
+// FindExistingRepo is FindRepo for an account that is not deleted.
+func (s *Store) FindExistingRepo(identifier string) (*Repo, error) {
+	found, err := s.FindRepo(identifier)
+	if err == nil && found.IsDeleted() {
+		return nil, NewRepoNotFound(identifier)
+	}
+	return found, err
+}
+
 // FindRepoByKey returns the account that a HandleKey or an EmailKey maps to, or nil.
 func (s *Store) FindRepoByKey(key []byte) (*Repo, error) {
 	did, err := s.ReadRow(key)
@@ -114,11 +123,9 @@ func (s *Store) ReadRow(key []byte) ([]byte, error) {
 
 // ListRepos returns up to limit accounts that are not deleted and whose DID sorts above after.
 func (s *Store) ListRepos(after string, limit int) ([]*Repo, error) {
-	bounds := store.PrefixBounds([]byte{tableAccount})
-	bounds.LowerBound = append(buildTextKey(tableAccount, after), 0)
 	var repos []*Repo
-	err := store.Scan(s.Group.Reader(), bounds, func(key, _ []byte) error {
-		if found := s.GetRepo(ids.DID(key[1:])); found != nil && !found.IsDeleted() {
+	err := s.ScanAccounts(after, func(did ids.DID) error {
+		if found := s.GetRepo(did); found != nil && !found.IsDeleted() {
 			repos = append(repos, found)
 		}
 		if len(repos) == limit {

@@ -31,14 +31,37 @@ const (
 	ownTokenFileName = AdminTokenFileName + ".own"
 )
 
-// RequireAdmin wraps a handler so that it requires the administration token,
-// as a bearer token or as the password of Basic authentication.
-func (n *Node) RequireAdmin(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+// RootOperator is the name in logs of whoever holds the administration token.
+const RootOperator = "root"
+
+// GetAdminToken returns the bearer token of r, or the password of its Basic authentication.
+func GetAdminToken(r *http.Request) string {
+	if _, password, isBasic := r.BasicAuth(); isBasic {
+		return password
+	}
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+// LogOperatorRequest wraps a handler so that it logs each request that can change something, with its outcome.
+func (n *Node) LogOperatorRequest(operator string, handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		_, token, isBasic := r.BasicAuth()
-		if !isBasic {
-			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		err := handler(w, r)
+		if r.Method != http.MethodGet {
+			attributes := []any{"operator", operator, "method", strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix)}
+			if err != nil {
+				attributes = append(attributes, "error", xrpc.ToError(err).Name)
+			}
+			n.Logger.Info("an operator has sent a request", attributes...)
 		}
+		return err
+	}
+}
+
+// RequireAdmin wraps a handler so that it requires the administration token in GetAdminToken.
+func (n *Node) RequireAdmin(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	handler = n.LogOperatorRequest(RootOperator, handler)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		token := GetAdminToken(r)
 		isEqual := func(valid string) bool { return subtle.ConstantTimeCompare([]byte(token), []byte(valid)) == 1 }
 		if !slices.ContainsFunc(n.adminTokens, isEqual) {
 			return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired",

@@ -1,0 +1,79 @@
+package administration
+
+import (
+	"net/http"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// MethodListAuditLog returns the audit log, oldest entry first.
+const MethodListAuditLog = "social.mumble.admin.listAuditLog"
+
+// AuditRetention is how long the audit log keeps an entry.
+const AuditRetention = 2 * 365 * 24 * time.Hour
+
+const (
+	auditKind        = "audit"
+	maxAuditPageSize = 1000
+)
+
+// Entry is one change by an operator. It contains no password, email address or invite code.
+type Entry struct {
+	// Record sets these four fields.
+	ID        ids.TID   `json:"id"`
+	CreatedAt time.Time `json:"createdAt"`
+	Operator  string    `json:"operator"`
+	Reason    string    `json:"reason,omitempty"`
+
+	Action string `json:"action"`
+	// Subject is a DID, the URI of a record, or the name of a token.
+	Subject string `json:"subject,omitempty"`
+	// Ref is the reference of a takedown, which all changes of one purge share.
+	Ref    string `json:"ref,omitempty"`
+	Detail string `json:"detail,omitempty"`
+}
+
+// AuditPage is the output of MethodListAuditLog.
+type AuditPage struct {
+	Entries []Entry `json:"entries"`
+	Cursor  string  `json:"cursor,omitempty"`
+}
+
+// Record adds entry to the command that makes the change, so the log has it exactly if the change takes effect.
+// It does nothing unless r is a request to a Procedure.
+func Record(r *http.Request, command *state.Command, entry Entry) {
+	sender, isOperator := r.Context().Value(operatorKey{}).(*operator)
+	if !isOperator {
+		return
+	}
+	entry.ID = sender.clock.NewRecordKey()
+	entry.CreatedAt, entry.Operator, entry.Reason = entry.ID.Time().UTC(), sender.name, sender.reason
+	_ = command.SetExpiring(state.ExpiringKey(auditKind, entry.ID.String()), entry.CreatedAt.Add(AuditRetention), entry) // Every Entry can be encoded.
+}
+
+func (s *Service) listAuditLog(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	limit, err := xrpc.ParseLimit(query, maxAuditPageSize, maxAuditPageSize)
+	if err != nil {
+		return err
+	}
+	since, err := xrpc.ParseTime(query, "since")
+	if err != nil {
+		return err
+	}
+	after := query.Get("cursor")
+	if after == "" && since.Unix() > 0 {
+		after = (ids.NewTID(since, 0) - 1).String()
+	}
+	var page AuditPage
+	if page.Entries, err = state.ListExpiring[Entry](s.store, auditKind, after, limit, s.clock.Now()); err != nil {
+		return err
+	}
+	if len(page.Entries) == limit {
+		page.Cursor = page.Entries[limit-1].ID.String()
+	}
+	return xrpc.WriteJSON(w, page)
+}
