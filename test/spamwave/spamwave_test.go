@@ -145,7 +145,7 @@ func (w *wave) createAccounts() {
 
 // waitForViews returns once every view has answered that each of accounts is visible, or that it is not.
 func (w *wave) waitForViews(accounts []*hosttest.Account, isVisible bool) {
-	const maxActorCount, timeout = 25, 2 * time.Minute
+	const maxActorCount, timeout = 25, time.Minute
 	batches, deadline := slices.Collect(slices.Chunk(accounts, maxActorCount)), time.Now().Add(timeout)
 	w.runConcurrently(len(batches)*len(w.views), func(index int) error {
 		params := url.Values{}
