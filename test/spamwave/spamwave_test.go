@@ -152,14 +152,15 @@ func (w *wave) waitForViews(accounts []*hosttest.Account, isVisible bool) {
 		for _, account := range batches[index/len(w.views)] {
 			params.Add("actors", string(account.DID))
 		}
+		var output struct{ Profiles []struct{ DID string } }
+		var err error
 		for ; time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-			var output struct{ Profiles []struct{} }
-			err := w.views[index%len(w.views)].Query(w.Context(), "app.bsky.actor.getProfiles", params, &output)
+			err = w.views[index%len(w.views)].Query(w.Context(), "app.bsky.actor.getProfiles", params, &output)
 			if err == nil && (isVisible && len(output.Profiles) == len(params["actors"]) || !isVisible && len(output.Profiles) == 0) {
 				return nil
 			}
 		}
-		return fmt.Errorf("the accounts %v do not have visible=%t after %v", params, isVisible, timeout)
+		return fmt.Errorf("after %v a view shows %v of %d accounts, with error %v; expected visible=%t", timeout, output.Profiles, len(params["actors"]), err, isVisible)
 	})
 }
 
