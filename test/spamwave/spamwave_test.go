@@ -2,6 +2,7 @@
 package spamwave
 
 import (
+	"strings"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -179,9 +180,6 @@ func (w *wave) runAdminCommand(metric string, output any, args ...string) {
 func (w *wave) changeSpammers(isVisible bool, args ...string) (summary purge.Summary) {
 	w.runAdminCommand(args[0], &summary, args...)
 	finishedAt := time.Now()
-	w.waitForViews(w.spammers, isVisible)
-	w.ReportMetric(time.Since(finishedAt).Seconds(), args[0]+"-views-s")
-	w.waitForViews(w.users, true)
 	var expected []string
 	for _, spammer := range w.spammers {
 		expected = append(expected, string(spammer.DID))
@@ -190,6 +188,12 @@ func (w *wave) changeSpammers(isVisible bool, args ...string) (summary purge.Sum
 	if !slices.Equal(slices.Sorted(slices.Values(summary.Changed)), expected) {
 		w.Fatalf("%s has changed %d accounts, expected exactly the %d spammers", args[0], len(summary.Changed), len(expected))
 	}
+	w.waitForViews(w.spammers, isVisible)
+	w.ReportMetric(time.Since(finishedAt).Seconds(), args[0]+"-views-s")
+	finishedAt = time.Now()
+	w.waitForViews(w.spammers, isVisible) // The time above includes that of these reads.
+	w.ReportMetric(time.Since(finishedAt).Seconds(), args[0]+"-reads-s")
+	w.waitForViews(w.users, true)
 	return summary
 }
 
@@ -201,12 +205,10 @@ func BenchmarkSpamWave(b *testing.B) {
 	w.waitForViews(slices.Concat(w.users, w.spammers), true)
 	var groups []purge.Group
 	w.runAdminCommand("accounts", &groups, "accounts", "--created-after", "1h", "--count-by", "network")
-	takedown := []string{"takedown", "--created-after", "1h", "--reason", "spam"}
-	for _, group := range groups {
-		if group.Count > 1 {
-			takedown = append(takedown, "--signup-network", group.Value)
-		}
+	if !strings.HasPrefix(groups[0].Value, "198.18.") {
+		b.Fatalf("the largest group is %+v, expected a network of the spammers", groups[0])
 	}
+	takedown := []string{"takedown", "--created-after", "1h", "--signup-network", "198.18.0.0/16", "--reason", "spam"}
 	summary := w.changeSpammers(false, takedown...)
 	if summary.ClosedReportCount != reportCount {
 		b.Errorf("the takedown has closed %d reports, expected %d", summary.ClosedReportCount, reportCount)
