@@ -2,6 +2,7 @@ package xrpc
 
 import (
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ type Router struct {
 	beginBody  func(abort func()) BodyTransfer
 
 	frequentPaths []string
-	postPaths     []string // Outside /xrpc/.
+	patterns      []string // Outside /xrpc/.
 }
 
 // NewRouter returns an empty router that logs internal errors to logger.
@@ -72,9 +73,19 @@ func (router *Router) FrequentQuery(nsid string, handler HandlerFunc) {
 // ListFrequentPaths returns the paths that FrequentProcedure and FrequentQuery have registered.
 func (router *Router) ListFrequentPaths() []string { return router.frequentPaths }
 
+// ListRoutes returns every NSID and every pattern, in no particular order.
+func (router *Router) ListRoutes() []string {
+	return slices.AppendSeq(slices.Clone(router.patterns), maps.Keys(router.routes))
+}
+
 // ListPostRoutes returns the NSID of each procedure, and the path of each pattern for POST, in no particular order.
 func (router *Router) ListPostRoutes() []string {
-	routes := slices.Clone(router.postPaths)
+	var routes []string
+	for _, pattern := range router.patterns {
+		if path, isPost := strings.CutPrefix(pattern, "POST "); isPost {
+			routes = append(routes, path)
+		}
+	}
 	for nsid, route := range router.routes {
 		if route.httpMethod == http.MethodPost {
 			routes = append(routes, nsid)
@@ -90,9 +101,7 @@ func (router *Router) Fallback(handler HandlerFunc) {
 
 // Handle registers a handler for an http.ServeMux pattern outside /xrpc/.
 func (router *Router) Handle(pattern string, handler http.Handler) {
-	if path, isPost := strings.CutPrefix(pattern, "POST "); isPost {
-		router.postPaths = append(router.postPaths, path)
-	}
+	router.patterns = append(router.patterns, pattern)
 	router.mux.Handle(pattern, handler)
 }
 

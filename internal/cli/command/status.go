@@ -8,6 +8,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/monitor"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -27,7 +28,11 @@ func runStatus(ctx context.Context, command *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	poller := monitor.NewPoller(netclient.NewUnguarded().DirectHTTP(), manifest.Nodes)
+	client := netclient.NewUnguarded().DirectHTTP()
+	if slices.ContainsFunc(cluster.Roles, command.IsSet) { // A manifest lists every node.
+		manifest.Nodes = monitor.DiscoverNodes(ctx, client, manifest.Nodes)
+	}
+	poller := monitor.NewPoller(client, manifest.Nodes)
 	poller.Poll(ctx)
 	select {
 	case <-ctx.Done():

@@ -13,7 +13,10 @@ func (n *Node) GuardDiskSpace() {
 		return
 	}
 	n.FS = n.Disk.FS()
-	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "mumble_disk_available_bytes", Help: "Free space of the data directory's file system, with the node's reserve."},
-		func() float64 { return float64(n.Disk.GetAvailableBytes()) }))
+	addGauge := func(name, help string, read func() int64) {
+		n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) }))
+	}
+	addGauge("mumble_disk_available_bytes", "Free space of the data directory's file system, with the node's reserve.", n.Disk.GetAvailableBytes)
+	addGauge("mumble_disk_size_bytes", "Size of that file system.", n.Disk.GetTotalBytes)
+	addGauge("mumble_disk_required_bytes", "Available space below which the node refuses to add data.", n.Disk.GetGrowthFloor)
 }

@@ -11,8 +11,17 @@ import (
 	"mumble.social/mumble/internal/platform/activetime"
 )
 
-func registerMetrics(node *Node, traffic *trafficCounters) {
+func registerMetrics(node *Node, service Service, traffic *trafficCounters) {
 	node.Metrics.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "mumble_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"role": node.Role, "version": Version()},
+		}, func() float64 { return 1 }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "mumble_ready", Help: "1 while /readyz succeeds."}, func() float64 {
+			if service.Ready() != nil {
+				return 0
+			}
+			return 1
+		}),
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{

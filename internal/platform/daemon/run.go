@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 		}
 		defer listener.Close()
 	}
-	registerMetrics(node, traffic)
+	registerMetrics(node, service, traffic)
 	registerEndpoints(node, service)
 	node.Logger.Info("listening", "role", config.Role, "address", address, "url", node.PublicURL)
 	schedulerCtx, stopScheduler := context.WithCancel(context.WithoutCancel(ctx))

@@ -33,7 +33,9 @@ const (
 func serve(ctx context.Context, node *Node, service Service, listener *countingListener, stopping chan<- struct{}, shutdownDelay time.Duration) error {
 	serviceCtx, cancelService := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelService()
-	handler := &joinedHandler{next: node.Router, listener: listener}
+	requests := newRequestMetrics(node.Router)
+	node.Metrics.MustRegister(requests)
+	handler := &joinedHandler{next: requests, listener: listener}
 	unused := new(unusedConnections)
 	adopter := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{

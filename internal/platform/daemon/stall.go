@@ -50,7 +50,7 @@ func guardResponses(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if accepted := findAcceptedConn(r); accepted != nil {
 			accepted.guard.isArmed.Store(true)
-			w = &guardedResponse{w, accepted}
+			w = &guardedResponse{ResponseWriter: w, conn: accepted}
 		}
 		handler.ServeHTTP(w, r)
 	})
@@ -74,8 +74,17 @@ func (c *countingConn) abortWrite() {
 // guardedResponse divides a large write into steps, and accounts for its memory.
 type guardedResponse struct {
 	http.ResponseWriter
-	conn *countingConn
+	conn   *countingConn
+	status int
 }
+
+func (w *guardedResponse) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// GetStatus implements statusReporter.
+func (w *guardedResponse) GetStatus() int { return w.status }
 
 func (w *guardedResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 

@@ -59,8 +59,8 @@ type Guard struct {
 	directory, reserveDirectory string
 	logger                      *slog.Logger
 
-	availableBytes, growthFloorBytes atomic.Int64
-	measuredAt, tableRefusedAt       atomic.Pointer[time.Time]
+	availableBytes, totalBytes atomic.Int64
+	measuredAt, tableRefusedAt atomic.Pointer[time.Time]
 
 	mutex         sync.Mutex
 	reservedCount int // The files with lower numbers exist.
@@ -125,7 +125,7 @@ func (g *Guard) measure() {
 	}
 	availableBytes, floorBytes := int64(usage.AvailBytes)+int64(g.reservedCount)*reserveFileBytes, getGrowthFloor(int64(usage.TotalBytes))
 	g.availableBytes.Store(availableBytes)
-	g.growthFloorBytes.Store(floorBytes)
+	g.totalBytes.Store(int64(usage.TotalBytes))
 	for g.reservedCount < reserveFileCount && availableBytes >= 2*ReserveBytes && g.extendReserve() {
 	}
 	if isFull := availableBytes < floorBytes; isFull && !g.wasFull {
@@ -145,9 +145,15 @@ func (g *Guard) GetAvailableBytes() int64 {
 	return g.availableBytes.Load()
 }
 
+// GetTotalBytes returns the size of the file system at the last measurement. g must not be nil.
+func (g *Guard) GetTotalBytes() int64 { return g.totalBytes.Load() }
+
+// GetGrowthFloor returns the available bytes that CheckGrowth requires. g must not be nil.
+func (g *Guard) GetGrowthFloor() int64 { return getGrowthFloor(g.GetTotalBytes()) }
+
 // CheckGrowth returns ErrFull unless a request may add data.
 func (g *Guard) CheckGrowth() error {
-	if g != nil && g.GetAvailableBytes() < g.growthFloorBytes.Load() {
+	if g != nil && g.GetAvailableBytes() < g.GetGrowthFloor() {
 		return ErrFull
 	}
 	return nil

@@ -145,6 +145,9 @@ func (x *exchange) WriteHeader(status int) {
 	}
 }
 
+// GetStatus returns the status that the handler has set, or 0.
+func (x *exchange) GetStatus() int { return x.status }
+
 // SetWriteDeadline replaces Config.SendTimeout for one response. http.ResponseController calls it.
 func (x *exchange) SetWriteDeadline(deadline time.Time) error {
 	if x.sendTimeout = 0; !deadline.IsZero() {

@@ -39,7 +39,7 @@ func (f Fields) End() Fields { return append(f, lineEnd...) }
 func Send(w http.ResponseWriter, status int, fields Fields, body []byte, timeout time.Duration) {
 	if x, isAdopted := w.(*exchange); isAdopted {
 		x.connection.writeResponse(status, x.responseHeader, fields, body, timeout)
-		x.isSent = true
+		x.isSent, x.status = true, status
 		return
 	}
 	header := w.Header()

@@ -225,6 +225,7 @@ func (g *Group) refreshStatus() {
 	}
 	if g.status.Lead != previous.Lead {
 		g.advertiseMembers()
+		g.logLeaderChange()
 		g.updateRoute()
 		g.driverSignal.notify() // An election needs every tick.
 		if g.status.Lead != raft.None {
@@ -267,6 +268,7 @@ func (g *Group) setAppliedState(state storedState) {
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	if isChanged && g.id != standaloneID {
 		g.saveMembershipNote(state.Membership) // A write to memory.
+		g.logMembership()
 		g.connectMembers()
 		g.advertiseMembers()
 		g.driverSignal.notify() // The clock of a group of one is stopped.

@@ -57,6 +57,7 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 	}
 	target.isConnected.Store(true)
 	defer target.isConnected.Store(false)
+	g.logger.Info("connected to a member", "member", target.url)
 	tasks.Go(func() (err error) {
 		for err == nil {
 			target.keepaliveCount.Add(1)
@@ -69,7 +70,10 @@ func (g *Group) streamMessages(ctx context.Context, target *peer) error {
 			return transport.WriteMessages(monitored, messages)
 		})
 	})
-	return tasks.Wait()
+	if err = tasks.Wait(); g.lifetime.Err() == nil {
+		g.logger.Info("lost the connection to a member", "member", target.url, "error", err)
+	}
+	return err
 }
 
 // receiveMessages delivers one peer's messages to Raft, until the stream fails or a newer one replaces it.

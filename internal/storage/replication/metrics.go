@@ -44,6 +44,12 @@ func registerMetrics(g *Group) *metrics {
 		}
 		return value
 	})
+	addGauge("is_leader", "1 while this member accepts writes.", func() (value int64) {
+		if g.IsLeader() {
+			value = 1
+		}
+		return value
+	})
 	addGauge("voters", "Voters of the group.", func() int64 { return int64(max(len(g.membership.listVoterURLs()), 1)) })
 	addGauge("responsive_voters", "Voters that are connected to this member, which counts itself.", g.countConnectedVoters)
 	addGauge("spares", "Spare nodes that have recently offered themselves to this member.", func() int64 { return int64(len(g.listSpareURLs())) })

@@ -14,6 +14,8 @@ var stalenessGauge = prometheus.NewDesc("sync_staleness_seconds", "How far the s
 
 var hostStalenessGauge = prometheus.NewDesc("sync_host_staleness_seconds", "How far the stalest partition may be behind a failing host.", []string{"host"}, nil)
 
+var indexerGauge = prometheus.NewDesc("query_indexer_first_slot", "The first slot of each member of a partition that this node reads.", []string{"indexer"}, nil)
+
 // getHostStaleness returns, by host URL, the highest value that a leader reports.
 func (d *Discovery) getHostStaleness() map[string]time.Duration {
 	d.mutex.Lock()
@@ -61,6 +63,7 @@ func (d *Discovery) getStaleness() reposync.Staleness {
 func (d *Discovery) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- stalenessGauge
 	descriptions <- hostStalenessGauge
+	descriptions <- indexerGauge
 }
 
 // Collect implements prometheus.Collector.
@@ -69,5 +72,12 @@ func (d *Discovery) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(stalenessGauge, prometheus.GaugeValue, staleness.Age.Seconds(), string(staleness.Cause))
 	for hostURL, age := range d.getHostStaleness() {
 		metrics <- prometheus.MustNewConstMetric(hostStalenessGauge, prometheus.GaugeValue, age.Seconds(), hostURL)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for url, member := range d.members {
+		if d.published[member.description.ID] != nil {
+			metrics <- prometheus.MustNewConstMetric(indexerGauge, prometheus.GaugeValue, float64(member.description.Slots.First), url)
+		}
 	}
 }
