@@ -136,9 +136,9 @@ func TestEachFaultFiresItsAlert(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t)
 			isFailing, p := sendTraffic(t, n), startPrometheus(t, n)
-			causeFault(n, isFailing)
+			causeFault(n, isFailing) // The query below omits the directory, which is on the machine's own disk.
 			for startedAt := time.Now(); time.Since(startedAt) < alertTimeout; time.Sleep(time.Second) {
-				if series, _ := p.query(`ALERTS{alertstate="firing", alertname="` + alert + `"} * on (instance) group_left up`); len(series) > 0 {
+				if series, _ := p.query(`ALERTS{alertstate="firing", alertname="` + alert + `", instance!="` + getAddress(n.directory.URL) + `"}`); len(series) > 0 {
 					t.Logf("fired after %v: %v", time.Since(startedAt).Round(time.Second), series)
 					return
 				}

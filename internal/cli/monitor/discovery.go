@@ -42,7 +42,9 @@ func DiscoverNodes(ctx context.Context, client *http.Client, nodes []cluster.Nod
 		}
 		cancel()
 	}
-	slices.SortStableFunc(all, func(a, b cluster.Node) int { return slices.Index(cluster.Roles, a.Role) - slices.Index(cluster.Roles, b.Role) })
+	slices.SortStableFunc(all, func(a, b cluster.Node) int {
+		return slices.Index(cluster.Roles, a.Role) - slices.Index(cluster.Roles, b.Role)
+	})
 	return all
 }
 
