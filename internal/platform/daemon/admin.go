@@ -46,7 +46,7 @@ func GetAdminToken(r *http.Request) string {
 func (n *Node) LogOperatorRequest(operator string, handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		err := handler(w, r)
-		if r.Method != http.MethodGet {
+		if r.Method == http.MethodPost {
 			attributes := []any{"operator", operator, "method", strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix)}
 			if err != nil {
 				attributes = append(attributes, "error", xrpc.ToError(err).Name)

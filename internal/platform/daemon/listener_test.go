@@ -10,12 +10,15 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/pipetest"
 )
 
 // startServer serves node until the test ends, and then waits for the shutdown.
 func startServer(t *testing.T, node *Node, listener net.Listener, maxConnections int) {
+	node.Metrics = prometheus.NewRegistry()
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
 	limited := newCountingListener(listener, new(trafficCounters), newSocketLimits(maxConnections))
