@@ -1,13 +1,16 @@
 package host_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
 func moveToOtherHost(data plc.Data) plc.Data { return data.WithHost("https://other.test") }
@@ -70,4 +73,21 @@ func TestFailedReadOfTheDirectoryDoesNotHideALaterMove(t *testing.T) {
 	isDown.Store(false)
 	f.publishUpdate(account, rotationKey, moveToOtherHost)
 	f.expectError(f.tryPost(account), "AccountMigrated")
+}
+
+func TestReadsContinueWhileSignUpsAdvanceTheDirectoryInEveryRoundTrip(t *testing.T) {
+	f := newFixture(t)
+	gatewayURL := f.startDirectoryGateway(func(w http.ResponseWriter, r *http.Request) bool {
+		afterSeq, err := strconv.ParseInt(r.URL.Query().Get("after"), 10, 32)
+		if r.URL.Path != "/export/updates" || err != nil {
+			return false
+		}
+		fmt.Fprintf(w, `{"dids":[],"seq":%d}`, afterSeq+1)
+		return true
+	})
+	f.restartWith(func() { f.host.HostConfig.DirectoryURL = gatewayURL }) // Reads then wait for one complete poll.
+	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
+	defer cancel()
+	_, err := f.host.API.GetLatestCommit(ctx, f.alice.DID)
+	f.check(err)
 }

@@ -208,7 +208,8 @@ func (w *Watcher) readPage(ctx context.Context) (hasMore bool, _ error) {
 	for _, did := range page.DIDs {
 		w.pending[did] = struct{}{}
 	}
-	hasMore, w.cursor, w.digest = page.Seq > w.cursor, page.Seq, page.Digest
+	// A page that is not full ends at the head. Sign-ups advance that in every round trip, so no later page need be empty.
+	hasMore, w.cursor, w.digest = page.IsFull && page.Seq > w.cursor, page.Seq, page.Digest
 	if page.IsFromExport {
 		return page.IsFull, w.trackBacklog(ctx, page)
 	}
