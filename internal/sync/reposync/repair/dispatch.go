@@ -101,7 +101,7 @@ func (p *Repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 				p.Repos.Flush(entry, now)
 				continue
 			}
-			task.dueAt = now.Add(inputWaitDelay)
+			task.postpone(now)
 			heap.Fix(queue, 0)
 			continue
 		}
@@ -114,7 +114,7 @@ func (p *Repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 			}
 			limit = 1
 		}
-		entry.PinCount++
+		entry.PinCount, task.postponedAt = entry.PinCount+1, time.Time{}
 		jobs = append(jobs, &repairJob{entry: entry, token: entry.StartStep(now), key: entry.Identity.SigningKey})
 		p.Repos.Flush(entry, now)
 	}

@@ -20,7 +20,7 @@ const (
 	// markers in the checkpoint.
 	maxEntries = 256 << 10
 	// inputWaitDelay postpones a check while an input that may make it unnecessary is being verified.
-	inputWaitDelay = 100 * time.Millisecond
+	inputWaitDelay, maxInputWaitDelay = 100 * time.Millisecond, 5 * time.Second
 	// After maxBatchedAttempts failures a repository gets its own download, so that it cannot fail
 	// whole batches.
 	maxBatchedAttempts = 2
@@ -74,7 +74,15 @@ type repairTask struct {
 	dueAt       time.Time
 	startedAt   time.Time // When the repair was first scheduled.
 	pacedUntil  time.Time // See paceRetry.
+	postponedAt time.Time // When its next step first had to wait, or zero.
 	isUntried   bool
+}
+
+// postpone delays the task by a quarter of the time that it has waited. At a fixed interval, the checks of a large backlog's
+// repairs hold the engine's mutex so long that it never drains; see journal/where-the-time-goes.md.
+func (t *repairTask) postpone(now time.Time) {
+	t.postponedAt = cmp.Or(t.postponedAt, now)
+	t.dueAt = now.Add(min(max(now.Sub(t.postponedAt)/4, inputWaitDelay), maxInputWaitDelay))
 }
 
 // repairQueue is a heap of entries by due time.
