@@ -22,7 +22,20 @@ The relay forwards only what it expects to apply: a commit that is not bulk, of 
 Requiring that no earlier commit of the account is still unstored would keep the order exact, but a busy account would never return to the fast path between sites. The view's reorder buffer covers that case.
 A session that has a backlog, or is 4 MiB behind, takes everything from the log. All sessions share one table of forwarded commits, and each keeps only an interval of it.
 
-It also takes the relay's fsync off the path, and with it that disk's tail. A mirror does not pass provisional commits on, so its views wait for both barriers.
+It also takes the relay's fsync off the path, and with it that disk's tail.
+
+## Through a mirror
+
+At first a mirror passed no provisional commit on. On 33 machines the farthest view then had a median of 356 ms, where one hop, one barrier and the client's
+distance give 250. Every view of the whole network is behind a mirror, which needs both the early copy and the relay's exact log.
+
+| Option | Result (reasoned) |
+|---|---|
+| A second subscription, for provisional commits | Twice the bytes between sites, where one connection with default buffers barely carries the stream. On a local network the two race, and a view gets both copies. |
+| Both copies on one connection | No race, but the same bytes |
+| The early copy, and then an announcement from which the mirror rebuilds the event | Chosen: about 130 more bytes per commit. The relay changes only the `seq` when it logs a frame. If the mirror lacks the copy or the size differs, it subscribes again and gets the event from the log. |
+
+[where-the-time-goes.md](where-the-time-goes.md) has the measurements.
 
 ## Measurements
 

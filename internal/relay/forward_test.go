@@ -2,21 +2,25 @@ package relay_test
 
 import (
 	"context"
+	"reflect"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
-// subscribeRevs yields the revisions of the commits that the relay sends from now on.
-func (n *network) subscribeRevs(request stream.Request) <-chan ids.TID {
+// subscribeRevs yields the revisions of the commits that the server at url sends from now on.
+func (n *network) subscribeRevs(url string, request stream.Request) <-chan ids.TID {
 	ctx, cancel := context.WithTimeout(n.t.Context(), daemontest.Timeout)
 	revs, connected := make(chan ids.TID, 100), make(chan struct{})
-	request.URL, request.OnConnect = n.relay.URL, func(*stream.Window) { close(connected) }
+	request.URL, request.OnConnect = url, func(*stream.Window) { close(connected) }
 	go func() {
 		defer close(revs)
 		defer cancel()
@@ -40,7 +44,26 @@ func TestOnlyAViewGetsACommitBeforeTheRelaysBarrier(t *testing.T) {
 	n := startNetwork(t, 0)
 	alice := n.host.CreateAccount("alice")
 	n.waitForHead(alice.DID, n.post(alice))
-	view, standard := n.subscribeRevs(stream.Request{AcceptsAnnouncements: true, AcceptsProvisional: true}), n.subscribeRevs(stream.Request{})
+	checkProvisionalCommits(t, n, alice, n.relay.URL)
+}
+
+func TestMirrorForwardsProvisionalCommitsAndKeepsTheRelaysLog(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	n.waitForHead(alice.DID, n.post(alice))
+	mirror := daemontest.Start(t, "mirror", func(node *daemon.Node) (*relay.Mirror, error) {
+		return relay.OpenMirror(node, relay.MirrorConfig{RelayURL: n.relay.URL})
+	})
+	checkProvisionalCommits(t, n, alice, mirror.URL)
+	lastRev := n.post(alice)
+	if copied, original := readUntil(t, mirror.URL, 0, lastRev), readUntil(t, n.relay.URL, 0, lastRev); !reflect.DeepEqual(copied, original) {
+		t.Errorf("the mirror has the events %+v, expected %+v", copied, original)
+	}
+}
+
+// checkProvisionalCommits expects that only a view of the server at url gets commits while the directory is down.
+func checkProvisionalCommits(t *testing.T, n *network, alice *hosttest.Account, url string) {
+	view, standard := n.subscribeRevs(url, stream.Request{AcceptsAnnouncements: true, AcceptsProvisional: true}), n.subscribeRevs(url, stream.Request{})
 	expectRev := func(name string, revs <-chan ids.TID, expected ids.TID) {
 		t.Helper()
 		if rev := <-revs; rev != expected {

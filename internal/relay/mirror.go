@@ -40,6 +40,7 @@ type Mirror struct {
 	node     *daemon.Node
 	relayURL string
 	log      *eventlog.Log
+	server   *stream.Server
 	// window is the relay's at the start of the current connection; nil without one.
 	window atomic.Pointer[stream.Window]
 	lag    mirrorLag
@@ -63,7 +64,8 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
 	streamConfig := stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, GetMaxIssuedSeq: m.maxIssuedSeq.Load, AnnouncesFrames: true}
-	node.Router.Query(stream.NSID, stream.NewServer(node, streamConfig).Serve)
+	m.server = stream.NewServer(node, streamConfig)
+	node.Router.Query(stream.NSID, m.server.Serve)
 	identity.ForwardCopyRequests(node, config.RelayURL)
 	node.Router.Fallback(func(w http.ResponseWriter, r *http.Request) error {
 		http.Redirect(w, r, config.RelayURL+r.URL.RequestURI(), http.StatusTemporaryRedirect)
@@ -118,7 +120,7 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 			fail(err)
 		}
 	}}
-	request.AcceptsCompression = !netclient.IsLoopbackURL(m.relayURL)
+	request.AcceptsCompression, request.Forward = !netclient.IsLoopbackURL(m.relayURL), m.server.Forward
 	return stream.Subscribe(ctx, m.node.Network, request, func(frames [][]byte) error {
 		if err := cmp.Or(ctx.Err(), m.node.Disk.CheckWrite()); err != nil {
 			return err

@@ -57,6 +57,9 @@ type Request struct {
 	AcceptsAnnouncements bool
 	// AcceptsProvisional lets the server also send a commit before it has passed the server's identity barrier. It needs AcceptsAnnouncements.
 	AcceptsProvisional bool
+	// Forward, if set, gets the commits that have not passed the server's identity barrier, and must not retain the slice.
+	// The handler still gets every event. It excludes AcceptsAnnouncements.
+	Forward func([]ProvisionalCommit)
 	// AcceptsPackedProofs lets the server send results of repo.AppendPackedFrame. It needs AcceptsAnnouncements.
 	AcceptsPackedProofs bool
 	// Blocks, if set, can make a Server announce every commit. It needs AcceptsAnnouncements, and serves one subscription at a time.
@@ -77,6 +80,9 @@ type Request struct {
 // them, and applies backpressure by blocking. A frame above firehose.MaxFrameSize
 // arrives truncated, and so is malformed.
 func Subscribe(ctx context.Context, network *netclient.Client, request Request, handle func(frames [][]byte) error) error {
+	if request.Forward != nil {
+		handle = (&earlyCopyReader{forward: request.Forward, handle: handle}).handleFrames
+	}
 	member, _ := network.SelectMember(request.URL)
 	subscription, err := connect(ctx, network, request, member)
 	if err == nil {
@@ -180,6 +186,9 @@ func formatStreamURL(member string, request Request) string {
 	}
 	if request.Slots != nil && *request.Slots != ids.AllSlots {
 		params.Set("slots", request.Slots.String())
+	}
+	if request.Forward != nil {
+		params.Set(provisionalParameter, earlyCopies)
 	}
 	if request.AcceptsCompression {
 		params.Set(compressionParameter, compressionS2)

@@ -64,10 +64,14 @@ func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
 	shouldSkip := !s.isCaughtUp || !s.blocks.IsOn() || s.cursor.Seq() == 0 || maxBytes < MaxLiveFrameBytes
 	s.commits, hasMore = s.provisional.read(s.commits[:0], maxBytes, shouldSkip)
 	defer clear(s.commits)
+	seq := s.cursor.Seq()
+	if s.acceptsEarlyCopies {
+		seq = unloggedSeq
+	}
 	for _, commit := range s.commits {
 		if s.slots.Contains(commit.Slot) {
 			frame := s.packIfAccepted(frameID{commit: commit.CID}, commit.Frame)
-			s.messages, s.unsentProgress = append(s.messages, message{frame: frame, seq: s.cursor.Seq()}), firehose.Summary{}
+			s.messages, s.unsentProgress = append(s.messages, message{frame: frame, seq: seq}), firehose.Summary{}
 		}
 	}
 	return hasMore
@@ -93,6 +97,10 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 			frame = AppendAnnouncement(nil, summary, len(frame))
 		case isCommit:
 			frame = s.packIfAccepted(frameID{summary.Commit, event.Seq}, frame)
+		}
+	} else if s.acceptsEarlyCopies {
+		if summary, isCommit := peekAnnounceable(frame); isCommit && s.provisional.hasRead(summary.Commit) {
+			frame = AppendAnnouncement(nil, summary, len(frame))
 		}
 	}
 	s.messages, s.unsentProgress = append(s.messages, message{frame: frame, loggedBytes: loggedBytes}), firehose.Summary{}

@@ -185,7 +185,8 @@ func (s *Server) parseRequest(r *http.Request, isReplicated bool) (*session, err
 		return nil, err
 	}
 	result.isAnnouncing = s.config.AnnouncesFrames && query.Get(announceParameter) == "true"
-	result.acceptsProvisional = result.isAnnouncing && query.Get(provisionalParameter) == "true"
+	result.acceptsEarlyCopies = s.config.AnnouncesFrames && !result.isAnnouncing && query.Get(provisionalParameter) == earlyCopies
+	result.acceptsProvisional = result.acceptsEarlyCopies || result.isAnnouncing && query.Get(provisionalParameter) == "true"
 	result.acceptsPackedProofs = result.isAnnouncing && query.Get(packedParameter) == "true"
 	if query.Get(slowKeepaliveParameter) == "true" && !isReplicated {
 		result.keepaliveInterval = slowKeepaliveInterval

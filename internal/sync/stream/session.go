@@ -42,6 +42,7 @@ type session struct {
 	isAnnouncing        bool
 	isCompressed        bool
 	acceptsProvisional  bool
+	acceptsEarlyCopies  bool
 	acceptsPackedProofs bool
 	keepaliveInterval   time.Duration
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,6 +117,7 @@ func (r *Relay) Run(ctx context.Context) error {
 func (r *Relay) copyStream(ctx context.Context) (logErr error) {
 	for cursor := int64(0); logErr == nil && transport.Sleep(ctx, reconnectDelay); {
 		request := stream.Request{URL: r.relayURL, Cursor: new(cursor), OnConnect: func(*stream.Window) { r.connected.Store(true) }}
+		request.Forward = r.forwardProvisional
 		// The upstream relay is expected to fail, so every disconnection is retried.
 		_ = stream.Subscribe(ctx, r.node.Network, request, func(frames [][]byte) error {
 			r.mutex.Lock()
@@ -137,6 +139,15 @@ func (r *Relay) copyStream(ctx context.Context) (logErr error) {
 		r.connected.Store(false)
 	}
 	return logErr
+}
+
+// forwardProvisional passes on the commits that are not withheld, unless the stream is being rewritten.
+func (r *Relay) forwardProvisional(commits []stream.ProvisionalCommit) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.liar == nil {
+		r.server.Forward(slices.DeleteFunc(commits, func(commit stream.ProvisionalCommit) bool { return isMarked(commit.Frame) }))
+	}
 }
 
 // publish renumbers frames and appends them to the log. The caller holds the mutex.

@@ -35,8 +35,19 @@ type withheldEvents struct {
 	forwardings map[ids.DID]*forwarding
 }
 
-// withholdEvent reports whether an event is dropped. The record key of a commit's first operation says so, which lets
-// every relay drop the same commits without being told about them.
+// isMarked reports whether the record key of a commit's first operation says to withhold it, which lets every relay
+// drop the same commits without being told about them.
+func isMarked(frame []byte) bool {
+	event, _ := firehose.Decode(frame) // The real relay has verified it.
+	commit, isCommit := event.(*firehose.Commit)
+	if !isCommit || len(commit.Ops) == 0 {
+		return false
+	}
+	key, isValid := population.ParsePath(commit.Ops[0].Path)
+	return isValid && key.IsWithheld(commit.Ops[0].Action == firehose.ActionDelete)
+}
+
+// withholdEvent reports whether an event is dropped.
 func (w *withheldEvents) withholdEvent(summary firehose.Summary, frame []byte) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -44,13 +55,7 @@ func (w *withheldEvents) withholdEvent(summary firehose.Summary, frame []byte) b
 		moved.droppedIdentities.Add(1)
 		return true
 	}
-	event, _ := firehose.Decode(frame) // The real relay has verified it.
-	commit, isCommit := event.(*firehose.Commit)
-	if !isCommit || len(commit.Ops) == 0 {
-		return false
-	}
-	key, isValid := population.ParsePath(commit.Ops[0].Path)
-	if !isValid || !key.IsWithheld(commit.Ops[0].Action == firehose.ActionDelete) {
+	if !isMarked(frame) {
 		return false
 	}
 	if len(w.damaged) < maxListedRepositories {
