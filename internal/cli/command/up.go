@@ -113,7 +113,10 @@ func runUp(ctx context.Context, command *cli.Command) error {
 	}
 	defer plan.Release()
 	output, logger := command.Root().Writer, slog.New(slog.NewTextHandler(command.Root().ErrWriter, nil))
-	dashboard, err := monitor.StartServer(plan.SelectDashboardPort(), plan.ListNodes())
+	// If every machine polled, each node's cost would grow with the number of machines.
+	machines := command.StringSlice("machines")
+	isFirstMachine := len(machines) == 0 || command.String("machine") == machines[0]
+	dashboard, err := monitor.StartServer(plan.SelectDashboardPort(), plan.ListNodes(), isFirstMachine)
 	if err != nil {
 		return err
 	}

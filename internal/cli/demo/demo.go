@@ -85,7 +85,7 @@ func (n *narrator) Write(line []byte) (int, error) {
 func (n *narrator) startDashboard(port int, nodes []cluster.Node) (err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.dashboard, err = monitor.StartServer(port, nodes); err != nil {
+	if n.dashboard, err = monitor.StartServer(port, nodes, true); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(n.output, "\nWatch the nodes at %s\n\n", n.dashboard.URL)

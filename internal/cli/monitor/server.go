@@ -22,8 +22,9 @@ type Server struct {
 	tasks       sync.WaitGroup
 }
 
-// StartServer serves the dashboard of nodes until Close. Port 0 selects a free port.
-func StartServer(port int, nodes []cluster.Node) (*Server, error) {
+// StartServer serves the dashboard of nodes until Close. Port 0 selects a free port. Unless pollsUnwatched is set, it
+// reads the nodes only for a request of the page, whose log then lacks the events in between.
+func StartServer(port int, nodes []cluster.Node, pollsUnwatched bool) (*Server, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
 	if err != nil {
 		return nil, fmt.Errorf("the dashboard's port: %w", err)
@@ -38,7 +39,9 @@ func StartServer(port int, nodes []cluster.Node) (*Server, error) {
 	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	var ctx context.Context
 	ctx, s.stopPolling = context.WithCancel(context.Background())
-	s.tasks.Go(func() { s.pollNodes(ctx) })
+	if pollsUnwatched {
+		s.tasks.Go(func() { s.pollNodes(ctx) })
+	}
 	s.tasks.Go(func() { _ = s.server.Serve(listener) }) // It returns only after Close.
 	return s, nil
 }

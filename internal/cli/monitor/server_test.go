@@ -22,7 +22,7 @@ func TestDashboardLogsAnOutageThatNobodyWatched(t *testing.T) {
 		}
 	}))
 	defer node.Close()
-	server, err := StartServer(0, []cluster.Node{{Name: "view-0", Role: cluster.RoleView, URL: node.URL}})
+	server, err := StartServer(0, []cluster.Node{{Name: "view-0", Role: cluster.RoleView, URL: node.URL}}, true)
 	if err != nil {
 		t.Fatal(err)
 	}
