@@ -2,7 +2,7 @@
 # Give each load generator its --site. Faults of machines and of a site are injected from outside, in their windows.
 name: network
 seed: 13
-concurrency: 160
+concurrency: 400
 preferLeaders: true
 population:
   hostSkew: 1

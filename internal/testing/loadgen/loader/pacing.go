@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,8 @@ const (
 	minBlockSize = 256
 	// extraHostWorkers lets a small host go on while it loads one large repository.
 	extraHostWorkers = 2
+	// After maxPacingDelay a view counts as stuck. It exceeds what a slow view needs for the blocks in progress.
+	maxPacingDelay = 40 * time.Second
 )
 
 // block is a run of accounts in loading order.
@@ -88,7 +91,7 @@ func (l *Loader) groupByHost(accounts []population.ID) map[int][]int {
 
 // waitForReachableViews waits until the views have an account's head, but not for a view that is down or stuck.
 func (l *Loader) waitForReachableViews(ctx context.Context, id population.ID) {
-	ctx, cancel := context.WithTimeout(ctx, l.Workload.RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxPacingDelay)
 	defer cancel()
 	_ = session.ForEachView(l.Network.Views, func(view *transport.Service) error {
 		return session.Poll(ctx, func() error {
