@@ -9,3 +9,82 @@ On 32 cores, the load generator, every host and every view share the processors,
 2. At full size (400 hosts, 3 relays, 25 views, 8,000 commits/s and 400,000 reads/s), which phase of a commit takes the time, which views are
    last, and why? `many-machines/network.yaml`, on the fewest machines that carry it.
 3. Does one view hold 30 million accounts, a million readers and 250,000 reads/s? `synthetic/readers-large.yaml`, on 25 machines.
+
+## Method
+
+The machines are AMD EPYC VMs whose network is a tunnel on their own cores. Their speed varies by up to a factor of two, and their host takes up to 60% of
+their processor time away (*stolen*). Round trips are 70 ms from `west` to `east`, 100 ms from `east` to `europe`, and 150 ms from `west` to `europe`.
+The archive is a SeaweedFS in each site. Every figure is from one run.
+
+A write is not a batch job, so its phases are times since its scheduled send: until its host has answered, and until the first view, half, 90% and all
+of the views have shown it to a client (the `phase_` figures of `mumble bench`). Machine time is from `/proc/stat` and each process's counters, read every second.
+*Network* is the tunnel and interrupts, and *kernel* the other system time, mostly sockets and wake-ups. Waits are the means of the nodes' own histograms.
+
+**The limit** counts only distance and 2 ms to store the commit: from the client to the host, through the nearer of the view's two relays, one round trip to a majority of
+the directory (which P2 requires), and from the view to the client. The client asks a view only after the host's answer. It is weighted by the sites of clients and accounts.
+
+## The whole network, before this tuning
+
+`network.yaml` on `network-85-topology.yaml`, with `loadTimeLimit: 150s`: 104 machines with 683 cores, 400 hosts of three members, 3 relays, 25 views, and
+**218,751 of the 2 million accounts**. The healthy window had 8,078 commits/s and 393,000 reads/s of 5.8 KB. No answer was wrong, and every repository converged.
+
+| Phase, ms | Typical (p50) | Its limit | Slowest 1% (p99) | Its limit |
+|---|---|---|---|---|
+| The host has answered | 159 | 72 | 2,048 | 152 |
+| The first view shows it | 265 | 144 | 2,765 | 252 |
+| Half of the views | 338 | 204 | 3,174 | 254 |
+| 90% of the views | 448 | 254 | 4,383 | 352 |
+| **The last view: freshness** | **553** | **263** | **7,946** | **352** |
+| The long tail, from 90% to the last | 105 | 9 | 3,563 | 0 |
+| A read | 31 | | failed: 5.3% were never sent | |
+
+| Machines | Count × cores | Computing, % | Kernel | Network | Disk | Stolen (most) | Idle | What they wait for |
+|---|---|---|---|---|---|---|---|---|
+| Hosts | 18 × 8 | 14 | 16 | 10 | 2 | 16 (47) | 41 | Requests; fsync, 1 to 3 ms |
+| Directory | 3 × 6 | 3 | 7 | 9 | 0 | 19 (45) | 61 | Requests |
+| Relays | 3 × 8 | 12 | 11 | 10 | 0 | 16 (23) | 51 | The barrier, 75 to 101 ms, which views do not wait for |
+| Mirrors | 15 × 3 | 9 | 9 | 9 | 0 | 11 (41) | 62 | The stream |
+| Indexers of `view-0` | 9 × 6 | 14 | 7 | 6 | 1 | 17 (59) | 55 | The barrier, 71 ms; fsync, 0.9 ms |
+| Its query nodes | 10 × 8 | 34 | 14 | 13 | 0 | 7 (19) | 32 | Fills: 1,100 calls/s of 12 ms |
+| The other views | 24 × 8 | 30 | 8 | 8 | 0 | 10 (30) | 44 | The barrier, 71 or 103 ms; fsync, 1 ms |
+| Load generators | 16 × 6 | 25 | 20 | 17 | 0 | 13 (30) | 25 | |
+
+The daemons used 170 cores, against 243 in [the first run](whole-network-run.md): hosts 41, relays 5, mirrors 6, indexers 11, and query nodes and views 107.
+
+**A typical commit waits for distance, not for processors.** A view had verified it and passed its barrier 120 ms (`east`) or 186 ms (`europe`) after the host signed it, on average.
+
+**Why the last ones were last.**
+
+- *The slowest 1% is mostly the load generators'.* I had given them 6 cores for 160 MB/s each. Eleven of the 16 fell 0.4 to 4 s behind their schedule, with up to 50,000
+  unfinished reads. The three with a lag under 15 ms had no failed read, a freshness p50 of 430 to 481 ms and a p99 of 1.3 to 1.9 s.
+- *A slower machine.* `view-17`, with 30% stolen time, was last for 24% of the probes. `view-22`, with 19%, was last for 26%.
+- *In the purge, more work.* A view of one process went from 2.8 to 4.8 cores, which is 40 µs per delete. The two whose machines lost half of their time applied under 10,000 deletes/s, and
+  fell behind for minutes. The purge missed its threshold in every view.
+
+So the next steps are less CPU per commit and per delete in a view, which is the slack against a slow machine, and more load generators.
+
+## What the runs found
+
+| Run | Symptom | Cause | Change |
+|---|---|---|---|
+| Whole network, first attempt | Host machines were saturated before any load, at about 60 ms/s for each member. Sign-ups failed. | The dashboard of every machine's `mumble up` read `/metrics` of all 1,260 nodes every 2 s. That probably was the 42 ms/s of the first run too, which we had taken for the hosts' own cost. | Only the first machine polls. The least busy member then took 11 ms/s, under load. |
+| Second attempt, and `overload.yaml` | Hosts in `europe` did not answer `listChangedRepos` for over 10 s during sign-ups. Views took some for standard hosts. | A host read the directory's updates until a page was empty, and reads waited for that. With a sign-up in every round trip, no page ever is. | A page that is not full ends the poll. |
+| Second attempt | Views applied 1,000 commits/s on 2.3 of 8 cores, with 400,000 deferred, and did not recover. | Each of 60,000 repairs that waited for the backlog was checked every 100 ms under the engine's mutex: 80% of its time. The backlog needs that mutex. | The interval is a quarter of the time waited, up to 5 s. Views then drained the load in 23 s. |
+| Second attempt | Loading advanced in steps of exactly 10 s. | The loader gave up waiting for a view after 10 s, and so outran it. My first guess was an overloaded directory, which was 40% idle. | It waits 40 s. |
+| `overload.yaml` | The farthest view's median was 100 ms above the limit. | No mirror or lying relay passed [provisional commits](provisional-commits.md) on. | They do. |
+
+The last four changes were measured only together. The rehearsal on one machine had 12 hosts, and so showed none of the first four.
+
+## `overload.yaml`, before this tuning
+
+33 machines with 184 cores, seed 41, before the changes above. The outages were partitions. It met 13 of 19 thresholds. **None of 6.2 million reads failed,** and no answer was wrong.
+
+| Window | Freshness p50, p99, ms | Read p99, ms | Miss, and its cause |
+|---|---|---|---|
+| Healthy (limit: 254, 302) | 361, 474 | 51 | |
+| Burst of 24,000 commits/s | 384, 561 | 28 | |
+| Batched purge | 425, 627 | 27 | Deletes took 4.8 s at p99 in a view with 21% stolen time, and 0.5 s in the two others. |
+| Single purge | 530, 6,758 | 31 | Three thresholds: a host changed its leader without a fault, and 4.7% of the deletes failed. |
+| Replay; import | 369, 443; 397, 550 | 16; 32 | |
+| Outage of two relays, other views | 456, 7,209 | 43 | The remaining relay's machine had 71% stolen time for 10 s. The view without relays took 11 s to turn to the hosts, and then 1.2 s. |
+| After the host's outage | 387, 5,652 | 27 | The group had a leader within 4 s. Writes were slow for 10 s more, probably on the generators' dead connections. |

@@ -3,6 +3,7 @@ package resources
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"syscall"
@@ -25,7 +26,11 @@ const gcPercent = 1000
 // ReduceCollections makes garbage collection rare, because it delays requests, which would be reported as their
 // latency. The limit of memoryFraction of the machine's memory is only a safeguard: a collection that it triggers
 // blocks every goroutine that allocates until the marking ends. See journal/load-generator-model.md.
+// A GOGC in the environment is kept, with its GOMEMLIMIT.
 func ReduceCollections(memoryFraction float64) (restore func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
 	previousLimit := debug.SetMemoryLimit(-1)
 	if memoryBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
 		debug.SetMemoryLimit(min(previousLimit, int64(float64(memoryBytes)*memoryFraction)))
