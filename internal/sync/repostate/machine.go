@@ -35,11 +35,13 @@ type SignedCommit struct {
 // and Ops are unsigned, so they are trusted only once PrevData equals the stored root.
 type ProvenCommit struct {
 	SignedCommit
-	PrevData  cid.CID // Undefined for a #sync.
-	Since     ids.TID
-	Ops       []repo.Op
-	Frame     []byte // Nil if no field refers to it.
-	SizeBytes int    // The memory that it retains.
+	PrevData cid.CID // Undefined for a #sync.
+	Since    ids.TID
+	Ops      []repo.Op
+	// PreparedOps is nil, or what an OpsPreparer has made of Ops.
+	PreparedOps any
+	Frame       []byte // Nil if no field refers to it.
+	SizeBytes   int    // The memory that it retains.
 
 	IsFromHost    bool   // The account's current host delivered or confirmed it.
 	MayBeOutdated bool   // It must not be the account's first without IsFromHost.
@@ -326,7 +328,7 @@ func (m *Machine) hasWrongRoot(commit *ProvenCommit) bool {
 func (m *Machine) applyCommit(commit *ProvenCommit) {
 	applied := Transition{Cause: CauseCommit, Commit: commit}
 	if m.storesRecords {
-		applied.Ops = commit.Ops
+		applied.Ops, applied.PreparedOps = commit.Ops, commit.PreparedOps
 	}
 	m.advance(applied, &commit.SignedCommit)
 }
@@ -386,7 +388,7 @@ func (m *Machine) bufferCommit(commit *ProvenCommit) {
 	}
 	if len(m.buffered) < maxBufferedCommits {
 		m.buffered = slices.Insert(m.buffered, index, commit)
-		m.bufferedBytes += commit.SizeBytes
+		m.bufferedBytes, commit.PreparedOps = m.bufferedBytes+commit.SizeBytes, nil // SizeBytes does not include those.
 	}
 }
 

@@ -47,7 +47,7 @@ func (c *ProvenCommit) precedes(next *ProvenCommit) bool {
 // combineChain returns one commit with the effect of a chain that starts with its latest, or nil if that is too large for one.
 func combineChain(chain []*ProvenCommit) *ProvenCommit {
 	merged, opsByPath := *chain[0], make(map[string]repo.Op)
-	merged.Ops, merged.SizeBytes = nil, 0
+	merged.Ops, merged.PreparedOps, merged.SizeBytes = nil, nil, 0
 	for _, commit := range chain {
 		merged.PrevData, merged.Since, merged.SizeBytes = commit.PrevData, commit.Since, merged.SizeBytes+commit.SizeBytes
 		for _, op := range slices.Backward(commit.Ops) {

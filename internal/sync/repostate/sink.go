@@ -50,6 +50,19 @@ type RecordSink interface {
 	DiscardSnapshot(ctx context.Context, did ids.DID, prepared any) error
 }
 
+// OpsPreparer is a RecordSink that can do a part of its work for a commit before that has its turn in a Batch.
+type OpsPreparer interface {
+	// PrepareOps sets the PreparedOps of each commit, without any visible effect. It is called concurrently, on a processor
+	// that the caller holds. Earlier commits may be unstored, and these may never be submitted.
+	PrepareOps(commits []AccountCommit) error
+}
+
+// AccountCommit is a commit with a valid signature of DID.
+type AccountCommit struct {
+	DID ids.DID
+	*ProvenCommit
+}
+
 // Record is one record of a snapshot.
 type Record struct {
 	Path  string
@@ -88,6 +101,8 @@ type Change struct {
 
 	// Ops are the verified operations of one commit, for a RecordSink. Each Prev is proven.
 	Ops []repo.Op
+	// PreparedOps is nil, or what an OpsPreparer has made of Ops.
+	PreparedOps any
 	// Snapshot is a result of RecordSink.PrepareSnapshot, which replaces all records.
 	Snapshot any
 

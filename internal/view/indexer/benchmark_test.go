@@ -6,7 +6,6 @@ import (
 	"crypto/sha512"
 	"encoding/base32"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -125,13 +124,6 @@ func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartitio
 	member.Start()
 	p := &benchmarkPartition{population: population{max(b.N, spammerCount+1), collection}, b: b, member: member, revisions: make([]int, b.N+spammerCount+1)}
 	p.sink = newSink(waitForSession(b, member))
-	var workers errgroup.Group
-	workers.Go(func() error { return p.sink.runPrefetchWorkers(b.Context()) })
-	b.Cleanup(func() {
-		if err := workers.Wait(); !errors.Is(err, context.Canceled) {
-			b.Error(err)
-		}
-	})
 	p.check(p.sink.executeControl(b.Context(), repostore.Control{ImportFrom: []string{""}}))
 	p.check(p.sink.executeControl(b.Context(), repostore.Control{Activate: true}))
 	member.Service.isCurrent.Store(true)

@@ -169,7 +169,6 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 		defer func() { x.finalDigests.Store(&finalDigests{s.encodeDigests(true), x.group.Events().LastSeq()}) }()
 	}
 	tasks.Go(func() error { return engine.Run(ctx) })
-	tasks.Go(func() error { return sink.runPrefetchWorkers(ctx) })
 	tasks.Go(func() error { return s.runJobs(ctx) })
 	tasks.Go(func() error { return s.handles.run(ctx) })
 	tasks.Go(func() error { return s.storeDirectoryMembers(ctx) })

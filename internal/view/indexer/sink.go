@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -32,53 +31,28 @@ const (
 	changesPerWorker = 128
 	// drainPollInterval is how often a snapshot checks whether the previous one is fully applied.
 	drainPollInterval = 20 * time.Millisecond
-	// A sink has one prefetch worker for prefetchWorkerDivisor processors.
-	prefetchWorkerDivisor = 4
-	// maxQueuedPrefetchTasks covers the batches that the engine keeps in flight while the partition has readers.
-	maxQueuedPrefetchTasks = 256
 )
 
-// sink implements repostate.RecordSink for one session.
+// sink implements repostate.RecordSink and repostate.OpsPreparer for one session.
 type sink struct {
 	*session
 	stagingChunks *semaphore.Weighted
-	// prefetches has one element for each task that a prefetch worker should run.
-	prefetches chan *repostore.Prefetch
 }
 
 func newSink(s *session) *sink {
-	return &sink{session: s, stagingChunks: semaphore.NewWeighted(maxStagingChunks), prefetches: make(chan *repostore.Prefetch, maxQueuedPrefetchTasks)}
+	return &sink{session: s, stagingChunks: semaphore.NewWeighted(maxStagingChunks)}
 }
 
-// runPrefetchWorkers reads the records that proposed batches replace, while earlier ones are applied.
-func (s *sink) runPrefetchWorkers(ctx context.Context) error {
-	workers, ctx := errgroup.WithContext(ctx)
-	for range max(1, runtime.GOMAXPROCS(0)/prefetchWorkerDivisor) {
-		workers.Go(func() (err error) {
-			for err == nil {
-				select {
-				case <-ctx.Done():
-					err = ctx.Err()
-				case prefetch := <-s.prefetches:
-					err = s.runPrefetchTask(ctx, prefetch)
-				}
-			}
-			return err
-		})
+// PrepareOps implements repostate.OpsPreparer. It converts the operations to writes, and reads the records that they replace.
+func (s *sink) PrepareOps(commits []repostate.AccountCommit) error {
+	prefetcher := s.indexer.machine.NewPrefetcher(s.indexer.group.Store())
+	var err error
+	for index := 0; index < len(commits) && err == nil; index++ {
+		commit := commits[index]
+		writes := s.convertOps(commit.DID, commit.Ops)
+		commit.PreparedOps, err = writes, prefetcher.Prefetch(commit.DID, writes)
 	}
-	return workers.Wait()
-}
-
-func (s *sink) runPrefetchTask(ctx context.Context, prefetch *repostore.Prefetch) error {
-	if prefetch.CountTasks() == 0 {
-		return nil
-	}
-	turn, err := s.indexer.acquireWorkerTurn(ctx)
-	if err != nil {
-		return err
-	}
-	defer turn.Release()
-	return prefetch.RunTask(s.indexer.group.Store())
+	return errors.Join(err, prefetcher.Close())
 }
 
 // preparedSnapshot is the diff between a snapshot and the stored records.
@@ -132,24 +106,12 @@ func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint repostate.C
 	start, cost := 0, 0
 	for index := range updates {
 		if cost >= maxCommandCost {
-			waits = append(waits, s.prefetchAndPropose(&repostore.Batch{Updates: updates[start:index]}))
+			waits = append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:index]}))
 			start, cost = index, 0
 		}
 		cost += repostore.MeasureWrites(updates[index].Writes)
 	}
-	return append(waits, s.prefetchAndPropose(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
-}
-
-// prefetchAndPropose does not block. Apply runs the tasks for which the workers' queue has no capacity.
-func (s *sink) prefetchAndPropose(batch *repostore.Batch) waitFunc {
-	prefetch := s.indexer.machine.NewPrefetch(batch)
-	for range prefetch.CountTasks() {
-		select {
-		case s.prefetches <- prefetch:
-		default:
-		}
-	}
-	return s.proposeBatch(batch)
+	return append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
 }
 
 // convertChanges is concurrent, because the engine submits all batches on one goroutine.
@@ -178,16 +140,23 @@ func (s *sink) convertChange(change *repostate.Change) repostore.Update {
 		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
 		return update
 	}
-	update.Writes = make([]repostore.Write, len(change.Ops))
-	for index, op := range change.Ops {
-		if op.Action == repo.ActionDelete {
-			update.Writes[index] = repostore.NewDelete(op.Path)
-			continue
-		}
-		record := viewstate.Record{DID: change.DID, Path: op.Path, CID: op.CID, Value: op.Record}
-		update.Writes[index] = s.indexer.schema.NewPut(record, op.Action == repo.ActionCreate)
+	if update.Writes, _ = change.PreparedOps.([]repostore.Write); update.Writes == nil {
+		update.Writes = s.convertOps(change.DID, change.Ops)
 	}
 	return update
+}
+
+func (s *sink) convertOps(did ids.DID, ops []repo.Op) []repostore.Write {
+	writes := make([]repostore.Write, len(ops))
+	for index, op := range ops {
+		if op.Action == repo.ActionDelete {
+			writes[index] = repostore.NewDelete(op.Path)
+			continue
+		}
+		record := viewstate.Record{DID: did, Path: op.Path, CID: op.CID, Value: op.Record}
+		writes[index] = s.indexer.schema.NewPut(record, op.Action == repo.ActionCreate)
+	}
+	return writes
 }
 
 func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Seq2[repostate.Record, error]) (any, error) {

@@ -79,6 +79,7 @@ type verifier struct {
 	batchFactor int // Of the limits of the current batch.
 	byteCount   int // Of the tasks' frames.
 	signatures  verify.SignatureBatch
+	unprepared  []repostate.AccountCommit
 }
 
 func (g *Pipeline) newVerifier() *verifier { return &verifier{pipeline: g, batchFactor: 1} }
@@ -165,7 +166,11 @@ func (v *verifier) Deliver(now time.Time) {
 // in progress. Pipeline.deliver sends an input back if its key turns out to be another.
 func (v *verifier) Verify(permit *scheduler.Ticket) error {
 	g := v.pipeline
-	wallTime := g.env.WallClock()
+	wallTime, recordCost := g.env.WallClock(), output.StoredRecordCost
+	preparer, isPreparer := g.env.Sink.(repostate.OpsPreparer)
+	if isPreparer {
+		recordCost = output.PreparedRecordCost
+	}
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		in, result := task.input, &task.input.Verification
@@ -191,7 +196,7 @@ func (v *verifier) Verify(permit *scheduler.Ticket) error {
 		task := &v.tasks[i]
 		if result := &task.input.Verification; result.Commit != nil && task.hasKey && result.Key != task.key {
 			if v.signatures.Add(result, task.key); g.env.Role.StoresRecords() && task.input.IsBulk {
-				permit.Charge(time.Duration(1+len(result.Commit.Ops)) * output.StoredRecordCost)
+				permit.Charge(time.Duration(1+len(result.Commit.Ops)) * recordCost)
 			}
 		}
 	}
@@ -202,5 +207,21 @@ func (v *verifier) Verify(permit *scheduler.Ticket) error {
 			in.Verification.DetectOldEpoch(in.Summary.DID, g.env.Identities.FormerKeys(in.Summary.DID))
 		}
 	}
+	if isPreparer {
+		return v.prepareOps(preparer)
+	}
 	return nil
+}
+
+// prepareOps does in parallel, and in the turn of the commits' own class, what would otherwise delay the sink's one applier.
+// The results are outside the memory budget, so it skips did:web, whose bulk commits are not deferred and can wait long.
+func (v *verifier) prepareOps(preparer repostate.OpsPreparer) error {
+	v.unprepared = v.unprepared[:0]
+	for i := range v.tasks {
+		if in := v.tasks[i].input; in.Summary.DID.IsPLC() && in.Verification.HasProvenOps() && in.Verification.Commit.PreparedOps == nil {
+			v.unprepared = append(v.unprepared, repostate.AccountCommit{DID: in.Summary.DID, ProvenCommit: in.Verification.Commit})
+		}
+	}
+	defer clear(v.unprepared)
+	return preparer.PrepareOps(v.unprepared)
 }

@@ -266,3 +266,6 @@ type PreparedSnapshot struct {
 // StoredRecordCost is the processor time that a view needs to store an operation or a commit, which
 // the scheduler charges to the time slice that verified it if it is bulk. See journal/purge-margin.md.
 const StoredRecordCost = 40 * time.Microsecond
+
+// PreparedRecordCost is what remains of StoredRecordCost after repostate.OpsPreparer.
+const PreparedRecordCost = 25 * time.Microsecond

@@ -117,6 +117,11 @@ func CheckFrame(frame []byte, role repostate.Role, wallTime time.Time) Result {
 	return result
 }
 
+// HasProvenOps reports whether the frame is a commit with operations, a complete proof and a valid signature of Key.
+func (v *Result) HasProvenOps() bool {
+	return v.Commit != nil && len(v.Commit.Ops) > 0 && v.ProofError == nil && v.Key.Defined() && v.SignatureError == nil
+}
+
 // detachDeletes removes every reference to the frame of a commit that writes no record. Most of such a
 // frame is its proof, which has been checked.
 func (v *Result) detachDeletes() {

@@ -35,7 +35,7 @@ func (m *Machine) applyBatch(tx Transaction, batch *Batch, commandTime int64) er
 	if batch.Number != m.batchNumber+1 {
 		return fmt.Errorf("%w: batch number=%d does not follow %d", ErrRejected, batch.Number, m.batchNumber)
 	}
-	if err := m.finishPrefetch(tx, batch); err != nil {
+	if err := m.prefetchRemaining(tx, batch.Updates); err != nil {
 		return err
 	}
 	parts := m.divideUpdates(batch.Updates)

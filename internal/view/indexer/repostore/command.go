@@ -36,8 +36,6 @@ type Batch struct {
 	Updates        []Update
 	Checkpoint     repostate.Checkpoint
 	ImportProgress []byte // Stored unless it is empty.
-
-	prefetch *Prefetch // Optional, and not encoded.
 }
 
 // Update moves one repository to Head.

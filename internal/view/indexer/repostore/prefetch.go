@@ -1,9 +1,7 @@
 package repostore
 
 import (
-	"cmp"
-	"errors"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,8 +11,8 @@ import (
 	"mumble.social/mumble/internal/storage/writeback"
 )
 
-// Reading the records that a batch replaces or deletes is most of the work of a purge. The proposer
-// starts those reads while earlier commands are still being applied, so a result can be obsolete.
+// Reading the records that a batch replaces or deletes is most of the work of a purge. The leader
+// makes those reads when it has verified a commit, before earlier ones are applied, so a result can be obsolete.
 // A writer uses it only if no command that the read may have missed has changed that record.
 // See journal/purge-margin.md.
 
@@ -73,104 +71,93 @@ type prefetchedRecord struct {
 	commandCount int64
 }
 
-type accountWrite struct {
-	did   ids.DID
-	write *Write
+// Prefetcher reads the records that writes replace. It belongs to one goroutine.
+type Prefetcher struct {
+	schema *Schema
+	reader store.Getter
+	// iterator is reader, unless that belongs to a command.
+	iterator iteratorReader
+	versions *recordVersions
+	// commandCount was read before reader was first used.
+	commandCount int64
 }
 
-// Prefetch is the reads of one batch, in tasks that any goroutine can run once.
-type Prefetch struct {
-	machine      *Machine
-	tasks        [][]accountWrite
-	startedCount atomic.Int64
-	unfinished   sync.WaitGroup
+// NewPrefetcher takes the store to which the machine's commands are committed. The result must be closed.
+func (m *Machine) NewPrefetcher(db writeback.Reader) *Prefetcher {
+	p := m.newPrefetcher(nil)
+	p.iterator = iteratorReader{Reader: db, expectsRows: true} // It opens its iterator at the first read.
+	p.reader = &p.iterator
+	return p
 }
 
-// NewPrefetch attaches to batch, and returns, the reads that Apply would make for it. The caller may
-// run them with RunTask from then on; Apply runs those that nobody has started.
-func (m *Machine) NewPrefetch(batch *Batch) *Prefetch {
-	batch.prefetch = &Prefetch{machine: m}
-	writes := listReplacingWrites(batch.Updates)
-	taskCount := min(len(writes), cmp.Or(m.limits.workerCount, len(writes)/readsPerTask))
-	for task := range taskCount {
-		batch.prefetch.tasks = append(batch.prefetch.tasks, writes[len(writes)*task/taskCount:len(writes)*(task+1)/taskCount])
-	}
-	batch.prefetch.unfinished.Add(taskCount)
-	return batch.prefetch
+// newPrefetcher requires that reader has every command that is committed when it is first used.
+func (m *Machine) newPrefetcher(reader store.Getter) *Prefetcher {
+	versions := m.versions.Load()
+	return &Prefetcher{schema: m.schema, reader: reader, versions: versions, commandCount: versions.commandCount.Load()}
 }
 
-// listReplacingWrites returns the writes that may find a record. Those of one commit are in key order.
-func listReplacingWrites(updates []Update) []accountWrite {
-	writeCount, replacingCount := 0, 0
-	for _, update := range updates {
-		writeCount += len(update.Writes)
-		for index := range update.Writes {
-			if !update.Writes[index].isNew {
-				replacingCount++
+// Close releases the state of the store that p has read.
+func (p *Prefetcher) Close() error { return p.iterator.Close() }
+
+// Prefetch attaches to each write the record that it replaces. It is fastest for writes in path order.
+func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) (err error) {
+	results := make([]prefetchedRecord, countUnread(writes))
+	for index := range writes {
+		if write := &writes[index]; write.needsRead() {
+			result := &results[0]
+			if result.replacedRecord, err = p.schema.loadReplacedRecord(p.reader, did, write.path); err != nil {
+				return err
 			}
+			result.versions, result.commandCount, write.prefetched, results = p.versions, p.commandCount, result, results[1:]
 		}
-	}
-	if replacingCount*minReplacingDivisor < writeCount {
-		return nil
-	}
-	writes := make([]accountWrite, 0, replacingCount)
-	for _, update := range updates {
-		for index := range update.Writes {
-			if write := &update.Writes[index]; !write.isNew {
-				writes = append(writes, accountWrite{update.DID, write})
-			}
-		}
-	}
-	return writes
-}
-
-// CountTasks returns the number of tasks that nobody has started.
-func (p *Prefetch) CountTasks() int { return max(0, len(p.tasks)-int(p.startedCount.Load())) }
-
-// RunTask runs the next task, if there is one, on the store to which the machine's commands are committed.
-func (p *Prefetch) RunTask(db writeback.Reader) error {
-	reader := &iteratorReader{Reader: db, expectsRows: true} // It opens its iterator at the first read.
-	return errors.Join(p.runTask(reader), reader.Close())
-}
-
-// runTask requires that reader has every command that is committed when it is first used.
-func (p *Prefetch) runTask(reader store.Getter) (err error) {
-	task := int(p.startedCount.Add(1)) - 1
-	if task >= len(p.tasks) {
-		return nil
-	}
-	defer p.unfinished.Done()
-	versions := p.machine.versions.Load()
-	commandCount := versions.commandCount.Load()
-	results := make([]prefetchedRecord, len(p.tasks[task]))
-	for index, item := range p.tasks[task] {
-		result := &results[index]
-		if result.replacedRecord, err = p.machine.schema.loadReplacedRecord(reader, item.did, item.write.path); err != nil {
-			return err
-		}
-		result.versions, result.commandCount, item.write.prefetched = versions, commandCount, result
 	}
 	return nil
 }
 
-// finishPrefetch returns when no goroutine reads records for batch any more.
-func (m *Machine) finishPrefetch(tx Transaction, batch *Batch) error {
-	if batch.prefetch == nil {
-		if m.metadata.DeferredBuckets > 0 { // The reads of an import would find nothing.
-			return nil
+func (w *Write) needsRead() bool { return !w.isNew && w.prefetched == nil }
+
+func countUnread(writes []Write) (count int) {
+	for index := range writes {
+		if writes[index].needsRead() {
+			count++
 		}
-		m.NewPrefetch(batch)
 	}
-	prefetch := batch.prefetch
-	defer prefetch.unfinished.Wait()
-	branches := make([]store.Getter, min(prefetch.CountTasks(), m.countWorkers(prefetch.CountTasks(), 1)))
-	for index := range branches {
-		branches[index] = tx.NewBranch()
+	return count
+}
+
+// prefetchRemaining makes the reads that the leader has not made, or all of them on a follower and in a replay. Unlike
+// the writers, it can divide those of one account among goroutines.
+func (m *Machine) prefetchRemaining(tx Transaction, updates []Update) error {
+	writeCount, unreadCount := 0, 0
+	for index := range updates {
+		writeCount, unreadCount = writeCount+len(updates[index].Writes), unreadCount+countUnread(updates[index].Writes)
 	}
-	return m.options.Workers.Run(len(branches), func(worker int) (err error) {
-		for prefetch.CountTasks() > 0 {
-			err = cmp.Or(err, prefetch.runTask(branches[worker]))
+	// The reads of an import would find nothing.
+	if unreadCount == 0 || unreadCount*minReplacingDivisor < writeCount || m.metadata.DeferredBuckets > 0 {
+		return nil
+	}
+	var tasks []accountWrites
+	for index := range updates {
+		for writes := range slices.Chunk(updates[index].Writes, readsPerTask) {
+			tasks = append(tasks, accountWrites{updates[index].DID, writes})
 		}
-		return err
+	}
+	prefetchers := make([]*Prefetcher, m.countWorkers(unreadCount, readsPerTask))
+	for index := range prefetchers {
+		prefetchers[index] = m.newPrefetcher(tx.NewBranch())
+	}
+	var startedCount atomic.Int64
+	return m.options.Workers.Run(len(prefetchers), func(worker int) error {
+		for index := startedCount.Add(1) - 1; index < int64(len(tasks)); index = startedCount.Add(1) - 1 {
+			if err := prefetchers[worker].Prefetch(tasks[index].did, tasks[index].writes); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
+}
+
+type accountWrites struct {
+	did    ids.DID
+	writes []Write
 }

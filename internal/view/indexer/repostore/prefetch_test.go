@@ -16,10 +16,16 @@ func (r *modelRun) newPrefetchedBatch() *Batch {
 		update.PreviousHash = 0
 		batch.Updates = append(batch.Updates, update)
 	}
-	for prefetch := r.machine.NewPrefetch(batch); prefetch.CountTasks() > 0; {
-		r.check(prefetch.RunTask(r.db))
-	}
+	r.prefetchBatch(batch)
 	return batch
+}
+
+func (h *harness) prefetchBatch(batch *Batch) {
+	prefetcher := h.machine.NewPrefetcher(h.db)
+	for _, update := range batch.Updates {
+		h.check(prefetcher.Prefetch(update.DID, update.Writes))
+	}
+	h.check(prefetcher.Close())
 }
 
 func TestObsoletePrefetchesAreNotUsed(t *testing.T) {
@@ -60,7 +66,7 @@ func TestPrefetchStaysCurrentUntilItsRecordChanges(t *testing.T) {
 	h.check(h.machine.Reload(h.db))
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{})))
 	batch := &Batch{Updates: []Update{h.newUpdate(alice, NewDelete(notePath))}}
-	h.check(h.machine.NewPrefetch(batch).RunTask(h.db))
+	h.prefetchBatch(batch)
 	isCurrent := func() bool {
 		return h.machine.versions.Load().isCurrent(newPathKey(tableRecord, alice, notePath), batch.Updates[0].Writes[0].prefetched)
 	}
