@@ -94,7 +94,7 @@ func TestTiersOfAViewDoNotImportEachOther(t *testing.T) {
 // syncParts are in ascending order: each imports only those before it.
 var syncParts = []string{
 	"auditgateway", "verify", "delivery", "blocksource", "env", "hostclient", "checkpoint", "peer", "repotable", "output", "accountlimit",
-	"identitysync", "backlog", "ingest", "audit", "namedviews", "repair", "readiness",
+	"identitysync", "purgetree", "backlog", "ingest", "audit", "namedviews", "repair", "readiness",
 }
 
 func TestPartsOfRepositorySyncImportDownward(t *testing.T) {

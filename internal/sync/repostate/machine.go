@@ -48,8 +48,9 @@ type ProvenCommit struct {
 	stepID        uint64 // repairState.generation when the machine received it.
 
 	// The machine only passes these on.
-	Source any // The stream that delivered it, or nil if it was fetched for a repair.
-	IsBulk bool
+	Source         any // The stream that delivered it, or nil if it was fetched for a repair.
+	IsBulk         bool
+	IsProvenByTree bool // Ops were applied to a copy of the whole tree, instead of being inverted.
 }
 
 // Cause says why a transition happened.

@@ -57,6 +57,13 @@ type OpsPreparer interface {
 	PrepareOps(commits []AccountCommit) error
 }
 
+// RecordLister is a RecordSink that can list what it has stored.
+type RecordLister interface {
+	// ListRecordCIDs visits the records of did after afterPath, in path order, until they have about maxBytes. lastPath
+	// continues the listing, and is empty at its end. A listing may omit records, but should rarely do so.
+	ListRecordCIDs(did ids.DID, afterPath string, maxBytes int, visit func(path string, id cid.CID) error) (lastPath string, err error)
+}
+
 // AccountCommit is a commit with a valid signature of DID.
 type AccountCommit struct {
 	DID ids.DID

@@ -72,6 +72,7 @@ func (e *Engine) queueTransition(entry *repotable.Entry, step *repostate.Transit
 	}
 	e.recordTransition(step)
 	e.output.QueueTransition(entry, step, h, row)
+	e.trees.ObserveTransition(step)
 }
 
 func (e *Engine) setMarker(entry *repotable.Entry, hostID repostate.HostID) {

@@ -25,6 +25,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/ingest"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/purgetree"
 	"mumble.social/mumble/internal/sync/reposync/readiness"
 	"mumble.social/mumble/internal/sync/reposync/repair"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
@@ -51,7 +52,7 @@ type Config struct {
 	Relays []string
 	// NamedViews are the normalized URLs of views whose exports replace the answers of a host that is down. They are trusted to be current.
 	NamedViews []string
-	// CacheBytes is the size of the cache of heads. Default: 32 MiB, about 180,000 heads.
+	// CacheBytes is the size of the cache of heads, and also the most that the trees of a purge take. Default: 32 MiB, about 180,000 heads.
 	CacheBytes int64
 	// AuditInterval is how often each host is asked for its changed heads. Default: 2 s.
 	AuditInterval time.Duration
@@ -89,6 +90,7 @@ type Engine struct {
 	output    *output.Writer
 	limiter   *accountlimit.Limiter
 	directory *identitysync.Follower
+	trees     *purgetree.Table
 	backlog   *backlog.Backlog
 	ingest    *ingest.Pipeline
 	repairs   *repair.Repairer

@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -51,7 +52,8 @@ type overloadSimulation struct {
 	recordCost time.Duration
 	filesystem vfs.FS // That of every engine's node.
 	// isReplicated clears Config.RetainsSpool, as an indexer with --member does.
-	isReplicated bool
+	isReplicated  bool
+	relayHostname string // Default: localhost.
 	// users write steadily, and subjects only as a scenario directs.
 	users, subjects []*hostedRepo
 	// relay publishes an event. A scenario replaces it to delay or lose events.
@@ -82,7 +84,7 @@ func newOverloadSimulation(t *testing.T, seed uint64, options ...func(*overloadS
 	for i := range s.relays {
 		s.relays[i], handler = newMockRelay()
 		s.relays[i].hasExtensions, s.relays[i].hosts, s.relays[i].announces = true, listedHosts, seed%2 == 1 || seed%4 == 2 && i == 0
-		s.relays[i].url = s.network.serve(handler)
+		s.relays[i].url = s.network.serveAt(cmp.Or(s.relayHostname, "localhost"), handler)
 	}
 	for i := range 2 * virtualAccountCount {
 		s.users = append(s.users, s.addAccount(s.hosts[i%len(s.hosts)]))

@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/namedviews"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/purgetree"
 	"mumble.social/mumble/internal/sync/reposync/readiness"
 	"mumble.social/mumble/internal/sync/reposync/repair"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
@@ -34,7 +35,8 @@ func (e *Engine) createParts(node *daemon.Node) (err error) {
 	if e.directory, err = identitysync.NewFollower(e.env, e.peers, e.repos, e.output); err != nil {
 		return err
 	}
-	e.backlog = backlog.New(e.env, e.peers, e.repos, e.output, node, e.config.RetainsSpool)
+	e.trees = purgetree.New(e.env, e.output, int(e.config.CacheBytes))
+	e.backlog = backlog.New(e.env, e.peers, e.repos, e.output, e.trees, node, e.config.RetainsSpool)
 	if e.ingest, err = ingest.New(e.env, e.peers, e.repos, e.output, e.limiter, e.backlog); err != nil {
 		return err
 	}
@@ -55,6 +57,7 @@ func (e *Engine) createParts(node *daemon.Node) (err error) {
 func (e *Engine) startParts() {
 	e.ingest.Start()
 	e.backlog.Start(e.ingest)
+	e.trees.Start()
 	e.repairs.Start()
 	e.audit.Start()
 	e.env.Spawn(e.readiness.Run)
@@ -73,6 +76,7 @@ func (e *Engine) startParts() {
 	})
 	e.spawnPeriodic(e.env.Timing.SampleInterval, func(now time.Time) {
 		e.backlog.DropObstructiveFrames(now)
+		e.trees.ExpireIdle(now)
 		e.peers.SamplePositions(now)
 	})
 }

@@ -46,6 +46,10 @@ type virtualNetwork struct {
 }
 
 func (v *virtualNetwork) serve(next http.Handler) (serviceURL string) {
+	return v.serveAt("localhost", next)
+}
+
+func (v *virtualNetwork) serveAt(hostname string, next http.Handler) (serviceURL string) {
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, ".listHosts") && v.refusesListHosts.Load() {
 			w.WriteHeader(http.StatusNotImplemented)
@@ -53,7 +57,7 @@ func (v *virtualNetwork) serve(next http.Handler) (serviceURL string) {
 			next.ServeHTTP(w, r)
 		}
 	})
-	address, listener, server := fmt.Sprintf("localhost:%d", 1000+len(v.servers)), pipetest.NewListener(), &http.Server{Handler: handler}
+	address, listener, server := fmt.Sprintf("%s:%d", hostname, 1000+len(v.servers)), pipetest.NewListener(), &http.Server{Handler: handler}
 	v.listeners.Store(address, listener)
 	go func() { _ = server.Serve(listener) }()
 	v.servers = append(v.servers, server)

@@ -54,7 +54,7 @@ func TestLargeCommitsAreAnnouncedAndCanBeFetched(t *testing.T) {
 		"not retained":    {3, 1, len(frames[1]), false},
 		"another size":    {1, 1, len(frames[1]), false},
 	} {
-		fetched, err := stream.GetFrames(t.Context(), http.DefaultClient, p.url, slices.Repeat([]int64{test.seq}, test.count), slices.Repeat([]int{test.sizeBytes}, test.count))
+		fetched, err := stream.GetFrames(t.Context(), http.DefaultClient, p.url, stream.FrameRequest{Seqs: slices.Repeat([]int64{test.seq}, test.count)}, slices.Repeat([]int{test.sizeBytes}, test.count))
 		if (err == nil) != test.isValid || err == nil && !bytes.Equal(fetched[test.count-1], frames[1]) {
 			t.Errorf("%s: GetFrames() = %d frames, %v, expected isValid=%t", name, len(fetched), err, test.isValid)
 		}

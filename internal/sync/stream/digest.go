@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/repo"
 )
 
 // matchMessage replaces a frame that has the requested digest. No frame is that short.
@@ -27,7 +28,16 @@ func (r *FrameRequest) SelectMessage(index int, frame []byte) []byte {
 	if r.hasDigest(index) && r.Digests[index] == ComputeDigest(frame) {
 		return []byte(matchMessage)
 	}
+	if r.omitsProof(index) {
+		if shorter, ok := repo.AppendFrameWithoutProof(nil, frame); ok && len(shorter) < len(frame) {
+			return shorter
+		}
+	}
 	return frame
+}
+
+func (r *FrameRequest) omitsProof(index int) bool {
+	return index < len(r.OmitsProof) && r.OmitsProof[index]
 }
 
 func (r *FrameRequest) hasDigest(index int) bool {

@@ -38,6 +38,8 @@ type FrameRequest struct {
 	Compression string  `json:"compression,omitempty"`
 	// Digests[i], unless it is empty or absent, is ComputeDigest of a copy of Seqs[i] that the client already has.
 	Digests []string `json:"digests,omitempty"`
+	// OmitsProof[i], unless it is absent, lets the server send the result of repo.AppendFrameWithoutProof for Seqs[i].
+	OmitsProof []bool `json:"omitsProof,omitempty"`
 }
 
 func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
@@ -78,10 +80,10 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// GetFrames returns the frames that a server has announced with these sequence numbers and sizes.
-func GetFrames(ctx context.Context, client *http.Client, serverURL string, seqs []int64, sizes []int) ([][]byte, error) {
-	frames := make([][]byte, len(seqs))
-	err := VisitFrames(ctx, client, serverURL, FrameRequest{Seqs: seqs}, sizes, func(index int, result FrameResult) error {
+// GetFrames returns the frames that a server has announced with these sequence numbers and sizes. One is shorter exactly if it has no proof.
+func GetFrames(ctx context.Context, client *http.Client, serverURL string, request FrameRequest, sizes []int) ([][]byte, error) {
+	frames := make([][]byte, len(sizes))
+	err := VisitFrames(ctx, client, serverURL, request, sizes, func(index int, result FrameResult) error {
 		if frames[index] = result.Frame; result.Frame == nil {
 			return fmt.Errorf("%w: it has 0 bytes, not %d", ErrFrameNotServed, sizes[index])
 		}
@@ -109,7 +111,7 @@ func VisitFrames(ctx context.Context, client *http.Client, serverURL string, req
 	defer response.Body.Close()
 	body := bufio.NewReaderSize(response.Body, readBufferBytes)
 	for index, seq := range request.Seqs {
-		result, err := readRequestedFrame(body, sizes[index], request.hasDigest(index))
+		result, err := readRequestedFrame(body, sizes[index], request.hasDigest(index), request.omitsProof(index))
 		if err == nil {
 			err = visit(index, result)
 		}
@@ -154,7 +156,7 @@ func requestFrames(ctx context.Context, client *http.Client, serverURL string, i
 	return response, nil
 }
 
-func readRequestedFrame(body *bufio.Reader, sizeBytes int, hasDigest bool) (FrameResult, error) {
+func readRequestedFrame(body *bufio.Reader, sizeBytes int, hasDigest, mayBeShorter bool) (FrameResult, error) {
 	length, err := binary.ReadUvarint(body)
 	if err != nil || length == 0 {
 		return FrameResult{}, err
@@ -170,7 +172,7 @@ func readRequestedFrame(body *bufio.Reader, sizeBytes int, hasDigest bool) (Fram
 		return FrameResult{MatchesDigest: true}, nil
 	}
 	frame, err := decompress(message)
-	if err == nil && len(frame) != sizeBytes {
+	if err == nil && (len(frame) > sizeBytes || len(frame) < sizeBytes && !mayBeShorter) {
 		err = fmt.Errorf("%w: it sent %d bytes, not %d", ErrFrameNotServed, len(frame), sizeBytes)
 	}
 	return FrameResult{Frame: frame}, err

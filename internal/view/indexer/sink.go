@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/storage/replication"
@@ -33,7 +34,7 @@ const (
 	drainPollInterval = 20 * time.Millisecond
 )
 
-// sink implements repostate.RecordSink and repostate.OpsPreparer for one session.
+// sink implements repostate.RecordSink, OpsPreparer and RecordLister for one session.
 type sink struct {
 	*session
 	stagingChunks *semaphore.Weighted
@@ -53,6 +54,11 @@ func (s *sink) PrepareOps(commits []repostate.AccountCommit) error {
 		commit.PreparedOps, err = writes, prefetcher.Prefetch(commit.DID, writes)
 	}
 	return errors.Join(err, prefetcher.Close())
+}
+
+// ListRecordCIDs implements repostate.RecordLister.
+func (s *sink) ListRecordCIDs(did ids.DID, afterPath string, maxBytes int, visit func(string, cid.CID) error) (lastPath string, err error) {
+	return repostore.ListRecordCIDs(s.indexer.group.Store(), did, afterPath, maxBytes, visit)
 }
 
 // preparedSnapshot is the diff between a snapshot and the stored records.

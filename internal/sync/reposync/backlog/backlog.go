@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/purgetree"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
 
@@ -30,6 +31,7 @@ type Backlog struct {
 	peers    *peer.Table
 	repos    *repotable.Table
 	output   *output.Writer
+	trees    *purgetree.Table
 	pipeline Pipeline
 	spool    *spool
 
@@ -70,9 +72,9 @@ type sourceBacklog struct {
 }
 
 // New returns an empty backlog. retainsSpool leaves the spool's files for the node's next engine.
-func New(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer *output.Writer, node *daemon.Node, retainsSpool bool) *Backlog {
+func New(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer *output.Writer, trees *purgetree.Table, node *daemon.Node, retainsSpool bool) *Backlog {
 	return &Backlog{
-		env: environment, peers: peers, repos: repos, output: writer, spool: newSpool(environment, writer, node, retainsSpool),
+		env: environment, peers: peers, repos: repos, output: writer, trees: trees, spool: newSpool(environment, writer, node, retainsSpool),
 		sources: make(map[*peer.Source]*sourceBacklog), restored: &sourceBacklog{Source: peer.NewSource("spool", nil)}, byEntry: make(map[*repotable.Entry]*deferredRepo),
 		live: workQueue{wake: syncutil.NewSignal()}, bulk: workQueue{wake: syncutil.NewSignal()},
 	}

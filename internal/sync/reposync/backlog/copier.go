@@ -67,7 +67,7 @@ func (b backlogFrame) findOtherCopy(frame *deferredFrame, now time.Time) (_ *def
 	for _, candidate := range b.queue.repo.queues {
 		if index, found := candidate.findReliableCommit(frame.rev, frame.commit, now); found && candidate != b.queue {
 			other := &candidate.frames.All()[index]
-			if !other.isReference() {
+			if other.hasContent() {
 				return other, false
 			}
 			isExpected = isExpected || now.Sub(other.copyStartedAt) < silenceTimeout
@@ -110,7 +110,7 @@ func (f *frameCopy) computeDigest() string {
 
 // copyRequest is one call of stream.VisitFrames.
 type copyRequest struct {
-	prefetchRequest
+	referenceList
 	frames      []backlogFrame
 	otherCopies []frameCopy // One for each of frames.
 	resultCount int         // The number of frames that need no further request.
@@ -204,7 +204,7 @@ func (c *copier) tryAddFrame(r *copyRequest, candidate backlogFrame, now time.Ti
 	if frame == nil {
 		return true
 	}
-	if !frame.isReference() {
+	if frame.hasContent() {
 		if c.spool.isRetained && !frame.isShared {
 			r.residentFrames[candidate], r.byteCount = newFrameCopy(frame), r.byteCount+frame.sizeBytes
 		}

@@ -3,20 +3,18 @@ package backlog
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/purgetree"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
@@ -73,8 +71,10 @@ func (s *prefetchState) recordResult(request *prefetchRequest, err error, now ti
 // prefetcher fetches one relay's referenced frames for one work queue. The engine's mutex guards it.
 type prefetcher struct {
 	*Backlog
-	source       *sourceBacklog
-	isBulk       bool
+	source *sourceBacklog
+	isBulk bool
+	// savesBytes is false on loopback, where a tree would cost as much processor time as the proofs that it replaces.
+	savesBytes   bool
 	work         workQueue // The repositories whose next frame it has to fetch.
 	requestCount int
 	byteCount    int // Of the frames that are being fetched or wait in memory.
@@ -87,26 +87,21 @@ type prefetchRun struct {
 	entry      *repotable.Entry
 	queue      *deferredQueue
 	frameCount int
+	lease      *purgetree.Lease // May be nil.
 }
 
-// prefetchRequest is one call of stream.GetFrames.
+// prefetchRequest is the work of one round trip, or of two if a frame turns out to need its proof.
 type prefetchRequest struct {
-	runs       []prefetchRun
-	references []firehose.Summary
-	sizes      []int
-	byteCount  int
-	startedAt  time.Time
+	referenceList
+	runs      []prefetchRun
+	leases    []*purgetree.Lease // One for each reference. It is nil if the frame is requested with its proof.
+	startedAt time.Time
 	// intervalCount is the number of silenceTimeout intervals that have passed. A pause of this process is only one.
 	intervalCount int
 }
 
-func (r *prefetchRequest) addFrame(entry *repotable.Entry, frame *deferredFrame) {
-	summary := firehose.Summary{Type: firehose.TypeCommit, Seq: frame.referencedSeq, DID: entry.DID, Rev: frame.rev, Commit: frame.commit, OpCount: frame.opCount}
-	r.references, r.sizes, r.byteCount = append(r.references, summary), append(r.sizes, frame.sizeBytes), r.byteCount+frame.sizeBytes
-}
-
 func (d *Backlog) startPrefetcher(src *sourceBacklog, isBulk bool) *prefetcher {
-	p := &prefetcher{Backlog: d, source: src, isBulk: isBulk, work: workQueue{wake: syncutil.NewSignal()}}
+	p := &prefetcher{Backlog: d, source: src, isBulk: isBulk, savesBytes: !netclient.IsLoopbackURL(src.URL), work: workQueue{wake: syncutil.NewSignal()}}
 	for range maxPrefetchRequests {
 		d.env.Spawn(p.run)
 	}
@@ -137,15 +132,13 @@ func (p *prefetcher) run(ctx context.Context) error {
 			continue
 		}
 		request, hasFailed := p.takeRuns(), time.Since(p.lostFramesAt) < delivery.FreshnessTarget
-		var frames [][]byte
+		var frames []fetchedFrame
 		var err error
 		p.requestCount++
 		p.work.wake.Notify()
 		p.env.Unlock()
 		if len(request.runs) > 0 && !hasFailed {
-			requestCtx, stop := p.watchRequest(ctx, &request)
-			frames, err = request.fetchFrames(requestCtx, client, p.source.URL)
-			stop()
+			frames, err = p.fetchFrames(ctx, client, &request)
 		}
 		p.env.Lock()
 		if p.requestCount--; ctx.Err() == nil {
@@ -155,8 +148,8 @@ func (p *prefetcher) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// watchRequest returns a context that ends once the relay is silent while another could supply frames of the request.
-func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest) (_ context.Context, stop func()) {
+// watchRequest calls fetch with a context that ends once the relay is silent while another could supply frames of the request.
+func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest, fetch func(context.Context) ([][]byte, error)) ([][]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	readBytes := p.source.prefetch.readBytes.Load()
@@ -174,10 +167,9 @@ func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest)
 			})
 		}
 	})
-	return ctx, func() {
-		cancel(nil)
-		watcher.Wait()
-	}
+	defer watcher.Wait()
+	defer cancel(nil)
+	return fetch(ctx)
 }
 
 func (run prefetchRun) hasOtherSource() bool {
@@ -203,14 +195,18 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 			continue
 		}
 		run, runBytes := prefetchRun{entry: item.Value, queue: p.byEntry[item.Value].next}, 0
+		run.lease = p.acquireTree(run.entry, request.startedAt)
+		lease := run.lease
 		for index := range run.queue.frames.Len() {
 			frame := &run.queue.frames.All()[index]
 			if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
 				break
 			}
 			if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isReference() {
-				frame.isRequested = true
+				frame.isRequested, request.leases = true, append(request.leases, lease)
 				request.addFrame(run.entry, frame)
+			} else {
+				lease = nil // The tree will not have this commit's deletes before it is applied.
 			}
 		}
 		waiting.Charge(item.Key, p.computeCost(run.entry, runBytes)-item.Cost)
@@ -220,36 +216,9 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	return request
 }
 
-func (r *prefetchRequest) fetchFrames(ctx context.Context, client *http.Client, relayURL string) ([][]byte, error) {
-	ctx, cancel := activetime.WithTimeout(ctx, hostclient.StallTimeout)
-	defer cancel()
-	frames, err := stream.GetFrames(ctx, client, relayURL, r.listSeqs(), r.sizes)
-	for index, frame := range frames {
-		if err := r.checkEnvelope(index, frame); err != nil {
-			return nil, err
-		}
-	}
-	return frames, err
-}
-
-func (r *prefetchRequest) listSeqs() []int64 {
-	seqs := make([]int64, len(r.references))
-	for index, summary := range r.references {
-		seqs[index] = summary.Seq
-	}
-	return seqs
-}
-
-func (r *prefetchRequest) checkEnvelope(index int, frame []byte) error {
-	if summary, _ := firehose.Peek(frame); summary != r.references[index] {
-		return fmt.Errorf("%w: it is %+v, but was announced as %+v", stream.ErrFrameNotServed, summary, r.references[index])
-	}
-	return nil
-}
-
 // finishRequest stores the frames of a request. Unless it will be repeated, missing frames are forgotten like any that a
 // relay does not deliver: the other relay supplies them, or else the host.
-func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, err error, now time.Time) {
+func (p *prefetcher) finishRequest(request *prefetchRequest, frames []fetchedFrame, err error, now time.Time) {
 	mayRetry := (frames != nil || err != nil) && p.source.prefetch.recordResult(request, err, now)
 	if err != nil && !mayRetry {
 		p.source.PrefetchFailedAt, p.lostFramesAt = now, now
@@ -261,16 +230,28 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames [][]byte, er
 		p.release(request.byteCount)
 	}
 	for _, run := range request.runs {
+		if run.lease != nil {
+			p.trees.Release(run.lease)
+		}
 		for index := range run.frameCount {
 			if isLost {
 				p.dropFrame(run.queue)
 			} else if frame := &run.queue.frames.All()[index]; frame.isRequested {
 				if frame.isRequested = false; frames != nil {
-					frame.data, frame.prefetcher, frames = frames[0], p, frames[1:]
+					frame.data, frame.checked, frame.prefetcher, frames = frames[0].data, frames[0].checked, p, frames[1:]
+					p.observeFrame(run.entry, frame, now)
 				}
 			}
 		}
 		p.resumeRepo(run.entry, now)
 		p.repos.ReleaseIfIdle(run.entry)
+	}
+}
+
+func (p *prefetcher) observeFrame(entry *repotable.Entry, frame *deferredFrame, now time.Time) {
+	if frame.checked != nil {
+		p.env.Metrics.CommitsWithoutProof.Inc()
+	} else if frame.isBulk() && p.savesBytes {
+		p.trees.ObserveProof(entry.DID, frame.opCount, frame.sizeBytes, now)
 	}
 }

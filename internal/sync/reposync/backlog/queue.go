@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -22,6 +23,7 @@ type deferredFrame struct {
 	rev                ids.TID
 	commit             cid.CID
 	data               []byte
+	checked            *verify.Result // Set instead of data if the frame was fetched without its proof. It lacks only the signature check.
 	token              checkpoint.Token
 	sizeBytes, opCount int
 	spooled            spooledFrame
@@ -45,8 +47,11 @@ func (f *deferredFrame) isBulk() bool { return stream.IsBulk(f.opCount, f.sizeBy
 
 // isReference reports whether the frame has yet to be fetched from its relay.
 func (f *deferredFrame) isReference() bool {
-	return f.referencedSeq != 0 && f.data == nil && f.spooled.file == nil
+	return f.referencedSeq != 0 && !f.hasContent() && f.checked == nil
 }
+
+// hasContent reports whether this node has the bytes of the frame.
+func (f *deferredFrame) hasContent() bool { return f.data != nil || f.spooled.file != nil }
 
 // isReady reports whether a worker can deliver the frame without waiting.
 func (f *deferredFrame) isReady() bool { return !f.isReference() && f.token.Span.HasPassedBarrier }

@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
 
-// spooledInput is an input whose frame is in the spool. A worker releases thimmediately it has delivered the input.
+// spooledInput is an input whose frame is in the spool. A worker releases that as soon as it has delivered the input.
 type spooledInput struct {
 	input      *repotable.Input
 	location   spooledFrame
@@ -136,8 +136,11 @@ func (w *worker) addInput(entry *repotable.Entry, src *peer.Source, frame deferr
 		Source:      src, ReceivedAt: span.OpenedAt, Entry: entry, Token: frame.token,
 		IsBulk: isBulk, HasPosition: true, WasDeferred: true,
 	}
+	if frame.checked != nil {
+		in.Verification = *frame.checked
+	}
 	if frame.spooled.file != nil {
-		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes, frame.data != nil})
+		w.spooledInputs = append(w.spooledInputs, spooledInput{in, frame.spooled, frame.sizeBytes, frame.data != nil || frame.checked != nil})
 	}
 	entry.Inputs.Push(in)
 	w.inputs = append(w.inputs, in)

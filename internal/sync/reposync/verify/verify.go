@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -103,18 +104,39 @@ func CheckFrame(frame []byte, role repostate.Role, wallTime time.Time) Result {
 	default:
 		return Result{IsDecoded: true, Hint: event}
 	}
+	if result.setHead(&checked, err, wallTime) && role.StoresRecords() && stream.IsBulk(len(checked.Ops), len(frame)) {
+		result.detachDeletes()
+	}
+	return result
+}
+
+// CheckDeletes is CheckFrame for a #commit without a proof. It changes tree as repo.CheckDeletes does.
+func CheckDeletes(frame []byte, tree *mst.ShrinkingTree, wallTime time.Time) Result {
+	decoded, err := firehose.Decode(frame)
+	event, isCommit := decoded.(*firehose.Commit)
+	if !isCommit {
+		return Result{IsDecoded: true, Rejection: &Rejection{ReasonMalformedFrame, fmt.Sprintf("expected a #commit, error: %v", err)}}
+	}
+	checked, err := repo.CheckDeletes(event, tree)
+	result := Result{IsDecoded: true, Commit: &repostate.ProvenCommit{Since: event.Since, PrevData: checked.PrevData, Ops: checked.Ops, IsProvenByTree: true}}
+	if result.setHead(&checked, err, wallTime) {
+		result.detachDeletes()
+	}
+	return result
+}
+
+// setHead completes Commit, or makes the result a rejection if err is set or the revision is too late.
+func (v *Result) setHead(checked *repo.Checked, err error, wallTime time.Time) (isValid bool) {
 	if err == nil {
 		err = checkRev(checked.Commit.Rev, wallTime)
 	}
 	if err != nil {
-		return Result{IsDecoded: true, Rejection: ToRejection(err)}
+		*v = Result{IsDecoded: true, Rejection: ToRejection(err)}
+		return false
 	}
-	result.Commit.SignedCommit = ToSignedCommit(&checked.Head)
-	result.digest, result.signature = checked.Digest, checked.Commit.Signature
-	if role.StoresRecords() && stream.IsBulk(len(checked.Ops), len(frame)) {
-		result.detachDeletes()
-	}
-	return result
+	v.Commit.SignedCommit = ToSignedCommit(&checked.Head)
+	v.digest, v.signature = checked.Digest, checked.Commit.Signature
+	return true
 }
 
 // HasProvenOps reports whether the frame is a commit with operations, a complete proof and a valid signature of Key.

@@ -70,6 +70,26 @@ func ScanRecords(reader writeback.Iterable, did ids.DID, visit func(viewstate.Re
 	})
 }
 
+// ListRecordCIDs is repostate.RecordLister.ListRecordCIDs. It omits the records of an account that is still in its bundle.
+func ListRecordCIDs(reader writeback.Iterable, did ids.DID, afterPath string, maxBytes int, visit func(string, cid.CID) error) (lastPath string, err error) {
+	prefix := newDIDKey(tableRecord, did)
+	bounds := store.PrefixBounds(prefix)
+	if afterPath != "" {
+		bounds.LowerBound = newSuccessorKey(newPathKey(tableRecord, did, afterPath))
+	}
+	err = store.Scan(reader, bounds, func(key, value []byte) error {
+		record, err := decodeRecord(did, key[len(prefix):], value)
+		if err == nil {
+			err = visit(record.Path, record.CID)
+		}
+		if maxBytes -= len(record.Path) + len(record.Value); maxBytes <= 0 && err == nil {
+			lastPath, err = record.Path, store.ErrStopScan
+		}
+		return err
+	})
+	return lastPath, err
+}
+
 // LoadRecordValue returns the block of a record, or nil if did has none at path.
 func LoadRecordValue(reader store.Getter, did ids.DID, path string) ([]byte, error) {
 	record, _, err := loadRecord(reader, did, path)
