@@ -1,6 +1,6 @@
 // Package linger decides whether a batch stays open for further requests although nothing else delays it. That pays if
 // they arrive meanwhile, and slows clients that send them only after their responses. So batches linger only while the
-// requests keep half of the rate that they had without. See journal/host-fairness.md.
+// requests keep half of the rate that they had without, or keep arriving late in a batch. See journal/host-fairness.md.
 package linger
 
 import "time"
@@ -12,6 +12,8 @@ const (
 	minBatchSize = 2
 	// backoffFactor makes clients that wait for their responses lose about 2% of their time to the attempts.
 	backoffFactor = 100
+	// lateArrivalFactor is the number of durations for which a request in the second half of a batch keeps batches lingering.
+	lateArrivalFactor = 8
 )
 
 // Policy observes one sequence of requests. The zero value is ready. It is not safe for concurrent use.
@@ -21,6 +23,9 @@ type Policy struct {
 	// credit is the number of requests above half of undelayedRate, at updatedAt.
 	credit    float64
 	updatedAt time.Time
+	// A client that waits for its responses sends its next requests at the start of a batch. One that sends some later has
+	// not been slowed by lingering, even if an overload has lowered its rate or had distorted undelayedRate.
+	batchStart, lateArrivalAt time.Time
 
 	sampleCount int // The requests since sampleStart, inclusive.
 	sampleStart time.Time
@@ -33,7 +38,13 @@ func (p *Policy) ObserveRequest(now time.Time, duration time.Duration) bool {
 	if p.undelayedRate > 0 {
 		maxCredit := max(sampleSize/2, p.undelayedRate*duration.Seconds())
 		p.credit, p.updatedAt = min(p.credit+1-now.Sub(p.updatedAt).Seconds()*p.undelayedRate/2, maxCredit), now
-		if p.credit >= 0 {
+		if age := now.Sub(p.batchStart); age >= duration {
+			p.batchStart = now
+		} else if age >= duration/2 {
+			p.lateArrivalAt = now
+		}
+		if p.credit >= 0 || now.Sub(p.lateArrivalAt) < lateArrivalFactor*duration {
+			p.credit = max(p.credit, 0)
 			return true
 		}
 		// Lingering that has long kept the rate was ended by a pause or a change of load, and is tried again at once.
@@ -49,7 +60,7 @@ func (p *Policy) ObserveRequest(now time.Time, duration time.Duration) bool {
 	}
 	rate := float64(p.sampleCount-1) / elapsed.Seconds()
 	if p.sampleCount = 0; rate*duration.Seconds() >= minBatchSize && !now.Before(p.retryAt) {
-		p.undelayedRate, p.credit, p.updatedAt = rate, rate*duration.Seconds()/2, now
+		p.undelayedRate, p.credit, p.updatedAt, p.batchStart = rate, rate*duration.Seconds()/2, now, now
 	}
 	return p.undelayedRate > 0
 }

@@ -43,3 +43,19 @@ func TestLingeringHardlySlowsAClientThatWaitsForItsResponses(t *testing.T) {
 		}
 	}
 }
+
+// The requests that a stall has held arrive together, and an overload then admits only a part of the rate.
+func TestBatchesKeepLingeringInAnOverload(t *testing.T) {
+	const burstCount, burstInterval, requestCount, interval = 20, 15 * time.Millisecond, 300, 140 * time.Millisecond
+	var policy Policy
+	now := time.Unix(1, 0)
+	for range burstCount {
+		now = now.Add(burstInterval)
+		policy.ObserveRequest(now, lingerDuration)
+	}
+	for number := range requestCount {
+		if now = now.Add(interval); !policy.ObserveRequest(now, lingerDuration) {
+			t.Fatalf("request %d after the burst did not linger", number)
+		}
+	}
+}
