@@ -29,6 +29,8 @@ type segmentWriter struct {
 	paddedBytes  int64 // End of the last padding.
 	isRecycled   bool  // The file's blocks are allocated, and hold the records of a trimmed segment.
 	copier       tailCopier
+	// meanCommitBytes is the size of the commit that a recent byte was part of, over about the length of padding.
+	meanCommitBytes int64
 }
 
 // Commit makes every event appended before the call durable, with one fsync, and then publishes it.
@@ -130,7 +132,7 @@ func (l *Log) openFile(next *segment, flags uint32, sparePath string) error {
 	if l.writer.file != nil {
 		err = l.writer.file.Close()
 	}
-	l.writer = segmentWriter{file: file, segment: next, writtenBytes: segmentHeaderBytes, isRecycled: sparePath != ""}
+	l.writer = segmentWriter{file: file, segment: next, writtenBytes: segmentHeaderBytes, isRecycled: sparePath != "", meanCommitBytes: l.writer.meanCommitBytes}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sealedSeq = next.baseSeq
@@ -154,12 +156,13 @@ func (w *segmentWriter) write(data []byte) error {
 	return err
 }
 
-// pad writes zeros past the end of the log when commits are small. The next commits then overwrite allocated
+// pad writes zeros past the end of the log when most bytes are in small commits. The next commits then overwrite allocated
 // blocks, and their fsync need not wait for the file system's journal.
 func (w *segmentWriter) pad(segmentBytes int64) error {
 	length := min(max(w.writtenBytes, minPaddingBytes), int64(len(padding)), segmentBytes-w.writtenBytes)
 	commitBytes := w.writtenBytes - w.segment.syncedBytes.Load()
-	if w.isRecycled || commitBytes == 0 || w.writtenBytes <= w.paddedBytes || commitBytes*minCommitsPerPadding > length {
+	w.meanCommitBytes += (commitBytes - w.meanCommitBytes) * min(commitBytes, int64(len(padding))) / int64(len(padding))
+	if w.isRecycled || commitBytes == 0 || w.writtenBytes <= w.paddedBytes || max(commitBytes, w.meanCommitBytes)*minCommitsPerPadding > length {
 		return nil
 	}
 	w.paddedBytes = w.writtenBytes + length
