@@ -54,6 +54,8 @@ type Config struct {
 	// ServiceDirectoryURL resolves the did:plc of labelers and feed generators. The default is DirectoryURL, or else that of Web.
 	ServiceDirectoryURL string
 
+	// Collections, if set, makes the view partial. Its indexers and query nodes need the same.
+	Collections viewstate.Collections
 	// Apps is optional. Reads of an app fail until every partition has a member with its indexes.
 	Apps *apphost.Set
 	// CacheBytes is the memory for all caches.
@@ -83,7 +85,8 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	}
 	view := new(View)
 	queryConfig := query.Config{
-		Apps: config.Apps.ContainPanics(node.Logger, node.Metrics), Compression: config.Compression, CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes),
+		Apps: config.Apps.ContainPanics(node.Logger, node.Metrics), Collections: config.Collections, Compression: config.Compression,
+		CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes),
 	}
 	var err error
 	if len(config.IndexerURLs) > 0 {
@@ -93,7 +96,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		queryConfig.CacheBytes -= indexerCacheBytes
 		err = view.openIndexer(node, indexer.Config{
 			DirectoryURL: config.DirectoryURL, DirectoryOptions: config.DirectoryOptions, Relays: config.Relays, NamedViews: config.NamedViews,
-			Indexes: config.Apps.Indexes(), Slots: ids.AllSlots,
+			Indexes: config.Apps.Indexes(), Collections: config.Collections, Slots: ids.AllSlots,
 			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge,
 		})
 	}
@@ -124,7 +127,9 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	})
 	inspection.RegisterEndpoints(node, view)
 	view.registerAdminEndpoints(node)
-	registerExportEndpoints(node, view.routing, view.labels)
+	if !config.Collections.IsPartial() {
+		registerExportEndpoints(node, view.routing, view.labels)
+	}
 	return view, nil
 }
 

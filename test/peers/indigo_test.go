@@ -74,3 +74,17 @@ func TestTapOnRelay(t *testing.T) {
 	writeEveryKind(t, user)
 	waitForCopy()
 }
+
+func TestTapFindsEarlierRecordsByItsSignalCollection(t *testing.T) {
+	n := startNetwork(t)
+	users := []*client.Client{n.signUp(n.hosts[0].URL, "alice"), n.signUp(n.hosts[len(n.hosts)-1].URL, "bob")}
+	for _, user := range users {
+		requireNoError(t, writeLikes(t.Context(), user, 3))
+		n.waitForConvergence(user)
+	}
+	output := consumeTap(t, startTapWith(t, n, "--signal-collection=app.bsky.feed.like").URL)
+	for _, user := range users {
+		_, expected := fetchRecords(t, user)
+		daemontest.WaitUntil(t, "tap's copy", func() error { return output.checkRecords(user.Session().DID, expected) })
+	}
+}

@@ -51,10 +51,13 @@ func startIndigoRelay(p *program, directoryURL string, hosts []cluster.Node) {
 	}
 }
 
-func startTap(t *testing.T, n *network) *program {
+func startTap(t *testing.T, n *network) *program { return startTapWith(t, n, "--full-network") }
+
+// startTapWith takes the flag that selects the repositories.
+func startTapWith(t *testing.T, n *network, selectionFlag string) *program {
 	p := newProgram(t, "tap")
 	p.Start("/health", nil, filepath.Join(os.Getenv(indigoVariable), "tap"), "run", "--bind", "127.0.0.1:"+p.Port,
 		"--db-url", "sqlite://"+p.LocateFile("tap.sqlite"), "--plc-url", n.directory.URL, "--relay-url", n.relay.URL,
-		"--full-network", "--disable-acks", "--log-level", "warn")
+		selectionFlag, "--disable-acks", "--log-level", "warn")
 	return p
 }

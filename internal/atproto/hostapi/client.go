@@ -40,9 +40,10 @@ func IsUnsupported(err error) bool {
 }
 
 // ListChangedRepos returns the next page of changed repositories in slots.
-// An empty cursor lists all repositories, and a zero limit selects DefaultListLimit.
-func (c Client) ListChangedRepos(ctx context.Context, cursor string, limit int, slots ids.SlotRange) (ChangedRepos, error) {
+// An empty cursor lists all repositories, and a zero limit selects DefaultListLimit. With collections, the page may be IsFiltered.
+func (c Client) ListChangedRepos(ctx context.Context, cursor string, limit int, slots ids.SlotRange, collections ...string) (ChangedRepos, error) {
 	params := buildPageParams(cursor, limit)
+	params["collection"] = collections
 	if slots != ids.AllSlots {
 		params.Set("slots", slots.String())
 	}

@@ -93,6 +93,10 @@ type ChangedRepos struct {
 	// Reset reports that the request's cursor is not from this host's history (the host was
 	// restored or reinstalled), so this page starts a listing of all repositories.
 	Reset bool `json:"reset,omitempty"`
+	// IsFiltered means that Repos has only the active accounts with records in the requested collections.
+	// OtherHashes then has AppendAccountHash of each other account of the page.
+	IsFiltered  bool  `json:"filtered,omitempty"`
+	OtherHashes Bytes `json:"otherHashes,omitempty"`
 }
 
 // DIDBatch is the input of getHeads.

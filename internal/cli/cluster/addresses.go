@@ -17,7 +17,7 @@ const LocalMachine = "localhost"
 
 // portOffsets gives the first port of each role, relative to the base port.
 var portOffsets = map[string]int{
-	RoleDirectory: 0, RoleLyingDirectory: 50, RoleHost: 100, RoleRelay: 200, RoleMirror: 250, RoleLyingRelay: 270, RoleView: 300, RoleIndexer: 400,
+	RoleDirectory: 0, RoleLyingDirectory: 50, RoleHost: 100, RoleRelay: 200, RoleMirror: 250, RoleLyingRelay: 270, RoleView: 300, RolePartialView: 350, RoleIndexer: 400,
 }
 
 const dashboardPortOffset = 80

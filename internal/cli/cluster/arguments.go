@@ -22,6 +22,14 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 	}
 	if slices.Contains(testToolRoles, node.Role) {
 		args = slices.Insert(args, 0, "bench")
+	} else if node.Role == RolePartialView {
+		args[0] = RoleView
+		for _, collection := range strings.Fields(node.Collections) {
+			args = append(args, "--collection", collection)
+		}
+		for _, specification := range p.topology.PartialViews[parseServiceIndex(node.Service)].Apps {
+			args = append(args, "--app", specification)
+		}
 	}
 	if node.Machine == LocalMachine {
 		args = append(args, "--listen", "127.0.0.1:"+strconv.Itoa(node.port), "--loopback-only")

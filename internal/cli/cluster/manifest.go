@@ -29,6 +29,8 @@ type Node struct {
 	DataDir   string `json:"dataDir"`
 	Partition *int   `json:"partition,omitempty"` // Only for indexers.
 	Site      string `json:"site,omitempty"`      // Of its pool of machines.
+	// Collections are those that a node with RolePartialView selects, separated by spaces, so that a Node is comparable.
+	Collections string `json:"collections,omitempty"`
 	// RestartCount is how often the node has exited unasked since the launcher started.
 	RestartCount int `json:"restarts,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"mumble.social/mumble/internal/platform/freeport"
@@ -145,6 +146,10 @@ func (p *Plan) addNodes() {
 	}
 	for index := range t.Views {
 		p.addView(formatServiceName(RoleView, index))
+	}
+	for index, view := range t.PartialViews {
+		service := formatServiceName(RolePartialView, index)
+		p.addNode(service, service, RolePartialView).Collections = strings.Join(view.Collections, " ")
 	}
 	p.addTestTools()
 }

@@ -16,6 +16,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/textfile"
 )
 
@@ -28,6 +29,9 @@ const (
 	RoleIndexer   = "indexer"
 	RoleView      = "view"
 )
+
+// RolePartialView is that of a view of selected collections. It has a role of its own, because it serves no timelines.
+const RolePartialView = "partial"
 
 // Roles of the test tools that a workload's faults need. They are subcommands of `mumble bench`.
 const (
@@ -56,6 +60,8 @@ type Topology struct {
 	// ViewQueryNodes of 0 runs both tiers in one process if the view has one
 	// partition with one member, and otherwise means one query node.
 	ViewQueryNodes int `yaml:"viewQueryNodes"`
+	// PartialViews are further views of one process each, named partial-0 and so on.
+	PartialViews []PartialView `yaml:"partialViews,omitempty"`
 	// LyingRelays puts a test tool between each relay and its mirrors and views.
 	LyingRelays bool `yaml:"lyingRelays,omitempty"`
 	// BasePort is the directory's port. Hosts, relays and views start 100, 200
@@ -68,6 +74,12 @@ type Topology struct {
 	// Placement divides a list of machines among the nodes. Without it, all
 	// nodes are spread over all machines.
 	Placement []MachinePool `yaml:"placement,omitempty"`
+}
+
+// PartialView has the values of the flags --collection and --app.
+type PartialView struct {
+	Collections []string `yaml:"collections"`
+	Apps        []string `yaml:"apps,omitempty"`
 }
 
 // ServiceOverride replaces the topology's setting with each nonzero field.
@@ -133,6 +145,9 @@ func (t Topology) Validate() error {
 			checkRange(prefix+"queryNodes", override.QueryNodes, 0, 1000),
 			checkRoles(prefix+"args", override.Args))
 	}
+	for index, view := range t.PartialViews {
+		problems = append(problems, checkRange(fmt.Sprintf("the number of partialViews[%d].collections", index), len(view.Collections), 1, hostapi.MaxCollections))
+	}
 	for index, pool := range t.Placement {
 		problems = append(problems, checkRange(fmt.Sprintf("placement[%d].machines", index), pool.Machines, 1, 100_000))
 	}
@@ -155,7 +170,7 @@ func checkRange(name string, value, minimum, maximum int) error {
 
 func checkRoles(name string, argsByRole map[string][]string) error {
 	for role := range argsByRole {
-		if !slices.Contains(Roles, role) && !slices.Contains(testToolRoles, role) {
+		if !slices.Contains(Roles, role) && !slices.Contains(testToolRoles, role) && role != RolePartialView {
 			return fmt.Errorf("%s names role %q; expected one of %v", name, role, Roles)
 		}
 	}

@@ -132,8 +132,12 @@ func printAudit(output io.Writer, result audit.Result) {
 	if len(result.Differences) > 0 {
 		verdict = "DIFFERS from"
 	}
-	fmt.Fprintf(output, "%s %s %s at %s (%d records, %d feed items)\n  signed root    %s\n  computed root  %s\n",
-		result.View, verdict, result.DID, result.Rev, result.RecordCount, result.FeedItemCount, result.SignedRoot, result.ComputedRoot)
+	fmt.Fprintf(output, "%s %s %s at %s (%d records, %d feed items)\n", result.View, verdict, result.DID, result.Rev, result.RecordCount, result.FeedItemCount)
+	if result.Collections != nil {
+		fmt.Fprintf(output, "  only these collections were compared, because the view stores no others: %q\n", result.Collections)
+	} else {
+		fmt.Fprintf(output, "  signed root    %s\n  computed root  %s\n", result.SignedRoot, result.ComputedRoot)
+	}
 	for _, difference := range result.Differences {
 		fmt.Fprintf(output, "  %s\n", difference)
 	}

@@ -42,6 +42,9 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 		RetentionBytes:   getByteSize(command, "retention-bytes"),
 		RetentionAge:     command.Duration("retention-age"),
 	}
+	if config.Collections, err = getCollections(command); err != nil {
+		return err
+	}
 	if config.Slots, err = ids.ParseSlotRange(command.String("slots")); err != nil {
 		return newUsageError("--slots: %w", err)
 	}

@@ -53,6 +53,8 @@ func newIngestionFlags(requiresDirectory bool) []cli.Flag {
 		newByteSizeFlag("retention-bytes", "`SIZE` of the change feed that is kept for readers that fall behind", "512MiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: indexer.DefaultRetentionAge, Usage: "`DURATION` after which changes, with the records of deleted accounts, leave that feed"},
 		newAppFlag(),
+		&cli.StringSliceFlag{Name: "collection", Usage: "`NSID` of a collection; track only the accounts that have such records, on the indexers and the query nodes (default: all)"},
+		&cli.StringSliceFlag{Name: "with-collection", Usage: "`NSID` of a collection that is also stored of the accounts of --collection, besides profiles, follows, blocks and lists"},
 	)
 }
 
@@ -76,6 +78,9 @@ func runView(ctx context.Context, command *cli.Command) error {
 		CacheBytes:       getByteSize(command, "cache-bytes"),
 		RetentionBytes:   getByteSize(command, "retention-bytes"),
 		RetentionAge:     command.Duration("retention-age"),
+	}
+	if config.Collections, err = getCollections(command); err != nil {
+		return err
 	}
 	config.ServiceDirectoryURL, config.Labels.MaxBytes = getURL(command, "service-directory"), getByteSize(command, "labeler-bytes")
 	if config.Labels.Labelers, err = getLabelers(command, "labeler"); err != nil {

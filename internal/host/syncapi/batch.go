@@ -34,7 +34,14 @@ func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
+	collections := query["collection"]
+	if err := hostapi.CheckCollections(collections); err != nil {
+		return xrpc.InvalidRequest("%v", err)
+	}
 	page, err := s.waitForChanges(r.Context(), query.Get("cursor"), limit, slots, time.Duration(waitMs)*time.Millisecond)
+	if err == nil && len(collections) > 0 {
+		err = s.filterChanges(r, &page, collections)
+	}
 	if err != nil {
 		return err
 	}

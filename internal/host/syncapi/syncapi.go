@@ -29,6 +29,8 @@ const (
 	MaxConcurrentExports = 512
 	// MaxConcurrentBlockSearches is low because getBlocks may read a whole repository for a small response.
 	MaxConcurrentBlockSearches = 16
+	// MaxConcurrentCollectionListings bounds listReposByCollection, which may read every repository for a small response.
+	MaxConcurrentCollectionListings = 64
 	// MaxSearchedRecordsPerHour keeps one address below 1% of a processor.
 	MaxSearchedRecordsPerHour = 10_000_000
 	MaxListLimit              = 1000
@@ -64,6 +66,7 @@ func Register(b *backend.Backend, disableRateLimits bool, losses LossRecorder) {
 	b.Router.Query("com.atproto.sync.getLatestCommit", read(s.getLatestCommit))
 	b.Router.Query("com.atproto.sync.getRepoStatus", read(s.getRepoStatus))
 	b.Router.Query("com.atproto.sync.listRepos", b.ScheduleRead(s.listRepos))
+	b.Router.Query(hostapi.MethodListReposByCollection, read(admission.LimitConcurrency("listings of collections", MaxConcurrentCollectionListings)(s.listReposByCollection)))
 	b.Router.Query("com.atproto.sync.getRecord", b.ScheduleRead(s.getRecord))
 	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
 	b.Router.Query("com.atproto.sync.getBlocks", read(admission.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(backend.BufferResponse(s.getBlocks))))

@@ -18,6 +18,7 @@
 //	Pure          verify        checks one frame
 //	              delivery      decides whether a missing commit is lost or late
 //	              blocksource   decides which relay sends a view the blocks
+//	              selection     decides which accounts a view of selected collections tracks
 //	Shared        env           settings, the node's services, the mutex
 //	              hostclient    HTTP requests to peers
 //	              checkpoint    stored keys, and cursors behind unfinished inputs

@@ -64,6 +64,9 @@ func (e *Engine) queueTransition(entry *repotable.Entry, step *repostate.Transit
 	if h != nil && h.Audit.NewAccounts != nil && !step.Previous.Exists() {
 		h.Audit.NewAccounts[entry.DID] = true
 	}
+	if !step.Previous.Exists() {
+		e.env.Selection.AddAccount(entry.DID)
+	}
 	var row repostate.CheckpointEntry
 	if step.Identity != nil {
 		if e.directory.Unresolved.MarkStored(entry.DID); !entry.DID.IsPLC() {

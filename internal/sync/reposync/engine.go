@@ -29,6 +29,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/readiness"
 	"mumble.social/mumble/internal/sync/reposync/repair"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/selection"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -47,6 +48,8 @@ type Config struct {
 	Mirror  *identity.Mirror // Required. The caller runs it.
 	Metrics *Metrics         // Required.
 	Slots   ids.SlotRange    // The accounts to follow; ids.AllSlots for all.
+	// Selection, if set, limits a view to some of those accounts. It must have every account of the sink.
+	Selection *selection.Selection
 	// Relays are the normalized URLs that a view subscribes to. It discovers the
 	// hosts to audit in the directory. A relay follows the hosts given to SetHost.
 	Relays []string
@@ -125,7 +128,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	}
 	e := &Engine{config: config, monitor: env.NewMonitor()}
 	e.env = &env.Env{
-		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
+		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Selection: config.Selection, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
 		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, Forward: config.Forward,
 		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
@@ -171,12 +174,14 @@ func (e *Engine) Run(ctx context.Context) error {
 // is asked if no commit arrives shortly. It does not block.
 func (e *Engine) Prioritize(dids ...ids.DID) {
 	for _, did := range dids {
-		e.repairs.Prioritize(did)
+		if e.env.Selection.Contains(did) {
+			e.repairs.Prioritize(did)
+		}
 	}
 }
 
 // RequestRepair compares a repository with its host now, and repairs it if they differ. It returns
-// once the repair is scheduled.
+// once the repair is scheduled. With a Selection, the account is tracked from then on.
 func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
 	if !e.config.Slots.Contains(did.Slot()) {
 		return fmt.Errorf("did=%s has slot %d, outside the slots %s of this node", did, did.Slot(), e.config.Slots)
@@ -187,6 +192,7 @@ func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
 	if _, found := e.env.Identities.Lookup(did); !found {
 		return fmt.Errorf("%w: did=%s", ErrUnknownDID, did)
 	}
+	e.env.Selection.AddAccount(did)
 	return e.repos.Update([]ids.DID{did}, func(_ int, entry *repotable.Entry, now time.Time) {
 		entry.RetryNow(now)
 		entry.IsPrioritized = true

@@ -65,7 +65,9 @@ type SourceStatus struct {
 	Banned        bool  `json:"banned,omitempty"`
 	// IsStandard says that neither the host's stream nor its listing has the extensions.
 	IsStandard bool `json:"-"`
-	IsListed   bool `json:"-"` // A complete listing of the host has been stored.
+	// OfflineTime is how long the source has been without a connection, since the engine started.
+	OfflineTime time.Duration `json:"-"`
+	IsListed    bool          `json:"-"` // A complete listing of the host has been stored.
 }
 
 // GetRepoStatus describes the work in progress for a repository, and what was last refused.
@@ -134,6 +136,9 @@ func (e *Engine) describeSource(src *peer.Source) SourceStatus {
 	}
 	if src.IsDelivering(now) && e.isLagPlausible(src, now) {
 		status.LagMs = health.Lag.Milliseconds()
+	}
+	if !health.IsConnected {
+		status.OfflineTime = now.Sub(cmp.Or(health.DisconnectedAt, e.env.StartedAt))
 	}
 	if status.Demoted {
 		status.Reason = health.UnhealthyReason

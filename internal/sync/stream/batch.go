@@ -90,6 +90,7 @@ func (s *session) readMessages(ctx context.Context, limit int, isQueued bool) er
 	for _, event := range events {
 		s.selectEvent(event, wallTime)
 	}
+	s.messages = s.filter.appendProgress(s.messages)
 	s.isCaughtUp = s.cursor.Seq() >= s.releasedSeq || s.isCaughtUp && s.unsentProgress.Seq == s.cursor.Seq() // A provisional commit is no backlog.
 	return err
 }

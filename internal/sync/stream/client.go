@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -68,6 +69,8 @@ type Request struct {
 	AcceptsSlowKeepalives bool
 	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
 	AcceptsCompression bool
+	// Filter, if set, lets a Server omit the events of other accounts. It excludes AcceptsAnnouncements.
+	Filter Filter
 	// Params holds further query parameters.
 	Params url.Values
 	// OnConnect, if set, is called after the handshake. window is nil for a standard peer.
@@ -106,6 +109,7 @@ type subscription struct {
 	acceptsCompression bool
 	hasExtensions      bool
 	blocks             *BlockSwitch // May be nil.
+	filter             Filter       // May be nil.
 	failed             bool         // The connection, not the handler, ended the subscription.
 }
 
@@ -173,7 +177,7 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	}
 	s := newSubscription(activetime.WrapConn(conn), early, selectIdleTimeout(request, isReplicated(network, request.URL), window != nil))
 	if s.hasExtensions = window != nil; s.hasExtensions {
-		s.acceptsCompression, s.blocks = request.AcceptsCompression, request.Blocks
+		s.acceptsCompression, s.blocks, s.filter = request.AcceptsCompression, request.Blocks, request.Filter
 	}
 	return s, nil
 }
@@ -181,6 +185,7 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 func formatStreamURL(member string, request Request) string {
 	params := url.Values{}
 	maps.Copy(params, request.Params)
+	addFilterParams(params, request.Filter)
 	if request.Cursor != nil {
 		params.Set("cursor", strconv.FormatInt(*request.Cursor, 10))
 	}
@@ -218,13 +223,11 @@ func newSubscription(conn net.Conn, early *bufio.Reader, idleTimeout time.Durati
 
 func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	pingerExited := make(chan struct{})
-	go func() {
-		defer close(pingerExited)
-		s.sendControlMessages(ctx)
-	}()
+	var senders sync.WaitGroup
+	senders.Go(func() { s.sendControlMessages(ctx) })
+	senders.Go(func() { s.sendAccountHashes(ctx) })
 	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
-	defer func() { cancel(); <-pingerExited }()
+	defer func() { cancel(); senders.Wait() }()
 
 	var batch [][]byte
 	var batchBytes int

@@ -81,7 +81,7 @@ func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
 func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 	frame := s.server.config.ExtractFrame(event.Payload)
 	// No subscriber accepts an oversized frame, and some would reconnect before it without end.
-	if !s.slots.Contains(int(event.Tag)) || len(frame) > firehose.MaxFrameSize {
+	if s.filter.omitsEvent(frame, event.Seq) || !s.slots.Contains(int(event.Tag)) || len(frame) > firehose.MaxFrameSize {
 		return
 	}
 	loggedBytes := len(frame)

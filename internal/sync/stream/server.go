@@ -184,8 +184,12 @@ func (s *Server) parseRequest(r *http.Request, isReplicated bool) (*session, err
 	if result.requestedSeq, err = xrpc.ParseInteger("cursor", query.Get("cursor"), noCursor, 0, firehose.MaxSeq); err != nil {
 		return nil, err
 	}
-	result.isAnnouncing = s.config.AnnouncesFrames && query.Get(announceParameter) == "true"
-	result.acceptsEarlyCopies = s.config.AnnouncesFrames && !result.isAnnouncing && query.Get(provisionalParameter) == earlyCopies
+	if result.filter, err = parseFilter(query, s.memory, result.client); err != nil {
+		return nil, err
+	}
+	mayAnnounce := s.config.AnnouncesFrames && result.filter == nil
+	result.isAnnouncing = mayAnnounce && query.Get(announceParameter) == "true"
+	result.acceptsEarlyCopies = mayAnnounce && !result.isAnnouncing && query.Get(provisionalParameter) == earlyCopies
 	result.acceptsProvisional = result.acceptsEarlyCopies || result.isAnnouncing && query.Get(provisionalParameter) == "true"
 	result.acceptsPackedProofs = result.isAnnouncing && query.Get(packedParameter) == "true"
 	if query.Get(slowKeepaliveParameter) == "true" && !isReplicated {

@@ -38,6 +38,7 @@ type session struct {
 	address, userAgent  string
 	client              string // Its tenant of the budgets.
 	slots               ids.SlotRange
+	filter              *sessionFilter // May be nil.
 	requestedSeq        int64
 	isAnnouncing        bool
 	isCompressed        bool
@@ -70,6 +71,7 @@ type session struct {
 func (s *session) run(ctx context.Context, conn net.Conn, window Window) {
 	s.conn, s.blocks, s.timer = conn, NewBlockSwitch(), time.NewTimer(0)
 	defer s.timer.Stop()
+	defer s.filter.release()
 	if s.acceptsProvisional {
 		s.provisional = s.server.provisional.openReader()
 		defer s.provisional.close()
@@ -111,6 +113,9 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 		notice = &firehose.Info{Name: "OutdatedCursor",
 			Message: fmt.Sprintf("no event has cursor=%d; it is from another service, or from events that were lost", afterSeq)}
 	}
+	if !s.filter.waitForAccounts(ctx, lastSeq) {
+		return newErrorFrame("InvalidRequest", "the hashes that %s announces did not arrive within %s", accountCountParameter, accountsTimeout)
+	}
 	s.cursor = s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
 	if s.isCaughtUp = s.cursor.Seq() >= lastSeq; notice != nil {
 		s.messages = append(s.messages, message{frame: notice.Append(nil)})
@@ -141,7 +146,7 @@ func newErrorFrame(name, format string, args ...any) []byte {
 }
 
 // readIncomingFrames answers pings and ignores data, as the specification requires, except for the messages of a
-// BlockSwitch. It returns when the subscriber closes the connection.
+// BlockSwitch or a Filter. It returns when the subscriber closes the connection.
 func (s *session) readIncomingFrames() {
 	handleControlFrame := wsutil.ControlFrameHandler(s.conn, ws.StateServerSide)
 	reader := &wsutil.Reader{Source: s.conn, State: ws.StateServerSide, OnIntermediate: handleControlFrame}
@@ -149,6 +154,8 @@ func (s *session) readIncomingFrames() {
 		header, err := reader.NextFrame()
 		if err == nil && header.OpCode.IsControl() {
 			err = handleControlFrame(header, reader)
+		} else if err == nil && header.OpCode == ws.OpBinary && s.filter != nil {
+			err = s.filter.readAccounts(reader)
 		} else if err == nil {
 			err = s.readIncomingMessage(reader)
 		}

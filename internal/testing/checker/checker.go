@@ -38,6 +38,7 @@ type checker struct {
 	generatorCount, endCount int
 	populationReused         bool
 	viewServices             map[string]bool
+	selectedCollections      map[string][]string // By the service of a view that does not track every account.
 	healthyWindows           []history.Window
 	visibilities             []*history.Visibility
 	damaged                  map[string]bool
@@ -62,7 +63,7 @@ func Check(ctx context.Context, options Options, paths ...string) (Report, error
 	c := &checker{
 		options: options, accounts: make(map[string]*account), viewServices: make(map[string]bool),
 		damaged: make(map[string]bool), reportedRevisions: make(map[nodeAndDID][]observation),
-		statusReports: make(map[nodeAndDID][]statusReport), replicas: make(map[string]map[string]*replica),
+		statusReports: make(map[nodeAndDID][]statusReport), replicas: make(map[string]map[string]*replica), selectedCollections: make(map[string][]string),
 	}
 	if err := visitEvents(ctx, paths, c.collectEvent); err != nil {
 		return Report{}, err
@@ -113,8 +114,8 @@ func (c *checker) collectEvent(event history.Event) {
 		c.generatorAccounts = nil
 		c.populationReused = c.populationReused || event.Header.PopulationReused
 		for _, node := range event.Header.Nodes {
-			if node.Role == "view" {
-				c.viewServices[node.Service] = true
+			if node.Role == "view" || len(node.Collections) > 0 {
+				c.viewServices[node.Service], c.selectedCollections[node.Service] = true, node.Collections
 			}
 		}
 	case event.LostView != nil:

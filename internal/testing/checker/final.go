@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"mumble.social/mumble/internal/testing/history"
 )
@@ -44,6 +45,14 @@ func (c *checker) checkListing(a *account, listing *history.FinalListing) {
 	var status struct {
 		Rev, Data, SyncState string
 		Active               bool
+		Collections          []string
+	}
+	selected := c.selectedCollections[listing.Node]
+	if listing.IsUntracked && len(selected) > 0 {
+		if a.export != nil && len(selectRecords(a.export.Records, selected)) > 0 {
+			c.addViolation(ruleNoConvergence, a.did, nil, "%s does not track the account, which has records in %v", listing.Node, selected)
+		}
+		return
 	}
 	_ = json.Unmarshal(listing.Status, &status) // An error body leaves the account inactive.
 	evidence := []any{map[string]any{"view": listing.Node, "getRepoStatus": listing.Status}}
@@ -59,6 +68,9 @@ func (c *checker) checkListing(a *account, listing *history.FinalListing) {
 		return
 	}
 	unlisted := maps.Clone(a.export.Records)
+	if len(selected) > 0 { // The view names the collections that it stores besides.
+		unlisted = selectRecords(unlisted, slices.Concat(selected, status.Collections))
+	}
 	for _, listed := range listing.Records {
 		if expected := unlisted[listed.Path]; expected != listed.CID {
 			c.addViolation(ruleWrongContent, a.did, a.describePath(listed.Path), "%s lists %s with cid=%s at %s; the export has %q", listing.Node, listed.Path, listed.CID, head.Rev, expected)
@@ -68,4 +80,14 @@ func (c *checker) checkListing(a *account, listing *history.FinalListing) {
 	for _, path := range slices.Sorted(maps.Keys(unlisted)) {
 		c.addViolation(ruleWrongContent, a.did, a.describePath(path), "%s lacks %s at %s", listing.Node, path, head.Rev)
 	}
+}
+
+// selectRecords returns the CIDs, by path, of the records in collections.
+func selectRecords(records map[string]string, collections []string) map[string]string {
+	selected := maps.Clone(records)
+	maps.DeleteFunc(selected, func(path, _ string) bool {
+		collection, _, _ := strings.Cut(path, "/")
+		return !slices.Contains(collections, collection)
+	})
+	return selected
 }

@@ -76,6 +76,8 @@ type Node struct {
 	Service string `json:"service"`
 	Role    string `json:"role"`
 	URL     string `json:"url"`
+	// Collections are those that a view selects, if it does not track every account.
+	Collections []string `json:"collections,omitempty"`
 }
 
 // End is the last event of a generator. A history without it was interrupted and lacks final state.
@@ -298,6 +300,8 @@ type FinalListing struct {
 	Status  json.RawMessage `json:"status"` // The social.mumble.view.getRepoStatus response.
 	Rev     string          `json:"rev"`    // The revision of every page of social.mumble.view.listRecords.
 	Records []ListedRecord  `json:"records"`
+	// IsUntracked means that a view with Node.Collections has answered RepoNotFound.
+	IsUntracked bool `json:"untracked,omitempty"`
 }
 
 // ListedRecord is one entry of social.mumble.view.listRecords.

@@ -176,3 +176,8 @@ func ListFeatures(post dagcbor.Value, featureType string) []dagcbor.Value {
 	}
 	return features
 }
+
+// ListAccountCollections returns the collections on which an account's profile, follows, blocks and muted lists depend.
+func ListAccountCollections() []string {
+	return []string{ProfileCollection, FollowCollection, BlockCollection, ListCollection, ListItemCollection, ListBlockCollection}
+}

@@ -53,6 +53,8 @@ type Config struct {
 	DirectoryOptions identity.Options
 	// Indexes may differ between members, and from one start to the next.
 	Indexes []viewstate.Index
+	// Collections must be those that the data directory was created with.
+	Collections viewstate.Collections
 	// Slots must be those that the data directory was created with.
 	Slots ids.SlotRange
 	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.
@@ -174,7 +176,10 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if indexer.group, err = replication.Open(node, groupConfig, stateMachine{indexer.machine, indexer}); err != nil {
 		return nil, err
 	}
-	if _, err = indexer.loadMetadata(indexer.group.Store()); err == nil {
+	if _, err = indexer.loadMetadata(indexer.group.Store()); err == nil && !config.Standby {
+		_, err = indexer.checkCollections()
+	}
+	if err == nil {
 		indexer.mirror, err = identity.OpenMirror(node, identity.Config{
 			DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, RelayURLs: config.Relays,
 			Slots: config.Slots, GatewayURL: config.GatewayURL, CacheBytes: config.CacheBytes / 6,

@@ -75,7 +75,9 @@ func (x *Indexer) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus
 		status.Account = *response.Results[0].Account
 	}
 	identity, _ := x.mirror.Lookup(did)
-	status.HasIdentity = identity.SigningKey.Defined()
+	if status.HasIdentity = identity.SigningKey.Defined(); !status.Found && x.config.Collections.IsPartial() {
+		status.UntrackedKey = identity.SigningKey
+	}
 	status.Reason = describeIngestion(&ingestion)
 	status.Ingestion, err = json.Marshal(ingestion)
 	return status, err

@@ -153,6 +153,10 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	config.IsSinkCurrent, config.NamedViews = s.diskAge == diskCurrent, x.config.NamedViews
 	config.CheckGrowth = x.group.CheckGrowth
 	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
+	var err error
+	if config.Selection, err = s.loadSelection(ctx); err != nil {
+		return err
+	}
 	sink := newSink(s)
 	engine, err := reposync.NewEngine(x.node, config, pausableSink{sink, &s.submitMutex})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -153,6 +154,9 @@ func (s *sink) convertChange(change *repostate.Change) repostore.Update {
 }
 
 func (s *sink) convertOps(did ids.DID, ops []repo.Op) []repostore.Write {
+	if collections := s.indexer.config.Collections; collections.IsPartial() {
+		ops = slices.DeleteFunc(slices.Clone(ops), func(op repo.Op) bool { return !collections.StoresPath(op.Path) })
+	}
 	writes := make([]repostore.Write, len(ops))
 	for index, op := range ops {
 		if op.Action == repo.ActionDelete {
@@ -171,7 +175,7 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 		return nil, err
 	}
 	snapshot := &preparedSnapshot{reversion: repostore.NewReversion(previous)}
-	records = snapshot.reversion.ObserveRecords(records)
+	records = selectStoredRecords(s.indexer.config.Collections, snapshot.reversion.ObserveRecords(records))
 	addWrite := func(write *repostore.Write, cost int) error {
 		if snapshot.cost+cost > maxInlineCost {
 			if err := s.stageWrites(ctx, did, snapshot); err != nil {

@@ -41,6 +41,8 @@ type Config struct {
 	Routing *viewstate.Routing
 	// Apps are served besides the standard endpoints. The partitions' schema must be Apps.Indexes.
 	Apps *apphost.Set
+	// Collections must be those of the partitions.
+	Collections viewstate.Collections
 	// Labels is optional. The caller runs it.
 	Labels *labels.Set
 	// Resolver finds feed generators. Without it, none is called.
@@ -118,9 +120,9 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		if method.NSID == "com.atproto.identity.resolveHandle" {
 			method.Handle = s.resolveOwnHandle(method.Handle)
 		}
-		s.registerEndpoint(method)
+		s.registerEndpoint(restrictEndpoint(method, config.Collections))
 	}
-	s.registerEndpoint(endpoint.NewGetRecord(node.DID))
+	s.registerEndpoint(restrictEndpoint(endpoint.NewGetRecord(node.DID), config.Collections))
 	node.Router.Procedure("app.bsky.notification.updateSeen", rejectUpdateSeen)
 	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
 	node.Router.HandleFunc("GET /.well-known/atproto-did", s.serveOwnDID)

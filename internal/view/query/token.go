@@ -122,6 +122,8 @@ func (x *exchange) verifyAfterBarrier(ctx context.Context, token *servicetoken.T
 		return key, xrpc.Unavailable("this view has no key of the token's issuer %s, and the directory cannot be consulted now", token.Issuer)
 	} else if !status.HasIdentity && !status.Found {
 		return key, err
+	} else if err := x.trackViewer(barrierCtx, token, status); err != nil {
+		return key, err
 	}
 	return x.verifyOnceFetched(ctx, token)
 }

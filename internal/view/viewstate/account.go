@@ -79,6 +79,8 @@ type RepoStatus struct {
 	Account Account
 	// HasIdentity means that the directory has the DID, whether or not its repository is Found.
 	HasIdentity bool
+	// UntrackedKey is the signing key of such an account that a view of selected collections has not stored.
+	UntrackedKey signing.PublicKey `json:",omitzero"`
 	// Reason says why the repository is not synchronized, or why its last input was rejected.
 	Reason string
 	// Ingestion is a JSON object with the details: the repair in progress, and the last rejection.

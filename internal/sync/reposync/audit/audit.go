@@ -26,6 +26,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/selection"
 )
 
 const (
@@ -98,7 +99,9 @@ type auditor struct {
 	owner  *Audit
 	host   *peer.Host
 	lister auditgateway.Lister
-	cursor string
+	// selected replaces lister in a view of selected collections.
+	selected selection.Lister
+	cursor   string
 	// storedCursor is where the next engine resumes. It stays before a complete listing, which must be compared as a whole.
 	storedCursor       string
 	isCompleteListing  bool
@@ -141,6 +144,7 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 	transport := &hostclient.Transport{ByteCount: u.env.Metrics.FetchedBytes.WithLabelValues("listing")}
 	a := &auditor{owner: u, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == "", changedAt: time.Now()}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: hostapi.NewClient(hostclient.New(u.env.Network, transport), h.URL), Slots: u.env.Slots}
+	a.selected = selection.Lister{Selection: u.env.Selection, Host: a.lister.Host, Slots: u.env.Slots}
 	u.env.WithLock(func() {
 		h.Audit.ProgressAt, a.isResumed = time.Now(), h.Confirmation.IsListed
 		a.isSinkUnconfirmed = h.Confirmation.IsStale && u.env.Role.StoresRecords()
@@ -216,7 +220,12 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 	}
 	for {
 		listedAt := time.Now()
-		page, err := requestPage(ctx, a, func() (hostapi.ChangedRepos, error) { return a.lister.List(ctx, a.cursor) })
+		page, err := requestPage(ctx, a, func() (hostapi.ChangedRepos, error) {
+			if u.env.Selection != nil {
+				return a.selected.ListChanges(ctx, a.cursor)
+			}
+			return a.lister.List(ctx, a.cursor)
+		})
 		switch {
 		case a.mayBeStandard(err):
 			return a.auditStandardHost(ctx, err, listedAt)

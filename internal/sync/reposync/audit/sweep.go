@@ -67,7 +67,11 @@ func (a *auditor) sweepHost(ctx context.Context, refusal error) error {
 		}
 		a.swept = a.collectListed(a.swept, heads)
 		isLast := page.Cursor == "" || page.Cursor == a.sweepCursor || emptyPageCount == maxEmptySweepPages
-		if err := a.comparePage(ctx, heads, !isLast); err != nil {
+		selected, err := a.selected.FilterHeads(ctx, heads, a.isBackfill && !a.isResumed)
+		if err == nil {
+			err = a.comparePage(ctx, selected, !isLast)
+		}
+		if err != nil {
 			return err
 		}
 		if a.sweepCursor, a.hasMore = page.Cursor, !isLast; isLast {

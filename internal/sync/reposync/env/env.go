@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/selection"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -23,9 +24,10 @@ type Env struct {
 	*Monitor
 
 	Role          repostate.Role
-	Slots         ids.SlotRange // The accounts to follow.
-	Relays        []string      // The URLs that a view subscribes to.
-	NamedViews    []string      // The URLs of the views whose exports a view imports.
+	Slots         ids.SlotRange        // The accounts to follow.
+	Selection     *selection.Selection // Nil unless only some of those are tracked.
+	Relays        []string             // The URLs that a view subscribes to.
+	NamedViews    []string             // The URLs of the views whose exports a view imports.
 	AuditInterval time.Duration
 	Timing        *delivery.Timing
 	IsSinkUnread  func() bool // May be nil.

@@ -106,7 +106,7 @@ func (f *Follower) applyIdentityChanges(ctx context.Context, changed []identity.
 	var span *checkpoint.Span
 	f.env.WithLock(func() { span = f.cursor.OpenSpan(strconv.FormatInt(seq, 10)) })
 	err := f.repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
-		if !entry.Head.Exists() && entry.Identity.Rotated && entry.GetHostURL() != "" {
+		if !entry.Head.Exists() && entry.Identity.Rotated && entry.GetHostURL() != "" && f.env.Selection.Contains(entry.DID) {
 			// Its host may have listed it before the directory named that host.
 			entry.RequestCheck(now, false)
 		}

@@ -74,6 +74,11 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 	for i := range batch.events {
 		event := &batch.events[i]
 		src.Omissions.RecordEvent(&event.Summary, wallTime)
+		// An account with an entry may be about to be tracked.
+		if !g.env.Selection.AcceptsEvent(event.Summary.DID, event.Frame) && g.repos.Entries[event.Summary.DID] == nil {
+			stream.RecycleFrame(event.Frame)
+			continue
+		}
 		head := g.repos.PeekHead(event.Summary.DID)
 		hasPosition, position := head != nil && head.Exists() && event.IsCommit(), &src.Progress
 		if hasPosition {

@@ -75,7 +75,9 @@ func (g *Pipeline) subscribe(ctx context.Context, src *subscription) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
 	request := stream.Request{URL: src.URL, Slots: &g.env.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.URL)}
-	if request.AcceptsSlowKeepalives = g.env.Role.SubscribesToHosts(); g.env.Role.ReadsAhead() {
+	if request.AcceptsSlowKeepalives = g.env.Role.SubscribesToHosts(); g.env.Selection != nil {
+		request.Filter = g.env.Selection // An announcement would not show the collections of its commit.
+	} else if g.env.Role.ReadsAhead() {
 		request.AcceptsAnnouncements, request.AcceptsProvisional, request.AcceptsPackedProofs, request.Blocks = true, true, true, src.blockSwitch
 	}
 	g.env.Lock()

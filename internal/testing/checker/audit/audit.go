@@ -46,6 +46,8 @@ type Result struct {
 	RecordCount   int      `json:"recordCount"`
 	FeedItemCount int      `json:"feedItemCount"`
 	Differences   []string `json:"differences"` // The first 20; empty if the view is faithful.
+	// Collections is set if the view says that it stores only these. Only their records are compared then, and no root or feed.
+	Collections []string `json:"collections,omitempty"`
 	// TakenDown has the paths, or the DID, that the view reports as taken down. They are no difference.
 	TakenDown []string `json:"takenDown,omitempty"`
 	// Unverified has the URIs of other accounts' posts that the feed shows in another version than the one reposted.
@@ -93,6 +95,8 @@ func runOnce(ctx context.Context, client *http.Client, target Target) (Result, e
 			break
 		} else if err != nil {
 			return a.result, fmt.Errorf("view %s: %w", target.ViewURL, err)
+		} else if a.result.Collections != nil {
+			break
 		}
 	}
 	return a.result, nil
@@ -139,6 +143,9 @@ func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Val
 			return nil, fmt.Errorf("%q in the response of %s: %w", arrayName, nsid, err)
 		}
 		elements = append(elements, pageElements...)
+		if stored := page["collections"]; stored != nil && arrayName == "records" && json.Unmarshal(stored, &a.result.Collections) != nil {
+			return nil, fmt.Errorf(`"collections" in the response of %s is not a list of NSIDs`, nsid)
+		}
 		var cursor string
 		if json.Unmarshal(page["cursor"], &cursor) != nil || cursor == "" {
 			break
@@ -167,11 +174,13 @@ func (a *auditor) compareRecords(ctx context.Context) error {
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(a.export.Records)) {
-		if _, isListed := listed[path]; !isListed {
+		collection, _, _ := strings.Cut(path, "/")
+		if _, isListed := listed[path]; !isListed && (a.result.Collections == nil || slices.Contains(a.result.Collections, collection)) {
 			a.addDifference("the view lacks %q", path)
 		}
 	}
-	a.result.RecordCount = len(records)
-	a.result.ComputedRoot, err = independent.ComputeRoot(listed)
+	if a.result.RecordCount = len(records); a.result.Collections == nil {
+		a.result.ComputedRoot, err = independent.ComputeRoot(listed)
+	}
 	return err
 }

@@ -111,6 +111,8 @@ func (p *Population) AppendRecord(buffer []byte, id ID, key Key, subject Subject
 		buffer = p.appendRef(append(buffer, `,"subject":`...), subject.Post)
 	case Follow, Block:
 		buffer = append(p.AppendDID(append(buffer, `,"subject":"`...), subject.Account), '"')
+	case Event:
+		buffer = appendField(appendField(buffer, `,"name":"`, p.pickText(p.newRandom(saltContent, id, uint64(key)), 40)), `,"startsAt":"`, key.Time().AddDate(1, 0, 0).Format(createdAtLayout))
 	default:
 		buffer = p.appendPostFields(buffer, id, key, subject)
 	}

@@ -19,6 +19,7 @@ const (
 	Follow
 	Quote
 	Block
+	Event // Of the app "events".
 	kindCount
 	bulkKindCount = Quote
 )
@@ -28,6 +29,7 @@ const postCollection = "app.bsky.feed.post"
 var collections = [kindCount]string{
 	Post: postCollection, Reply: postCollection, Quote: postCollection,
 	Like: "app.bsky.feed.like", Repost: "app.bsky.feed.repost", Follow: "app.bsky.graph.follow", Block: "app.bsky.graph.block",
+	Event: "social.mumble.event.event",
 }
 
 // Collection returns the NSID of the kind's collection.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
@@ -41,7 +42,7 @@ func (s *Session) CreateHistory(path string, share population.Share, nodes []clu
 		Started: history.Now(), AccountSample: s.Workload.History.AccountFraction, PopulationReused: isPopulationReused,
 	}
 	for _, node := range nodes {
-		header.Nodes = append(header.Nodes, history.Node{Name: node.Name, Service: node.Service, Role: node.Role, URL: node.URL})
+		header.Nodes = append(header.Nodes, history.Node{Name: node.Name, Service: node.Service, Role: node.Role, URL: node.URL, Collections: strings.Fields(node.Collections)})
 	}
 	s.History.Record(history.Event{Header: header})
 	return nil

@@ -59,6 +59,8 @@ func (g *Generator) beginOperation(id population.ID, random *rand.Rand) populati
 	switch workload.WriteNames[g.writeMix.Pick(random)] {
 	case "post":
 		return account.BeginCreate(population.Post, population.Subject{})
+	case "event":
+		return account.BeginCreate(population.Event, population.Subject{})
 	case "reply":
 		kind = population.Reply
 	case "quote":
@@ -81,7 +83,7 @@ func (g *Generator) beginOperation(id population.ID, random *rand.Rand) populati
 	return account.BeginCreate(kind, g.pickSubject(random))
 }
 
-func (g *Generator) sendWrite(_ context.Context, next schedule.Arrival) {
+func (g *Generator) sendWrite(ctx context.Context, next schedule.Arrival) {
 	id := g.Population.PickWriter(next.Random)
 	operations := make([]population.Operation, max(1, g.Workload.Writes.OperationsPerCommit.SampleInt(next.Random, session.MaxOperationsPerCommit)))
 	for index := range operations {
@@ -98,6 +100,7 @@ func (g *Generator) sendWrite(_ context.Context, next schedule.Arrival) {
 	if next.Random.Float64() < g.Workload.Writes.HostReadFraction {
 		g.readBack(id, first.Key, rev)
 	}
+	g.probePartialViews(ctx, next.Scheduled, id, first, rev)
 }
 
 func (g *Generator) addRecentPost(id population.ID, operation population.Operation) {

@@ -18,6 +18,8 @@ type Network struct {
 	Hosts     []*Service
 	Relays    []*Service
 	Views     []*Service // Their members are the nodes that answer reads.
+	// PartialViews select collections. Only the writes to those, and the final checks, read them.
+	PartialViews []*Service
 	// NearbyViews are those that this load generator's readers use. Probes and checks use all.
 	NearbyViews []*Service
 }
@@ -52,6 +54,7 @@ func NewNetwork(nodes []cluster.Node, timeout time.Duration) (*Network, error) {
 	return &Network{
 		descriptors: descriptors, Nodes: nodes, Directory: servicesByRole[cluster.RoleDirectory][0], Relays: servicesByRole[cluster.RoleRelay],
 		Hosts: servicesByRole[cluster.RoleHost], Views: servicesByRole[cluster.RoleView], NearbyViews: servicesByRole[cluster.RoleView],
+		PartialViews: servicesByRole[cluster.RolePartialView],
 	}, nil
 }
 

@@ -131,9 +131,11 @@ func (r *repository) compareHeads(ctx context.Context) (err error) {
 			return nil
 		}
 	}
-	return session.ForEachView(r.views, func(view *transport.Service) error {
+	return session.ForEachView(slices.Concat(r.views, r.Network.PartialViews), func(view *transport.Service) error {
 		status, err := r.GetRepoStatus(view, r.id)
-		if err != nil {
+		if r.mayBeUntracked(view, err) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if status.Active == account.Inactive() || status.Active && (status.Commit != r.head.CID || status.SyncState != "synchronized") {
@@ -218,7 +220,7 @@ func (r *repository) recordFinalState(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*r.Workload.RequestTimeout)
 	defer cancel()
 	err := cmp.Or(r.recordIdentity(ctx), r.recordExport(ctx),
-		session.ForEachView(r.Network.Views, func(view *transport.Service) error { return r.recordListing(ctx, view) }))
+		session.ForEachView(slices.Concat(r.Network.Views, r.Network.PartialViews), func(view *transport.Service) error { return r.recordListing(ctx, view) }))
 	if err != nil {
 		r.Recorder.RecordProblem("the history lacks the final state of %s: %v", r.did, err)
 	}
@@ -268,10 +270,11 @@ func (r *repository) recordExport(ctx context.Context) error {
 
 func (r *repository) recordListing(ctx context.Context, view *transport.Service) error {
 	listing := &history.FinalListing{Time: history.Now(), DID: r.did, Node: view.Name}
-	if err := view.Call(ctx, r.NewGetRepoStatus(r.id), &listing.Status); err != nil {
+	if err := view.Call(ctx, r.NewGetRepoStatus(r.id), &listing.Status); isUntracked(view, err) {
+		listing.IsUntracked = true
+	} else if err != nil {
 		return err
-	}
-	if !r.Population.Account(r.id).Inactive() {
+	} else if !r.Population.Account(r.id).Inactive() {
 		rev, records, err := ListRecords(ctx, view, r.did)
 		if err != nil {
 			return err

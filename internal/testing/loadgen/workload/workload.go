@@ -97,7 +97,7 @@ func (m *Mix) UnmarshalYAML(unmarshal func(any) error) error {
 
 // WriteNames and ReadNames are the valid keys of the write mix and the read mix.
 var (
-	WriteNames = []string{"post", "reply", "quote", "like", "repost", "follow", "block", "delete"}
+	WriteNames = []string{"post", "reply", "quote", "like", "repost", "follow", "block", "delete", "event"}
 	ReadNames  = []string{
 		"getTimeline", "getAuthorFeed", "getPostThread", "getPosts", "getLikes", "getRepostedBy",
 		"getProfile", "getProfiles", "getFollows", "getFollowers",

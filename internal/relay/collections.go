@@ -1,0 +1,265 @@
+package relay
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync"
+)
+
+// A relay has no records, so it answers listReposByCollection from its hosts, in the order of their URLs. A host that fails
+// is asked again after all others. See journal/views-of-selected-collections.md.
+const (
+	// A page ends after collectionPageTime, to which one request to a host can add collectionHostTimeout. Clients wait 30 s.
+	collectionPageTime    = 15 * time.Second
+	collectionHostTimeout = 10 * time.Second
+	// The hosts that are asked at once double up to maxListedHosts while they have few accounts.
+	maxListedHosts = 32
+	// A host without the method is asked about probedPageLength accounts for a page, maxConcurrentProbes at a time.
+	probedPageLength    = 100
+	maxConcurrentProbes = 8
+	// maxCollectionListings bounds the pages in progress. One client can have half of what the others leave.
+	maxCollectionListings = 16
+	// offlineHostAge is how long a host must have been disconnected before the listing ends without it.
+	offlineHostAge   = 10 * time.Minute
+	maxDeferredHosts = 32
+)
+
+// hostPosition is a host and its own cursor.
+type hostPosition struct {
+	URL    string `json:"h,omitempty"`
+	Cursor string `json:"c,omitempty"`
+	// IsProbed means that Cursor is one of listRepos.
+	IsProbed bool `json:"p,omitempty"`
+}
+
+// collectionCursor is what remains of a listing: Next, the hosts whose URLs follow that, and then Deferred.
+type collectionCursor struct {
+	Next hostPosition `json:"n"`
+	// HasPassedAll means that only Deferred remains.
+	HasPassedAll bool           `json:"e,omitempty"`
+	Deferred     []hostPosition `json:"d,omitempty"`
+}
+
+// collectionLister serves hostapi.MethodListReposByCollection.
+type collectionLister struct {
+	client   *http.Client
+	listings *scheduler.Budget
+}
+
+func newCollectionLister(client *http.Client) *collectionLister {
+	return &collectionLister{client: client, listings: scheduler.NewBudget(maxCollectionListings)}
+}
+
+// collectionPage is one page in progress.
+type collectionPage struct {
+	*collectionLister
+	collection string
+	limit      int
+	sources    map[string]reposync.SourceStatus
+	loadHead   func(ids.DID) (repostate.Head, error)
+
+	// pending has the hosts that remain. Its last deferredCount have failed in this listing.
+	pending       []hostPosition
+	deferredCount int
+	repos         []hostapi.CollectionRepo
+}
+
+func (l *collectionLister) serveListing(s *session, w http.ResponseWriter, r *http.Request) error {
+	collection, limit, err := hostapi.ParseCollectionListing(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	page := &collectionPage{collectionLister: l, collection: collection, limit: limit, loadHead: s.sink.LoadHead, repos: []hostapi.CollectionRepo{}}
+	if err := page.resume(r.URL.Query().Get("cursor"), s.engine.ListSources()); err != nil {
+		return err
+	}
+	client := ratelimit.GetClientKey(r)
+	if !l.listings.TryAcquire(client, 1) {
+		return xrpc.Unavailable("this client has its share of the relay's %d listings of collections", maxCollectionListings)
+	}
+	defer l.listings.Release(client, 1)
+	if err := page.collectRepos(r.Context()); err != nil {
+		return err
+	}
+	return xrpc.WriteJSON(w, hostapi.CollectionRepos{Repos: page.repos, Cursor: page.formatCursor()})
+}
+
+// resume takes sources in the order of their URLs. It keeps only those, so a cursor cannot name another server.
+func (p *collectionPage) resume(cursorText string, sources []reposync.SourceStatus) error {
+	var cursor collectionCursor
+	if encoded, err := base64.RawURLEncoding.DecodeString(cursorText); cursorText != "" && (err != nil || json.Unmarshal(encoded, &cursor) != nil || len(cursor.Deferred) > maxDeferredHosts) {
+		return xrpc.InvalidRequest("cursor=%.100q is not from this method", cursorText)
+	}
+	p.sources = make(map[string]reposync.SourceStatus)
+	for _, source := range sources {
+		if source.Banned {
+			continue
+		}
+		if p.sources[source.URL] = source; !cursor.HasPassedAll && source.URL == cursor.Next.URL {
+			p.pending = append(p.pending, cursor.Next)
+		} else if !cursor.HasPassedAll && source.URL > cursor.Next.URL {
+			p.pending = append(p.pending, hostPosition{URL: source.URL})
+		}
+	}
+	for _, position := range cursor.Deferred {
+		if _, isSource := p.sources[position.URL]; isSource {
+			p.pending, p.deferredCount = append(p.pending, position), p.deferredCount+1
+		}
+	}
+	return nil
+}
+
+func (p *collectionPage) formatCursor() string {
+	if len(p.pending) == 0 {
+		return ""
+	}
+	cursor := collectionCursor{HasPassedAll: len(p.pending) == p.deferredCount, Deferred: p.pending[len(p.pending)-p.deferredCount:]}
+	if !cursor.HasPassedAll {
+		cursor.Next = p.pending[0]
+	}
+	encoded, _ := json.Marshal(cursor) // Strings always have a JSON form.
+	return base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+// hostPage is the answer of one host.
+type hostPage struct {
+	hostapi.CollectionRepos
+	isProbed bool
+	err      error
+}
+
+// collectRepos continues until the page has an account, because indigo's tap takes an empty page for the end.
+func (p *collectionPage) collectRepos(ctx context.Context) error {
+	for width, deadline := 1, time.Now().Add(collectionPageTime); len(p.pending) > 0 && len(p.repos) < p.limit && time.Now().Before(deadline); width = min(2*width, maxListedHosts) {
+		answers := make([]hostPage, max(1, min(width, len(p.pending)-p.deferredCount)))
+		var requests sync.WaitGroup
+		for index := range answers {
+			requests.Go(func() { answers[index] = p.fetchHostPage(ctx, p.pending[index], p.limit-len(p.repos)) })
+		}
+		requests.Wait()
+		for _, answer := range answers {
+			if len(p.repos)+len(answer.Repos) > p.limit {
+				return nil
+			}
+			if answer.err != nil && !p.skipHost() {
+				if len(p.repos) > 0 {
+					return nil
+				}
+				return xrpc.Unavailable("the host %s does not answer, so the listing is incomplete; repeat the request with the same cursor", p.pending[0].URL)
+			} else if answer.err != nil {
+				continue
+			}
+			if err := p.addAnswer(answer); err != nil {
+				return err
+			} else if answer.Cursor != "" { // The other answers must wait for the rest of this host.
+				width = 1
+				break
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// skipHost drops or defers the first pending host, which has failed. It returns false if the listing must wait for it.
+func (p *collectionPage) skipHost() bool {
+	switch failed := p.pending[0]; {
+	case p.sources[failed.URL].OfflineTime > offlineHostAge:
+		p.removeFirstHost()
+	case len(p.pending) == p.deferredCount || p.deferredCount == maxDeferredHosts:
+		return false
+	default:
+		p.pending, p.deferredCount = append(p.pending[1:], failed), p.deferredCount+1
+	}
+	return true
+}
+
+func (p *collectionPage) removeFirstHost() {
+	p.pending = p.pending[1:]
+	p.deferredCount = min(p.deferredCount, len(p.pending))
+}
+
+// addAnswer takes the accounts that the relay has as active on the first pending host.
+func (p *collectionPage) addAnswer(answer hostPage) error {
+	position := &p.pending[0]
+	for _, repo := range answer.Repos {
+		head, err := p.loadHead(repo.DID)
+		if err != nil {
+			return err
+		}
+		if head.Exists() && head.Active() && head.Host == repostate.NewHostID(position.URL) {
+			p.repos = append(p.repos, repo)
+		}
+	}
+	if position.Cursor, position.IsProbed = answer.Cursor, answer.isProbed; answer.Cursor == "" {
+		p.removeFirstHost()
+	}
+	return nil
+}
+
+// fetchHostPage returns at most limit valid DIDs, and a cursor only if it advances.
+func (p *collectionPage) fetchHostPage(ctx context.Context, position hostPosition, limit int) (answer hostPage) {
+	ctx, cancel := context.WithTimeout(ctx, collectionHostTimeout)
+	defer cancel()
+	host := hostapi.NewClient(p.client, position.URL)
+	if !position.IsProbed {
+		answer.CollectionRepos, answer.err = host.ListReposByCollection(ctx, p.collection, position.Cursor, limit)
+	}
+	if answer.isProbed = position.IsProbed || position.Cursor == "" && hostapi.IsUnsupported(answer.err); answer.isProbed {
+		answer.CollectionRepos, answer.err = probeHost(ctx, host, p.collection, position.Cursor, min(limit, probedPageLength))
+	}
+	const maxHostCursorBytes = 128
+	if len(answer.Repos) > limit || len(answer.Cursor) > maxHostCursorBytes {
+		answer = hostPage{err: xrpc.Unavailable("the page or its cursor is too long")}
+	}
+	if answer.Cursor == position.Cursor {
+		answer.Cursor = ""
+	}
+	answer.Repos = slices.DeleteFunc(answer.Repos, func(repo hostapi.CollectionRepo) bool {
+		_, err := ids.ParseDID(string(repo.DID))
+		return err != nil || answer.err != nil
+	})
+	return answer
+}
+
+// probeHost builds a page from one of listRepos.
+func probeHost(ctx context.Context, host hostapi.Client, collection, cursor string, limit int) (page hostapi.CollectionRepos, err error) {
+	listed, err := host.ListRepos(ctx, cursor, limit)
+	if err != nil || len(listed.Repos) == 0 {
+		return page, err
+	} else if len(listed.Repos) > limit {
+		return page, xrpc.Unavailable("listRepos returned more than %d accounts", limit)
+	}
+	isHolder := make([]bool, len(listed.Repos))
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(maxConcurrentProbes)
+	for index, repo := range listed.Repos {
+		if repo.ToHead().Active {
+			probes.Go(func() (err error) {
+				isHolder[index], err = host.MayHaveCollections(ctx, repo.DID, []string{collection})
+				return err
+			})
+		}
+	}
+	err = probes.Wait()
+	for index, repo := range listed.Repos {
+		if isHolder[index] {
+			page.Repos = append(page.Repos, hostapi.CollectionRepo{DID: repo.DID})
+		}
+	}
+	page.Cursor = listed.Cursor
+	return page, err
+}
