@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/heapgrowth"
 	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -25,9 +26,12 @@ type benchmarkNode struct {
 	partition *syntheticPartition
 }
 
+var regulateHeap sync.Once
+
 func startBenchmarkNode(b *testing.B) *benchmarkNode {
 	cacheBytes := int64(getSetting("CACHE_MIB", 6<<10)) << 20
 	hugepage.ReserveHeap(2 * cacheBytes)
+	regulateHeap.Do(func() { heapgrowth.Regulate(heapgrowth.Policy{MaxPercent: 800, LimitBytes: cacheBytes / 2 * 3}) }) // As a query node does.
 	node := &benchmarkNode{partition: &syntheticPartition{}}
 	routing, _ := viewstate.NewRouting(node.partition) // One partition cannot overlap another.
 	daemontest.Start(b, "view", func(environment *daemon.Node) (_ *Server, err error) {
@@ -65,13 +69,17 @@ func (n *benchmarkNode) newRead(b *testing.B, viewer int, nsid, params string) b
 	methods := endpoint.ListStandard()
 	read := benchmarkRead{request: newRequest(params)}
 	read.handler = n.newHandler(methods[slices.IndexFunc(methods, func(method endpoint.Endpoint) bool { return method.NSID == nsid })])
+	read.request.Header.Set("Authorization", n.signAuthorization(b, viewer, nsid))
+	return read
+}
+
+func (n *benchmarkNode) signAuthorization(b *testing.B, viewer int, nsid string) string {
 	claims := servicetoken.Claims{Issuer: formatAccount(viewer), Audience: n.node.DID, Method: nsid, ExpiresAt: time.Now().Add(time.Hour).Unix()}
 	token, err := servicetoken.Sign(claims, syntheticKey)
 	if err != nil {
 		b.Error(err)
 	}
-	read.request.Header.Set("Authorization", "Bearer "+token)
-	return read
+	return "Bearer " + token
 }
 
 func getProcessCPUTime() time.Duration {
@@ -82,6 +90,11 @@ func getProcessCPUTime() time.Duration {
 
 // measureReads sends b.N reads from several goroutines, and reports the whole process's CPU time.
 func (n *benchmarkNode) measureReads(b *testing.B, workerCount int, drawRead func(*rand.Rand) *benchmarkRead) {
+	n.measureWorkers(b, workerCount, func() func(*rand.Rand) *benchmarkRead { return drawRead })
+}
+
+// measureWorkers is measureReads with a function of its own for each goroutine.
+func (n *benchmarkNode) measureWorkers(b *testing.B, workerCount int, newDrawer func() func(*rand.Rand) *benchmarkRead) {
 	counters, durations := make([]responseCounter, workerCount), make([]time.Duration, b.N)
 	startCPU, startQueries := getProcessCPUTime(), n.partition.fillQueryCount.Load()
 	b.ReportAllocs()
@@ -89,6 +102,7 @@ func (n *benchmarkNode) measureReads(b *testing.B, workerCount int, drawRead fun
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
+			drawRead := newDrawer()
 			for random, index := newRandom(worker, b.N), worker; index < b.N; index += workerCount {
 				read, start := drawRead(random), time.Now()
 				read.handler(&counters[worker], &read.request)

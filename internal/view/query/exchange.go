@@ -39,6 +39,7 @@ type exchange struct {
 	request  request
 
 	token            *verifiedToken // Nil for an anonymous request.
+	foundToken       verifiedToken  // The target of token, if that was cached.
 	minRevs          []minRev
 	minRevTimeout    time.Duration
 	hasPassedBarrier bool
@@ -72,12 +73,13 @@ var exchangePool = sync.Pool{New: func() any {
 func (s *Server) admitExchange(r *http.Request, method *endpoint.Endpoint) (*exchange, error) {
 	request := request{header: r.Header, params: endpoint.Params(r.URL.RawQuery), authorization: getHeader(r, "Authorization"), minRev: getHeader(r, headerMinRev)}
 	held := permits{limits: &s.limits, key: scheduler.Key{Account: method.NSID}}
-	var token *verifiedToken
+	var token verifiedToken
+	isVerified := false
 	if request.authorization != "" {
-		token, _ = s.tokens.GetIfPresent(cache.HashString(request.authorization))
+		token, isVerified = s.findVerifiedToken(request.authorization, method.NSID)
 	}
-	if token != nil {
-		held.key.Tenant, held.tenant = string(token.claims.Issuer), token.tenant
+	if isVerified {
+		held.key.Tenant, held.tenant = string(token.claims.Issuer), readgate.HashTenant(string(token.claims.Issuer), "")
 	} else {
 		held.key.Tenant = ratelimit.GetClientKey(r)
 		held.tenant = readgate.HashTenant(held.key.Tenant, method.NSID)
@@ -88,8 +90,11 @@ func (s *Server) admitExchange(r *http.Request, method *endpoint.Endpoint) (*exc
 	request.minPosition, request.minRevTimeout = getHeader(r, headerMinPosition), getHeader(r, headerMinRevTimeout)
 	x := exchangePool.Get().(*exchange)
 	x.server, x.endpoint, x.request, x.permits = s, method, request, held
-	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = token, x.minRevs[:0], false, 0, -1
+	x.token, x.minRevs, x.hasPassedBarrier, x.viewerRev, x.identityAge = nil, x.minRevs[:0], false, 0, -1
 	x.hasTimedOut, x.withheld, x.hasReachedPosition = false, nil, false
+	if isVerified {
+		x.token, x.foundToken = &x.foundToken, token
+	}
 	return x, nil
 }
 
@@ -146,7 +151,7 @@ func (x *exchange) parseAndRespond(ctx context.Context) (err error) {
 		err = x.waitAndRespond(ctx)
 	}
 	if errors.Is(err, errKeyChanged) {
-		x.server.tokens.Invalidate(cache.HashString(x.request.authorization))
+		x.server.tokens.removeToken(cache.HashString(x.request.authorization))
 		return newSupersededKeyError(x.token.claims.Issuer)
 	}
 	return err
@@ -288,7 +293,7 @@ func (x *exchange) applyViewer(reader *cache.Reader) error {
 		if viewer.IsUnconfirmed {
 			return &endpoint.WithheldError{DID: did, IsUnconfirmed: true}
 		}
-		if viewer.Account.SigningKey != x.token.key {
+		if hashSigningKey(&viewer.Account.SigningKey) != x.token.keyHash {
 			return errKeyChanged
 		}
 		if viewer.HasRev {

@@ -1,10 +1,10 @@
 package query
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -33,14 +33,16 @@ func BenchmarkScale(b *testing.B) {
 	const loadingWorkers = 192
 	workerCount := min(4, max(1, runtime.GOMAXPROCS(0)/2)) // A node whose processors are all busy refuses reads.
 	start, readerCount := time.Now(), getSetting("READERS", 30_000)
-	defer debug.SetGCPercent(debug.SetGCPercent(getSetting("GC_PERCENT", 50)))
-	node, reads := startBenchmarkNode(b), make([]benchmarkRead, readerCount)
+	// A request for each reader would be most of what the collector scans.
+	const method = "app.bsky.feed.getTimeline"
+	node, authorizations := startBenchmarkNode(b), make([]string, readerCount)
+	newRead := func() benchmarkRead { return node.newRead(b, 0, method, "limit=30") }
 	b.Logf("ready after %v, with %d MB resident", time.Since(start), getPeakResidentMegabytes())
 	var workers sync.WaitGroup
 	for worker := range loadingWorkers {
 		workers.Go(func() {
 			for index := worker; index < readerCount; index += loadingWorkers {
-				reads[index] = node.newRead(b, 8+index*(syntheticAccountCount/readerCount), "app.bsky.feed.getTimeline", "limit=30")
+				authorizations[index] = node.signAuthorization(b, 8+index*(syntheticAccountCount/readerCount), method)
 			}
 		})
 	}
@@ -49,9 +51,10 @@ func BenchmarkScale(b *testing.B) {
 	startCPU := getProcessCPUTime()
 	for worker := range loadingWorkers {
 		workers.Go(func() {
-			for index := worker; index < readerCount; index += loadingWorkers {
+			for read, index := newRead(), worker; index < readerCount; index += loadingWorkers {
 				var counter responseCounter
-				reads[index].handler(&counter, &reads[index].request)
+				read.request.Header["Authorization"] = authorizations[index:][:1]
+				read.handler(&counter, &read.request)
 				if refusedCount.Add(int64(counter.failureCount)); index%100_000 == 99_999 {
 					b.Logf("%d readers after %v: the cache has %d MB, and the process up to %d MB", index+1, time.Since(start), node.cache.UsedBytes()/1e6, getPeakResidentMegabytes())
 				}
@@ -69,12 +72,21 @@ func BenchmarkScale(b *testing.B) {
 	b.Logf("the cache has %d MB, the live heap %d MB in %d objects, and the process up to %d MB; a collection takes %v of CPU time",
 		node.cache.UsedBytes()/1e6, memory.HeapAlloc/1e6, memory.HeapObjects, getPeakResidentMegabytes(), getProcessCPUTime()-startCPU)
 
-	drawRead := func(random *rand.Rand) *benchmarkRead { return &reads[random.IntN(readerCount)] }
-	b.Run("Quiet", func(b *testing.B) { node.measureReads(b, workerCount, drawRead) })
-	node.partition.commitsPerSecond.Store(8000)
-	b.Run("WithCommits", func(b *testing.B) { node.measureReads(b, workerCount, drawRead) })
-	for index := range reads {
-		reads[index].request.Header.Set("Accept-Encoding", "gzip")
+	run := func(name, encoding string) {
+		b.Run(name, func(b *testing.B) {
+			node.measureWorkers(b, workerCount, func() func(*rand.Rand) *benchmarkRead {
+				read := newRead()
+				read.request.Header.Set("Accept-Encoding", encoding)
+				return func(random *rand.Rand) *benchmarkRead {
+					read.request.Header["Authorization"] = authorizations[random.IntN(readerCount):][:1]
+					return &read
+				}
+			})
+		})
 	}
-	b.Run("CompressedWithCommits", func(b *testing.B) { node.measureReads(b, workerCount, drawRead) })
+	run("Quiet", "identity")
+	node.partition.commitsPerSecond.Store(8000)
+	run("WithCommits", "identity")
+	run("CompressedWithCommits", "gzip")
+	fmt.Printf("the process has had up to %d MB\n", getPeakResidentMegabytes())
 }

@@ -67,7 +67,7 @@ type Server struct {
 	routing      *viewstate.Routing
 	hostStatuses *hostStatuses
 	cache        *cache.Cache
-	tokens       *tokenCache
+	tokens       tokenCache
 	metrics      *metrics
 	limits       limits
 

@@ -3,30 +3,27 @@ package query
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/maypok86/otter/v2"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
-	"mumble.social/mumble/internal/platform/readgate"
 	"mumble.social/mumble/internal/view/feedgen"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
+	"mumble.social/mumble/internal/view/query/hydrate"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
 	// tokenCacheDivisor is the fraction of Config.CacheBytes that holds verified tokens.
-	tokenCacheDivisor = 16
-	// tokenEntryBytes estimates the memory of a cached token, apart from the text of its claims.
-	tokenEntryBytes = 300
+	tokenCacheDivisor = 64
 	// identityTimeout bounds the wait for the identity of a token's issuer to be confirmed.
 	identityTimeout = 2 * time.Second
 )
@@ -34,25 +31,48 @@ const (
 // standardServiceIDs start the Server.serviceIDs of every view.
 var standardServiceIDs = []string{"#bsky_appview", "#bsky_fg"}
 
-// verifiedToken is a token with a valid signature by key. Whether that is still the issuer's key is
+// verifiedToken is a token with a valid signature by the key of keyHash. Whether that is still the issuer's key is
 // checked on every request, against the state from which the response is assembled.
 type verifiedToken struct {
-	claims servicetoken.Claims
-	key    signing.PublicKey
-	tenant readgate.Tenant
+	claims  servicetoken.Claims
+	keyHash uint64
 }
 
-// tokenCache maps the hash of an Authorization header to its verified token. Its admission policy
-// keeps the single-use tokens of a proxying host from displacing reused ones.
-type tokenCache = otter.Cache[cache.Key, *verifiedToken]
+func hashSigningKey(key *signing.PublicKey) uint64 { return maphash.Comparable(hashSeed, *key) }
 
-func newTokenCache(capacityBytes int64) *tokenCache {
-	return otter.Must(&otter.Options[cache.Key, *verifiedToken]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher: func(_ cache.Key, token *verifiedToken) uint32 {
-			return uint32(tokenEntryBytes + len(token.claims.Issuer) + len(token.claims.Audience) + len(token.claims.Method))
-		},
-	})
+// findVerifiedToken returns false unless authenticate has cached the header. The caller checks the claims for the method nsid.
+func (s *Server) findVerifiedToken(authorization, nsid string) (token verifiedToken, isCached bool) {
+	cached, isCached := s.tokens.findToken(cache.HashString(authorization))
+	if token.keyHash = cached.keyHash; !isCached {
+		return token, false
+	}
+	for _, method := range [...]string{nsid, ""} {
+		if cached.issuer != (ids.PackedPLC{}) && cached.methodHash == maphash.String(hashSeed, method) {
+			var buffer [32]byte
+			token.claims = servicetoken.Claims{Issuer: ids.DID(cached.issuer.Append(buffer[:0])), Audience: s.node.DID, Method: method, ExpiresAt: cached.expiresAt}
+			return token, true
+		}
+	}
+	parsed, _ := parseAuthorization(authorization) // It has succeeded before.
+	token.claims = parsed.Claims
+	return token, true
+}
+
+func (s *Server) cacheToken(authorization string, token *verifiedToken) {
+	claims, now := &token.claims, s.node.Now()
+	cached := cachedToken{headerHash: cache.HashString(authorization), expiresAt: claims.ExpiresAt, keyHash: token.keyHash, methodHash: maphash.String(hashSeed, claims.Method)}
+	if issuer, isPLC := claims.Issuer.Pack(); isPLC && claims.Check(now, claims.Method, s.node.DID, s.serviceIDs...) == nil {
+		cached.issuer = issuer
+	}
+	s.tokens.addToken(cached, now.Unix())
+}
+
+func parseAuthorization(header string) (*servicetoken.Token, error) {
+	scheme, text, _ := strings.Cut(header, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, newAuthenticationError("the Authorization header must have the form \"Bearer TOKEN\"")
+	}
+	return servicetoken.Parse(strings.TrimSpace(text))
 }
 
 func newAuthenticationError(format string, args ...any) error {
@@ -61,11 +81,7 @@ func newAuthenticationError(format string, args ...any) error {
 
 // authenticate verifies and caches the token in the request's Authorization header.
 func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
-	scheme, text, _ := strings.Cut(x.request.authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, newAuthenticationError("the Authorization header must have the form \"Bearer TOKEN\"")
-	}
-	parsed, err := servicetoken.Parse(strings.TrimSpace(text))
+	parsed, err := parseAuthorization(x.request.authorization)
 	if err != nil {
 		return nil, err
 	}
@@ -79,9 +95,8 @@ func (x *exchange) authenticate(ctx context.Context) (*verifiedToken, error) {
 	if err != nil {
 		return nil, err
 	}
-	token := &verifiedToken{claims: parsed.Claims, key: key, tenant: readgate.HashTenant(string(parsed.Issuer), "")}
-	token.claims.Nonce = ""
-	x.server.tokens.Set(cache.HashString(x.request.authorization), token)
+	token := &verifiedToken{claims: parsed.Claims, keyHash: hashSigningKey(&key)}
+	x.server.cacheToken(x.request.authorization, token)
 	return token, nil
 }
 
@@ -182,10 +197,13 @@ type keyLookup struct {
 }
 
 func (l *keyLookup) Assemble(reader *cache.Reader) error {
-	if actor := reader.Actor(l.did); actor != nil {
-		if actor.IsUnconfirmed {
-			return &endpoint.WithheldError{DID: l.did, IsUnconfirmed: true}
-		}
+	switch actor := reader.Actor(l.did); {
+	case actor == nil && l.endpoint.Viewer != endpoint.ViewerUnused:
+		(&hydrate.Builder{Reader: reader}).SetViewer(l.did, nil) // The same fill loads the relations that the response needs.
+	case actor == nil:
+	case actor.IsUnconfirmed:
+		return &endpoint.WithheldError{DID: l.did, IsUnconfirmed: true}
+	default:
 		l.key = actor.Account.SigningKey
 	}
 	return nil

@@ -17,6 +17,8 @@ const (
 	// maxEdges is the size above which any other relation is not cached whole. Membership is then
 	// cached for each pair that is asked about.
 	maxEdges = 1000
+	// maxBatchedFollows is above the follows of 99 in 100 readers. A larger set is loaded again by itself.
+	maxBatchedFollows = 3000
 	// maxFollowers replaces maxEdges for a viewer's followers, because every author on a page is looked up there.
 	maxFollowers = viewstate.MaxQueryLimit
 	// maxGrownEdges is the same for a set that is cached already.
@@ -219,8 +221,10 @@ func (s *edgeSet) planQueries(plan *planner) {
 	}
 	query := viewstate.Query{Kind: viewstate.QuerySourceEntries, Index: s.index, DID: s.owner, Limit: maxEdges, AllowsEdges: true}
 	query.AllowsOmission = s.index == bsky.IndexLikes || s.index == bsky.IndexReposts
-	if query.Path = s.getNextPath(); query.Path != "" {
+	if query.Path = s.getNextPath(); s.load.(*edgeLoad).isRepeated {
 		query.Limit = viewstate.MaxQueryLimit
+	} else if s.isFollowList() {
+		query.Limit = maxBatchedFollows
 	}
 	plan.queryOwner(s.owner, query)
 }
