@@ -63,7 +63,12 @@ func (e *execution) migrateClass(ctx context.Context) (string, error) {
 			single.ToHost = e.random.IntN(len(e.Network.Hosts))
 		}
 		transport.Sleep(ctx, time.Until(e.started.Add(e.Duration*time.Duration(index)/time.Duration(len(accounts)))))
-		moves.Go(func() { errs[index] = single.migrateAccount(ctx, id) })
+		moveCtx, endMove := context.WithCancel(ctx)
+		moves.Go(func() { defer endMove(); errs[index] = single.migrateAccount(ctx, id) })
+		if e.Workload.KeepsRecords(e.Class) {
+			probes := listOmissionProbes(e.Population, id, e.Population.PickBulkPost(e.random))
+			moves.Go(func() { e.probeOmissions(moveCtx, e.Population.DID(id), probes) })
+		}
 	}
 	moves.Wait()
 	return fmt.Sprintf("the directory acknowledged %d moves", len(accounts)), errors.Join(errs...)
