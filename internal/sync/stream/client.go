@@ -57,6 +57,7 @@ type Request struct {
 	// AcceptsAnnouncements lets the server send only an announcement of a bulk or late #commit. See Peek and GetFrames.
 	AcceptsAnnouncements bool
 	// AcceptsProvisional lets the server also send a commit before it has passed the server's identity barrier. It needs AcceptsAnnouncements.
+	// Only the leader of a relay has those, so the subscription ends once another member leads.
 	AcceptsProvisional bool
 	// Forward, if set, gets the commits that have not passed the server's identity barrier, and must not retain the slice.
 	// The handler still gets every event. It excludes AcceptsAnnouncements.
@@ -88,6 +89,11 @@ func Subscribe(ctx context.Context, network *netclient.Client, request Request, 
 	}
 	member, _ := network.SelectMember(request.URL)
 	subscription, err := connect(ctx, network, request, member)
+	if err == nil && request.AcceptsProvisional {
+		var stopWatching func()
+		ctx, stopWatching = watchLeader(ctx, network, request.URL, member)
+		defer stopWatching()
+	}
 	if err == nil {
 		err = subscription.readFrames(ctx, handle)
 	}
