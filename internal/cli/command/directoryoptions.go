@@ -30,8 +30,13 @@ func newDirectoryOptionFlags(roleFlags ...cli.Flag) []cli.Flag {
 			Validator: requirePositive[time.Duration], Action: requireStandardDirectory[time.Duration],
 		},
 		&cli.StringFlag{
-			Name: "directory-bootstrap", Usage: "with --standard-directory, `URL` or file of a trusted copy of the directory's export, to read first",
-			Validator: validateBootstrap, Action: requireStandardDirectory[string],
+			Name: "directory-bootstrap", Usage: "`URL` of a relay whose copy of the directory to read first; with --standard-directory, also any trusted export or its file",
+			Validator: validateBootstrap, Action: func(ctx context.Context, command *cli.Command, location string) error {
+				if strings.Contains(location, "://") {
+					return nil
+				}
+				return requireStandardDirectory(ctx, command, location)
+			},
 		},
 	)
 }
@@ -45,7 +50,7 @@ func requirePositive[T int | time.Duration](value T) error {
 
 func requireStandardDirectory[T any](_ context.Context, command *cli.Command, _ T) error {
 	if !command.Bool("standard-directory") {
-		return newUsageError("--directory-rate-limit, --directory-max-lag and --directory-bootstrap require --standard-directory")
+		return newUsageError("--directory-rate-limit, --directory-max-lag and a file in --directory-bootstrap require --standard-directory")
 	}
 	return nil
 }
@@ -59,14 +64,12 @@ func validateBootstrap(text string) error {
 }
 
 func getDirectoryOptions(command *cli.Command) identity.Options {
-	options := identity.Options{MemberURLs: getURLs(command, "directory-member")}
+	options := identity.Options{MemberURLs: getURLs(command, "directory-member"), Bootstrap: command.String("directory-bootstrap")}
+	if strings.Contains(options.Bootstrap, "://") {
+		options.Bootstrap = getURL(command, "directory-bootstrap")
+	}
 	if command.Bool("standard-directory") {
-		options.Standard = &identity.StandardOptions{
-			RequestsPerMinute: command.Int("directory-rate-limit"), MaxLag: command.Duration("directory-max-lag"), Bootstrap: command.String("directory-bootstrap"),
-		}
-		if strings.Contains(options.Standard.Bootstrap, "://") {
-			options.Standard.Bootstrap = getURL(command, "directory-bootstrap")
-		}
+		options.Standard = &identity.StandardOptions{RequestsPerMinute: command.Int("directory-rate-limit"), MaxLag: command.Duration("directory-max-lag")}
 	}
 	return options
 }

@@ -66,7 +66,7 @@ func (m *Mirror) waitForCatchUp() {
 	defer m.catchUpMutex.Unlock()
 }
 
-// catchUp merges the backlog behind firstPage. Successive pages are fetched, prepared and merged at the same time.
+// catchUp merges the backlog behind firstPage.
 func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 	m.catchUpMutex.Lock()
 	defer m.catchUpMutex.Unlock()
@@ -74,13 +74,25 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 	if firstPage.isLinearizable {
 		request = plc.ExportRequest{Count: plc.MaxSlotExportCount, Slots: m.selectSlots()}
 	}
+	if firstPage.isLinearizable && m.Seq() >= firstPage.headSeq {
+		return nil
+	}
+	return m.mergePages(ctx, func(ctx context.Context, from anchor) (logPage, error) {
+		page, err := m.upstream.backlog.readPage(ctx, from, request)
+		// Stopping at the first page's head bounds the wait while the directory keeps growing.
+		page.reachesHead = page.reachesHead || firstPage.isLinearizable && page.last.Seq >= firstPage.headSeq
+		return page, err
+	})
+}
+
+// mergePages continues until a page reaches the head. Successive pages are fetched, prepared and merged at the same time.
+func (m *Mirror) mergePages(ctx context.Context, readPage func(ctx context.Context, from anchor) (logPage, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pages, preparedPages := make(chan logPage), make(chan logPage)
 	group.Go(func() error {
 		defer close(pages)
-		// Stopping at the first page's head bounds the wait while the directory keeps growing.
-		for from := m.database.getAnchor(); !firstPage.isLinearizable || from.Seq < firstPage.headSeq; {
-			page, err := m.upstream.backlog.readPage(ctx, from, request)
+		for from := m.database.getAnchor(); ; {
+			page, err := readPage(ctx, from)
 			if err != nil {
 				return err
 			}
@@ -90,10 +102,9 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 				return ctx.Err()
 			}
 			if from = page.last; page.reachesHead {
-				break
+				return nil
 			}
 		}
-		return nil
 	})
 	group.Go(func() error {
 		defer close(preparedPages)

@@ -37,6 +37,8 @@ type logPosition struct {
 type logAdvance struct {
 	logPosition
 	block []byte // The block that ends at anchor, or nil.
+	// unsignedBlocks replace it for a directory without checkpoints, by their last sequence number.
+	unsignedBlocks map[int64][]byte
 	// trimmedSeq, unless zero, removes the blocks that end before it.
 	trimmedSeq int64
 	branch     *logBranch // If set, its blocks replace those that end within or after it.
@@ -297,6 +299,9 @@ func (a *logAdvance) addTo(batch *pebble.Batch) error {
 	}
 	if a.block != nil {
 		err = errors.Join(err, batch.Set(makeBlockKey(a.anchor.Seq), a.block, nil))
+	}
+	for lastSeq, block := range a.unsignedBlocks {
+		err = errors.Join(err, batch.Set(makeUnsignedBlockKey(lastSeq), block, nil))
 	}
 	if a.branch != nil {
 		err = errors.Join(err, batch.DeleteRange(makeBlockKey(a.branch.afterSeq+1), []byte{prefixBlock + 1}, nil))

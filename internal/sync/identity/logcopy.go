@@ -35,14 +35,24 @@ func (m *Mirror) serveCopy(router *xrpc.Router) {
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/checkpoint", m.serveChallenge)
 	router.HandleFunc("POST "+plc.CopyPathPrefix+"/checkpoint", m.serveCheckpointExchange)
 	reads := semaphore.NewWeighted(maxCopyReads)
-	router.HandleFunc("GET "+plc.CopyPathPrefix+"/export", func(w http.ResponseWriter, r *http.Request) error {
-		if err := reads.Acquire(r.Context(), 1); err != nil {
-			return err
+	serveExport := func(readPage func(plc.ExportRequest) (plc.ExportPage, error)) xrpc.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) error {
+			if err := reads.Acquire(r.Context(), 1); err != nil {
+				return err
+			}
+			response := &releasingResponse{ResponseWriter: w, release: sync.OnceFunc(func() { reads.Release(1) })}
+			defer response.release()
+			return serveCopyPage(response, r, readPage)
 		}
-		response := &releasingResponse{ResponseWriter: w, release: sync.OnceFunc(func() { reads.Release(1) })}
-		defer response.release()
-		return m.serveCopyPage(response, r)
-	})
+	}
+	readSigned := func(request plc.ExportRequest) (plc.ExportPage, error) { return m.database.readBlocks(request.After) }
+	router.HandleFunc("GET "+plc.CopyPathPrefix+"/export", serveExport(readSigned))
+	router.HandleFunc("GET /export", serveExport(func(request plc.ExportRequest) (plc.ExportPage, error) { // For Options.Bootstrap.
+		if m.database.getTree().Checkpoint.Defined() {
+			return readSigned(request)
+		}
+		return m.database.readUnsignedPage(request)
+	}))
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/copies", func(w http.ResponseWriter, _ *http.Request) error {
 		var list plc.CopyList
 		if err := m.database.readJSON(prefixCopyList, &list); err != nil {
@@ -63,12 +73,12 @@ func (w *releasingResponse) Write(body []byte) (int, error) {
 	return w.ResponseWriter.Write(body)
 }
 
-func (m *Mirror) serveCopyPage(w http.ResponseWriter, r *http.Request) error {
+func serveCopyPage(w http.ResponseWriter, r *http.Request, readPage func(plc.ExportRequest) (plc.ExportPage, error)) error {
 	request, err := plc.ParseExportRequest(r.URL.Query())
 	if err != nil {
 		return err
 	}
-	page, err := m.database.readBlocks(request.After)
+	page, err := readPage(request)
 	if errors.Is(err, errBlockMissing) {
 		return xrpc.Unavailable("%v", err)
 	}

@@ -58,7 +58,11 @@ func (m *Mirror) mergePage(ctx context.Context, page logPage) error {
 		return err
 	}
 	if firstNew < len(page.entries) || tree.Checkpoint != m.database.getTree().Checkpoint {
-		err := m.applyEntries(page.entries[firstNew:], m.buildAdvance(page, tree))
+		advance := m.buildAdvance(page, tree)
+		if m.keepsLog && !tree.Checkpoint.Defined() {
+			advance.unsignedBlocks = encodeUnsignedBlocks(current.Seq, page.entries[firstNew:])
+		}
+		err := m.applyEntries(page.entries[firstNew:], advance)
 		// A restored directory may need these entries from this node, so no barrier passes before they are durable.
 		if err == nil && tree.Checkpoint.Defined() && (m.keepsLog || m.replacesRelays()) {
 			err = m.database.sync()

@@ -41,6 +41,9 @@ type Options struct {
 	// off because a former key's commits then pass during that lag. Turn it on for a directory with a rate limit.
 	// See journal/standard-directory.md.
 	Standard *StandardOptions
+	// Bootstrap, if set, is a copy of the log to read first: the normalized URL of a relay or of another server with /export,
+	// or a file of its lines. Without Standard it must have the directory's checkpoints.
+	Bootstrap string
 }
 
 // Config configures a Mirror.
@@ -66,6 +69,8 @@ type Mirror struct {
 	slots     ids.SlotRange
 	keepsLog  bool
 	publicURL string
+	bootstrap string
+	network   *netclient.Client
 	logger    *slog.Logger
 	metrics   *mirrorMetrics
 	database  *database
@@ -102,6 +107,8 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		slots:       cmp.Or(config.Slots, ids.AllSlots),
 		keepsLog:    config.KeepsLog,
 		publicURL:   node.PublicURL,
+		bootstrap:   config.Bootstrap,
+		network:     node.Network,
 		recoveries:  make(chan int64),
 		logger:      node.Logger,
 		resolver:    NewResolver(node.Network, config.DirectoryURL),
@@ -133,6 +140,9 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := m.database.checkRejectedCopy(); err != nil {
+		return nil, errors.Join(err, m.database.close())
+	}
 	m.tail = &logTail{afterSeq: m.Seq()}
 	m.metrics = newMirrorMetrics(node.Metrics, m)
 	m.upstream = newUpstream(node.Network, config, m.metrics, m.database.getTree)
@@ -151,11 +161,15 @@ func (m *Mirror) Run(ctx context.Context) error {
 	defer m.upstream.channels.stop()
 	defer m.upstream.quorumReader.stop()
 	tasks := append(m.upstream.listProbes(m.database.getAnchor), m.assistRecoveries, m.resolveContradictions)
-	if m.standard == nil {
-		tasks = append(tasks, m.scheduleReads)
-	} else {
-		tasks = append(tasks, m.standard.poll, m.standard.followStream)
+	follow := m.scheduleReads
+	if m.standard != nil {
+		follow, tasks = m.standard.poll, append(tasks, m.standard.followStream)
 	}
+	tasks = append(tasks, func(ctx context.Context) {
+		if m.bootstrapFrom(ctx, m.bootstrap) {
+			follow(ctx)
+		}
+	})
 	for _, relay := range m.upstream.relayReader.relays {
 		tasks = append(tasks, func(ctx context.Context) { m.compareWithRelay(ctx, relay) })
 	}

@@ -23,6 +23,9 @@ const (
 	prefixSlots       = 's' // -> the slot range that the database covers.
 	prefixWeb         = 'W' // did:web -> see encodeWebRecord.
 	prefixInternedWeb = 'w' // did:web -> record, in earlier releases.
+
+	prefixUnsignedBlock = 'u' // Sequence number -> the unsigned block that ends there.
+	prefixRejectedCopy  = 'x' // -> why the merged pages of a bootstrap copy are not trusted.
 )
 
 // Layout of a summary, which encodes an Identity without its DID. It starts a

@@ -1,14 +1,10 @@
 package identity
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,7 +22,6 @@ const (
 
 	// maxSignUpWait is how long an input of an unknown DID waits for the directory to export its sign-up.
 	maxSignUpWait = time.Second
-	maxLineBytes  = 1 << 20
 )
 
 // StandardOptions makes a mirror follow a rate-limited directory without barriers. An input then passes while the
@@ -34,9 +29,6 @@ const (
 type StandardOptions struct {
 	RequestsPerMinute int
 	MaxLag            time.Duration
-	// Bootstrap, if set, is a copy of the log to read first: the normalized URL of a server with /export, or a file of
-	// its lines. It is trusted to omit nothing.
-	Bootstrap string
 }
 
 // standardFollower polls /export with half of its budget, which bounds the lag, and subscribes to /export/stream,
@@ -65,9 +57,6 @@ func (f *standardFollower) RoundTrip(request *http.Request) (*http.Response, err
 // poll stands in for scheduleReads.
 func (f *standardFollower) poll(ctx context.Context) {
 	m := f.mirror
-	if err := f.readBootstrap(ctx); err != nil && ctx.Err() == nil {
-		m.logger.Warn("the bootstrap copy is unusable from here on; reading the directory instead", "seq", m.Seq(), "error", err)
-	}
 	for f.limiter.Wait(ctx) == nil {
 		number, start := m.barrier.beginRead(), time.Now()
 		page, err := m.mergeNextPage(ctx, m.upstream.backlog)
@@ -82,13 +71,21 @@ func (f *standardFollower) poll(ctx context.Context) {
 	}
 }
 
-// pause waits for two requests' share of the budget, or for the Retry-After of err.
+// pause waits for the poll interval, or for the Retry-After of err.
 func (f *standardFollower) pause(ctx context.Context, err error) {
-	delay := 2 * time.Minute / time.Duration(f.RequestsPerMinute)
+	sleep(ctx, max(f.getPollInterval(), getRetryAfter(err)))
+}
+
+// getPollInterval returns two requests' share of the budget.
+func (f *standardFollower) getPollInterval() time.Duration {
+	return 2 * time.Minute / time.Duration(f.RequestsPerMinute)
+}
+
+func getRetryAfter(err error) time.Duration {
 	if failure, ok := errors.AsType[*xrpc.Error](err); ok {
-		delay = max(delay, failure.RetryAfter)
+		return failure.RetryAfter
 	}
-	sleep(ctx, delay)
+	return 0
 }
 
 func (m *Mirror) mergeNextPage(ctx context.Context, from *source) (logPage, error) {
@@ -106,55 +103,6 @@ func (m *Mirror) mergeLines(ctx context.Context, lines [][]byte) (lastSeq int64,
 		return 0, err
 	}
 	return page.last.Seq, m.mergePage(ctx, page)
-}
-
-func (f *standardFollower) readBootstrap(ctx context.Context) error {
-	if f.Bootstrap == "" {
-		return nil
-	}
-	if !strings.Contains(f.Bootstrap, "://") {
-		return f.readBootstrapFile(ctx)
-	}
-	f.network.Trust(f.Bootstrap)
-	client := plc.Client{HTTP: f.network.HTTP(), BaseURL: f.Bootstrap}
-	bootstrap := newSource("bootstrap", client.Export, f.mirror.metrics, minBacklogTimeout, maxBacklogTimeout)
-	const maxFailureCount = 5
-	for failureCount := 0; ctx.Err() == nil; {
-		page, err := f.mirror.mergeNextPage(ctx, bootstrap)
-		if err == nil && !page.reachesHead {
-			failureCount = 0
-			continue
-		}
-		if failureCount++; err == nil || errors.Is(err, ErrDiverged) || failureCount == maxFailureCount {
-			return err
-		}
-		f.pause(ctx, err)
-	}
-	return ctx.Err()
-}
-
-func (f *standardFollower) readBootstrapFile(ctx context.Context) error {
-	file, err := os.Open(f.Bootstrap)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	scanner := bufio.NewScanner(file)
-	scanner.Buffer(nil, maxLineBytes)
-	var lines [][]byte
-	for scanner.Scan() && ctx.Err() == nil {
-		if line := bytes.TrimSpace(scanner.Bytes()); len(line) > 0 {
-			lines = append(lines, bytes.Clone(line))
-		}
-		if len(lines) == plc.MaxSlotExportCount {
-			if _, err := f.mirror.mergeLines(ctx, lines); err != nil {
-				return err
-			}
-			lines = lines[len(lines)-1:]
-		}
-	}
-	_, err = f.mirror.mergeLines(ctx, lines)
-	return errors.Join(scanner.Err(), err)
 }
 
 // waitWithinLag stands in for the barrier of ticket.

@@ -77,7 +77,7 @@ func TestStandardModeBootstrapsFromACopy(t *testing.T) {
 	}
 	for _, bootstrap := range []string{path, identitytest.StartStandardProxy(t, directory.URL).URL} {
 		proxy := identitytest.StartStandardProxy(t, directory.URL)
-		mirror := startStandardMirror(t, proxy, identity.StandardOptions{RequestsPerMinute: 1, MaxLag: time.Hour, Bootstrap: bootstrap}).Service
+		mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, Options: newBootstrapOptions(bootstrap, 1)}).Service
 		for _, did := range dids {
 			lookupAfterBarrier(t, mirror, did)
 		}
