@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/view/changestream"
@@ -43,6 +44,7 @@ type Config struct {
 	RetentionAge   time.Duration
 
 	// IndexerURLs names at least one member of each partition, and Secret is their secret.
+	// Without IndexerURLs, Secret lets the node's own indexer be split or moved.
 	IndexerURLs []string
 	Secret      string
 
@@ -98,6 +100,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 			DirectoryURL: config.DirectoryURL, DirectoryOptions: config.DirectoryOptions, Relays: config.Relays, NamedViews: config.NamedViews,
 			Indexes: config.Apps.Indexes(), Collections: config.Collections, Slots: ids.AllSlots,
 			CacheBytes: indexerCacheBytes, RetentionBytes: config.RetentionBytes, RetentionAge: config.RetentionAge,
+			Replication: replication.Config{Secret: config.Secret},
 		})
 	}
 	if err != nil {
@@ -134,27 +137,45 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 }
 
 func (v *View) openIndexer(node *daemon.Node, config indexer.Config) error {
+	config.IsInView = true
 	partition, err := indexer.Open(node, config)
 	if err != nil {
 		return err
 	}
-	v.services = append(v.services, partition)
-	v.routing, _ = viewstate.NewRouting(partition) // One partition cannot overlap another.
-	return nil
+	if config.Replication.Secret == "" {
+		v.services = append(v.services, partition)
+		v.routing, _ = viewstate.NewRouting(partition) // One partition cannot overlap another.
+		return nil
+	}
+	discovery, err := newDiscovery(node, config.Replication.Secret, nil, config.Indexes)
+	if err != nil {
+		return errors.Join(err, partition.Close())
+	}
+	splittable := &splittableIndexer{Indexer: partition, discovery: discovery}
+	node.Metrics.MustRegister(splittable)
+	v.services, v.routing = append(v.services, splittable), discovery.Routing()
+	return v.routing.Publish(partition)
 }
 
 func (v *View) connectIndexers(node *daemon.Node, config Config, indexes []viewstate.Index) error {
 	if config.Secret == "" {
 		return errors.New("a view with indexer URLs needs the indexers' secret")
 	}
-	schema, err := repostore.NewSchema(indexes, nil)
+	discovery, err := newDiscovery(node, config.Secret, config.IndexerURLs, indexes)
 	if err != nil {
 		return err
 	}
-	discovery := remote.NewDiscovery(remote.NewConnector(node.Network, config.Secret, schema), config.IndexerURLs, node.Logger)
 	node.Metrics.MustRegister(discovery)
 	v.services, v.routing = append(v.services, discovery), discovery.Routing()
 	return nil
+}
+
+func newDiscovery(node *daemon.Node, secret string, seedURLs []string, indexes []viewstate.Index) (*remote.Discovery, error) {
+	schema, err := repostore.NewSchema(indexes, nil)
+	if err != nil {
+		return nil, err
+	}
+	return remote.NewDiscovery(remote.NewConnector(node.Network, secret, schema), seedURLs, node.Logger), nil
 }
 
 // Routing returns the view's partitions.

@@ -101,7 +101,7 @@ func runView(ctx context.Context, command *cli.Command) error {
 		return newUsageError("--indexer excludes --directory and --relay, which belong to the indexers")
 	case isQueryNode && command.String("group-secret-file") == "":
 		return newUsageError("--indexer requires --group-secret-file")
-	case isQueryNode:
+	case command.String("group-secret-file") != "":
 		if config.Secret, err = daemon.ReadSecretFile(command.String("group-secret-file")); err != nil {
 			return newUsageError("--group-secret-file: %w", err)
 		}

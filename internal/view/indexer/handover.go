@@ -76,6 +76,18 @@ func (x *Indexer) changePhase(ctx context.Context, control repostore.Control) er
 	return err
 }
 
+// ListSuccessorURLs returns the members of the partitions that have replaced this one, or nil.
+func (x *Indexer) ListSuccessorURLs() (memberURLs []string, err error) {
+	metadata, err := x.loadMetadata(x.group.Store())
+	if err != nil || metadata.Phase != repostore.PhaseRetired {
+		return nil, err
+	}
+	for _, successor := range metadata.Successors {
+		memberURLs = append(memberURLs, successor.Members...)
+	}
+	return memberURLs, nil
+}
+
 func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
 	metadata, err := s.loadMetadata(s.group.Store())
 	if err != nil {

@@ -59,6 +59,8 @@ type Config struct {
 	Slots ids.SlotRange
 	// Standby makes a new partition wait for a split or a move instead of fetching from hosts.
 	Standby bool
+	// IsInView says that the process is the whole view. Its record in the archive is then the same with and without a secret.
+	IsInView bool
 	// NamedViews are the normalized URLs of views whose exports stand in for hosts that are down.
 	NamedViews []string
 	// GatewayURL, if set, is another indexer of the view whose identity barriers and head audit this one shares.
@@ -127,7 +129,10 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if node.Archive != nil {
 		var part string
 		if config.Replication.Secret != "" {
-			part, indexer.viewArchive = config.Slots.String(), openViewArchive(node.Archive, config.Replication.Secret)
+			indexer.viewArchive = openViewArchive(node.Archive, config.Replication.Secret)
+		}
+		if config.Replication.Secret != "" && !config.IsInView {
+			part = config.Slots.String()
 		}
 		indexer.archive = node.Archive.OpenService(node.Role, node.PublicURL, part)
 		promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -262,11 +267,7 @@ func (x *Indexer) getBackupOrigin() (string, error) {
 	if !metadata.IsPublished {
 		return "", x.newUnavailableError("is not built yet")
 	}
-	if metadata.Phase == repostore.PhaseRetired {
-		var memberURLs []string
-		for _, successor := range metadata.Successors {
-			memberURLs = append(memberURLs, successor.Members...)
-		}
+	if memberURLs, _ := x.ListSuccessorURLs(); len(memberURLs) > 0 { // The metadata has just been read.
 		return "", fmt.Errorf("the partition is retired; back up its successors at %v", memberURLs)
 	}
 	return fmt.Sprintf("partition %d", metadata.ID), nil

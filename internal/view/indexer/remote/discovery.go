@@ -62,9 +62,12 @@ func NewDiscovery(connector Connector, seedURLs []string, logger *slog.Logger) *
 func (d *Discovery) Routing() *viewstate.Routing { return d.routing }
 
 // Run probes until ctx is canceled, and returns nil.
-func (d *Discovery) Run(ctx context.Context) error {
+func (d *Discovery) Run(ctx context.Context) error { return d.RunFrom(ctx, d.seedURLs) }
+
+// RunFrom is Run for other seeds than those of NewDiscovery.
+func (d *Discovery) RunFrom(ctx context.Context, seedURLs []string) error {
 	d.mutex.Lock()
-	d.addMembers(ctx, d.seedURLs)
+	d.addMembers(ctx, seedURLs)
 	d.mutex.Unlock()
 	<-ctx.Done()
 	d.probes.Wait()
