@@ -229,3 +229,4 @@ These runs had load averages of 70 to 500 on 32 processors.
 | `TestRelayDoesNotDemoteAHostForTheEventsThatItsRestorePublishesAgain`, 6 of 220 | A key rotation overtook the sign-up, so the relay first accepted the next post, and had no copy of the rotation's commit. The restore rightly fenced the account. Waiting for the relay's first listing, my first guess, changed nothing. | The fixture waits until the relay has the sign-up. |
 | `TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving`, always without a network | Its node dialed `alice.example.com` through the machine's DNS. By reading, it also raced with a retry after 100 ms. | Nodes of `daemontest` reach only loopback. The test stops its node's wall clock. |
 | `TestWorkOfAReadDoesNotDependOnLaterWrites` | It writes 4,000 records within a read's timeout. | It runs in virtual time. |
+| `TestEmptyMembersJoinARestoredOneThatStillAppliesItsLog`, once | **The product was wrong.** A starting member reads the archive and then asks its peers. If they registered the service in between, it took the archive for lost, and exited. | It reads the record again. `TestMemberStartsIfItsPeersRegisterAfterItsReadOfTheArchive` failed with the same message. |

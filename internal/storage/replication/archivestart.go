@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,6 +79,24 @@ func (g *Group) awaitArchive(ctx context.Context) *startup.Archive {
 	case <-time.After(max(time.Until(run.graceEnd), minRecoveryDelay)):
 		return &startup.Archive{Err: errors.Join(archive.ErrUnavailable, errors.New("it has not responded yet"))}
 	}
+}
+
+// confirmMissingRecord fails if the peers may have registered the service between the read of state and poll. The start
+// would otherwise take the archive for lost. state may be nil.
+func (g *Group) confirmMissingRecord(ctx context.Context, state *startup.Archive, poll pollResult) error {
+	if state == nil || !errors.Is(state.Err, archive.ErrNotFound) || state.Manifest.ServiceID != "" {
+		return nil
+	}
+	for _, status := range poll.statuses {
+		if !status.Service.IsRegistered {
+			continue
+		}
+		if _, err := g.archiver.log.ReadManifest(ctx); !errors.Is(err, archive.ErrNotFound) {
+			return cmp.Or(err, errDecideAgain)
+		}
+		break
+	}
+	return nil
 }
 
 // mergeRecord returns the record's voters if they are later than m. state may be nil.

@@ -85,6 +85,9 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	var poll pollResult
 	if r.id != standaloneID {
 		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.newest.mergeRecord(state).listVoterURLs()))
+		if err := r.confirmMissingRecord(ctx, state, poll); err != nil {
+			return err
+		}
 		poll.excludeReplacedDisks(state)
 		if err := r.mergeMemberships(poll, &r.newest); err != nil {
 			if alone := startup.Decide(r.buildStartInput(state, pollResult{}, r.newest)); state != nil && alone.Action == startup.Refuse {
