@@ -100,7 +100,7 @@ func (s *session) handleRequestCrawl(w http.ResponseWriter, request *http.Reques
 		return err
 	}
 	policy, isKnown := s.hosts.getPolicy(hostURL)
-	if policy.Banned {
+	if policy.Banned || s.hosts.findBannedDomain(hostURL) != "" {
 		return xrpc.NewError(http.StatusBadRequest, "HostBanned", "%s is banned from this relay", hostURL)
 	}
 	if !isKnown {
@@ -223,7 +223,9 @@ func (s *session) describeHost(source reposync.SourceStatus) HostStatus {
 		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes,
 		ExchangeCount: source.ExchangeCount, PendingSeq: source.PendingSeq,
 	}
-	switch {
+	switch domain := s.hosts.findBannedDomain(source.URL); {
+	case domain != "":
+		status.Status, status.Reason = "banned", "the domain "+domain+" is banned"
 	case policy.Banned:
 		status.Status = "banned"
 	case source.Throttled:

@@ -52,8 +52,8 @@ func loadHostTable(node *daemon.Node, sink *sink, engine *reposync.Engine, confi
 	}
 	var err error
 	table.policies, err = sink.loadPolicies(config.HostURLs)
-	for hostURL, policy := range table.policies {
-		engine.SetHost(hostURL, policy)
+	for hostURL := range table.policies {
+		table.applyPolicy(hostURL)
 	}
 	return table, err
 }
@@ -77,10 +77,10 @@ func (s storage) loadPolicies(configuredURLs []string) (map[string]hostpolicy.Po
 // listCrawledHosts returns the hosts that this member would subscribe to as the leader.
 func (r *Relay) listCrawledHosts() ([]string, error) {
 	policies, err := r.storage.loadPolicies(r.config.HostURLs)
-	maps.DeleteFunc(policies, func(hostURL string, policy hostpolicy.Policy) bool {
-		return policy.Banned || hostpolicy.IsPattern(hostURL)
-	})
-	return slices.Collect(maps.Keys(policies)), err
+	table := hostTable{policies: policies}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(policies)), func(hostURL string) bool {
+		return policies[hostURL].Banned || hostpolicy.IsPattern(hostURL) || table.findBannedDomain(hostURL) != ""
+	}), err
 }
 
 func (t *hostTable) getPolicy(hostURL string) (policy hostpolicy.Policy, isKnown bool) {
@@ -96,7 +96,7 @@ func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) er
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous, isKnown := t.policies[hostURL]
-	if !isKnown && len(t.policies) >= MaxHostCount {
+	if !isKnown && len(t.policies) >= MaxHostCount && !hostpolicy.IsPattern(hostURL) {
 		return xrpc.NewError(http.StatusForbidden, "HostLimitReached", "this relay already crawls %d hosts", MaxHostCount)
 	}
 	policy := previous
@@ -105,7 +105,7 @@ func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) er
 	}
 	edit(&policy)
 	if isKnown && policy == previous {
-		t.engine.SetHost(hostURL, policy)
+		t.applyPolicy(hostURL)
 		return nil
 	}
 	return t.setPolicy(hostURL, policy)
@@ -117,6 +117,6 @@ func (t *hostTable) setPolicy(hostURL string, policy hostpolicy.Policy) error {
 		return err
 	}
 	t.policies[hostURL] = policy
-	t.engine.SetHost(hostURL, policy)
+	t.applyPolicy(hostURL)
 	return nil
 }

@@ -181,6 +181,8 @@ func (r *Relay) registerEndpoints() {
 	router.Query(hostapi.MethodListHeldCommits, r.serveOnLeader((*session).handleListHeldCommits))
 	router.Query(hostapi.MethodListSeals, r.serveOnLeader((*session).handleListSeals))
 	router.Procedure(MethodUpdateHost, r.serveAdminOnLeader(requirePolicies((*session).handleUpdateHost)))
+	router.Procedure(MethodUpdateDomain, r.serveAdminOnLeader(requirePolicies((*session).handleUpdateDomain)))
+	router.Query(MethodListBannedDomains, r.serveAdminOnLeader(requirePolicies((*session).handleListBannedDomains)))
 	router.Query(MethodListSubscribers, r.node.RequireAdmin(r.handleListSubscribers))
 	router.Query(inspection.MethodTraceRepo, r.serveOnLeader(func(s *session, w http.ResponseWriter, request *http.Request) error {
 		return inspection.ServeTrace(s, w, request)

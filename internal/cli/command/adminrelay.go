@@ -26,6 +26,27 @@ func setHostBan(isBanned bool) adminAction {
 	}
 }
 
+func setDomainBan(isBanned bool) adminAction {
+	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+		if err := client.Procedure(ctx, relay.MethodUpdateDomain, relay.DomainUpdate{Domain: command.Args().First(), Banned: &isBanned}, nil); err != nil {
+			return err
+		}
+		return listBannedDomains(ctx, command, client)
+	}
+}
+
+func listBannedDomains(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	var list relay.DomainList
+	if err := client.Query(ctx, relay.MethodListBannedDomains, nil, &list); err != nil {
+		return err
+	}
+	rows := [][]string{{"BANNED DOMAIN", "KNOWN HOSTS"}}
+	for _, banned := range list.Domains {
+		rows = append(rows, []string{banned.Domain, strconv.Itoa(banned.HostCount)})
+	}
+	return printResult(command, list, "%s", formatTable(rows))
+}
+
 func setHostGone(isGone bool) adminAction {
 	return func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
 		return updateViewHost(ctx, command, client, hostpolicy.Update{Hostname: command.Args().First(), Gone: &isGone})

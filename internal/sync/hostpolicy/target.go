@@ -27,7 +27,7 @@ func IsPattern(hostURL string) bool {
 // A full URL always selects that host. knownURLs are the hosts that the node follows.
 func CheckTarget(hostname, hostURL string, knownURLs iter.Seq[string]) error {
 	if IsPattern(hostURL) {
-		return xrpc.InvalidRequest("hostname=%.200q is a pattern; a policy applies to one host, so name each host", hostname)
+		return xrpc.InvalidRequest("hostname=%.200q is a pattern; a policy applies to one host, so name each host, or use `mumble admin ban-domain` on a relay", hostname)
 	}
 	if strings.Contains(hostname, "://") {
 		return nil
