@@ -65,7 +65,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 	if logFormat != "text" && logFormat != "json" {
 		return newUsageError("--log-format=%q is neither text nor json", logFormat)
 	}
-	groupSecret, err := readGroupSecret(command)
+	groupSecret, acceptedGroupSecret, err := readGroupSecrets(command)
 	if err != nil {
 		return err
 	}
@@ -77,6 +77,7 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		AllowPrivateNetwork: command.Bool("allow-private-network"),
 		AdminTokenFile:      command.String("admin-token-file"),
 		GroupSecret:         groupSecret,
+		AcceptedGroupSecret: acceptedGroupSecret,
 		WitnessDir:          command.String("witness-dir"),
 		LogLevel:            logLevel,
 		LogsJSON:            logFormat == "json",

@@ -54,5 +54,8 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 	if config.Replication.Secret == "" {
 		return newUsageError("--group-secret-file is required: query nodes authenticate with it")
 	}
+	if config.Replication.AcceptedSecret != "" {
+		return newUsageError("an indexer has no --accepted-group-secret-file: the secret also identifies its view in the archive and to query nodes")
+	}
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return indexer.Open(node, config) })
 }

@@ -18,6 +18,7 @@ func newReplicationFlags() []cli.Flag {
 		newURLListFlag("member", "`URL` of each member of the replicated group, this one included (default: no replication)", false),
 		newURLFlag("member-url", "`URL` of this member (default: --public-url)", false),
 		&cli.StringFlag{Name: "group-secret-file", Usage: "`FILE` with the secret that the members of the group share"},
+		&cli.StringFlag{Name: "accepted-group-secret-file", Usage: "`FILE` with a second secret that other members may use, during a rotation (not for an indexer)"},
 		&cli.DurationFlag{
 			Name: "election-timeout", Value: replication.DefaultElectionTimeout,
 			Usage: "`DURATION` without a leader before an election; at least six round trips between members",
@@ -46,8 +47,9 @@ func newReplicationFlags() []cli.Flag {
 
 // getReplicationConfig returns the settings of newReplicationFlags. The role adds its cache size and retention.
 func getReplicationConfig(command *cli.Command) (replication.Config, error) {
-	secret, err := readGroupSecret(command)
+	secret, acceptedSecret, err := readGroupSecrets(command)
 	return replication.Config{
+		AcceptedSecret:    acceptedSecret,
 		Secret:            secret,
 		Members:           getURLs(command, "member"),
 		MemberURL:         getURL(command, "member-url"),
@@ -59,15 +61,16 @@ func getReplicationConfig(command *cli.Command) (replication.Config, error) {
 	}, err
 }
 
-// readGroupSecret returns "" if the command has no --group-secret-file.
-func readGroupSecret(command *cli.Command) (string, error) {
-	path := command.String("group-secret-file")
-	if path == "" {
-		return "", nil
+// readGroupSecrets returns "" for each of the two flags that the command lacks.
+func readGroupSecrets(command *cli.Command) (secret, acceptedSecret string, _ error) {
+	var secrets [2]string
+	for index, name := range []string{"group-secret-file", "accepted-group-secret-file"} {
+		if path := command.String(name); path != "" {
+			var err error
+			if secrets[index], err = daemon.ReadSecretFile(path); err != nil {
+				return "", "", fmt.Errorf("--%s: %w", name, err)
+			}
+		}
 	}
-	secret, err := daemon.ReadSecretFile(path)
-	if err != nil {
-		return "", fmt.Errorf("--group-secret-file: %w", err)
-	}
-	return secret, nil
+	return secrets[0], secrets[1], nil
 }

@@ -96,7 +96,9 @@ func loadAdminTokens(node *Node, config Config) ([]string, error) {
 	}
 	stored, err := node.readTokenFile(AdminTokenFileName)
 	if err == nil && config.GroupSecret != "" {
-		return adoptGroupToken(node, config.GroupSecret, stored)
+		tokens, err := adoptGroupToken(node, config.GroupSecret, stored)
+		accepted, acceptedError := deriveGroupToken(cmp.Or(config.AcceptedGroupSecret, config.GroupSecret))
+		return append(tokens, accepted), cmp.Or(err, acceptedError)
 	}
 	if err == nil && stored == "" {
 		stored = rand.Text()
@@ -105,10 +107,14 @@ func loadAdminTokens(node *Node, config Config) ([]string, error) {
 	return []string{stored}, err
 }
 
+func deriveGroupToken(groupSecret string) (string, error) {
+	key, err := hkdf.Key(sha256.New, []byte(groupSecret), nil, "mumble administration token", 20)
+	return groupTokenPrefix + hex.EncodeToString(key), err
+}
+
 // adoptGroupToken replaces the stored token. One that the node generated stays valid, because scripts may have a copy.
 func adoptGroupToken(node *Node, groupSecret, stored string) ([]string, error) {
-	key, err := hkdf.Key(sha256.New, []byte(groupSecret), nil, "mumble administration token", 20)
-	token := groupTokenPrefix + hex.EncodeToString(key)
+	token, err := deriveGroupToken(groupSecret)
 	if err == nil && stored != "" && !strings.HasPrefix(stored, groupTokenPrefix) {
 		err = node.writeTokenFile(ownTokenFileName, stored)
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	AdminTokenFile string
 	// GroupSecret, if set, determines that default token, so that all nodes of a group have the same.
 	GroupSecret string
+	// AcceptedGroupSecret, which is set during a rotation, determines another valid token.
+	AcceptedGroupSecret string
 	// WitnessDir holds the files with which a restarted process proves that its disk is current; see package witness.
 	// If it is empty, or FS is set without IsSimulated, every start is like one after a reboot.
 	WitnessDir string

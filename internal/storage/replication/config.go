@@ -42,6 +42,8 @@ type Config struct {
 	MemberURL string
 	// Secret authenticates and encrypts the traffic between members. It is required with Members.
 	Secret string
+	// AcceptedSecret is what other members may use instead of Secret, while that is rotated.
+	AcceptedSecret string
 	// ElectionTimeout is how long a follower waits for its leader, at least and at most twice.
 	// It should be six or more round trips.
 	ElectionTimeout time.Duration

@@ -55,7 +55,7 @@ type streamHello struct {
 }
 
 func (g *Group) registerPeerRoutes() (err error) {
-	if g.tunnels, err = transport.NewEndpoint(g.node.Network, g.config.Secret); err != nil {
+	if g.tunnels, err = transport.NewEndpoint(g.node.Network, g.config.Secret, g.config.AcceptedSecret); err != nil {
 		return err
 	}
 	g.forwarder = forward.New(g.lifetime, g.node.Router, g.tunnels, g.getPeerTimeout(), g.logger)

@@ -7,6 +7,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -39,14 +40,22 @@ type Endpoint struct {
 	tlsConfig *tls.Config
 }
 
-// NewEndpoint derives the key of secret.
-func NewEndpoint(network *netclient.Client, secret string) (*Endpoint, error) {
+func deriveKey(secret string) (ed25519.PrivateKey, error) {
 	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, upgradeProtocol, ed25519.SeedSize)
 	if err != nil {
 		return nil, err
 	}
-	privateKey := ed25519.NewKeyFromSeed(seed)
-	publicKey := privateKey.Public().(ed25519.PublicKey)
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// NewEndpoint proves possession of secret. The other end may prove that of secret or of acceptedSecret, which is optional.
+func NewEndpoint(network *netclient.Client, secret, acceptedSecret string) (*Endpoint, error) {
+	privateKey, err := deriveKey(secret)
+	acceptedKey, acceptedError := deriveKey(cmp.Or(acceptedSecret, secret))
+	if err := cmp.Or(err, acceptedError); err != nil {
+		return nil, err
+	}
+	publicKey, acceptedPublicKey := privateKey.Public().(ed25519.PublicKey), acceptedKey.Public().(ed25519.PublicKey)
 	template := new(x509.Certificate)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	if err != nil {
@@ -61,7 +70,7 @@ func NewEndpoint(network *netclient.Client, secret string) (*Endpoint, error) {
 		// The key is pinned instead of checked against a chain, whose validity period would depend on the wall clock.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
+			if peerKey := state.PeerCertificates[0].PublicKey; !publicKey.Equal(peerKey) && !acceptedPublicKey.Equal(peerKey) {
 				return ErrWrongSecret
 			}
 			return nil
