@@ -1,7 +1,8 @@
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN go build -trimpath -o /mumble ./cmd/mumble
+ARG VERSION
+RUN go build -trimpath -ldflags="-X mumble.social/mumble/internal/platform/daemon.version=$VERSION" -o /mumble ./cmd/mumble
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

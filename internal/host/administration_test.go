@@ -211,3 +211,17 @@ func TestSelectionOfAccounts(t *testing.T) {
 	expectSelection("signupNetwork=0.0.0.0/0&signupNetwork=::/0", "carol promo2")
 	expectSelection("createdAfter=2000-01-01T00:00:00Z", "alice carol promo1 promo2")
 }
+
+func TestCertificatesAreApprovedOnlyForHandles(t *testing.T) {
+	f := newFixture(t)
+	for name, expected := range map[string]int{
+		strings.ToUpper(f.alice.Handle): http.StatusOK, f.host.FormatHandle("mumble-doctor"): http.StatusOK,
+		f.host.FormatHandle("nobody"): http.StatusNotFound, "example.test": http.StatusNotFound, "": http.StatusNotFound,
+	} {
+		response, err := f.host.API.XRPC.HTTP.Get(f.host.URL + "/tls-check?domain=" + name)
+		f.check(err)
+		if xrpc.DiscardBody(response); response.StatusCode != expected {
+			t.Errorf("domain=%q has status %d, expected %d", name, response.StatusCode, expected)
+		}
+	}
+}

@@ -26,11 +26,13 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
-var spammerCount = flag.Int("spammers", 10_000, "number of spam accounts that the host's limit admits")
+var (
+	spammerCount    = flag.Int("spammers", 10_000, "number of spam accounts that the host's limit admits")
+	postsPerAccount = flag.Int("posts", 20, "number of posts of each account")
+)
 
 const (
 	userCount        = 500
-	postsPerAccount  = 20
 	spammersPerIP    = 20
 	reportCount      = 3000
 	concurrencyLimit = 32
@@ -95,7 +97,7 @@ func (w *wave) createAccount(name, address string) (*hosttest.Account, error) {
 	account.Client.Token = account.AccessToken
 	post := object{"$type": "app.bsky.feed.post", "text": "buy from " + name, "createdAt": time.Now().UTC().Format(time.RFC3339)}
 	write := object{"$type": "com.atproto.repo.applyWrites#create", "collection": "app.bsky.feed.post", "value": post}
-	_, err := account.Write(w.Context(), "applyWrites", object{"writes": slices.Repeat([]object{write}, postsPerAccount)})
+	_, err := account.Write(w.Context(), "applyWrites", object{"writes": slices.Repeat([]object{write}, *postsPerAccount)})
 	return account, err
 }
 

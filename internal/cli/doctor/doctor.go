@@ -3,7 +3,6 @@ package doctor
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/diagnosis"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/identity"
@@ -130,7 +130,7 @@ func (d Doctor) checkPublicURL(description hostapi.ServerDescription) error {
 // proxy cover every name of the domain.
 func (d Doctor) checkHandles(ctx context.Context, description hostapi.ServerDescription) error {
 	for _, domain := range description.AvailableUserDomains {
-		handle := strings.ToLower(rand.Text()) + domain
+		handle := backend.ProbeName + domain
 		if identity.IsTestHandle(handle) && !strings.HasPrefix(d.URL, "https:") {
 			return diagnosis.Skip("handles under " + domain + " resolve only on a private network")
 		}

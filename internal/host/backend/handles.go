@@ -70,8 +70,11 @@ func (b *Backend) releaseReassignedHandle(ctx context.Context, handle string, ho
 	return err
 }
 
+// ProbeName is a reserved name under the handle domain, with which `mumble doctor` checks DNS and certificates.
+const ProbeName = "mumble-doctor"
+
 // reservedNames would pass for the operator, or name a service under the host's domain.
-var reservedNames = strings.Fields(`
+var reservedNames = strings.Fields(ProbeName + `
 	abuse account accounts admin administrator api app atproto auth autoconfig autodiscover bluesky bsky did directory dns
 	ftp help hostmaster imap localhost login mail mod moderation moderator mta-sts mumble mx no-reply noreply ns ns1 ns2 oauth
 	official operator pds plc pop postmaster relay root security signin signup smtp staff status support system webmail

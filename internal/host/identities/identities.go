@@ -35,6 +35,7 @@ func Register(b *backend.Backend, viewURL string) *Service {
 	s, read := &Service{Verifier: ownership.Verifier{Backend: b}, viewURL: viewURL, operations: semaphore.NewWeighted(operationUnits)}, b.Store.ServeRead
 	b.Store.WaitForDepartures = s.newCatchUpWaiter()
 	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
+	b.Router.HandleFunc("GET /tls-check", read(s.checkCertificateName))
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
 	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))
 	b.Router.Procedure("com.atproto.identity.updateHandle", s.serveLocked(s.updateHandle))

@@ -1,0 +1,36 @@
+# A host behind Caddy, which gets its certificates. The settings are in .env and host.env; see docs/procedures.md.
+name: mumble
+services:
+  host:
+    image: ${MUMBLE_IMAGE:-mumble}
+    command: [host]
+    env_file: host.env
+    environment:
+      MUMBLE_PUBLIC_URL: https://${DOMAIN:?set DOMAIN in .env}
+      MUMBLE_ARCHIVE_KEY_FILE: /run/secrets/archive-key
+      MUMBLE_WITNESS_DIR: /dev/shm/mumble-compose-host
+    secrets: [archive-key]
+    volumes:
+      - host-data:/data
+      # The witness must outlive the container, and not the machine's memory.
+      - /dev/shm:/dev/shm
+    # For Prometheus and `mumble status`. The proxy hides /metrics.
+    ports: ["127.0.0.1:4100:8080"]
+    ulimits: {nofile: 65536}
+    stop_grace_period: 30s
+    restart: always
+  proxy:
+    image: caddy:2
+    environment:
+      DOMAIN: ${DOMAIN}
+    ports: ["80:80", "443:443"]
+    volumes:
+      - ./Caddyfile:/etc/caddy/Caddyfile:ro
+      - certificates:/data
+    restart: always
+secrets:
+  archive-key:
+    file: archive-key
+volumes:
+  host-data:
+  certificates:
