@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -39,6 +40,8 @@ type HostStatus struct {
 	Status       string `json:"status"` // active, offline, throttled or banned.
 	AccountLimit int64  `json:"accountLimit,omitempty"`
 	Reason       string `json:"reason,omitempty"`
+	// HostQuota limits the rate of the host's commits.
+	HostQuota hostpolicy.ByteQuota `json:"hostQuota,omitzero"`
 	// PendingBytes is the size of the events up to Seq that the stored heads do not reflect yet. A restored host waits for 0.
 	PendingBytes int `json:"pendingBytes,omitempty"`
 	// PendingSeq is reposync.SourceStatus.PendingSeq.
@@ -63,9 +66,10 @@ type HostList struct {
 
 // HostUpdate is the input of updateHost. An absent field is left unchanged.
 type HostUpdate struct {
-	Hostname     string `json:"hostname"`
-	Banned       *bool  `json:"banned,omitempty"`
-	AccountLimit *int64 `json:"accountLimit,omitempty"` // Zero is unlimited.
+	Hostname     string                `json:"hostname"`
+	Banned       *bool                 `json:"banned,omitempty"`
+	AccountLimit *int64                `json:"accountLimit,omitempty"` // Zero is unlimited.
+	HostQuota    *hostpolicy.ByteQuota `json:"hostQuota,omitempty"`    // Zero is unlimited.
 }
 
 // resolveHostname returns the URL of the host that a request names. A bare name means the crawled host of either
@@ -143,7 +147,7 @@ func (s *session) handleUpdateHost(w http.ResponseWriter, request *http.Request)
 	if input.AccountLimit != nil && *input.AccountLimit < 0 {
 		return xrpc.InvalidRequest("accountLimit=%d is negative", *input.AccountLimit)
 	}
-	if err := s.checkHostUpdate(&input, hostURL); err != nil {
+	if err := cmp.Or(cmp.Or(input.HostQuota, new(hostpolicy.ByteQuota)).Validate(), s.checkHostUpdate(&input, hostURL)); err != nil {
 		return err
 	}
 	if err := s.hosts.changePolicy(request.Context(), hostURL, input); err != nil {
@@ -164,7 +168,7 @@ func (s *session) checkHostUpdate(input *HostUpdate, hostURL string) error {
 	if err := hostpolicy.CheckTarget(input.Hostname, hostURL, slices.Values(knownURLs)); err != nil {
 		return err
 	}
-	if input.AccountLimit == nil && input.Banned != nil && !*input.Banned {
+	if input.AccountLimit == nil && input.HostQuota == nil && input.Banned != nil && !*input.Banned {
 		return xrpc.NewError(http.StatusNotFound, "HostNotFound", "this relay neither crawls nor bans %s, so nothing has changed", hostURL)
 	}
 	return nil
@@ -221,7 +225,7 @@ func (s *session) describeHost(source reposync.SourceStatus) HostStatus {
 	status := HostStatus{
 		Hostname: netclient.Hostname(source.URL), URL: source.URL, Seq: source.Seq, AccountCount: source.AccountCount,
 		Status: "active", AccountLimit: policy.AccountLimit, PendingBytes: source.PendingBytes,
-		ExchangeCount: source.ExchangeCount, PendingSeq: source.PendingSeq,
+		ExchangeCount: source.ExchangeCount, PendingSeq: source.PendingSeq, HostQuota: policy.HostQuota,
 	}
 	switch domain := s.hosts.findBannedDomain(source.URL); {
 	case domain != "":

@@ -30,6 +30,9 @@ func (u HostUpdate) apply(policy *hostpolicy.Policy) {
 	if u.AccountLimit != nil {
 		policy.AccountLimit = *u.AccountLimit
 	}
+	if u.HostQuota != nil {
+		policy.HostQuota = *u.HostQuota
+	}
 }
 
 // changePolicy applies an operator's update once the archive has it. A ban applies at once.

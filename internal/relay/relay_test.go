@@ -20,7 +20,9 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scrape"
 	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -229,6 +231,34 @@ func TestQuotaAndBanLoseNothingOnceLifted(t *testing.T) {
 	}
 	n.updateHost(relay.HostUpdate{Banned: new(false)})
 	n.waitForHead(alice.DID, bannedRev)
+}
+
+func TestCommitsBeyondAHostsRateArePublishedOnceItIsRaised(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	n.waitForHead(alice.DID, n.post(alice))
+	n.updateHost(relay.HostUpdate{HostQuota: &hostpolicy.ByteQuota{BurstBytes: 1, BytesPerSecond: 1}})
+	admittedRev := n.post(alice) // It uses the quota of over 1,000 s.
+	n.waitForHead(alice.DID, admittedRev)
+	delayedRevs := []ids.TID{n.post(alice), n.post(alice), n.post(alice)}
+	daemontest.WaitUntil(t, "the relay has refused a commit", func() error {
+		metrics, err := scrape.Fetch(t.Context(), n.relay.Client().HTTP, n.relay.URL)
+		if count := metrics.SumByLabel("sync_rejections_total", "reason")[hostpolicy.RestrictionHostQuota]; count == 0 {
+			return fmt.Errorf("it has refused %v, with error %v", count, err)
+		}
+		return nil
+	})
+	n.waitForHead(alice.DID, admittedRev)
+	n.updateHost(relay.HostUpdate{HostQuota: new(hostpolicy.ByteQuota)})
+	var publishedRevs []ids.TID
+	for _, summary := range readUntil(t, n.relay.URL, 0, delayedRevs[2]) {
+		if summary.Type == firehose.TypeCommit && summary.Rev > admittedRev {
+			publishedRevs = append(publishedRevs, summary.Rev)
+		}
+	}
+	if !slices.Equal(publishedRevs, delayedRevs) {
+		t.Errorf("the relay has published %v, expected %v", publishedRevs, delayedRevs)
+	}
 }
 
 func TestMirrorHasTheRelaysSequenceNumbers(t *testing.T) {

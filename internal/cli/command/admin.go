@@ -49,6 +49,7 @@ func newAdminCommand() *cli.Command {
 			{Name: "banned-domains", Usage: "list the domains that a relay bans", Action: withAdminClient(0, listBannedDomains)},
 			{Name: "declare-host-gone", Usage: "make a view serve what it has of a host's accounts, without waiting for the host to confirm them", ArgsUsage: "HOST", Action: withAdminClient(1, setHostGone(true))},
 			{Name: "undeclare-host-gone", Usage: "make a view wait for the host again", ArgsUsage: "HOST", Action: withAdminClient(1, setHostGone(false))},
+			{Name: "throttle-host", Usage: "set how many bytes of commits per second a relay accepts from a host, such as 100KiB; 0 is unlimited", ArgsUsage: "HOST SIZE", Action: withAdminClient(2, setHostRate)},
 			{Name: "limit-host", Usage: "set how many accounts a relay accepts from a host; 0 is unlimited", ArgsUsage: "HOST COUNT", Action: withAdminClient(2, setHostLimit)},
 		}),
 	}

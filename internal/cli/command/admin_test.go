@@ -69,6 +69,8 @@ func TestTraceReportsRelayBanAndQuota(t *testing.T) {
 	shell.expect(0, "Created", "account", "create", "bob")
 	shell.waitForOutput("exceeds its quota", "trace", "bob")
 
+	shell.expect(0, `"bytesPerSecond": 1048576`, "admin", "throttle-host", "--json", host.URL, "1MiB")
+	shell.expect(0, "spam.test", "admin", "ban-domain", "*.spam.test")
 	shell.expect(exitFailure, "is a pattern", "admin", "ban-host", "*.club.test")
 	shell.expect(exitFailure, "nothing has changed", "admin", "unban-host", "big.club.test")
 	shell.expect(0, "did not know this host", "admin", "ban-host", "big.club.test")

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -80,6 +81,16 @@ func setHostLimit(ctx context.Context, command *cli.Command, client xrpc.Client)
 	return updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: command.Args().First(), AccountLimit: &limit})
 }
 
+func setHostRate(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+	const burstSeconds, maxBytesPerSecond = 60, 1 << 40
+	rate, err := humanize.ParseBytes(command.Args().Get(1))
+	if err != nil || rate > maxBytesPerSecond {
+		return newUsageError("SIZE is %q; expected the bytes per second, such as 100KiB, and at most 1TiB", command.Args().Get(1))
+	}
+	quota := hostpolicy.ByteQuota{BurstBytes: burstSeconds * int64(rate), BytesPerSecond: int64(rate)}
+	return updateRelayHost(ctx, command, client, relay.HostUpdate{Hostname: command.Args().First(), HostQuota: &quota})
+}
+
 func listRelayHosts(ctx context.Context, command *cli.Command, client xrpc.Client) error {
 	var all relay.HostList
 	for cursor := ""; ; {
@@ -109,7 +120,7 @@ func updateRelayHost(ctx context.Context, command *cli.Command, client xrpc.Clie
 	switch {
 	case xrpc.HasErrorName(previousError, "HostNotFound"):
 		remark = "\nThe relay did not know this host, so the update affects no current account."
-	case previousError == nil && (previous.Status == "banned") == (status.Status == "banned") && previous.AccountLimit == status.AccountLimit:
+	case previousError == nil && (previous.Status == "banned") == (status.Status == "banned") && previous.AccountLimit == status.AccountLimit && previous.HostQuota == status.HostQuota:
 		remark = "\nThe host already had this policy; nothing has changed."
 	}
 	return printResult(command, status, "%s%s", formatRelayHosts(status), remark)
@@ -118,9 +129,9 @@ func updateRelayHost(ctx context.Context, command *cli.Command, client xrpc.Clie
 func formatRelayHosts(hosts ...relay.HostStatus) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprint(table, "HOST\tSTATUS\tACCOUNTS\tLIMIT\tSEQ\tREASON")
+	fmt.Fprint(table, "HOST\tSTATUS\tACCOUNTS\tLIMIT\tBYTES/S\tSEQ\tREASON")
 	for _, host := range hosts {
-		fmt.Fprintf(table, "\n%s\t%s\t%d\t%d\t%d\t%q", host.Hostname, host.Status, host.AccountCount, host.AccountLimit, host.Seq, host.Reason)
+		fmt.Fprintf(table, "\n%s\t%s\t%d\t%d\t%d\t%d\t%q", host.Hostname, host.Status, host.AccountCount, host.AccountLimit, host.HostQuota.BytesPerSecond, host.Seq, host.Reason)
 	}
 	_ = table.Flush()
 	return text.String()

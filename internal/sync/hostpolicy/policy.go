@@ -21,7 +21,7 @@ type Policy struct {
 	Gone bool `json:"gone,omitempty"`
 	// AccountLimit is the number of accounts beyond which a relay refuses new ones. 0 means no limit.
 	AccountLimit int64 `json:"accountLimit,omitempty"`
-	// HostQuota limits what a view takes from all of the host's accounts together. Default: no limit.
+	// HostQuota limits what a relay or a view takes from all of the host's accounts together. Default: no limit.
 	HostQuota ByteQuota `json:"hostQuota,omitzero"`
 	// AccountQuota limits what it takes from each. Default: 16 GiB, then 1 MiB/s.
 	AccountQuota ByteQuota `json:"accountQuota,omitzero"`
@@ -105,10 +105,16 @@ func (p *Policy) GetRestriction(hostUsage, accountUsage *Usage, now time.Time) s
 func (u *Update) Apply(policy Policy) (Policy, error) {
 	policy.Banned, policy.Gone = *cmp.Or(u.Banned, &policy.Banned), *cmp.Or(u.Gone, &policy.Gone)
 	policy.HostQuota, policy.AccountQuota = *cmp.Or(u.HostQuota, &policy.HostQuota), *cmp.Or(u.AccountQuota, &policy.AccountQuota)
-	for _, quota := range []ByteQuota{policy.HostQuota, policy.AccountQuota} {
-		if quota != (ByteQuota{}) && (quota.BurstBytes <= 0 || quota.BytesPerSecond <= 0) {
-			return Policy{}, xrpc.InvalidRequest("burstBytes=%d and bytesPerSecond=%d must both be positive, or both 0 for the default", quota.BurstBytes, quota.BytesPerSecond)
-		}
+	if err := cmp.Or(policy.HostQuota.Validate(), policy.AccountQuota.Validate()); err != nil {
+		return Policy{}, err
 	}
 	return policy, nil
+}
+
+// Validate returns an *xrpc.Error for an invalid quota.
+func (q ByteQuota) Validate() error {
+	if q != (ByteQuota{}) && (q.BurstBytes <= 0 || q.BytesPerSecond <= 0) {
+		return xrpc.InvalidRequest("burstBytes=%d and bytesPerSecond=%d must both be positive, or both 0 for the default", q.BurstBytes, q.BytesPerSecond)
+	}
+	return nil
 }

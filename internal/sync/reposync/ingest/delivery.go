@@ -128,7 +128,7 @@ func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {
 		g.rejectInput(in, result.SignatureError, now)
 	case restriction == hostpolicy.RestrictionBanned && in.Source.Host == nil: // The audit's cursor stays before it.
 		g.peers.Reject(entry.DID, entry.Identity.Host, restriction, "the operator has banned the host")
-	case restriction != "" && in.Source.Host == nil:
+	case restriction != "" && restriction != hostpolicy.RestrictionBanned:
 		g.peers.Reject(entry.DID, entry.Identity.Host, restriction, "the commit is fetched once the quota allows it")
 		entry.ObserveUnproven(&result.Commit.SignedCommit, now)
 	case !in.IsCommit(): // A #sync proves only that the host has signed this head.

@@ -24,7 +24,7 @@ func (g *Pipeline) forwardInputs(entry *repotable.Entry) {
 		commit := result.Commit
 		if !in.IsForwarded {
 			isValid := in.IsCommit() && commit != nil && result.Key.Defined() && result.SignatureError == nil && result.ProofError == nil
-			if !isValid || in.VerifiedEpoch != head.Epoch || h.ID != head.Host || h.Policy.Banned || commit.Rev <= rev || commit.PrevData != data ||
+			if !isValid || in.VerifiedEpoch != head.Epoch || h.ID != head.Host || h.Policy.Banned || h.Policy.HostQuota.BytesPerSecond > 0 || commit.Rev <= rev || commit.PrevData != data ||
 				in.WasDeferred || !entry.DID.IsPLC() {
 				return
 			}

@@ -75,9 +75,9 @@ func (entry *Entry) RetainSpan(r *checkpoint.Token) {
 	entry.RetainedSpans, r.Span = append(entry.RetainedSpans, r.Span), nil
 }
 
-// ChargeQuotas counts a commit or an export of the account against a view's quotas for h, which may be nil.
+// ChargeQuotas counts a commit or an export of the account against the quotas for h, which may be nil. A relay has none by default.
 func (entry *Entry) ChargeQuotas(h *peer.Host, byteCount int64, now time.Time) {
-	if h != nil && entry.StoresRecords() {
+	if h != nil && (entry.StoresRecords() || h.Policy.HostQuota.BytesPerSecond > 0) {
 		h.Policy.Charge(&h.Usage, &entry.Usage, byteCount, now)
 	}
 }
