@@ -163,10 +163,16 @@ func (w *world) sendReport(a *account, send func(request) *response) {
 	w.addResponse(host.name+" "+reason, flagSet, send(w.newProcedure(host, "com.atproto.moderation.createReport", input)))
 }
 
+// readReports reads the open reports and then the closed ones. A takedown moves a report only in that direction, so none is missed.
 func (w *world) readReports(a *account) {
 	host := a.host
-	if r := w.send(w.newQuery(host, "social.mumble.admin.listReports").withToken(adminToken)); r.status == http.StatusOK {
-		w.addListReads(host.name, w.reports[host], r)
+	open := w.send(w.newQuery(host, "social.mumble.admin.listReports").withToken(adminToken))
+	if open.status != http.StatusOK {
+		return
+	}
+	if all := w.send(w.newQuery(host, "social.mumble.admin.listReports", "closed", "true").withToken(adminToken)); all.status == http.StatusOK {
+		all.Sent, all.content = open.Sent, append(all.content, open.content...)
+		w.addListReads(host.name, w.reports[host], all)
 	}
 }
 
