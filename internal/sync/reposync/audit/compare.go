@@ -17,7 +17,13 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
 
-const comparisonChunkSize = 256 // Bounds how long live commits wait for the engine's mutex.
+const (
+	comparisonChunkSize = 256 // Bounds how long live commits wait for the engine's mutex.
+	// Two classifications of a page are recheckCostFactor times the duration of the first apart, from one to
+	// maxRecheckIntervals of delivery.Timing.RecheckInterval. In a catch-up they would take a sixth of the engine's mutex.
+	recheckCostFactor   = 200
+	maxRecheckIntervals = 4
+)
 
 // comparePage starts a repair for each listed head that the streams do not deliver. The
 // cursor is stored once those repairs are in the checkpoint.
@@ -125,14 +131,20 @@ type auditedHead struct {
 // repairUndelivered waits until each head has arrived or is no longer in transit, and repairs the latter.
 func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, span *checkpoint.Span, hasMore bool) error {
 	// The end of a listing has the newest commits, which even a stream that counts as down may deliver.
-	for ; len(pending) > 0; hasMore = false {
+	interval := a.owner.env.Timing.RecheckInterval
+	for delay := interval; len(pending) > 0; hasMore = false {
 		if !hasMore {
-			if err := syncutil.Sleep(ctx, a.owner.env.Timing.RecheckInterval, nil); err != nil {
+			if err := syncutil.Sleep(ctx, delay, nil); err != nil {
 				return err
 			}
 		}
 		var due []auditedHead
-		pending, due = a.selectDue(pending)
+		start := time.Now()
+		if pending, due = a.selectDue(pending); len(pending) > comparisonChunkSize {
+			delay = min(max(interval, recheckCostFactor*time.Since(start)), maxRecheckIntervals*interval)
+		} else {
+			delay = interval
+		}
 		pending = a.postponeLagging(pending, span)
 		if err := a.repairDiffering(ctx, due, span); err != nil {
 			return err

@@ -30,8 +30,9 @@ type worker struct {
 	batch         repotable.InputBatch
 	inputs        []*repotable.Input // Those in batch.
 	spooledInputs []spooledInput
-	weight        int       // Its part of verifyingWeight.
-	takenAt       time.Time // When it took its runs.
+	unconfirmed   map[ids.DID]error // The result of confirmIdentities.
+	weight        int               // Its part of verifyingWeight.
+	takenAt       time.Time         // When it took its runs.
 }
 
 func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
@@ -39,19 +40,19 @@ func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
 	if class == scheduler.Live {
 		wake = d.live.wake
 	}
-	for hasWork := false; ; {
-		if d.env.WithLock(func() { hasWork = d.selectWork(class) != nil }); !hasWork {
-			select {
-			case <-wake:
-				continue
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	for {
+		var err error
+		d.env.WithLock(func() {
+			w.deliverBatch()
+			err = d.env.WaitForSignal(ctx, wake, func() bool { return d.selectWork(class) != nil })
+		})
+		if err == nil {
+			err = w.verifyBatch(ctx)
 		}
-		if err := w.verifyBatch(ctx); err != nil {
-			return err
+		if err == nil {
+			err = w.confirmIdentities(ctx)
 		}
-		if err := w.deliverBatch(ctx); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -147,16 +148,11 @@ func (w *worker) addInput(entry *repotable.Entry, src *peer.Source, frame deferr
 	w.batch.Add(in, frame.sizeBytes)
 }
 
-func (w *worker) deliverBatch(ctx context.Context) error {
-	unconfirmed, err := w.confirmIdentities(ctx)
-	if err != nil {
-		return err
-	}
-	w.env.Lock()
-	defer w.env.Unlock()
+// deliverBatch empties the batch, which may be empty. The engine's mutex is held.
+func (w *worker) deliverBatch() {
 	now := time.Now()
 	for _, in := range w.inputs {
-		in.HasPassedBarrier, in.BarrierError = true, unconfirmed[in.Summary.DID]
+		in.HasPassedBarrier, in.BarrierError = true, w.unconfirmed[in.Summary.DID]
 	}
 	w.batch.Deliver(now)
 	clear(w.inputs)
@@ -170,12 +166,12 @@ func (w *worker) deliverBatch(ctx context.Context) error {
 		w.output.QueueAfterAll(repostate.CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
 		w.WakeWorkers()
 	}
-	return nil
 }
 
 // confirmIdentities confirms the DIDs that the barriers of their frames do not cover by themselves.
-func (w *worker) confirmIdentities(ctx context.Context) (map[ids.DID]error, error) {
-	didsBySpan, unconfirmed := make(map[*checkpoint.Span][]ids.DID), make(map[ids.DID]error)
+func (w *worker) confirmIdentities(ctx context.Context) error {
+	didsBySpan := make(map[*checkpoint.Span][]ids.DID)
+	w.unconfirmed = make(map[ids.DID]error)
 	for _, in := range w.inputs {
 		span := in.Token.Span
 		didsBySpan[span] = append(didsBySpan[span], in.Summary.DID)
@@ -183,9 +179,9 @@ func (w *worker) confirmIdentities(ctx context.Context) (map[ids.DID]error, erro
 	for span, dids := range didsBySpan {
 		causes, err := env.WaitForBarrier(ctx, span.Barrier, dids...)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		maps.Copy(unconfirmed, causes)
+		maps.Copy(w.unconfirmed, causes)
 	}
-	return unconfirmed, nil
+	return nil
 }

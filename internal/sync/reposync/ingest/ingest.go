@@ -113,7 +113,13 @@ func (g *Pipeline) findSubscription(origin *peer.Source) *subscription {
 }
 
 // NewBatch implements backlog.Pipeline.
-func (g *Pipeline) NewBatch() repotable.InputBatch { return g.newVerifier() }
+func (g *Pipeline) NewBatch() repotable.InputBatch {
+	v := g.newVerifier()
+	if g.env.Role.StoresRecords() { // A relay's backlog has only bulk commits, and the excess of busy accounts.
+		v.batchFactor = g.getMaxBatchFactor()
+	}
+	return v
+}
 
 // ResumeIfDrained implements backlog.Pipeline.
 func (g *Pipeline) ResumeIfDrained(src *peer.Source) { g.resumeIfDrained(g.findSubscription(src)) }

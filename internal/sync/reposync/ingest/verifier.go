@@ -17,9 +17,11 @@ import (
 const (
 	// A verifier takes up to this many inputs at a time: enough to fill the SIMD lanes of signing.VerifyBatch.
 	maxVerifyBatchSize = 32
-	// A relay's verifier takes up to this many batches from a long queue, because each handoff of a contended mutex
-	// leaves it unused until the next holder runs. A view's verifiers must yield to reads sooner.
-	maxBatchFactor = 4
+	// A verifier takes up to this many batches from a long queue, because each handoff of a contended mutex leaves it
+	// unused until the next holder runs. A view's must yield to reads sooner, so they take one for each
+	// processorsPerBatch processors, and no more bytes.
+	maxBatchFactor     = 4
+	processorsPerBatch = 4
 )
 
 // verifyQueue holds the live inputs. It serves the sources in turn, so that none can starve another.
@@ -84,6 +86,13 @@ type verifier struct {
 
 func (g *Pipeline) newVerifier() *verifier { return &verifier{pipeline: g, batchFactor: 1} }
 
+func (g *Pipeline) getMaxBatchFactor() int {
+	if g.env.Role.StoresRecords() {
+		return min(max(1, g.env.ProcessorCount/processorsPerBatch), maxBatchFactor)
+	}
+	return maxBatchFactor
+}
+
 func (g *Pipeline) runVerifier(ctx context.Context) error {
 	for v := g.newVerifier(); ; {
 		select {
@@ -116,9 +125,7 @@ func (v *verifier) exchangeTasks() bool {
 	if v.Deliver(time.Now()); !waiting.isDue() {
 		return false
 	}
-	if !g.env.Role.StoresRecords() {
-		v.batchFactor = min(1+waiting.count/(g.env.ProcessorCount*maxVerifyBatchSize), maxBatchFactor)
-	}
+	v.batchFactor = min(1+waiting.count/(g.env.ProcessorCount*maxVerifyBatchSize), g.getMaxBatchFactor())
 	for waiting.count > 0 && !v.IsFull() {
 		src := waiting.sources.Pop()
 		in := src.unverified.Pop()
@@ -141,7 +148,11 @@ func (v *verifier) exchangeTasks() bool {
 func (v *verifier) GetByteCount() int { return v.byteCount }
 
 func (v *verifier) IsFull() bool {
-	return len(v.tasks) >= v.batchFactor*maxVerifyBatchSize || v.byteCount >= v.batchFactor*repotable.MaxVerifyBatchBytes
+	maxBytes := repotable.MaxVerifyBatchBytes
+	if !v.pipeline.env.Role.StoresRecords() {
+		maxBytes *= v.batchFactor
+	}
+	return len(v.tasks) >= v.batchFactor*maxVerifyBatchSize || v.byteCount >= maxBytes
 }
 
 // Add and Deliver are called with the engine's mutex held.
