@@ -1,11 +1,13 @@
 package identity
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -80,6 +82,9 @@ type source struct {
 	timeout        time.Duration
 	lastError      error // Of the last read that ended.
 	lastCheckpoint plc.Checkpoint
+
+	// anchorEntry is the only entry of the last page that had no new one. Most pages of barriers repeat it.
+	anchorEntry atomic.Pointer[logEntry]
 }
 
 func newSource(name string, export exportFunc, metrics *mirrorMetrics, minTimeout, maxTimeout time.Duration) *source {
@@ -193,8 +198,10 @@ func (s *source) readPage(ctx context.Context, from anchor, request plc.ExportRe
 	start := time.Now()
 	response, err := s.export(ctx, request)
 	if err == nil {
-		page, err = parsePage(response, request, from)
-		page.source = s
+		page, err = parsePageAfter(s.anchorEntry.Load(), response, request, from)
+		if page.source = s; len(page.entries) == 1 {
+			s.anchorEntry.Store(new(page.entries[0]))
+		}
 	}
 	s.recordResult(timeout, time.Since(start), response.Checkpoint, err)
 	return page, err
@@ -216,6 +223,11 @@ func (s *source) recordResult(timeout, latency time.Duration, checkpoint plc.Che
 }
 
 func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) (logPage, error) {
+	return parsePageAfter(nil, response, request, from)
+}
+
+// parsePageAfter is parsePage, and does not decode a page whose only line is that of known, which may be nil.
+func parsePageAfter(known *logEntry, response plc.ExportPage, request plc.ExportRequest, from anchor) (logPage, error) {
 	page := logPage{
 		entries:        make([]logEntry, len(response.Lines)),
 		isFiltered:     request.Slots != nil && *request.Slots != ids.AllSlots,
@@ -226,7 +238,9 @@ func parsePage(response plc.ExportPage, request plc.ExportRequest, from anchor) 
 	if page.isLinearizable && page.headSeq < from.Seq {
 		return logPage{}, &shortLogError{headSeq: page.headSeq, mergedSeq: from.Seq}
 	}
-	if err := decodeLines(page.entries, response.Lines); err != nil {
+	if known != nil && len(response.Lines) == 1 && bytes.Equal(response.Lines[0], known.line) {
+		page.entries[0].Entry = known.Entry
+	} else if err := decodeLines(page.entries, response.Lines); err != nil {
 		return logPage{}, fmt.Errorf("decode the export after seq %d: %w", request.After, err)
 	}
 	previousSeq := request.After
