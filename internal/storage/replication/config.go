@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/store"
+	"mumble.social/mumble/internal/storage/writeback"
 )
 
 const (
@@ -95,8 +96,8 @@ type Config struct {
 	// writes in Group.Store. It is off because that costs a commit per command, and has its own types of readers. Turn it
 	// on for a state machine with large commands and random keys. See journal/write-back-tables.md.
 	UsesBranches bool
-	// UniformPrefixes is that of writeback.Options.
-	UniformPrefixes [][]byte
+	// KeyHints are for Group.Store.
+	KeyHints writeback.KeyHints
 	// RetentionBytes, RetentionAge and TailBytes are those of eventlog.Options, for the emitted events.
 	RetentionBytes int64
 	RetentionAge   time.Duration

@@ -97,7 +97,7 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 		return err
 	}
 	if config.UsesBranches {
-		r.recent = writeback.New(r.db, writeback.Options{TableBytes: tableBytes, UniformPrefixes: config.UniformPrefixes, Workers: config.CommitWorkers})
+		r.recent = writeback.New(r.db, writeback.Options{TableBytes: tableBytes, KeyHints: config.KeyHints, Workers: config.CommitWorkers})
 	}
 	r.log, err = raftlog.Open(eventlog.Options{
 		FS: r.fs, Dir: r.fs.PathJoin(r.directory, "raft"),

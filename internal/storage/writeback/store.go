@@ -54,13 +54,19 @@ type ReadWriter interface {
 	DeleteRange(start, end []byte) error
 }
 
+// KeyHints describe the use of keys. They affect only speed.
+type KeyHints struct {
+	// UniformPrefixes are those of the numerous keys whose next two bytes are uniformly distributed. None may start with another.
+	UniformPrefixes [][]byte
+	// HotKeys are a few that Get reads far more often than they are written. It reads each from the database once per Drain.
+	HotKeys [][]byte
+}
+
 // Options configures a Store.
 type Options struct {
 	// TableBytes is the size at which a table should be drained. Commits go on in another meanwhile.
 	TableBytes int64
-	// UniformPrefixes are those of the numerous keys whose next two bytes are uniformly distributed. None may start with
-	// another. They affect only speed.
-	UniformPrefixes [][]byte
+	KeyHints
 	// Workers inserts the batches of a large commit.
 	Workers parallel.Workers
 }
@@ -90,7 +96,7 @@ func New(db *pebble.DB, options Options) *Store {
 	s := &Store{db: db, options: options, drainSlot: make(chan struct{}, 1)}
 	s.layout.prefixes = slices.SortedFunc(slices.Values(options.UniformPrefixes), slices.Compare)
 	s.layout.bitCount = min(bits.Len64(uint64(options.TableBytes/bytesPerBucket/2)), 16)
-	s.current.Store(newVersion(db.NewSnapshot(), newTable(s.layout)))
+	s.current.Store(newVersion(s.openDatabase(), newTable(s.layout)))
 	return s
 }
 
@@ -245,7 +251,7 @@ func (s *Store) finishDrain() (err error) {
 
 // replaceTables publishes the database's current state, with tables that have exactly the commits that it lacks.
 func (s *Store) replaceTables(selectTables func(previous []*table) []*table) error {
-	database := s.db.NewSnapshot()
+	database := s.openDatabase()
 	s.commitMutex.Lock()
 	previous := s.current.Load()
 	s.current.Store(newVersion(database, selectTables(previous.tables)...))

@@ -35,7 +35,7 @@ func openDatabase(t testing.TB, options store.Options) *pebble.DB {
 }
 
 func openStore(t testing.TB, disk vfs.FS) *Store {
-	s := New(openDatabase(t, store.Options{FS: disk, Tune: TuneOptions}), Options{TableBytes: 512 << 10, UniformPrefixes: testPrefixes})
+	s := New(openDatabase(t, store.Options{FS: disk, Tune: TuneOptions}), Options{TableBytes: 512 << 10, KeyHints: KeyHints{testPrefixes, [][]byte{{'a'}, {'b'}, {'d'}}}})
 	t.Cleanup(func() { checkError(t, s.Close()) })
 	return s
 }

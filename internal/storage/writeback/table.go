@@ -7,12 +7,16 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"mumble.social/mumble/internal/storage/store"
 )
 
 // maxHeight makes the links of a bucket half a cache line. Each level has a quarter of the nodes of the one below.
 const maxHeight = 8
+
+// prefetchCount is the number of insertions whose buckets are loaded together.
+const prefetchCount = 32
 
 // table is an ordered set of row versions and range deletions, to which nothing is ever done but insertion. Each bucket
 // is a skip list. It is safe for concurrent use, except that concurrent insertions must concern different keys.
@@ -99,6 +103,9 @@ func (t *table) insertWrites(batch *Batch, start int, firstSeq uint32) error {
 	nodes := t.acquireAllocator()
 	defer nodes.release()
 	for index := start; index < len(batch.writes); index++ {
+		if (index-start)%prefetchCount == 0 {
+			t.prefetchBuckets(batch, index)
+		}
 		kind, key, value := batch.getWrite(index)
 		if seq := firstSeq + uint32(index-start); kind == kindDeleteRange {
 			t.insertRange(rangeDeletion{bytes.Clone(key), bytes.Clone(value), seq})
@@ -107,6 +114,25 @@ func (t *table) insertWrites(batch *Batch, start int, firstSeq uint32) error {
 		}
 	}
 	return nil
+}
+
+// prefetchBuckets loads what the next insertions read first. These cache misses overlap, and those of a search do not.
+func (t *table) prefetchBuckets(batch *Batch, start int) {
+	var buckets [prefetchCount]int
+	var firstIDs [2 * prefetchCount]uint32
+	count := min(prefetchCount, len(batch.writes)-start)
+	for index := range count {
+		_, key, _ := batch.getWrite(start + index)
+		buckets[index] = t.layout.findBucket(key)
+	}
+	for index, bucket := range buckets[:count] {
+		firstIDs[2*index], firstIDs[2*index+1] = t.heads[bucket*maxHeight].Load(), t.heads[bucket*maxHeight+1].Load()
+	}
+	for _, id := range firstIDs[:2*count] {
+		if id != 0 {
+			(*atomic.Uint32)(unsafe.Pointer(&t.getNode(nodeID(id))[nodeHeaderBytes])).Load()
+		}
+	}
 }
 
 func (t *table) insertRange(deletion rangeDeletion) {

@@ -156,7 +156,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.RetentionAge = cmp.Or(config.RetentionAge, DefaultRetentionAge)
 	groupConfig.TailBytes = min(config.CacheBytes/32, 32<<20)
-	groupConfig.TuneStore, groupConfig.UsesBranches, groupConfig.UniformPrefixes = repostore.TuneOptions, true, repostore.ListUniformPrefixes()
+	groupConfig.TuneStore, groupConfig.UsesBranches, groupConfig.KeyHints = repostore.TuneOptions, true, repostore.GetKeyHints()
 	groupConfig.Migrations = []replication.Migration{
 		func(tx *replication.Transaction) (isDone bool, _ error) {
 			return true, repostore.ReclaimFormat2Deletions(tx.Branched())

@@ -87,6 +87,8 @@ type RecordChange struct {
 	Record
 	Deleted  bool
 	IsUpdate bool // Readers had a record at the path.
+	// Stored, if set, is Value as the indexer stores it, from which its encoding is cheaper. A decoded change has none.
+	Stored []byte
 }
 
 // GetVisibleRecord returns the record as readers may see it: without its content if it is Deleted.

@@ -111,5 +111,11 @@ func FuzzRecordRoundTrip(f *testing.F) {
 		if unpacked, err := UnpackRecord(nil, AppendRecord(nil, record, baseTime), baseTime); !bytes.Equal(unpacked, record) || err != nil {
 			t.Errorf("UnpackRecord = %x, %v; expected %x", unpacked, err, record)
 		}
+		newBaseTime := baseTime/3 + 1_234_567
+		_, _ = AppendRebasedRecord(nil, record, baseTime, newBaseTime)
+		rebased, err := AppendRebasedRecord(nil, AppendRecord(nil, record, baseTime), baseTime, newBaseTime)
+		if expected := AppendRecord(nil, record, newBaseTime); !bytes.Equal(rebased, expected) || err != nil {
+			t.Errorf("AppendRebasedRecord = %x, %v; expected %x", rebased, err, expected)
+		}
 	})
 }

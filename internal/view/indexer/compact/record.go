@@ -140,3 +140,21 @@ func measureItem(data []byte) (headLength, itemLength int) {
 	}
 	return headLength, headLength + int(min(argument, uint64(len(data)-headLength)))
 }
+
+// AppendRebasedRecord appends the packed form with newBaseTime of a record that is packed with baseTime.
+func AppendRebasedRecord(dst, packed []byte, baseTime, newBaseTime int64) ([]byte, error) {
+	if len(packed) > 0 && packed[0] == verbatimRecord {
+		return append(dst, packed...), nil
+	}
+	var skeletonBuffer [128]byte
+	skeleton, fields, err := splitRecord(skeletonBuffer[:0], packed)
+	dst = append(dst, packed[:len(packed)-len(fields)]...)
+	for err == nil && len(skeleton) > 0 {
+		_, itemLength := measureItem(skeleton)
+		if skeleton[0] >= firstMarker {
+			dst, fields, err = rebaseField(dst, skeleton[0], fields, baseTime, newBaseTime)
+		}
+		skeleton = skeleton[itemLength:]
+	}
+	return dst, err
+}

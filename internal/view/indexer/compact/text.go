@@ -155,3 +155,20 @@ func unpackText(dst []byte, marker byte, fields []byte, baseTime int64) (result,
 	}
 	return dagcbor.AppendText(dst, text), fields[size:], nil
 }
+
+// rebaseField appends the first field for newBaseTime, and returns the remaining fields.
+func rebaseField(dst []byte, marker byte, fields []byte, baseTime, newBaseTime int64) (result, rest []byte, err error) {
+	if marker != markerTimestamp {
+		size := [...]int{plcBytes, uriBytes, digestBytes}[marker-firstMarker]
+		if len(fields) < size {
+			return nil, nil, ErrMalformed
+		}
+		return append(dst, fields[:size]...), fields[size:], nil
+	}
+	code, size := binary.Varint(fields)
+	if size <= 0 {
+		return nil, nil, ErrMalformed
+	}
+	unit := timestampLayouts[code&3].unitMicroseconds
+	return binary.AppendVarint(dst, code+(baseTime/unit-newBaseTime/unit)<<2), fields[size:], nil
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -158,6 +159,11 @@ func (a *account) encode(dst []byte) []byte {
 	return encoder.Buffer
 }
 
+// reuseFor returns an account with only its DID set, which takes over the buffers of a.
+func (a *account) reuseFor(did ids.DID) account {
+	return account{did: did, entryCounts: a.entryCounts[:0], signature: a.signature[:0]}
+}
+
 func (a *account) decode(value []byte) error {
 	decoder := wire.NewDecoder(value)
 	a.head = wire.ReadWith(decoder, repostate.DecodeHead)
@@ -165,7 +171,8 @@ func (a *account) decode(value []byte) error {
 	decoder.ReadFlags(&a.isHandleVerified, &a.isDraining, &a.isTakenDown, &a.hasRecordTakedowns, &a.isUnconfirmed, &a.isSuperseded, &a.hasUnannounced)
 	a.claimedHandle, a.handleDueTime, a.handleFailures = decoder.ReadString(), decoder.ReadInt(), decoder.ReadInt()
 	_, a.indexedFrom = decoder.ReadInt(), decoder.ReadBytes()
-	a.entryCounts = make([]int64, decoder.ReadLength())
+	countLength := decoder.ReadLength()
+	a.entryCounts = slices.Grow(a.entryCounts[:0], countLength)[:countLength]
 	for index := range a.entryCounts {
 		a.entryCounts[index] = decoder.ReadInt()
 	}
@@ -174,7 +181,7 @@ func (a *account) decode(value []byte) error {
 		a.lostRevs = decoder.ReadRevSet()
 	}
 	if !decoder.IsAtEnd() {
-		a.signature = decoder.ReadBytes()
+		a.signature = append(a.signature[:0], decoder.ViewBytes()...)
 	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("stored account %s: %w", a.did, err)

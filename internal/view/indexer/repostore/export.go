@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/storage/store"
@@ -16,17 +17,14 @@ type Signature []byte
 
 // NewSignature returns the Signature of a commit block, or nil if block is not one.
 func NewSignature(block []byte) Signature {
-	if len(block) == 0 {
-		return nil
-	}
-	commit, err := repo.DecodeCommit(block)
-	if err != nil {
+	signature := dagcbor.Value(block).Get("sig").Bytes()
+	if len(signature) == 0 {
 		return nil
 	}
 	const maxLinkBytes = 40
-	encoder := wire.Encoder{Buffer: make([]byte, 0, maxLinkBytes+len(commit.Signature))}
-	encoder.PutCID(commit.Prev)
-	return append(encoder.Buffer, commit.Signature...)
+	encoder := wire.Encoder{Buffer: make([]byte, 0, maxLinkBytes+len(signature))}
+	encoder.PutCID(dagcbor.Value(block).Get("prev").Link())
+	return append(encoder.Buffer, signature...)
 }
 
 // encodeCommitBlock returns the signed commit of the account's head, or nil if its signature is not stored.

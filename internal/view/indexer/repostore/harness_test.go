@@ -68,7 +68,7 @@ func newUnpublishedHarness(t testing.TB, indexes []viewstate.Index) *harness {
 	if err != nil {
 		t.Fatal(err)
 	}
-	db := writeback.New(database, writeback.Options{TableBytes: 256 << 10, UniformPrefixes: ListUniformPrefixes()})
+	db := writeback.New(database, writeback.Options{TableBytes: 256 << 10, KeyHints: GetKeyHints()})
 	t.Cleanup(func() {
 		if err := errors.Join(db.Close(), database.Close()); err != nil {
 			t.Error(err)

@@ -6,7 +6,6 @@ import (
 
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/storage/writeback"
-	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // holderTable is tableDistinct for the open account. New rows are buffered and written in key
@@ -30,8 +29,8 @@ type pendingHolder struct {
 	start, end int // The locator in holderTable.locators.
 }
 
-func (t *holderTable) open(tx writeback.ReadWriter, account *account) {
-	t.tx, t.prefix = tx, slices.Grow(compact.AppendDID(append(t.prefix[:0], tableDistinct), account.did), keyCapacity)
+func (t *holderTable) open(tx writeback.ReadWriter, account *account, encodedDID []byte) {
+	t.tx, t.prefix = tx, slices.Grow(append(append(t.prefix[:0], tableDistinct), encodedDID...), keyCapacity)
 	t.isEmpty = !slices.ContainsFunc(account.entryCounts, func(count int64) bool { return count != 0 })
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
@@ -40,8 +41,11 @@ func TuneOptions(options *pebble.Options) {
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 }
 
-// ListUniformPrefixes returns writeback.Options.UniformPrefixes: the tables that every commit writes, as far as their
-// keys start with a hash or a did:plc.
-func ListUniformPrefixes() [][]byte {
-	return [][]byte{{tableAccount, compact.PLCTag}, {tableEntry}, {tableRecord, compact.PLCTag}, {tableDistinct, compact.PLCTag}}
+// GetKeyHints names the tables that every commit writes, as far as their keys start with a hash or a did:plc, and the rows
+// that every fill or batch of the feed reads.
+func GetKeyHints() writeback.KeyHints {
+	return writeback.KeyHints{
+		UniformPrefixes: [][]byte{{tableAccount, compact.PLCTag}, {tableEntry}, {tableRecord, compact.PLCTag}, {tableDistinct, compact.PLCTag}},
+		HotKeys:         [][]byte{metadataKey, unconfirmedKey},
+	}
 }

@@ -49,11 +49,17 @@ func NewReader(schema *Schema) *Reader {
 
 // LoadMetadata returns the stored metadata, which the caller must not modify.
 func (r *Reader) LoadMetadata(snapshot store.Getter) (*Metadata, error) {
-	encoded, _, err := store.Get(snapshot, metadataKey)
+	cached, isCached := r.metadata.Load(), false
+	var encoded []byte
+	_, err := store.View(snapshot, metadataKey, func(value []byte) error {
+		if isCached = cached != nil && bytes.Equal(cached.encoded, value); !isCached {
+			encoded = bytes.Clone(value)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	if cached := r.metadata.Load(); cached != nil && bytes.Equal(cached.encoded, encoded) {
+	} else if isCached {
 		return cached.decoded, nil
 	}
 	decoded, err := decodeMetadata(encoded)

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/parallel"
+	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/compact"
@@ -52,17 +53,20 @@ type repoWriter struct {
 	previous         viewstate.Account // Zero if the account is new.
 	change           viewstate.Change
 
-	holders      holderTable
-	duplicates   duplicateTable
-	bundle       bundleWriter
-	recordPrefix []byte // The account's key in tableRecord, with spare capacity for a path.
+	loadedAccount account // The memory of the last openAccount.
+	holders       holderTable
+	duplicates    duplicateTable
+	bundle        bundleWriter
+	recordPrefix  []byte // The account's key in tableRecord, with spare capacity for a path.
 
 	buffer, keyBuffer []byte
 }
 
 func (w *repoWriter) openAccount(did ids.DID) (found bool, err error) {
-	account, found, err := loadAccount(w.tx, did)
-	if err == nil {
+	account := &w.loadedAccount
+	*account = account.reuseFor(did)
+	w.keyBuffer = compact.AppendDID(append(w.keyBuffer[:0], tableAccount), did)
+	if found, err = store.View(w.tx, w.keyBuffer, account.decode); err == nil {
 		w.openLoadedAccount(account, found)
 	}
 	return found, err
@@ -77,8 +81,8 @@ func (w *repoWriter) openLoadedAccount(account *account, found bool) {
 	w.hadJob, w.wasHidden = found && account.hasJob(), found && !w.previous.Visible()
 	w.wasLeaving = found && account.isLeavingCounts()
 	w.hasErasedRecords = w.hadJob && account.head.Status == repostate.StatusDeleted
-	w.holders.open(w.tx, account)
 	w.recordPrefix = compact.AppendDID(append(w.recordPrefix[:0], tableRecord), account.did)
+	w.holders.open(w.tx, account, w.recordPrefix[1:])
 	w.change = viewstate.Change{Records: w.change.Records[:0], Entries: w.change.Entries[:0]}
 }
 
@@ -92,7 +96,8 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	}
 	w.unknown.leaving.countChange(w.wasLeaving, account.isLeavingCounts())
 	w.buffer = account.encode(w.buffer[:0])
-	w.tx.Set(newDIDKey(tableAccount, account.did), w.buffer)
+	w.keyBuffer = append(append(w.keyBuffer[:0], tableAccount), w.recordPrefix[1:]...)
+	w.tx.Set(w.keyBuffer, w.buffer)
 	if account.isUnconfirmed {
 		w.tx.Set(newDIDKey(tableWithheld, account.did), account.head.Append(nil))
 	}
@@ -139,7 +144,7 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 		w.erasedEntryCount++
 	}
 	if update.Head.Commit != account.head.Commit || len(update.Signature) > 0 {
-		account.signature = update.Signature
+		account.signature = append(account.signature[:0], update.Signature...)
 	}
 	account.head = update.Head
 	awaitsControl := w.hasFormat7 && found && wasActive && account.head.Active() && !account.isSuperseded // See Control.Superseded.
@@ -263,7 +268,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 				return err
 			}
 		}
-		change := viewstate.RecordChange{Record: record, Deleted: write.isDeleted || record.IsTakenDown, IsUpdate: replaced.exists && !replaced.isTakenDown}
+		change := viewstate.RecordChange{Record: record, Deleted: write.isDeleted || record.IsTakenDown, IsUpdate: replaced.exists && !replaced.isTakenDown, Stored: write.row.packed}
 		if err := w.trackAnnouncement(&change); err != nil {
 			return err
 		}

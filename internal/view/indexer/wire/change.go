@@ -28,7 +28,7 @@ func AppendChange(dst []byte, change *viewstate.Change) []byte {
 		e.PutFlags(record.Deleted, record.IsUpdate, record.IsTakenDown)
 		e.putPath(record.Path, previousPath)
 		if previousPath = record.Path; !record.Deleted || record.IsTakenDown {
-			putRecordValue(e, &record.Record)
+			putRecordValue(e, &record.Record, record.Stored)
 		}
 	})
 	putEntryChanges(&encoder, change)
@@ -215,17 +215,21 @@ func (d *Decoder) ReadRevSet() viewstate.RevSet {
 func putRecordContent(e *Encoder, record *viewstate.Record) {
 	e.PutString(record.Path)
 	e.PutFlags(record.IsTakenDown)
-	putRecordValue(e, record)
+	putRecordValue(e, record, nil)
 }
 
-func putRecordValue(e *Encoder, record *viewstate.Record) {
+// putRecordValue accepts a nil stored, which is that of viewstate.RecordChange.
+func putRecordValue(e *Encoder, record *viewstate.Record, stored []byte) {
 	e.PutCID(record.CID)
 	e.PutInt(record.SortTime)
-	var packed []byte
-	if len(record.Value) > 0 {
-		packed = compact.AppendRecord(make([]byte, 0, 512), record.Value, record.SortTime)
+	var buffer [512]byte
+	if len(record.Value) == 0 {
+		e.PutBytes(nil)
+	} else if packed, err := compact.AppendRebasedRecord(buffer[:0], stored, compact.GetPathTime(record.Path), record.SortTime); err == nil {
+		e.PutBytes(packed)
+	} else {
+		e.PutBytes(compact.AppendRecord(buffer[:0], record.Value, record.SortTime))
 	}
-	e.PutBytes(packed)
 }
 
 func readRecordContent(d *Decoder, record *viewstate.Record) {
