@@ -41,10 +41,9 @@ func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
 		wake = d.live.wake
 	}
 	for {
-		var err error
-		d.env.WithLock(func() {
+		err := d.env.CombineUntil(ctx, wake, func() bool {
 			w.deliverBatch()
-			err = d.env.WaitForSignal(ctx, wake, func() bool { return d.selectWork(class) != nil })
+			return d.selectWork(class) != nil
 		})
 		if err == nil {
 			err = w.verifyBatch(ctx)
@@ -65,7 +64,7 @@ func (w *worker) verifyBatch(ctx context.Context) error {
 		return err
 	}
 	defer permit.Release()
-	w.env.WithLock(func() {
+	w.env.Combine(func() {
 		if w.class.IsBackground() {
 			w.isThrottled = w.env.HasReaders() && permit.IsThrottled()
 		}

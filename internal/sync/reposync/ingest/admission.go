@@ -27,7 +27,9 @@ func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames 
 	if err := g.env.Memory.Acquire(ctx, src.URL, int64(batch.byteCount)); err != nil {
 		return err
 	}
-	admitted := g.admitFrames(src, &batch)
+	var admitted admission
+	now, wallTime := time.Now(), g.env.WallClock()
+	g.env.Combine(func() { admitted = g.admitFrames(src, &batch, now, wallTime) })
 	if admitted.writeOverflow != nil {
 		admitted.writeOverflow()
 		g.env.WithLock(func() { g.barriers.push(admitted.pendingBarrier) })
@@ -55,11 +57,8 @@ type admission struct {
 	penalty       time.Duration
 }
 
-// admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
-func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitted admission) {
-	now, wallTime := time.Now(), g.env.WallClock()
-	g.env.Lock()
-	defer g.env.Unlock()
+// admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs. The engine's mutex is held.
+func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames, now, wallTime time.Time) (admitted admission) {
 	g.recordBatch(src, batch, now, wallTime)
 	cursor := ""
 	if src.Seq != nil {
