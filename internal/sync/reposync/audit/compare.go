@@ -99,7 +99,7 @@ func (a *auditor) compareInMemory(listed *hostapi.Head) (mayDiffer, isCached boo
 func (a *auditor) selectDiffering(heads []hostapi.Head) (differing []hostapi.Head, err error) {
 	var uncached []hostapi.Head
 	for chunk := range slices.Chunk(heads, comparisonChunkSize) {
-		a.owner.env.Combine(func() {
+		a.owner.env.WithLock(func() {
 			for i := range chunk {
 				if mayDiffer, isCached := a.compareInMemory(&chunk[i]); !isCached {
 					uncached = append(uncached, chunk[i])
@@ -162,7 +162,7 @@ func (a *auditor) selectDue(heads []auditedHead) (inTransit, due []auditedHead) 
 		}
 	})
 	for chunk := range slices.Chunk(heads, comparisonChunkSize) {
-		u.env.Combine(func() {
+		u.env.WithLock(func() {
 			now := time.Now()
 			for _, head := range chunk {
 				if mayDiffer, _ := a.compareInMemory(&head.Head); !mayDiffer {

@@ -122,43 +122,30 @@ func (p *prefetcher) release(byteCount int) {
 
 func (p *prefetcher) run(ctx context.Context) error {
 	client := hostclient.New(p.env.Network, &hostclient.Transport{ByteCount: p.env.Metrics.PrefetchedBytes, SharedCount: &p.source.prefetch.readBytes})
-	var finishPrevious func()
-	for {
-		var request prefetchRequest
-		var delay time.Duration
-		var hasFailed bool
-		start := func() bool {
-			if finishPrevious != nil {
-				finishPrevious()
-			}
-			if finishPrevious = nil; !p.canRequest() {
-				return false
-			}
-			if delay = prefetchRetryDelay - time.Since(p.source.prefetch.failedAt); delay <= 0 {
-				request, hasFailed = p.takeRuns(), time.Since(p.lostFramesAt) < delivery.FreshnessTarget
-				p.requestCount++
-				p.work.wake.Notify()
-			}
-			return true
-		}
-		if p.env.CombineUntil(ctx, p.work.wake, start) != nil {
-			return ctx.Err()
-		}
-		if delay > 0 {
-			_ = syncutil.Sleep(ctx, delay, nil) // CombineUntil checks ctx.
+	p.env.Lock()
+	defer p.env.Unlock()
+	for p.env.WaitForSignal(ctx, p.work.wake, p.canRequest) == nil {
+		if delay := prefetchRetryDelay - time.Since(p.source.prefetch.failedAt); delay > 0 {
+			p.env.Unlock()
+			_ = syncutil.Sleep(ctx, delay, nil) // The loop's condition checks ctx.
+			p.env.Lock()
 			continue
 		}
+		request, hasFailed := p.takeRuns(), time.Since(p.lostFramesAt) < delivery.FreshnessTarget
 		var frames []fetchedFrame
 		var err error
+		p.requestCount++
+		p.work.wake.Notify()
+		p.env.Unlock()
 		if len(request.runs) > 0 && !hasFailed {
 			frames, err = p.fetchFrames(ctx, client, &request)
 		}
-		finishPrevious = func() {
-			if p.requestCount--; ctx.Err() == nil {
-				p.finishRequest(&request, frames, err, time.Now())
-			}
+		p.env.Lock()
+		if p.requestCount--; ctx.Err() == nil {
+			p.finishRequest(&request, frames, err, time.Now())
 		}
 	}
+	return ctx.Err()
 }
 
 // watchRequest calls fetch with a context that ends once the relay is silent while another could supply frames of the request.

@@ -41,9 +41,10 @@ func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
 		wake = d.live.wake
 	}
 	for {
-		err := d.env.CombineUntil(ctx, wake, func() bool {
+		var err error
+		d.env.WithLock(func() {
 			w.deliverBatch()
-			return d.selectWork(class) != nil
+			err = d.env.WaitForSignal(ctx, wake, func() bool { return d.selectWork(class) != nil })
 		})
 		if err == nil {
 			err = w.verifyBatch(ctx)
@@ -64,7 +65,7 @@ func (w *worker) verifyBatch(ctx context.Context) error {
 		return err
 	}
 	defer permit.Release()
-	w.env.Combine(func() {
+	w.env.WithLock(func() {
 		if w.class.IsBackground() {
 			w.isThrottled = w.env.HasReaders() && permit.IsThrottled()
 		}

@@ -3,6 +3,7 @@ package env
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,7 +14,7 @@ import (
 // guards all state machines and queues, and is taken once per batch of inputs. No network I/O, no access to the sink and
 // no signature check happens under it.
 type Monitor struct {
-	mu syncutil.CombiningMutex
+	mu sync.Mutex
 	// group and ctx are set by RunTasks. Until then tasks wait in pendingTasks.
 	group        *errgroup.Group
 	ctx          context.Context
@@ -136,22 +137,4 @@ func (m *Monitor) WithLock(update func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	update()
-}
-
-// Combine is WithLock for the steps that every commit passes. update may run on another goroutine, so it must not wait.
-// See journal/view-ingestion-limits.md.
-func (m *Monitor) Combine(update func()) { m.mu.Combine(update) }
-
-// CombineUntil calls Combine with update, and again after each notification of wake, until update returns true.
-func (m *Monitor) CombineUntil(ctx context.Context, wake syncutil.Signal, update func() (isDone bool)) error {
-	for isDone := false; ctx.Err() == nil; {
-		if m.Combine(func() { isDone = update() }); isDone {
-			return nil
-		}
-		select {
-		case <-wake:
-		case <-ctx.Done():
-		}
-	}
-	return context.Cause(ctx)
 }

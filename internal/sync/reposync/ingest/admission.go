@@ -27,9 +27,7 @@ func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames 
 	if err := g.env.Memory.Acquire(ctx, src.URL, int64(batch.byteCount)); err != nil {
 		return err
 	}
-	var admitted admission
-	now, wallTime := time.Now(), g.env.WallClock()
-	g.env.Combine(func() { admitted = g.admitFrames(src, &batch, now, wallTime) })
+	admitted := g.admitFrames(src, &batch)
 	if admitted.writeOverflow != nil {
 		admitted.writeOverflow()
 		g.env.WithLock(func() { g.barriers.push(admitted.pendingBarrier) })
@@ -57,8 +55,11 @@ type admission struct {
 	penalty       time.Duration
 }
 
-// admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs. The engine's mutex is held.
-func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames, now, wallTime time.Time) (admitted admission) {
+// admitFrames drops the duplicates of a batch, and divides the rest into live and deferred inputs.
+func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitted admission) {
+	now, wallTime := time.Now(), g.env.WallClock()
+	g.env.Lock()
+	defer g.env.Unlock()
 	g.recordBatch(src, batch, now, wallTime)
 	cursor := ""
 	if src.Seq != nil {

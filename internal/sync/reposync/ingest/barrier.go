@@ -45,14 +45,13 @@ func (q *barrierQueue) push(pending pendingBarrier) {
 }
 
 // take removes the oldest element, once there is one. The engine's mutex is not held.
-func (q *barrierQueue) take(ctx context.Context, monitor *env.Monitor) (oldest pendingBarrier, err error) {
-	err = monitor.CombineUntil(ctx, q.wake, func() (hasElement bool) {
-		if hasElement = q.pending.Len() > 0; hasElement {
-			oldest = q.pending.Pop()
-		}
-		return hasElement
-	})
-	return oldest, err
+func (q *barrierQueue) take(ctx context.Context, monitor *env.Monitor) (pendingBarrier, error) {
+	monitor.Lock()
+	defer monitor.Unlock()
+	if err := monitor.WaitForSignal(ctx, q.wake, func() bool { return q.pending.Len() > 0 }); err != nil {
+		return pendingBarrier{}, err
+	}
+	return q.pending.Pop(), nil
 }
 
 // passBarriers delivers everything that one read of the directory covers in one step, so that it forms one batch of output.
@@ -65,7 +64,7 @@ func (g *Pipeline) passBarriers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		g.env.Combine(func() {
+		g.env.WithLock(func() {
 			if !oldest.barrier.HasPassed() {
 				oldest.source.confirmations.push(oldest)
 				return

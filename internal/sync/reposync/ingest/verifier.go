@@ -109,10 +109,7 @@ func (g *Pipeline) runVerifier(ctx context.Context) error {
 func (v *verifier) verifyLiveInputs(ctx context.Context) error {
 	permit, err := v.pipeline.env.AcquireProcessor(ctx, scheduler.Live, "streams")
 	defer permit.Release()
-	for hasTasks := false; err == nil; {
-		if v.pipeline.env.Combine(func() { hasTasks = v.exchangeTasks() }); !hasTasks {
-			break
-		}
+	for err == nil && v.exchangeTasks() {
 		if err = permit.Yield(ctx); err == nil {
 			err = v.Verify(&permit)
 		}
@@ -120,9 +117,11 @@ func (v *verifier) verifyLiveInputs(ctx context.Context) error {
 	return err
 }
 
-// exchangeTasks delivers the finished tasks and takes the next ones, and reports whether there are any. The engine's mutex is held.
+// exchangeTasks delivers the finished tasks and takes the next ones, and reports whether there are any.
 func (v *verifier) exchangeTasks() bool {
 	g, waiting := v.pipeline, &v.pipeline.verifyQueue
+	g.env.Lock()
+	defer g.env.Unlock()
 	if v.Deliver(time.Now()); !waiting.isDue() {
 		return false
 	}

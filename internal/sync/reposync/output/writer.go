@@ -101,8 +101,8 @@ func (out *Writer) Run(ctx context.Context, group *errgroup.Group) error {
 	ticker := time.NewTicker(idleCursorInterval)
 	defer ticker.Stop()
 	for {
-		var pending *pendingBatch
-		if out.env.Combine(func() { pending = out.buildBatch() }); pending == nil {
+		pending := out.buildBatch()
+		if pending == nil {
 			select {
 			case <-out.writerWake:
 			case <-ticker.C:
@@ -128,6 +128,8 @@ func (out *Writer) Run(ctx context.Context, group *errgroup.Group) error {
 
 // buildBatch returns the next batch, or nil if there is none or the sink has enough.
 func (out *Writer) buildBatch() *pendingBatch {
+	out.env.Lock()
+	defer out.env.Unlock()
 	out.bulkLimit = out.getBulkLimit()
 	sinceCursors := time.Since(out.CursorsWrittenAt)
 	needsCursors := out.hasUrgentCursor || len(out.dirtyCursors) > 0 && sinceCursors >= idleCursorInterval
@@ -217,7 +219,7 @@ func (out *Writer) acknowledgeBatches(ctx context.Context, submitted <-chan *pen
 				}
 				out.env.Metrics.BatchChanges.Observe(float64(len(pending.batch.Changes)))
 			}
-			out.env.Combine(func() { out.acknowledge(pending) })
+			out.acknowledge(pending)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -225,6 +227,8 @@ func (out *Writer) acknowledgeBatches(ctx context.Context, submitted <-chan *pen
 }
 
 func (out *Writer) acknowledge(pending *pendingBatch) {
+	out.env.Lock()
+	defer out.env.Unlock()
 	out.BatchesInFlight--
 	out.bulkWeightInSink -= pending.bulkWeight
 	hasWaiters := len(pending.onStored) > 0
