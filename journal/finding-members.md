@@ -63,3 +63,11 @@ A `did:web` that the view has never seen is noticed only at the next check, 500 
 A view now also uses the list for single accounts; see [foreign-identity-blocks-member-discovery.md](foreign-identity-blocks-member-discovery.md).
 
 A relay with an empty disk has no third party to ask. For a directory, the operator lists the members.
+
+## An empty relay without another relay
+
+A replicated host now announces its members to the directory every 30 s, which keeps them in its leader's memory, by URL and signing key. A relay asks for the keys
+of one identity there, and then treats the listed members like a relay: one must sign its nonce, with a rotation key of every identity. So the directory is trusted for nothing new.
+The alternative, a list in `requestCrawl`, reaches only the relays that the host names, and lets anyone start scans of the identities.
+
+A relay without `--host` for that host, and a host with a foreign identity, remain: the first would need that anonymous trigger, and the second a subscription that counts for only some accounts.

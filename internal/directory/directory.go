@@ -25,6 +25,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/sync/hostmembers"
 )
 
 // Config configures a Directory. The zero value is a group of one member.
@@ -116,6 +117,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 	router.HandleFunc("GET /export/updates", d.serveUpdates)
 	router.HandleFunc("GET /export/stream", d.serveStream)
 	d.registerIncarnations(router)
+	hostmembers.ServeOnDirectory(router, node.Now, d.ForwardToLeader)
 	router.HandleFunc("GET /checkpoint", d.serveCheckpoint)
 	router.HandleFunc("GET /checkpoint/frontier", d.serveFrontier)
 	router.HandleFunc("GET /checkpoint/proof", d.servePrefixProof)

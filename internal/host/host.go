@@ -177,6 +177,13 @@ func (h *Host) lead(ctx context.Context) error {
 	defer store.AllowWrites(false)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return h.recovery.WatchIncarnation(ctx) })
+	tasks.Go(func() error {
+		hostmembers.Announcer{
+			Directory: xrpc.Client{HTTP: h.backend.Directory.HTTP, BaseURL: h.backend.Directory.BaseURL}, HostURL: h.backend.PublicURL, Now: h.backend.Node.Now,
+			ListMembers: store.Group.ListMemberURLs, GetRotationKey: func() signing.PrivateKey { return store.GetSecrets().RotationKey },
+		}.Run(ctx)
+		return nil
+	})
 	for _, task := range []struct {
 		name     string
 		interval time.Duration

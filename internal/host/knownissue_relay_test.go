@@ -8,13 +8,21 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestKnownIssueEmptyRelayKnowsOnlyTheHostMemberThatIsDown(t *testing.T) {
 	f := newRestoreFixture(t, 3)
 	f.check(f.relayInstance.Stop())
+	identitytest.CreatePopulation(t, f.directory.URL, f.cluster.URL, 1) // It lacks the host's key.
 	knownissue.ExpectFailure(t, readFromEmptyRelay(t, f, 3*time.Second))
+}
+
+func TestEmptyRelayLearnsTheMembersOfAHostFromTheDirectory(t *testing.T) {
+	f := newRestoreFixture(t, 3)
+	f.check(f.relayInstance.Stop())
+	f.check(readFromEmptyRelay(t, f, 2*daemontest.Timeout)) // A lost announcement is repeated after 30 s.
 }
 
 func TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay(t *testing.T) {

@@ -60,7 +60,7 @@ func (r *Relay) lead(ctx context.Context) error {
 		return s.runEngine(ctx)
 	})
 	tasks.Go(func() error {
-		return hostmembers.DiscoverConfiguredHosts(ctx, r.node, r.identities, r.config.HostURLs, func(hostURL string) bool {
+		return hostmembers.DiscoverConfiguredHosts(ctx, r.node, r.identities, r.config.DirectoryURL, r.config.HostURLs, func(hostURL string) bool {
 			source, _ := s.engine.GetSource(hostURL)
 			return !source.Banned // A stored listing does not suffice, because provisional members are not stored.
 		})

@@ -40,6 +40,24 @@ func (m *Mirror) CheckHostKey(ctx context.Context, hostURL string, key signing.P
 	return 0, ctx.Err()
 }
 
+// FindRotationKeys returns those of one did:plc that names hostURL, as did:key. CheckHostKey accepts no other.
+func (m *Mirror) FindRotationKeys(ctx context.Context, hostURL string) []string {
+	const pageSize = 1000
+	_, hasMore := slices.BinarySearch(m.Hosts(), hostURL)
+	for afterSeq := int64(0); hasMore && ctx.Err() == nil; {
+		changed, nextSeq, _ := m.ChangesSince(afterSeq, pageSize) // A failure ends Run.
+		if index := slices.IndexFunc(changed, func(identity Identity) bool { return identity.Host == hostURL }); index >= 0 {
+			stored, err := m.database.getRecord(changed[index].DID)
+			if m.reportStorageError(err); len(stored.chain) == 0 {
+				return nil
+			}
+			return stored.chain[len(stored.chain)-1].RotationKeys
+		}
+		afterSeq, hasMore = nextSeq, len(changed) == pageSize
+	}
+	return nil
+}
+
 // HasRotationKey reports whether key is a rotation key of did. A storage failure gives false.
 func (m *Mirror) HasRotationKey(did ids.DID, key signing.PublicKey) bool {
 	return m.checkRotationKey(did, key.DIDKey()) == nil
