@@ -88,3 +88,29 @@ The last four changes were measured only together. The rehearsal on one machine 
 | Replay; import | 369, 443; 397, 550 | 16; 32 | |
 | Outage of two relays, other views | 456, 7,209 | 43 | The remaining relay's machine had 71% stolen time for 10 s. The view without relays took 11 s to turn to the hosts, and then 1.2 s. |
 | After the host's outage | 387, 5,652 | 27 | The group had a leader within 4 s. Writes were slow for 10 s more, probably on the generators' dead connections. |
+
+## One view of 30 million accounts, before the change of its fills
+
+`synthetic/target.yaml` on 41 machines with 262 cores in one site, some without AVX-512: 20 partitions of 5 cores and 8 query nodes of 8. I gave the machines back before I saw that the generators' reports
+were too large for the transfer. So this has the nodes' own counters and one generator's progress lines, and **no figure for repair, migration or the final check**.
+
+The backfill stored 30,000,000 repositories with 1,926,548,314 records, in 208 GB. Its limit here is its processor time spread evenly over the 100 cores: about 550 s.
+
+| Phase of the backfill, s | Half of the partitions | 90% | The last | Long tail |
+|---|---|---|---|---|
+| Repositories stored and indexes built | 663 | 815 | 996 | 181 |
+| Query nodes ready | | | 1,056 | |
+
+Until they finished, the partitions computed for 63 to 70% of the time, were in the kernel for 14%, on the network for 2%, on disk for 1% and idle for 14%. The last two had 22 and 29% stolen time; the others had at most 8%.
+Each wrote 80 GB to keep 10.4, and **one filled its 24 GB disk** for a while, and continued once compaction had freed space.
+
+**The reads collapsed.** 10,000 new readers arrived each second. From the first seconds a query node refused two thirds of its reads for too many fills, with 60% of its processors idle, and it never became warm.
+At the peak's offered rate, the generator got about a tenth of its reads answered.
+
+| Machines, in the warm-up | Computing, % | Kernel | Network | Disk | Stolen (most) | Idle |
+|---|---|---|---|---|---|---|
+| Partitions | 12 | 7 | 5 | 3 | 7 (52) | 66 |
+| Query nodes | 21 | 16 | 10 | 0 | 9 (51) | 44 |
+
+They mostly waited for each other. A query node made 50 to 150 batches of fills a second, because each of its 8 workers waited for the slowest of about 16 partitions. A call took 15 to 26 ms, of which the partition worked for 1 to 3.
+With 8 partitions on one machine that wait does not exist, so no earlier run showed it. The partitions fetched the commits of 600,155 repositories for the 600,000 that were damaged. A query node took 22 GB.

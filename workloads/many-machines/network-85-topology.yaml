@@ -1,5 +1,5 @@
-# The network of network-topology.yaml on 85 larger machines, for network.yaml. Its 16 load generators have 8 cores:
-# 10 in west, and 3 in each other site.
+# The network of network-topology.yaml on 85 larger machines, for network.yaml. Its 25 load generators have 8 cores:
+# 15 in west, and 5 in each other site.
 # view-0 is alone in its site. Each other view is one process, and reads the mirrors of its own site.
 directoryReplicas: 3
 hosts: 400

@@ -1,6 +1,6 @@
 # The whole target in one view: readers-large.yaml with 64 records per account, and then the damage and the migration of large.yaml at peak.
 # For `mumble bench synthetic` on 40 machines: 12 generators and 8 query nodes with 8 cores and 32 GiB, and 20 partitions with 5 cores,
-# 20 GiB and 24 GB of disk.
+# 20 GiB and 30 GB of disk.
 name: synthetic-target
 seed: 3
 topology:
