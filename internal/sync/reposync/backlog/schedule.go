@@ -48,6 +48,9 @@ func (d *Backlog) scheduleRepo(entry *repotable.Entry) {
 	if h := d.peers.ByID[entry.Head.Host]; h != nil {
 		key.Tenant = h.URL
 	}
+	if d.env.Role.StoresRecords() && !d.env.HasReaders() && !frame.isBulk() {
+		key.Account = "" // No reader sees the order. In a catch-up, a flow for each account is a fifth of the mutex's time.
+	}
 	state.work, state.item = work, work.waiting.Push(key, entry, d.computeCost(entry, frame.sizeBytes))
 	if work == &d.live || work == &d.bulk {
 		d.WakeWorkers()
