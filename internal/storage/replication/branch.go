@@ -13,9 +13,10 @@ import (
 // below it always has the state after an earlier transaction.
 
 const (
-	// A table of the store takes a tableCacheDivisor-th of Config.CacheBytes, up to maxTableBytes.
+	// A table of the store takes a tableCacheDivisor-th of Config.CacheBytes, up to maxTableBytes. Pebble's
+	// cache gives up twice that, because another table takes the commits during a drain.
 	tableCacheDivisor = 5
-	maxTableBytes     = 192 << 20
+	maxTableBytes     = 128 << 20
 	// At maxTableFill times that size, the applier waits for the table to be drained.
 	maxTableFill = 1.5
 )

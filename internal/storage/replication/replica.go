@@ -66,7 +66,7 @@ func (r *replica) openFiles(config Config, logger *slog.Logger, onFailure func(e
 	options, tableBytes := r.storeOptions, min(config.CacheBytes/tableCacheDivisor, maxTableBytes)
 	if config.UsesBranches {
 		options.Tune = func(tuned *pebble.Options) {
-			if tuned.CacheSize -= tableBytes; config.TuneStore != nil {
+			if tuned.CacheSize -= 2 * tableBytes; config.TuneStore != nil {
 				config.TuneStore(tuned)
 			}
 			writeback.TuneOptions(tuned)
