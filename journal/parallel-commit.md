@@ -1,5 +1,7 @@
 # The serial stage of a view: parallel commit and the account cache
 
+[Tables above Pebble](write-back-tables.md) have replaced this design.
+
 ## Problem
 
 One goroutine applies a partition's commands, so its time per operation bounds backfill and catch-up however many cores

@@ -25,3 +25,8 @@ Other keys, and any that an attacker makes collide, fall into longer lists and c
 - **A snapshot** is a reference count, and takes none of Pebble's locks.
 
 Writing table files directly would save the copy into the batch, about 1 µs per commit. It would also add a second way for a flush to fail, so it was not built.
+
+## Result
+
+At 8,000 commits/s, with both versions at the same time, insertion fell from 16.0 to 6.2 µs per commit, and the drain added 2.3. I had expected 3.5 for the insertion. A search still takes 0.6 µs,
+probably because busy accounts and lists make long buckets. [The other figures](view-ingestion-limits.md) include a larger resident size in a backfill: the tables are in the Go heap, and a drain copies one.
