@@ -230,3 +230,6 @@ These runs had load averages of 70 to 500 on 32 processors.
 | `TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving`, always without a network | Its node dialed `alice.example.com` through the machine's DNS. By reading, it also raced with a retry after 100 ms. | Nodes of `daemontest` reach only loopback. The test stops its node's wall clock. |
 | `TestWorkOfAReadDoesNotDependOnLaterWrites` | It writes 4,000 records within a read's timeout. | It runs in virtual time. |
 | `TestEmptyMembersJoinARestoredOneThatStillAppliesItsLog`, once | **The product was wrong.** A starting member reads the archive and then asks its peers. If they registered the service in between, it took the archive for lost, and exited. | It reads the record again. `TestMemberStartsIfItsPeersRegisterAfterItsReadOfTheArchive` failed with the same message. |
+| `TestSingleNodeOnTheDiskOfItsFormerMachineCatchesUp`, 10 of 400 | **The product was wrong.** A clean shutdown did not upload the last commits if the leadership ended before the archiver's goroutine had run. I first blamed the one second that a start waits for the archive; the logs showed no such wait. | Any member that has led flushes. 0 of 600. No test forces that schedule. |
+| `TestStoredAccountsOvertakeTheBackfillOfARateLimitedHost`, once | A stored account's repair did not start within a minute. 60 more runs passed, and each left over half of the reserved requests unused. | **Not found.** |
+| `TestJetstreamCursorFromABurstSkipsNoEvent`, once, in a run of six minutes | A post did not appear on the stream within a minute. | **Not traced.** |

@@ -304,8 +304,8 @@ func (g *Group) leaveArchive(isClean bool) error {
 	ctx, cancel := activetime.WithTimeout(context.Background(), archiveGracePolls*g.config.Archive.PollInterval)
 	defer cancel()
 	var err error
-	if g.archiver.uploader != nil {
-		err = g.archiver.uploader.Flush(ctx)
+	if g.archiver.hasLed {
+		err = cmp.Or(g.archiver.uploader, g.newUploader()).Flush(ctx)
 	}
 	if isClean {
 		_, updateErr := g.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {

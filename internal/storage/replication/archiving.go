@@ -37,6 +37,7 @@ type archiver struct {
 	prepared     preparedQueue
 	run          runState
 	uploader     *logarchive.Uploader       // Of the last leadership.
+	hasLed       bool                       // Set under Group.mutex. A leadership can end before runArchiver has seen it.
 	hasLaterCopy func(context.Context) bool // From SetDiskCheck; may be nil.
 	// recordFailure is set while the last request for the record has failed.
 	recordFailure atomic.Pointer[recordFailure]
@@ -132,6 +133,10 @@ func (g *Group) isAwaitingArchive() bool {
 		g.isArchived() && g.Continuity() == StateRestored && g.archiver.progress.GetArchivedIndex() < service.StartIndex
 }
 
+func (g *Group) newUploader() *logarchive.Uploader {
+	return g.archiver.log.NewUploader(archiveSource{g}, g.archiver.progress, g.logger)
+}
+
 // runArchiver uploads the log, and releases prepared commands, while this member leads.
 func (g *Group) runArchiver(ctx context.Context) error {
 	var current *leadership
@@ -140,7 +145,7 @@ func (g *Group) runArchiver(ctx context.Context) error {
 		if g.waitUntil(ctx, func() bool { current = g.leadership; return current != nil && current != previous }) != nil {
 			return nil
 		}
-		uploader := g.archiver.log.NewUploader(archiveSource{g}, g.archiver.progress, g.logger)
+		uploader := g.newUploader()
 		g.archiver.uploader = uploader
 		tasks, ctx := errgroup.WithContext(current.ctx)
 		tasks.Go(func() error {

@@ -32,6 +32,7 @@ func (g *Group) updateLeadership() {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		g.leadership = &leadership{term: g.status.GetTerm(), ctx: ctx, cancel: cancel}
+		g.archiver.hasLed = true
 		g.proposals.setOpen(true)
 		g.isLeading.Store(true)
 		if g.isSoleVoter() {

@@ -2,11 +2,13 @@ package remote
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"mumble.social/mumble/internal/sync/reposync"
 )
@@ -50,7 +52,8 @@ func TestQueryNodeExportsTheHostStalenessOfItsPartitions(t *testing.T) {
 		discovery.members[age.String()] = &probedMember{description: description, isReachable: true}
 	}
 	families, err := registry.Gather()
-	if err != nil || families[0].GetName() != "sync_host_staleness_seconds" || families[0].Metric[0].Gauge.GetValue() != 35 {
+	index := slices.IndexFunc(families, func(family *dto.MetricFamily) bool { return family.GetName() == "sync_host_staleness_seconds" })
+	if err != nil || index < 0 || families[index].Metric[0].Gauge.GetValue() != 35 {
 		t.Errorf("metrics = %v, error = %v, expected a host staleness of 35 s", families, err)
 	}
 }
