@@ -35,7 +35,8 @@ From `perf record` over 8 s. The floors are estimates: the cost in a catch-up wi
 The last row depends on whether a compaction falls into the 8 s: it was 5 in another run of the old version. On a quieter machine barriers come sooner, and batches have 25 commits instead of 30.
 The old version then took 188 µs without that row. A commit allocates 16 KB in about 70 objects.
 
-Over the 10 s before that profile, the whole process took 181 µs per commit in the old version and 150 in the new.
+Over the 10 s before that profile, the whole process took 181 µs per commit in the old version and 150 in the new. Two more such pairs gave
+179 and 151 µs, and 171 and 150 in a run whose hosts stalled on the disk.
 
 ## Changes
 
@@ -84,7 +85,12 @@ From the histograms of the steady run above, whose limits are powers of two. Its
 | A preload, for which the feed waits | 0.4; 4 | 0.3; 4 |
 
 So most of that tail arose before the view's store. The slowest batch took under 52 ms, and the slowest fsync over 32, so the store's own worst case is the shared disk.
-The 10 s had one or two garbage collections. Their part, and that of a flush, was not separated.
+In the run with a stalled disk, the view's fsync took up to 128 ms at p99 and a batch up to 410, in both versions.
+
+With every node new and its data on tmpfs, one view had a freshness of 11.8 ms at the median and 35 ms at p99, and the write took 1.9 and 13 ms. A batch then took 1.1 ms on average,
+at most 6.4 at p99, and under 26 in the worst case. On the shared disk, with two views, the median was 29 to 32 ms.
+
+Each 10 s had one or two garbage collections. Their part, and that of a flush, was not separated.
 
 ## Loading 30 million accounts
 
