@@ -18,6 +18,8 @@ type Machine[T any] struct {
 	lastPollDelay time.Duration
 	// congestedUntil is the tick until which a read that waited too long limits the background work.
 	congestedUntil uint64
+	// hasSpareProcessors says that neither of those delays is due to a lack of processors.
+	hasSpareProcessors bool
 	// credits is what remains of the time that a class gets although the runtime is saturated. The
 	// background classes share that of Bulk.
 	credits [Bulk + 1]time.Duration
@@ -111,8 +113,10 @@ func (m *Machine[T]) canStart(class Class, pollDelay time.Duration) bool {
 
 // needsCredit reports whether class is limited to its guaranteed share. Background work is limited first.
 func (m *Machine[T]) needsCredit(class Class, pollDelay time.Duration) bool {
-	return pollDelay > maxPollDelay || class.IsBackground() && (m.lastPollDelay > Slice || m.tick < m.congestedUntil)
+	return pollDelay > maxPollDelay || class.IsBackground() && m.isCongested() && !m.hasSpareProcessors
 }
+
+func (m *Machine[T]) isCongested() bool { return m.lastPollDelay > Slice || m.tick < m.congestedUntil }
 
 func (m *Machine[T]) start(key Key, chargedCost, pollDelay time.Duration) Grant {
 	m.runningCounts[m.tick%2]++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -57,6 +58,11 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("opening the scheduler's probe: %w", err)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { s.watchSpareProcessors(ctx, readProcessorTimes) })
+	defer watcher.Wait()
+	defer cancel()
 	defer reader.Close()
 	defer writer.Close()
 	defer s.resetProbe(nil)

@@ -8,6 +8,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/overload"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // The time constants follow from two targets: a read p99 of 20 ms, and a freshness p99 of 2 s.
@@ -40,7 +41,8 @@ var ErrOverloaded = errors.New("the node is overloaded")
 
 // Scheduler gives goroutines turns on the processors. It is safe for concurrent use.
 type Scheduler struct {
-	origin time.Time
+	origin    time.Time
+	congested syncutil.Signal // Background work has finished a turn while input was delayed.
 
 	mu        sync.Mutex
 	machine   *Machine[chan Grant]
@@ -57,7 +59,7 @@ type Scheduler struct {
 
 // New returns an idle Scheduler. A daemon also calls Run.
 func New(processorCount int) *Scheduler {
-	s := &Scheduler{origin: time.Now(), machine: NewMachine[chan Grant](processorCount)}
+	s := &Scheduler{origin: time.Now(), congested: syncutil.NewSignal(), machine: NewMachine[chan Grant](processorCount)}
 	s.shedder.Tolerance, s.shedder.MaxShare = sheddingDelay, maxRefusedShare
 	return s
 }
@@ -224,7 +226,9 @@ func (t *Ticket) Release() {
 	s.recordEvent(now)
 	activeTime := max(now-max(t.start, s.resumedAt), 0)
 	t.grant.blockedTime = max(activeTime-stallThreshold, 0)
-	s.machine.Finish(t.grant, activeTime+t.laterCost)
+	if s.machine.Finish(t.grant, activeTime+t.laterCost); t.grant.key.Class.IsBackground() && s.machine.isCongested() {
+		s.congested.Notify()
+	}
 	s.startWaiters(now)
 }
 
