@@ -34,11 +34,17 @@ func (p *pollProbe) measureDelay(now time.Duration) time.Duration {
 // MeasureReadDelay implements readgate.Poller. A long delay limits the background work, as that of a turn does.
 func (s *Scheduler) MeasureReadDelay() time.Duration {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Since(s.origin)
-	delay := max(s.probe.measureDelay(now), s.machine.lastPollDelay)
-	s.observeWait(Read, delay, now)
+	delay := max(s.probe.measureDelay(time.Since(s.origin)), s.machine.lastPollDelay)
+	s.mu.Unlock()
+	s.ObserveReadDelay(delay)
 	return delay
+}
+
+// ObserveReadDelay takes the time for which a read that takes no turn has waited for a processor.
+func (s *Scheduler) ObserveReadDelay(delay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.observeWait(Read, delay, time.Since(s.origin))
 }
 
 // AfterPoll implements readgate.Poller.

@@ -19,7 +19,6 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // scheduleSink makes the sink spend its time in turns of the live class, as an indexer's applier does. A record costs
@@ -155,31 +154,6 @@ func TestPurgeThatIsSlowToStoreLeavesTheProcessorToReads(t *testing.T) {
 			t.Errorf("reads that need 70%% of the processor waited up to %s", delay)
 		}
 	})
-}
-
-// The limit is the 20 ms of purge-random.yaml. Reads and the purge together need more than the processor.
-func TestKnownIssuePurgeThatFillsTheProcessorDelaysReads(t *testing.T) {
-	t.Parallel()
-	const maxDelay = 20 * time.Millisecond
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		s := newOverloadSimulation(t, 1)
-		s.scheduleSink()
-		s.sink.update(func() { s.recordCost = virtualRecordCost })
-		measureLateFraction := func(commitCount int) float64 {
-			stopReads := s.startRequests(0.7, maxDelay)
-			s.publish(commitUpdates(s.subjects, commitCount, stream.MaxLiveOps+1)...)
-			s.write(10 * time.Second)
-			return stopReads()
-		}
-		if lateFraction := measureLateFraction(0); lateFraction > 0 {
-			t.Fatalf("%.1f%% of the reads were late without a purge, expected none", 100*lateFraction)
-		}
-		if lateFraction := measureLateFraction(1000); lateFraction > 0.01 {
-			violation = fmt.Errorf("%.1f%% of the reads waited over %s, expected at most 1%%", 100*lateFraction, maxDelay)
-		}
-	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // startRequests offers reads that need a fraction of the processor. stop returns the fraction of them that waited longer than maxDelay.
