@@ -27,6 +27,7 @@
 //	              output        from the machines to the sink
 //	              accountlimit  a relay's limit of accounts for each host
 //	Workers       identitysync  identity changes
+//	              purgetree     the whole trees that replace the proofs of a purge
 //	              backlog       bulk and late commits, at the scheduler's pace
 //	              ingest        from a socket to a machine
 //	              audit         commits that no stream delivers
