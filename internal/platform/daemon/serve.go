@@ -114,7 +114,11 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if h.closed {
 		xrpc.AbortResponse()
 	}
-	if conn := findAcceptedConn(r); conn != nil {
+	conn, isAdopted := fastconn.GetSocket(w).(*countingConn)
+	if !isAdopted {
+		conn = findAcceptedConn(r)
+	}
+	if conn != nil {
 		conn.activity.beginRequest()
 		defer conn.activity.endRequest()
 		// The bodies that began earlier hold at most half of the connections.

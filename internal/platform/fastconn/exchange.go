@@ -137,6 +137,14 @@ func (x *exchange) serve(ctx context.Context, c *connection) {
 	x.scratch, x.request.Header = nil, nil
 }
 
+// GetSocket returns the adopted connection of w, or nil. A value of the request's context would take a cache miss for each parent.
+func GetSocket(w http.ResponseWriter) net.Conn {
+	if x, isAdopted := w.(*exchange); isAdopted {
+		return x.connection.socket
+	}
+	return nil
+}
+
 func (x *exchange) Header() http.Header { return x.responseHeader }
 
 func (x *exchange) WriteHeader(status int) {

@@ -101,12 +101,16 @@ func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, querie
 	if slices.ContainsFunc(queries, func(query viewstate.Query) bool { return query.WithValues }) {
 		class = scheduler.Bulk // A subscriber or a new partition copies repositories.
 	}
+	tenant := "fills"
+	if len(queries) > 0 && queries[0].Kind == viewstate.QuerySearch {
+		tenant = "searches" // Each takes milliseconds, and no other read waits for its result.
+	}
 	x.metrics.storeQueries.Add(float64(len(queries)))
 	return x.reader.Fill(ctx, snapshot, snapshot.layout, queries, func(ctx context.Context) (scheduler.Ticket, error) {
 		if class == localFillClass && isBrief(queries) {
 			return scheduler.Ticket{}, nil
 		}
-		return x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: class, Tenant: "fills"})
+		return x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: class, Tenant: tenant})
 	})
 }
 

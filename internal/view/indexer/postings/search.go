@@ -49,10 +49,14 @@ func NewSearch(reader writeback.Iterable, prefix []byte, query Query) (*Search, 
 		groupSize = 1
 	}
 	groups := slices.Collect(slices.Chunk(query.Clauses, groupSize))
+	var segments []*segmentReader
+	for _, segment := range manifest.segments {
+		segments = append(segments, rows.openSegment(segment))
+	}
 	for index, positions := range searchLog(rows, manifest.sealedCount, groups) {
 		matchers := []*matcher{newListMatcher(positions)}
-		for _, segment := range manifest.segments {
-			matchers = append(matchers, newSegmentMatcher(rows.openSegment(segment), groups[index]))
+		for _, segment := range segments {
+			matchers = append(matchers, newSegmentMatcher(segment.fork(), groups[index]))
 		}
 		search.groups = append(search.groups, matchers)
 	}

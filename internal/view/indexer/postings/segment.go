@@ -26,55 +26,74 @@ func newPosting(term uint32, document int) uint64 {
 	return uint64(term)<<documentBits | uint64(document)
 }
 
+// documentBlock has the keys of consecutive documents. It is immutable.
+type documentBlock struct {
+	number int
+	keys   [][]byte
+}
+
+func (b *documentBlock) endsAtOrAbove(target []byte) bool {
+	return b != nil && len(b.keys) > 0 && bytes.Compare(target, b.keys[len(b.keys)-1]) <= 0
+}
+
 // segmentReader reads one segment, and keeps the last block of documents and the last part of the bitmap.
 type segmentReader struct {
 	segment
 	rows   *rowReader
 	prefix []byte
 
-	block       []byte
-	blockNumber int
-	keys        [][]byte // Of block.
+	block *documentBlock
+	// sharedBlock is the last that this reader or one of its forks has loaded.
+	sharedBlock **documentBlock
 
 	bitmap       []byte
 	bitmapNumber int
 }
 
 func (r *rowReader) openSegment(s segment) *segmentReader {
-	return &segmentReader{segment: s, rows: r, prefix: newNumberKey(r.prefix, kindSegment, s.id), blockNumber: -1, bitmapNumber: -1}
+	return &segmentReader{segment: s, rows: r, prefix: newNumberKey(r.prefix, kindSegment, s.id), sharedBlock: new(*documentBlock), bitmapNumber: -1}
 }
 
+// fork copies a reader that has read nothing. The groups of a search leapfrog, so each seeks in the block that another has just loaded.
+func (s *segmentReader) fork() *segmentReader { return new(*s) }
+
 func (s *segmentReader) loadBlock(number int) {
-	if number == s.blockNumber {
+	if s.block != nil && s.block.number == number {
 		return
 	}
-	s.block, s.blockNumber, s.keys = s.rows.copyValue(s.block, newNumberKey(s.prefix, kindDocuments, uint64(number))), number, s.keys[:0]
-	decoder := wire.NewDecoder(s.block)
-	for range min(documentsPerBlock, s.documentCount-number*documentsPerBlock) {
-		s.keys = append(s.keys, decoder.ViewBytes())
+	if s.block = *s.sharedBlock; s.block != nil && s.block.number == number {
+		return
 	}
-	if decoder.Finish() != nil {
+	s.block = &documentBlock{number, make([][]byte, min(documentsPerBlock, max(0, s.documentCount-number*documentsPerBlock)))}
+	decoder := wire.NewDecoder(s.rows.copyValue(nil, newNumberKey(s.prefix, kindDocuments, uint64(number))))
+	for index := range s.block.keys {
+		s.block.keys[index] = decoder.ViewBytes()
+	}
+	if *s.sharedBlock = s.block; decoder.Finish() != nil {
 		s.rows.fail(errCorrupt)
 	}
 }
 
-// getKey returns the key of a document, which is valid until another block is read, or nil at the end.
+// getKey returns the key of a document, or nil at the end.
 func (s *segmentReader) getKey(document int) []byte {
 	if document >= s.documentCount {
 		return nil
 	}
 	s.loadBlock(document / documentsPerBlock)
-	return s.keys[document%documentsPerBlock]
+	return s.block.keys[document%documentsPerBlock]
 }
 
 // findDocument returns the first document whose key is at least target, or documentCount. target must not decrease.
 func (s *segmentReader) findDocument(target []byte) int {
-	switch {
+	switch shared := *s.sharedBlock; {
 	case bytes.Compare(target, s.firstKey) <= 0:
 		return 0
 	case bytes.Compare(target, s.lastKey) > 0:
 		return s.documentCount
-	case len(s.keys) == 0 || bytes.Compare(target, s.keys[len(s.keys)-1]) > 0:
+	case s.block.endsAtOrAbove(target):
+	case shared.endsAtOrAbove(target) && bytes.Compare(target, shared.keys[0]) > 0:
+		s.block = shared
+	default:
 		key, _ := s.rows.seekRow(slices.Concat(s.prefix, []byte{kindLastKey}, target), len(s.prefix)+1)
 		if key == nil {
 			s.rows.fail(errCorrupt)
@@ -82,8 +101,8 @@ func (s *segmentReader) findDocument(target []byte) int {
 		}
 		s.loadBlock(int(parseKeyNumber(key)))
 	}
-	index, _ := slices.BinarySearchFunc(s.keys, target, bytes.Compare)
-	return s.blockNumber*documentsPerBlock + index
+	index, _ := slices.BinarySearchFunc(s.block.keys, target, bytes.Compare)
+	return s.block.number*documentsPerBlock + index
 }
 
 func (s *segmentReader) getBitmapKey() []byte {
