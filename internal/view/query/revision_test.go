@@ -242,3 +242,13 @@ func TestLateReadsShareBarriersAndDoNotWaitForThem(t *testing.T) {
 	alice.Partition.SetFeedPaused(false)
 	read("5000", http.StatusOK)
 }
+
+func TestCachedTokenForAnotherGeneratorDoesNotAuthorizeThisView(t *testing.T) {
+	t.Parallel()
+	const getFeedSkeleton = "app.bsky.feed.getFeedSkeleton"
+	network, client := startNode(t, 1, 0)
+	client = client.WithHeader("Authorization", "Bearer "+network.CreateAccount("alice").SignToken("did:web:other.test", getFeedSkeleton))
+	for _, method := range []string{getFeed, getFeed, getFeedSkeleton} {
+		client.ExpectError(http.StatusUnauthorized, "BadJwtAudience", method, "feed", "following")
+	}
+}

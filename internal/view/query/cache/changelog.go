@@ -1,6 +1,9 @@
 package cache
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 const minLogLength = 1 << 8
 
@@ -31,6 +34,14 @@ func (l *eventLog) getEvent(number uint64) *loggedEvent {
 
 func (l *eventLog) getBucket(key Key) *uint64 {
 	return &l.buckets[(key.low>>1)&uint64(len(l.buckets)-1)]
+}
+
+// prefetchEvent starts loading what addEvent writes for key, once distance other events have been added.
+func (l *eventLog) prefetchEvent(key Key, distance int) {
+	if len(l.events) > 0 {
+		prefetch(unsafe.Pointer(l.getBucket(key)), 1)
+		prefetch(unsafe.Pointer(l.getEvent(l.count+1+uint64(distance))), int(unsafe.Sizeof(loggedEvent{})))
+	}
 }
 
 func (l *eventLog) addEvent(added loggedEvent) {

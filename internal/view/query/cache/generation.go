@@ -16,6 +16,9 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
+// maxRoutedEvents is the number of events whose cache misses overlap.
+const maxRoutedEvents = 64
+
 // generation is the cache's state under one routing table and one set of feeds. An ended
 // generation no longer changes, so the readers that still use it see a consistent state.
 type generation struct {
@@ -42,6 +45,7 @@ type generation struct {
 	// advance only under it.
 	writeMu sync.Mutex
 	store   *store
+	routed  []loggedEvent // Those that are not logged or applied yet.
 	// logStart is the snapshot after which store.log has every event.
 	logStart *snapshot
 	unknown  unknownAccounts
@@ -110,21 +114,18 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 
 	g.writeMu.Lock()
 	store, version := g.store, g.latest.Load().version+1
-	firstEvent := store.log.count + 1
-	logEvent := func(key Key, event event) {
+	routeEvent := func(key Key, event event) {
 		store.directory.prefetchEntry(key)
+		store.log.prefetchEvent(key, len(g.routed))
 		event.accounts = g.accounts
-		store.log.addEvent(loggedEvent{event: event, key: key, version: version, partition: feed.index})
-	}
-	for index := range batch.Changes {
-		routeChange(&batch.Changes[index], g.cache.config.Indexes, logEvent)
-	}
-	for number := firstEvent; number <= store.log.count; number++ {
-		logged := store.log.getEvent(number)
-		if stored := store.findHeader(logged.key); stored != nil {
-			store.applyEvent(stored, logged.event, version)
+		if g.routed = append(g.routed, loggedEvent{event: event, key: key, version: version, partition: feed.index}); len(g.routed) == maxRoutedEvents {
+			g.applyRoutedEvents()
 		}
 	}
+	for index := range batch.Changes {
+		routeChange(&batch.Changes[index], g.cache.config.Indexes, routeEvent)
+	}
+	g.applyRoutedEvents()
 	g.feedIndex.Apply(feed.index, &batch, version, store.pins.getOldest())
 	if feed.applied.position.IsZero() {
 		feed.applied.startVersion, feed.startPosition = version, batch.Position
@@ -149,6 +150,22 @@ func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 			g.cache.config.OnHandleVerified(change.Account.Handle)
 		}
 	}
+}
+
+// applyRoutedEvents waits for memory once for all events, instead of three times for each. It requires writeMu.
+func (g *generation) applyRoutedEvents() {
+	store := g.store
+	for index := range g.routed {
+		store.prefetchBlock(g.routed[index].key, headerBytes)
+		store.log.addEvent(g.routed[index])
+	}
+	for index := range g.routed {
+		if stored := store.findHeader(g.routed[index].key); stored != nil {
+			store.applyEvent(stored, g.routed[index].event, g.routed[index].version)
+		}
+	}
+	clear(g.routed)
+	g.routed = g.routed[:0]
 }
 
 // reclaimMemory requires writeMu.
