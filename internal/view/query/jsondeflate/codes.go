@@ -75,14 +75,19 @@ type slotTables struct {
 
 func newCodeSet(counts *symbolCounts) *codeSet {
 	s := &codeSet{tables: slotTables{order: [8]uint64{0, 4, 1, 5, 2, 6, 3, 7}}}
-	buildCodes(s.distances[:], counts.distances[:], maxCodeLength)
-	s.setLiteralCodes(&counts.literals)
+	buildCodes(s.distances[:], counts.distances[:], maxCodeLength, fineFactors)
+	s.setLiteralCodes(&counts.literals, fineFactors)
 	return s
 }
 
-// setLiteralCodes takes a few microseconds.
-func (s *codeSet) setLiteralCodes(counts *[literalSymbolCount]int) {
-	buildCodes(s.literals[:], counts[:], maxCodeLength)
+// These are the factors of chooseLengths. The coarse ones take a few microseconds, for about 1% more output.
+var (
+	coarseFactors = []int{28, 24, 21, 18, 14, 0}
+	fineFactors   = []int{31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16, 14, 12, 10, 8, 6, 4, 2, 1, 0}
+)
+
+func (s *codeSet) setLiteralCodes(counts *[literalSymbolCount]int, factors []int) {
+	buildCodes(s.literals[:], counts[:], maxCodeLength, factors)
 	for length := minMatchLength; length <= maxMatchLength; length++ {
 		symbol, extra := splitLength(length)
 		prefix := s.literals[symbol]
@@ -107,7 +112,7 @@ func (s *codeSet) buildHeader() {
 		lengthCounts[c.getLength()]++
 	}
 	var lengthCodes [len(lengthCodeOrder)]code
-	buildCodes(lengthCodes[:], lengthCounts[:], maxLengthCodeLength)
+	buildCodes(lengthCodes[:], lengthCounts[:], maxLengthCodeLength, coarseFactors)
 
 	output := bitWriter{}.addCode(newCode(dynamicBlock, 3))
 	output = output.addCode(newCode(literalSymbolCount-257, 5)).addCode(newCode(distanceSymbolCount-1, 5)).addCode(newCode(len(lengthCodeOrder)-4, 4))
@@ -121,8 +126,8 @@ func (s *codeSet) buildHeader() {
 }
 
 // buildCodes assigns the canonical prefix code for the lengths of chooseLengths.
-func buildCodes(codes []code, counts []int, maxLength int) {
-	chooseLengths(codes, counts, maxLength)
+func buildCodes(codes []code, counts []int, maxLength int, factors []int) {
+	chooseLengths(codes, counts, maxLength, factors)
 	var nextValues [maxCodeLength + 2]int
 	for _, c := range codes {
 		nextValues[c+1] += 2
@@ -139,7 +144,7 @@ func buildCodes(codes []code, counts []int, maxLength int) {
 // chooseLengths sets codes to the lengths of a complete prefix code, which decoders require. It rounds the ideal lengths up,
 // and then shortens the codes that save most for the code space that they take. Some code can be shortened while any space is
 // free, because the free space is a multiple of what the longest code takes.
-func chooseLengths(codes []code, counts []int, maxLength int) {
+func chooseLengths(codes []code, counts []int, maxLength int, factors []int) {
 	total := 1
 	for _, count := range counts {
 		total += count
@@ -152,8 +157,7 @@ func chooseLengths(codes []code, counts []int, maxLength int) {
 		spaceBits := min(bits.Len(uint(1+count*scale>>scaleBits))-1, maxLength-minCodeLength)
 		codes[symbol], freeSpace = code(maxLength-spaceBits), freeSpace-1<<spaceBits
 	}
-	// A code is shortened if its share is sixteenths/16 of its space. The last factor is repeated until no space is free.
-	factors := [...]int{28, 24, 21, 18, 14, 0}
+	// A code is shortened if its share is sixteenths/16 of its space. The last factor, zero, is repeated until no space is free.
 	for step := 0; freeSpace > 0; step++ {
 		sixteenths := factors[min(step, len(factors)-1)]
 		for symbol := 0; symbol < len(codes) && freeSpace > 0; symbol++ {

@@ -50,7 +50,7 @@ func (s *codeSet) adaptToText(input []byte) {
 	for literal := range continuationCount {
 		counts[utf8.RuneSelf+literal] += textBytes / continuationCount / priorDivisor
 	}
-	s.setLiteralCodes(&counts)
+	s.setLiteralCodes(&counts, coarseFactors)
 }
 
 // symbolCounts holds how often each symbol is expected in a page of 30 posts.

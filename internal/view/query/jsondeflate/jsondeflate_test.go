@@ -92,7 +92,7 @@ func TestCodesOfAnyCountsAreCompleteAndWithinTheLimits(t *testing.T) {
 			counts[random.IntN(len(counts))] = random.IntN(1 << random.IntN(22))
 		}
 		codes, space := *jsonCodes, 0
-		codes.setLiteralCodes(&counts)
+		codes.setLiteralCodes(&counts, coarseFactors)
 		for _, c := range codes.literals {
 			if space += 1 << maxCodeLength >> c.getLength(); c.getLength() < minCodeLength || c.getLength() > maxCodeLength {
 				t.Fatalf("counts=%v: a code has %d bits", counts, c.getLength())
