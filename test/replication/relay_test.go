@@ -13,6 +13,7 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -86,20 +87,33 @@ func TestSubscriberBehindTheSuppliedProxyOutlastsTheRelaysLeaderAndItsDisk(t *te
 	relay := &service{Network: network, t: t, members: network.Manifest().SelectRole(cluster.RoleRelay), client: newNetworkClient(t)}
 	account := createAccount(t, network.Manifest().SelectRole(cluster.RoleHost)[0].URL, "alice")
 	subscriber := &standardSubscriber{t: t, proxy: startProxy(t, relay.members)}
-	readToPresent := func() {
-		post, err := account.Post(t.Context(), "marker")
-		requireNoError(t, err)
-		subscriber.readThrough(post.Commit.Rev)
+	createPosts := func(count int) (lastRev ids.TID, _ error) {
+		for range count {
+			post, err := account.Post(t.Context(), "post")
+			if err != nil {
+				return 0, err
+			}
+			lastRev = post.Commit.Rev
+		}
+		return lastRev, nil
 	}
-	load := startPostLoad(t, account)
+	readToPresent := func() {
+		lastRev, err := createPosts(1)
+		requireNoError(t, err)
+		subscriber.readThrough(lastRev)
+	}
 	for range 2 {
 		readToPresent()
 		leader := relay.findLeader()
-		requireNoError(t, errors.Join(relay.Kill(leader.Name), os.RemoveAll(leader.DataDir)))
+		var writers errgroup.Group // A fixed number of posts, so that a slow machine builds no backlog.
+		for range 4 {
+			writers.Go(func() error { _, err := createPosts(25); return err })
+		}
+		readToPresent()
+		requireNoError(t, errors.Join(relay.Kill(leader.Name), os.RemoveAll(leader.DataDir), writers.Wait()))
 		readToPresent()
 		requireNoError(t, relay.Start(leader.Name))
 		relay.waitUntilReady()
 	}
-	load.stopAndCheck()
 	readToPresent()
 }
