@@ -39,6 +39,14 @@ func (c *raftClock) setStride(stride int) {
 	}
 }
 
+// stop lasts until the next setStride. A ticker that merely has no receiver can go on waking the runtime, if it has been reset.
+func (c *raftClock) stop() {
+	c.ticker.Stop()
+	c.stride = 0
+}
+
+func (c *raftClock) isStopped() bool { return c.stride == 0 }
+
 func (c *raftClock) restart(stride int) {
 	c.stride, c.wokenAt = stride, time.Now()
 	c.ticker.Reset(time.Duration(stride) * c.interval)

@@ -67,14 +67,14 @@ func (g *Group) driveRaft(ctx context.Context) error {
 		return err
 	}
 	for {
-		ticks, isRecoveryDue := clock.ticker.C, false
+		isRecoveryDue := false
 		g.updateRaft(func() {
 			isRecoveryDue = g.archiver.isRecoveryDue
 			g.submitProposals() // The append stage usually does, but followers must receive them if it is stalled.
 			g.submitReads()
 			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
-				ticks = nil // Nothing can time out, so an idle member does not wake.
-			} else if g.status.Lead != clock.leaderID {
+				clock.stop() // Nothing can time out, so an idle member does not wake.
+			} else if g.status.Lead != clock.leaderID || clock.isStopped() {
 				clock.leaderID = g.status.Lead
 				clock.setStride(1)
 			}
@@ -86,7 +86,7 @@ func (g *Group) driveRaft(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-g.driverSignal:
-		case <-ticks:
+		case <-clock.ticker.C:
 			g.updateRaft(g.advanceClock)
 		}
 	}
