@@ -94,16 +94,27 @@ type Request struct {
 	// Conditions are rows that must hold for the commit to take effect.
 	Conditions []state.Row
 	Origin     Origin
-	// IsShareable lets a delete share its commit with others.
+	// IsShareable lets a create or a delete share its commit with others.
 	IsShareable bool
 
 	digest state.RequestDigest
 	parts  []Request // Set if the request merges others.
 }
 
+func (r *Request) isShareableAs(action repo.Action) bool {
+	return r.IsShareable && len(r.Writes) == 1 && r.Writes[0].Action == action && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
+}
+
+// isRejectionOfAPart reports whether a merged request has had no effect, for a reason that may not apply to each of its parts.
+// Together they can exceed a commit's limits, and a duplicate must not decide for the others.
+func isRejectionOfAPart(err error) bool {
+	return err == ErrOvertaken || err == errRequestInGap || err == errExecuted ||
+		xrpc.HasErrorName(err, "InvalidRequest", "InvalidSwap", "ExpiredToken", "invalid_token")
+}
+
 // Result is the outcome of a Request.
 type Result struct {
-	// Head is durable, and reflects the writes. Deletes of concurrent requests can share it.
+	// Head is durable, and reflects the writes. Concurrent requests can share it.
 	Head *state.Head
 	// IsUnchanged means that the writes were already in effect or executed, so Head is not their own commit.
 	IsUnchanged bool
@@ -128,9 +139,12 @@ func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (r
 			c.releaseReservation(p, request.Origin.Ticket)
 		}
 	}()
-	if request.digest = request.computeDigest(did); request.isMergeable() {
+	switch request.digest = request.computeDigest(did); {
+	case request.isShareableAs(repo.ActionDelete):
 		result, err = c.commitDelete(ctx, p, request)
-	} else {
+	case request.isMergeableCreate() && c.shedder.hasExcess():
+		result, err = c.commitCreate(ctx, p, request)
+	default:
 		result, err = c.commitAlone(ctx, p, request)
 	}
 	if err == nil && c.WaitsForArchive {
@@ -150,8 +164,13 @@ func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Reques
 		return Result{}, errClientDisconnected
 	}
 	result, err := c.execute(p, request, &ticket)
+	return c.addExecutedKeys(&request, result, err)
+}
+
+// addExecutedKeys turns errExecuted into the result of the earlier attempt.
+func (c *Committer) addExecutedKeys(request *Request, result Result, err error) (Result, error) {
 	if errors.Is(err, errExecuted) {
-		result.ExecutedKeys, err = c.findExecutedKeys(&request)
+		result.ExecutedKeys, err = c.findExecutedKeys(request)
 	}
 	return result, err
 }

@@ -9,7 +9,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/linger"
 )
 
@@ -18,10 +17,6 @@ import (
 
 // lingerDuration is how long a batch of a purging account stays open. It is an eighth of the freshness target.
 const lingerDuration = 250 * time.Millisecond
-
-func (r *Request) isMergeable() bool {
-	return r.IsShareable && len(r.Writes) == 1 && r.Writes[0].Action == repo.ActionDelete && r.Writes[0].Swap == nil && !r.SwapCommit.Defined()
-}
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
 type deleteBatch struct {
@@ -99,8 +94,7 @@ func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Reque
 		close(batch.done)
 	}
 	<-batch.done
-	// Together they can exceed a commit's limits, and a duplicate must not decide for the others.
-	if len(batch.writes) > 1 && (xrpc.HasErrorName(batch.err, "InvalidRequest", "InvalidSwap", "ExpiredToken", "invalid_token") || batch.err == ErrOvertaken || batch.err == errRequestInGap) || batch.err == errExecuted {
+	if len(batch.writes) > 1 && isRejectionOfAPart(batch.err) || batch.err == errExecuted {
 		return c.commitAlone(ctx, p, request)
 	}
 	result, path := batch.result, request.Writes[0].Path

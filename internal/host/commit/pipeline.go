@@ -28,6 +28,7 @@ type pipeline struct {
 	did            ids.DID
 	load           writeLoad
 	deletes        deleteQueue
+	creates        createQueue
 	pendingCommits chan struct{} // A semaphore.
 	reservation    atomic.Pointer[reservation]
 

@@ -82,6 +82,13 @@ func (s *shedder) updateState() (isShedding bool) {
 	return isShedding
 }
 
+// hasExcess reports whether many accounts wait for a processor, or have just done so.
+func (s *shedder) hasExcess() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.waitingCounts) > maxStandingAccounts || time.Since(s.lastExcessAt) < excessHoldTime
+}
+
 // isPartOfExcess spares a quiet account if most writes are those of busy ones. It requires s.mutex.
 func (s *shedder) isPartOfExcess(isBusy bool) bool {
 	return len(s.waitingCounts) > minStandingAccounts && (isBusy || s.busyShare <= 0.5)
