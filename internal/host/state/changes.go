@@ -111,14 +111,14 @@ func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (host
 	}
 	page, selected := s.machine.selectChanges(incarnation, cursorID, seq, limit, slots)
 	page.Repos = make([]hostapi.Head, len(selected))
-	for index, rows := range selected {
-		page.Repos[index] = rows.decode().Summarize()
+	for index, changed := range selected {
+		page.Repos[index] = s.summaries.summarize(changed)
 	}
 	return page, nil
 }
 
 // selectChanges returns a page without its heads, and their rows. It takes the mutex.
-func (m *mirror) selectChanges(incarnation ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []encodedRepo) {
+func (m *mirror) selectChanges(incarnation ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []changedRepo) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	if termID := m.findTermID(seq); seq != 0 && (termID == 0 || cursorID != computeCursorID(termID, incarnation)) {
@@ -130,7 +130,7 @@ func (m *mirror) selectChanges(incarnation ids.TID, cursorID, seq int64, limit i
 		}
 		seq = next.seq
 		if next.repoIndex != staleIndex && slots.Contains(int(next.slot)) {
-			selected = append(selected, m.repos[next.repoIndex])
+			selected = append(selected, changedRepo{seq, m.repos[next.repoIndex]})
 		}
 	}
 	page.Cursor = fmt.Sprintf(cursorFormat, computeCursorID(m.findTermID(seq), incarnation), seq)

@@ -43,6 +43,7 @@ type Store struct {
 	// writable is set while this member leads and has started its term.
 	writable        atomic.Bool
 	archiveActivity archiveActivity
+	summaries       summaryCache
 }
 
 // Open opens the state in the node's data directory.
