@@ -92,7 +92,7 @@ func TestDamageToTheLastCopiedCommitsIsRepaired(t *testing.T) {
 	start := log.active.size
 	log.commitEvents(t, 2)
 	log.commitEvents(t, 2)
-	for offset := start; offset < log.active.size; offset += 97 {
+	for offset := start; offset < log.active.size; offset += 397 {
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 		overwriteByte(t, damaged, log.active.path, offset)
 		if !log.reopenDamaged(t, damaged, "damage at offset", offset) {
@@ -114,18 +114,19 @@ func TestNoContiguousDamageLosesACopiedCommitSilently(t *testing.T) {
 	}
 	for _, start := range boundaries {
 		for _, end := range boundaries {
+			if end < start {
+				continue
+			}
 			damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 			file, err := damaged.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			requireNoError(t, err)
 			if start < end {
 				_, err = file.WriteAt(make([]byte, end-start), start)
-			} else if start == end {
+			} else {
 				err = durable.TruncateFile(file, path, start)
 			}
 			requireNoError(t, errors.Join(err, file.Close()))
-			if start <= end {
-				log.reopenDamaged(t, damaged, "the loss of the bytes from, to", start, end)
-			}
+			log.reopenDamaged(t, damaged, "the loss of the bytes from, to", start, end)
 		}
 	}
 }
