@@ -22,7 +22,7 @@ The versions of each row ran at the same time, once, on a VM that other work kep
 
 | Change | Write p99, ms, without / with | Cost | Kept |
 |---|---|---|---|
-| A snapshot that nothing waits for writes at most 16 MiB/s | 18.6 / 15.3 over the minute; at most 54 / 34 in the seconds of the snapshot. That build has other small changes too. | It takes about 20 s instead of 4 | Yes |
+| A snapshot that nothing waits for writes at most 16 MiB/s | 18.6 / 15.3 over the minute; at most 54 / 42 in the seconds of the snapshot. That build has other small changes too. | It takes about 20 s instead of 4 | Yes |
 | `GOGC=300` | 23.4 / 18.9 | 460 MB more, of 850 | No |
 | `GOMAXPROCS=4` | 23.4 / 11.6 | 5% more CPU time. Eight small hosts also took 5.6% more, and gained nothing. | No: only a run at full size can weigh that |
 | [One fsync](one-fsync-with-two-copies.md), with eight small hosts on a disk | 39 / 30 | | Yes |
@@ -34,4 +34,4 @@ A large snapshot pauses for at most 10 minutes in all, because it delays erasure
 
 With two processors, marking takes one of them for 2% of the time, and the log's upload or a flush can have the other. That is the launcher's limit for 48 nodes on 32 cores;
 a host on a machine of its own has more. A commit allocates 26 KB, of which the copies for Raft, the stream and the archive are a third, and no other site has over 6%.
-On a shared disk the fsync's own tail comes on top: the same writes took 25 to 60 ms at p99 there. `peak.yaml` was not run for this entry.
+On a shared disk the fsync's own tail comes on top: 2,000 writes/s took 25 to 60 ms at p99 there. `peak.yaml` was not run for this entry.

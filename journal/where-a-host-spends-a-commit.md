@@ -12,7 +12,7 @@ Five times the accounts gave the same profile. The machine was a Xeon VM with 32
 ## By phase
 
 µs per commit, from `perf record -g`, scaled to the means of three runs without it. A sample belongs to the first matching row of: collector, scheduler, archive, and then the innermost phase.
-The floors are the estimates for warm caches, with 0.7 batches per commit.
+The floors are estimates for warm caches, with 0.7 batches per commit.
 
 | Phase | Before: user | kernel | After: user | kernel | Floor |
 |---|---|---|---|---|---|
@@ -49,7 +49,8 @@ The floors are the estimates for warm caches, with 0.7 batches per commit.
 | Freshness p50, ms | 11.8, 12.7, 13.1 | 10.1, 10.5, 10.6 |
 | Freshness p99, ms | 34, 27, 28 | 39, 27, 22 |
 
-The kernel's part is within a factor of two of its floor. The distance is in user code that runs once and is then evicted: the request's phases take 250 µs here, and about 150 in a saturated host, whose whole commit takes 280.
+The kernel's part is within a factor of two of its floor. The distance is in user code, probably because it runs once and is then evicted: the request's phases take 295 µs of user time here,
+which is more than the whole commit of a saturated host, at 260 to 290.
 
 ## Each change
 
@@ -75,7 +76,7 @@ Only larger batches would share the cold code and the cost of a batch. A prototy
 | 25 ms | 523 | 164 | 269 | 40, 72 |
 
 So even 25 ms do not reach 500 µs, and they cost more freshness than the target allows. At 100 commits/s a short hold finds no second request, and adds a wake-up. It was not kept; it is one `time.Sleep` around the handler.
-On saturated cores batches grow by themselves: the same hosts then took 475 to 540 µs.
+With saturated cores or a stalled disk, batches grow by themselves: such runs took 475 to 540 µs, at a freshness p99 of over 500 ms.
 
 Not built, for their measured share: writing to subscribers from the committing goroutine (about 3%, and it needs writes that never block), and `O_DIRECT` (25 µs per batch, and one more wait for the disk).
 Signing with precomputed nonces would save most of 46 µs, but a cloned VM would reuse one and reveal the key.
