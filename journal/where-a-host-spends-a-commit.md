@@ -104,3 +104,16 @@ Three more runs of the first three rows gave 340 to 351, 356 to 366 and 359 to 3
 About half is compression. The means of write p99 are 43.6 ms without it, 42.4 with 1 ms and 45.9 with 30 ms, so under 10%, but the shared disk set those tails. The runs have no snapshot, and no TLS to a real store.
 
 `sync` costs 11 to 17% of the CPU time, and about one and a half uploads of latency: a write waits for the upload in flight, and then for its own.
+
+## Sign-ups
+
+A sign-up first executed an empty command, so that an outage of the archive would not create identities without accounts. That was two of its six log entries, and one of its three uploads. It is now skipped while
+other commands wait for the archive and one has succeeded within half a second. 10,000 sign-ups at 16 hosts on eight cores, alternating:
+
+| Version | Seconds |
+|---|---|
+| 68e91c97, without an archive | 4.1, 4.4, 4.2 |
+| Before | 6.8, 6.5, 7.0 |
+| With that change and one fsync | 6.0, 5.8, 6.8 |
+
+**They still take 1.5 times as long.** I had expected a third less, and it is 8%. The directory and then the host each store a command, upload it and release it; those cannot overlap, because the account's first event needs a resolvable identity.
