@@ -22,8 +22,8 @@ A quarter of `realistic.yaml`'s population, 2 partitions, 8,600 reads/s of 6.3 K
 | **Query node** | **154** | **21** | **41** | **136, 143, 165** | **137, 145, 139** |
 | Indexers: fills and feeds, without their wake-ups | 32 | 4 | | 23-29 | 21-24 |
 
-The first run had a read p50 of 1.1 ms and a p99 of 21 ms; the slowest reads waited for fills, as 12% did. In the six later ones the node got only 1.0 to 1.2 of its two processors, so fills were late, 16 to 42% of the reads waited
-and were assembled again, and that hides most of a difference. Over those whole runs, the query node took 149, 142 and 151 µs per answer before, and 133, 133 and 143 after. It failed 14, 6 and 16% of the reads before, and 2, 4 and 12% after.
+The first run had a read p50 of 1.1 ms and a p99 of 21 ms, and 0.12 waits for fills per read. In the six later ones the node got only 1.0 to 1.2 of its two processors, so fills were late, there were 0.16 to 0.42 waits per read,
+each with another assembly, and that hides most of a difference. Over those whole runs, the query node took 149, 142 and 151 µs per answer before, and 133, 133 and 143 after. It failed 14, 6 and 16% of the reads before, and 2, 4 and 12% after.
 
 `BenchmarkScale` (3 million accounts, 10,000 readers, four reserved processors), three alternating runs, in µs per timeline:
 
@@ -90,7 +90,7 @@ A copy of `all-endpoints.yaml` at 30% of its size, with three processors for the
 | Each clause of a search for a name loaded the block of documents that the previous one had just read | They share it. Not measured: it was 31 of a search's 76 µs per read. |
 
 Afterwards, at 1,750 reads/s, no read failed, with a p99 of 84 ms and a freshness p99 of 268 ms. The two rates differ, so only the costs compare: `getFeed` fell from 594 to 145 µs. In `BenchmarkEndpoints`, an unread count
-of 1,000 fell from 650 to 338 µs. Searches remain 2.5% of those reads and about a fifth of their time, at 3 to 5 ms each.
+of 1,000 fell from 650 to 338 µs. Searches remain 2.5% of those reads and about a fifth of their time, at 4 to 5 ms each.
 
 ## Memory
 
@@ -113,14 +113,14 @@ until the index is loaded was rejected: indexers of 68e91c97 cannot send it, and
 
 | Target | State | Obstacle |
 |---|---|---|
-| 100 µs per read; 75 µs per timeline | Missed: both fell by about a tenth | No function outside the kernel and the compressor has over 3% of a read. Compressing precomputed tokens would save about 18 µs per read, for 17% more bytes, and would change every renderer. |
+| 100 µs per read; 75 µs per timeline | Missed: both fell by about a tenth | No function outside the kernel and the compressor has over 4% of a read. Compressing precomputed tokens would save about 18 µs per read, for 17% more bytes, and would change every renderer. |
 | A first read in 1 ms | 1.8 ms before the last change, which saves one round of fills of about two | Of 1,820 µs on 8 partitions, 550 are the store (the viewer's followers 230, follows 215), and about 550 the calls and wake-ups, at 2.5 calls per read. Packed results for followers and a forward scan would gain about 200. |
 | 85% of the goodput at twice the capacity | 60 to 65%, and 64 to 72% before, in three alternating runs. The goodput itself is equal, and the capacity 13% higher. | A refusal takes 27 µs beside an answer of 128, and the kernel alone 13. [The bound](admission-without-a-queue.md#what-cannot-be-had) is then 73%, and 89% if the program's part cost nothing. |
 | 16 GB | 26.5 | Each reader has 8 KB of relations, and adds 9 KB of posts and accounts (estimated from the sizes of the cells). The index has 6.3 GB. |
 | Counts of new posts from the feed | Not built | It needs a proof that no partition has an earlier like, so a new stored index and its build at an upgrade. The preloads are 0.7% of a query node at 25,000 reads/s, and 4% of a view of one process. |
 | A page 12 hours deep for a reader of 100,000 accounts that each post 21 times a day | 120 ms, and 4 s from a cold cache; the first page takes 1.2 ms | Every head is exhausted, so it reads 100,000 lists. Paging reaches that depth only after a million items. Its fills no longer delay other reads. |
 
-`viral-thread`, `cold-cache`, `view-restart` and `view-overload` passed in one run each. **`catch-up-small-view` failed its one run,** with a read p99 of 127 ms in the catch-up against a limit of 76. It was 128 ms afterwards too,
-with the view at 0.9 of its two processors, which points to the VM. `active-readers-3x.yaml` was run at full size only before these changes, when the view got half of its processors and failed 68% of the reads.
+`viral-thread`, `cold-cache`, `view-restart` and `view-overload` passed in one run each. **`catch-up-small-view` failed the first of two runs,** with a read p99 of 127 ms in the catch-up against a limit of 76. It was 128 ms afterwards too,
+with the view at 0.9 of its two processors, which points to the VM. The second, under less load, passed with 48 ms against 50. `active-readers-3x.yaml` was run at full size only before these changes, when the view got half of its processors and failed 68% of the reads.
 
 Read p99 over ten minutes and the time from a restart to full speed were not measured at size, because this VM's lost time would have decided both.
