@@ -26,7 +26,9 @@ A copy in another file needs that file's fsync too, unless one relies on how one
 ## Design
 
 After eight commits, a segment gets a reserved record with two slots of 32 KiB. The next commit still syncs the mark, which then covers a record behind the slots.
-Each later commit that fits is also written to a slot, in turns. The mark follows within half a second, as it does in a group.
+Each later commit that fits is also written to a slot, in turns. The mark is written at once and synced within half a second, as in a group.
+At first its write was deferred too, and the figures are from that version; the write costs about 7 µs per batch. An independent, model-run test showed that damage to both copies
+after a mere SIGKILL then went unreported.
 
 | Fault after the acknowledgement, with a power loss | Mark and two fsyncs | Two copies |
 |---|---|---|

@@ -7,7 +7,7 @@ host would have to give up to get further. It continues [the previous one](host-
 
 Eight hosts with the skew of `peak.yaml` take 1,250 commits/s of 2.7 KB from 3,000 accounts, beside three relays and a view, with the archive in a directory. So the mean host has 160 commits/s, and 200 in `peak.yaml`.
 Five times the accounts gave the same profile. The machine was a Xeon VM with 32 cores and no hardware counters, at a load average of 30 to 480, so versions ran **at the same time** on the same eight cores unless stated.
-"Before" is c3272c20. Nothing here ran at full size.
+"Before" is c3272c20. Nothing here ran at full size. "After" precedes the return of [one write of the mark](one-fsync-with-two-copies.md#design), about 7 µs per batch.
 
 ## By phase
 

@@ -198,3 +198,19 @@ func TestSoleVoterRepairsDamageJustBeforeAPowerLoss(t *testing.T) {
 	member.Start()
 	requireList(t, member, "a", text)
 }
+
+func TestDamageToBothCopiesOfTheLastCommitIsReportedAfterAKill(t *testing.T) {
+	t.Parallel()
+	member, text := startOnMemoryDisk(t), rand.Text()
+	for range 16 { // The log then stores each small commit twice.
+		appendValue(t, member, "b=1")
+	}
+	appendValue(t, member, "a="+text)
+	killProcess(t, member)
+	for range 2 {
+		damageText(t, member.Config.FS, "/data/replica/raft", text)
+	}
+	if err := member.TryStart(); !errors.Is(err, eventlog.ErrCorrupt) {
+		t.Errorf("TryStart() = %v, expected ErrCorrupt", err)
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 // The records of a log cannot show whether its last commit was damaged or was interrupted by a crash. So each commit
 // writes its last sequence number to another file, after the fsync. That write survives the process, and
-// SyncMark makes it survive a power loss. A commit that the log has stored twice leaves both to SyncMark.
+// SyncMark makes it survive a power loss. A commit that the log has stored twice need not wait for that.
 // The index and the term of MarkCommitted follow it in that file.
 // Each field is a number and its complement, big-endian.
 
@@ -105,12 +105,10 @@ func (l *Log) commitAndMark(seq int64, isOnlyCopy bool) (err error) {
 	if err != nil {
 		return err
 	}
-	switch l.mark.committedSeq.Store(seq); {
-	case !isOnlyCopy:
-		_, err = l.mark.writeCommittedSeq()
-	case !isCopied:
-		err = l.SyncMark()
+	if l.mark.committedSeq.Store(seq); isOnlyCopy && !isCopied {
+		return l.SyncMark()
 	}
+	_, err = l.mark.writeCommittedSeq()
 	return err
 }
 
