@@ -23,6 +23,7 @@ func newAuditCommand() *cli.Command {
 		Name: "audit", Category: categoryMeasure, Usage: "compare what views serve with an account's signed repository",
 		ArgsUsage: "DID|HANDLE", Action: runAudit,
 		Flags: newNetworkFlags(newConfigDirectoryFlag(),
+			&cli.BoolFlag{Name: "partial", Usage: "accept a view of selected collections, and compare only those that it names"},
 			&cli.StringFlag{Name: "evidence", Usage: "instead, verify offline a `FILE` in which a relay or view has recorded a directory's fork or rollback"},
 			&cli.StringFlag{Name: "directory-key", Usage: "the `KEY` that must have signed --evidence: the first line of the directory's /checkpoint"}),
 	}
@@ -59,7 +60,7 @@ func runAudit(ctx context.Context, command *cli.Command) error {
 	}
 	var results []audit.Result
 	for _, view := range views {
-		target := audit.Target{DID: string(account.DID), SigningKey: account.SigningKey.DIDKey(), HostURL: account.Host, ViewURL: view.URL}
+		target := audit.Target{DID: string(account.DID), SigningKey: account.SigningKey.DIDKey(), HostURL: account.Host, ViewURL: view.URL, IsPartial: command.Bool("partial")}
 		result, err := audit.Run(ctx, network.HTTP(), target)
 		if err != nil {
 			return err

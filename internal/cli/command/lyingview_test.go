@@ -85,6 +85,14 @@ func TestAuditReportsWhatAViewForgesOrHides(t *testing.T) {
 		item["post"].(object)["author"] = object{"did": "did:web:other.test"}
 	}))
 	shell.expect(0, "has taken down", "audit", "alice", "--view", startRewritingView(t, "records", func(record object) { record["takendown"] = true }))
+	claimCollections := func(collections ...string) (viewURL string) {
+		return startViewProxy(t, func(_ *http.Request, body object) {
+			body["records"], body["collections"] = []any{}, append([]string{}, collections...)
+		})
+	}
+	shell.expect(exitFailure, "--partial", "audit", "alice", "--view", claimCollections())
+	shell.expect(0, "only these collections", "audit", "alice", "--partial", "--view", claimCollections("com.example.item"))
+	shell.expect(exitFailure, "the view lacks", "audit", "alice", "--partial", "--view", claimCollections("app.bsky.feed.post"))
 }
 
 func TestTraceReportsAPostThatAnUpToDateViewHides(t *testing.T) {

@@ -34,6 +34,8 @@ type Target struct {
 	SigningKey string // In did:key form.
 	HostURL    string
 	ViewURL    string
+	// IsPartial accepts the view's own list of the collections that it stores. Any view could otherwise evade the audit with one.
+	IsPartial bool
 }
 
 // Result is the comparison of a view with the repository at one revision.
@@ -47,7 +49,7 @@ type Result struct {
 	FeedItemCount int      `json:"feedItemCount"`
 	Differences   []string `json:"differences"` // The first 20; empty if the view is faithful.
 	// Collections is set if the view says that it stores only these. Only their records are compared then, and no root or feed.
-	Collections []string `json:"collections,omitempty"`
+	Collections []string `json:"collections,omitzero"`
 	// TakenDown has the paths, or the DID, that the view reports as taken down. They are no difference.
 	TakenDown []string `json:"takenDown,omitempty"`
 	// Unverified has the URIs of other accounts' posts that the feed shows in another version than the one reposted.
@@ -95,6 +97,8 @@ func runOnce(ctx context.Context, client *http.Client, target Target) (Result, e
 			break
 		} else if err != nil {
 			return a.result, fmt.Errorf("view %s: %w", target.ViewURL, err)
+		} else if a.result.Collections != nil && !target.IsPartial {
+			return a.result, fmt.Errorf("view %s says that it stores only the collections %.200q; if it should, audit it with --partial", target.ViewURL, a.result.Collections)
 		} else if a.result.Collections != nil {
 			break
 		}
