@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,14 +11,20 @@ import (
 	"time"
 
 	"mumble.social/mumble/app"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/archive/archivetest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/indexer"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
+	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -169,6 +176,59 @@ func TestPartialViewTracksItsViewersAndRefusesWhatItCannotAnswer(t *testing.T) {
 			t.Errorf("%s: error = %v, expected MethodNotImplemented", nsid, err)
 		}
 	}
+}
+
+func TestIndexerServesOnlyQueryNodesAndSuccessorsWithItsCollections(t *testing.T) {
+	const secret, refusal = "secret of the partial view", "--with-collection"
+	v, _ := newPartialView(t, func(*http.Request) int { return 0 }, newItemApp(10))
+	alice := v.Host.CreateAccount("alice")
+	v.putRecord(alice, itemCollection, "a", map[string]any{"text": "item"})
+	location := archivetest.NewLocation()
+	startIndexer := func(collections viewstate.Collections, isStandby bool) (indexerURL string) {
+		instance := daemontest.New(t, "indexer", func(node *daemon.Node) (*indexer.Indexer, error) {
+			return indexer.Open(node, indexer.Config{
+				DirectoryURL: v.Directory.URL, Indexes: v.apps.Indexes(), Collections: collections, Slots: ids.AllSlots, Standby: isStandby,
+				CacheBytes: 32 << 20, Replication: replication.Config{Secret: secret},
+			})
+		})
+		instance.Config.Archive = location
+		instance.Start()
+		return instance.URL
+	}
+	sourceURL := startIndexer(itemCollections, false)
+	v.config = Config{IndexerURLs: []string{sourceURL}, Secret: secret, Collections: itemCollections, CacheBytes: 64 << 20}
+	v.startNode()
+	v.waitForPaths(alice, itemCollection+"/a")
+
+	fullNode := daemontest.New(t, "view", func(node *daemon.Node) (*View, error) {
+		return Open(node, Config{IndexerURLs: []string{sourceURL}, Secret: secret, Apps: v.apps, CacheBytes: 64 << 20})
+	})
+	fullNode.Start()
+	daemontest.WaitUntil(t, "the query node without collections is refused", func() error {
+		partitions := fullNode.Service.Routing().Table().Partitions()
+		if len(partitions) == 0 {
+			return errors.New("it has no partition")
+		}
+		if _, err := partitions[0].Fill(t.Context(), viewstate.FeedPosition{}, nil); !strings.Contains(fmt.Sprint(err), refusal) {
+			return fmt.Errorf("its fill has error = %v", err)
+		}
+		return nil
+	})
+	if err := fullNode.Client().Query(t.Context(), "app.bsky.feed.getAuthorFeed", url.Values{"actor": {string(alice.DID)}}, nil); err == nil {
+		t.Error("a query node without collections has served a feed that lacks every post")
+	}
+
+	connector := remote.NewConnector(v.Node.Network, secret, nil)
+	successor := connector.Connect(startIndexer(viewstate.Collections{}, true))
+	daemontest.WaitUntil(t, "the successor without collections is refused", func() error {
+		description, err := successor.Describe(t.Context())
+		if err == nil && description.Import == nil {
+			err = successor.Import(t.Context(), []string{sourceURL})
+		} else if err == nil && strings.Contains(description.Import.LastError, refusal) {
+			return nil
+		}
+		return fmt.Errorf("its import is %+v, with error %v", description.Import, err)
+	})
 }
 
 func TestDataDirectoryKeepsItsCollections(t *testing.T) {

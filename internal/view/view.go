@@ -147,7 +147,7 @@ func (v *View) openIndexer(node *daemon.Node, config indexer.Config) error {
 		v.routing, _ = viewstate.NewRouting(partition) // One partition cannot overlap another.
 		return nil
 	}
-	discovery, err := newDiscovery(node, config.Replication.Secret, nil, config.Indexes)
+	discovery, err := newDiscovery(node, config.Replication.Secret, nil, config.Indexes, config.Collections)
 	if err != nil {
 		return errors.Join(err, partition.Close())
 	}
@@ -161,7 +161,7 @@ func (v *View) connectIndexers(node *daemon.Node, config Config, indexes []views
 	if config.Secret == "" {
 		return errors.New("a view with indexer URLs needs the indexers' secret")
 	}
-	discovery, err := newDiscovery(node, config.Secret, config.IndexerURLs, indexes)
+	discovery, err := newDiscovery(node, config.Secret, config.IndexerURLs, indexes, config.Collections)
 	if err != nil {
 		return err
 	}
@@ -170,12 +170,12 @@ func (v *View) connectIndexers(node *daemon.Node, config Config, indexes []views
 	return nil
 }
 
-func newDiscovery(node *daemon.Node, secret string, seedURLs []string, indexes []viewstate.Index) (*remote.Discovery, error) {
+func newDiscovery(node *daemon.Node, secret string, seedURLs []string, indexes []viewstate.Index, collections viewstate.Collections) (*remote.Discovery, error) {
 	schema, err := repostore.NewSchema(indexes, nil)
 	if err != nil {
 		return nil, err
 	}
-	return remote.NewDiscovery(remote.NewConnector(node.Network, secret, schema), seedURLs, node.Logger), nil
+	return remote.NewDiscovery(remote.NewConnector(node.Network, secret, schema).ExpectCollections(collections), seedURLs, node.Logger), nil
 }
 
 // Routing returns the view's partitions.

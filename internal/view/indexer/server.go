@@ -43,7 +43,7 @@ type server struct {
 }
 
 func (x *Indexer) newConnector() remote.Connector {
-	return remote.NewConnector(x.node.Network, x.config.Replication.Secret, x.schema)
+	return remote.NewConnector(x.node.Network, x.config.Replication.Secret, x.schema).ExpectCollections(x.config.Collections)
 }
 
 func (x *Indexer) registerRoutes() {
@@ -106,7 +106,7 @@ func convertErrors(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 }
 
 // checkCaller returns the fingerprints of the caller's indexes. It refuses a caller that would
-// misread the answer: one without index definitions, or one that expects another partition at this address.
+// misread the answer: one without index definitions, or one that expects another partition or other collections at this address.
 func (s *server) checkCaller(r *http.Request) ([]string, error) {
 	fingerprints, isValid := remote.ParseSchema(r.Header.Get(remote.SchemaHeader))
 	if !isValid {
@@ -116,6 +116,10 @@ func (s *server) checkCaller(r *http.Request) ([]string, error) {
 	if slots := r.Header.Get(remote.SlotsHeader); slots != s.config.Slots.String() {
 		s.metrics.refusals.WithLabelValues("slots").Inc()
 		return nil, s.newUnavailableError(fmt.Sprintf("is at this address, and the caller expects slots %.20q", slots))
+	}
+	if r.Header.Get(remote.CollectionsHeader) != remote.FormatCollections(s.config.Collections) {
+		s.metrics.refusals.WithLabelValues("collections").Inc()
+		return nil, s.newUnavailableError(fmt.Sprintf("has the flags %q, and its caller has other values of --collection or --with-collection", s.config.Collections))
 	}
 	return fingerprints, nil
 }

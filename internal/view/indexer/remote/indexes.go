@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -19,6 +20,14 @@ const schemaPrefix = "indexes:"
 // FormatSchema returns the value of SchemaHeader.
 func FormatSchema(schema *repostore.Schema) string {
 	return schemaPrefix + strings.Join(schema.Fingerprints(), " ")
+}
+
+// FormatCollections returns a digest of collections, or "" for a full view, for which 68e91c97 sends no header.
+func FormatCollections(collections viewstate.Collections) string {
+	if !collections.IsPartial() {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(collections.String())))
 }
 
 // ParseSchema returns the fingerprints in a value of SchemaHeader.

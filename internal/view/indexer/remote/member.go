@@ -36,9 +36,10 @@ var errFeedIdle = errors.New("the indexer sent no heartbeat")
 
 // Connector makes clients of the indexers of one view.
 type Connector struct {
-	network *netclient.Client
-	token   string
-	schema  *repostore.Schema
+	network           *netclient.Client
+	token             string
+	schema            *repostore.Schema
+	collectionsDigest string
 }
 
 // NewConnector returns a connector for a view's secret. schema has the caller's indexes, and is nil
@@ -47,11 +48,18 @@ func NewConnector(network *netclient.Client, secret string, schema *repostore.Sc
 	return Connector{network: network, token: DeriveToken(secret), schema: cmp.Or(schema, new(repostore.Schema))}
 }
 
+// ExpectCollections returns a connector for a view that stores only collections.
+func (c Connector) ExpectCollections(collections viewstate.Collections) Connector {
+	c.collectionsDigest = FormatCollections(collections)
+	return c
+}
+
 // Connect returns a client of the indexer at a normalized URL, which the operator or another
 // indexer of the view named. It opens no connection yet.
 func (c Connector) Connect(memberURL string) Member {
 	c.network.Trust(memberURL)
-	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: http.Header{SchemaHeader: {FormatSchema(c.schema)}}}, c.schema, new(fillStreamPool)}
+	header := http.Header{SchemaHeader: {FormatSchema(c.schema)}, CollectionsHeader: {c.collectionsDigest}}
+	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: header}, c.schema, new(fillStreamPool)}
 }
 
 // Member calls one indexer process. The process forwards to its leader the calls that need it.

@@ -50,6 +50,8 @@ const (
 const (
 	SchemaHeader = "Mumble-Indexer-Schema"
 	SlotsHeader  = "Mumble-Indexer-Slots"
+	// CollectionsHeader is a result of FormatCollections.
+	CollectionsHeader = "Mumble-Indexer-Collections"
 )
 
 // StoredIDsHeader, in the response of a feed, has the number in its entries of each index in SchemaHeader.
