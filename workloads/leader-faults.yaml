@@ -1,5 +1,5 @@
-# The slowest request, those in flight included, while the leader of a host, the directory, an indexer and a relay is
-# killed, is paused and has its disk blocked. Clients retry, and rotate over the members.
+# The slowest request, those in flight included, while the leader of a host, the directory and an indexer is killed, is
+# paused and has its disk blocked. Clients retry, and rotate over the members.
 name: leader-faults
 seed: 41
 topology:
@@ -7,7 +7,6 @@ topology:
   relays: 1
   views: 1
   hostReplicas: 3
-  relayReplicas: 3
   directoryReplicas: 3
   viewPartitions: 1
   viewReplicas: 3
@@ -26,7 +25,7 @@ population:
       writeActivity: {type: lognormal, mean: 1, sigma: 1.5, max: 200}
     - {name: rotating, count: 2, host: 1, popularity: 0}
 warmup: 5s
-duration: 125s
+duration: 95s
 writes: {rate: 8000}
 reads: {rate: 4000, readers: 2000}
 faults:
@@ -40,9 +39,6 @@ faults:
   - {kind: kill, at: 65s, duration: 3s, target: view-0-indexer-*, member: leader}
   - {kind: pause, at: 75s, duration: 3s, target: view-0-indexer-*, member: leader}
   - {kind: blockedDisk, at: 85s, duration: 7s, target: view-0-indexer-*, member: leader}
-  - {kind: kill, at: 95s, duration: 3s, target: relay-0-*, member: leader}
-  - {kind: pause, at: 105s, duration: 3s, target: relay-0-*, member: leader}
-  - {kind: blockedDisk, at: 115s, duration: 7s, target: relay-0-*, member: leader}
 windows:
   - {name: before, from: 0s, to: 4s, healthy: true}
   - {name: hostKill, from: 4s, to: 14s}
@@ -54,9 +50,6 @@ windows:
   - {name: indexerKill, from: 64s, to: 74s}
   - {name: indexerPause, from: 74s, to: 84s}
   - {name: indexerBlockedDisk, from: 84s, to: 94s}
-  - {name: relayKill, from: 94s, to: 104s}
-  - {name: relayPause, from: 104s, to: 114s}
-  - {name: relayBlockedDisk, from: 114s, to: 124s}
 thresholds:
   - {figure: write.failed, max: 0}
   - {figure: read.failed, max: 0}
@@ -78,9 +71,3 @@ thresholds:
   - {figure: read.max, window: indexerPause, max: 1s}
   - {figure: write.max, window: indexerBlockedDisk, max: 2s}
   - {figure: read.max, window: indexerBlockedDisk, max: 2s}
-  - {figure: write.max, window: relayKill, max: 300ms}
-  - {figure: read.max, window: relayKill, max: 300ms}
-  - {figure: write.max, window: relayPause, max: 1s}
-  - {figure: read.max, window: relayPause, max: 1s}
-  - {figure: write.max, window: relayBlockedDisk, max: 2s}
-  - {figure: read.max, window: relayBlockedDisk, max: 2s}

@@ -19,8 +19,9 @@ const (
 
 // privateState lists the things of an account that only its host and the archive have.
 type privateState struct {
-	drafts       []string
-	appPasswords []appPassword
+	mayHaveBeenTakenDown bool
+	drafts               []string
+	appPasswords         []appPassword
 	// endedSessions are refresh tokens whose revocation was acknowledged.
 	endedSessions []endedSession
 	// uploads are acknowledged blobs that no record refers to yet. They do not move with the account.
@@ -171,6 +172,11 @@ func (w *world) readReports(a *account) {
 		return
 	}
 	if all := w.send(w.newQuery(host, "social.mumble.admin.listReports", "closed", "true").withToken(adminToken)); all.status == http.StatusOK {
+		for _, subject := range w.accounts {
+			if !subject.mayHaveBeenTakenDown && bytes.Contains(all.content, encodeJSON(subject.did)) {
+				w.reportViolation("A2", "%s has closed a report about %s, which was never taken down", host.name, subject.name)
+			}
+		}
 		all.Sent, all.content = open.Sent, append(all.content, open.content...)
 		w.addListReads(host.name, w.reports[host], all)
 	}
@@ -296,6 +302,7 @@ func (w *world) deactivateBriefly(a *account) {
 }
 
 func (w *world) takeDownBriefly(a *account) {
+	a.mayHaveBeenTakenDown = true
 	w.setStatusBriefly(a, "takendown", func(isSet bool) *response {
 		input := object{"subject": newAccountSubject(a), "takedown": object{"applied": isSet}}
 		return w.send(w.newProcedure(a.host, "com.atproto.admin.updateSubjectStatus", input).withToken(adminToken))

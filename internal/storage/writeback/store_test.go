@@ -205,7 +205,7 @@ func readRound(t *testing.T, reader Iterable, keyCount int) (round int64) {
 
 func TestReadersSeeWholeCommitsDuringDrains(t *testing.T) {
 	t.Parallel()
-	const roundCount, keyCount = 20, 4 * writesPerWorker
+	const roundCount, keyCount = 200, 4 * writesPerWorker
 	s := openStore(t, vfs.NewMem())
 	var tasks sync.WaitGroup
 	var isFinished atomic.Bool
@@ -217,7 +217,7 @@ func TestReadersSeeWholeCommitsDuringDrains(t *testing.T) {
 			if err := commitRound(s, round+1, keyCount); err != nil {
 				t.Error(err)
 			}
-			if round%4 == 0 {
+			if round%20 == 0 {
 				commits <- struct{}{}
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -115,8 +116,9 @@ func (b testBatch) Delete(key []byte) error       { return b.Batch.Delete(key, n
 
 type testTransaction struct {
 	*writeback.Batch
-	harness  *harness
-	branches []*writeback.Batch
+	harness       *harness
+	branches      []*writeback.Batch
+	branchesByKey sync.Map // The branch that has written each key.
 }
 
 func (tx *testTransaction) FormatVersion() int { return cmp.Or(tx.harness.formatVersion, 4) }
@@ -129,16 +131,30 @@ func (tx *testTransaction) Reclaim(start, _ []byte) {
 
 func (tx *testTransaction) NewBranch() writeback.ReadWriter {
 	tx.branches = append(tx.branches, tx.harness.db.NewBatch())
-	return countingBranch{tx.branches[len(tx.branches)-1], &tx.harness.iteratorCount}
+	return checkedBranch{tx.branches[len(tx.branches)-1], tx}
 }
 
-type countingBranch struct {
+// checkedBranch counts iterators, and fails the test if another branch has written its key. The store would lose one of those writes.
+type checkedBranch struct {
 	*writeback.Batch
-	iteratorCount *atomic.Int64
+	tx *testTransaction
 }
 
-func (b countingBranch) NewIter(options *pebble.IterOptions) (*writeback.Iterator, error) {
-	b.iteratorCount.Add(1)
+func (b checkedBranch) claimKey(key []byte) []byte {
+	if owner, _ := b.tx.branchesByKey.LoadOrStore(string(key), b.Batch); owner != b.Batch {
+		b.tx.harness.t.Errorf("two branches of one command write key=%x", key)
+	}
+	return key
+}
+
+func (b checkedBranch) Set(key, value []byte) error { return b.Batch.Set(b.claimKey(key), value) }
+func (b checkedBranch) Merge(key, operand []byte) error {
+	return b.Batch.Merge(b.claimKey(key), operand)
+}
+func (b checkedBranch) Delete(key []byte) error { return b.Batch.Delete(b.claimKey(key)) }
+
+func (b checkedBranch) NewIter(options *pebble.IterOptions) (*writeback.Iterator, error) {
+	b.tx.harness.iteratorCount.Add(1)
 	return b.Batch.NewIter(options)
 }
 
