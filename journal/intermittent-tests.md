@@ -233,3 +233,6 @@ These runs had load averages of 70 to 500 on 32 processors.
 | `TestSingleNodeOnTheDiskOfItsFormerMachineCatchesUp`, 10 of 400 | **The product was wrong.** A clean shutdown did not upload the last commits if the leadership ended before the archiver's goroutine had run. I first blamed the one second that a start waits for the archive; the logs showed no such wait. | Any member that has led flushes. 0 of 600. No test forces that schedule. |
 | `TestStoredAccountsOvertakeTheBackfillOfARateLimitedHost`, once | A stored account's repair did not start within a minute. 60 more runs passed, and each left over half of the reserved requests unused. | **Not found.** |
 | `TestJetstreamCursorFromABurstSkipsNoEvent`, once, in a run of six minutes | A post did not appear on the stream within a minute. | **Not traced.** |
+| `TestNewAccountThatNoListingHasReportedIsNotFetchedAfterARestart`, 4 of 50 | It could stop the engine before the account was stored. | It waits for that; 0 of 50. |
+| `TestRelayRefusesAnotherRelaysCursor`, once | It subscribed before the relay was ready. | It waits for that. |
+| `TestBurstIsDownloadedAboutOnceAndOnlyForOwnSlots`, once, with the race detector | The test got a quarter of a processor. Pages timed out, and were downloaded again. | None. |

@@ -154,6 +154,7 @@ func TestRelayRefusesAnotherRelaysCursor(t *testing.T) {
 	for _, n.relay = range relays {
 		n.relay.Config.Now = func() time.Time { return startTime }
 		n.relay.Start()
+		n.relay.WaitUntilReady()
 		if err := n.requestCrawl(n.host.URL); err != nil {
 			t.Fatal(err)
 		}

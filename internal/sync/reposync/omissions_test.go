@@ -199,6 +199,8 @@ func TestNewAccountThatNoListingHasReportedIsNotFetchedAfterARestart(t *testing.
 	hosted := n.createAccount(h)
 	n.publish(hosted.log[0])
 	n.waitUntilConsumed()
+	n.waitUntilSynchronized(hosted) // Once a listing has failed, the cursor passes the commit before its host has confirmed it.
+	n.waitUntilIdle()
 	n.stop()
 	h.update(func() { h.refuseRequest = nil })
 	n.start()
