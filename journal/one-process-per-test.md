@@ -15,11 +15,13 @@ A probe in the race build of `internal/host` slept for 20 ms in a loop, and anot
 So the process used about one processor for 190 s, and then stalled itself for longer than the election timeout of 400 ms. The disk was not the cause.
 Ports were not either: a reservation is a lock that all processes see. 40% of the process's CPU time was in the kernel.
 
+The 502 itself was not reproduced, so the stalls are its likely cause and not a proven one. Alone in its process, the test passed 60 of 60 runs at a load average of about 500.
+
 ## Options
 
 | Option | Verdict |
 |---|---|
-| A longer election timeout in the harness | Tests would no longer run the default, and every other timeout of the product would still see the stalls. |
+| A longer election timeout in the harness | Tests would no longer run the default, and every other timeout of the product would still see the stalls. Only the five tests of `startMailboxGroup` have one, of 2 s. |
 | `-parallel 8` | It shortens the stalls, and lengthens the run. Nothing bounds the sum over packages. |
 | Repeating failed tests | It hides the product's own races, such as the one below. |
 | **A process for each test, and one limit for all packages** | The kernel schedules a light test fairly beside a heavy one, and serial tests no longer leave processors idle. |

@@ -154,6 +154,7 @@ func startMailboxGroup(t *testing.T) (f *fixture, members []*hosttest.Host) {
 	t.Parallel()
 	f = &fixture{TB: t, directory: identitytest.Start(t)}
 	group := replicationtest.Start(t, "host", 3, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+		config.ElectionTimeout = 2 * time.Second // Its tests repeat no request, and are not about failover.
 		return host.Open(node, host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, LocalMailbox: true, CacheBytes: 16 << 20, Replication: config})
 	})
 	for _, instance := range group.Members {
