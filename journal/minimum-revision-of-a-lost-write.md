@@ -34,7 +34,8 @@ A further independent, model-run test stopped a view until the account had writt
 only by a `#sync`, so the view now also uses a relay's `#sync` that precedes its repair. That gave `NotYet` in four of six runs. In
 one the repair presumably came first, and in one a key rotation had superseded the `#sync`. `getCommits` cannot supply that commit.
 
-A [report from the new host](view-guesses-what-a-move-lost.md) has since settled most moves.
+A [report from the new host](view-guesses-what-a-move-lost.md) has since settled most moves, and a
+[marked revision](first-commit-after-a-restore.md) the restores whose lost commits no peer has received.
 
 ## Cost
 

@@ -235,6 +235,11 @@ func (c *Committer) signHead(change *Change) error {
 	rev := max(c.Clock.NewRevision(base.Rev), change.MinRev)
 	if change.IsProvisional {
 		rev = base.Rev + 1
+	} else if !isFirst && change.Current.RevisionFloor == 0 { // recordImport reports what an import skips.
+		rev = c.markIfFirstAfterRestore(base.Rev, rev)
+		if err := c.recordSkippedRevs(change.Command, base.Rev, rev); err != nil {
+			return err
+		}
 	}
 	if isFirst && change.IsRecovery {
 		base.Rev, rev = 0, max(state.PlaceholderRev, base.Rev) // The commits of a deleted account must not return.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
@@ -27,7 +28,7 @@ type Clock struct {
 
 // NewClock returns a Clock whose first reference is the wall clock.
 func NewClock(readWallClock func() time.Time) *Clock {
-	clock := &Clock{readWallClock: readWallClock, clockID: rand.UintN(1024)}
+	clock := &Clock{readWallClock: readWallClock, clockID: rand.UintN(hostapi.RestoreClockID)}
 	clock.SetReference(readWallClock())
 	return clock
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +49,8 @@ type Committer struct {
 	WaitsForArchive bool
 
 	store            *state.Store
-	instanceID       int64 // Random.
+	instanceID       int64        // Random.
+	restoreStart     atomic.Int64 // See SetRestoreStart.
 	cache            pipelineCache
 	changedPaths     changedPaths
 	scheduler        *scheduler.Scheduler
@@ -279,6 +281,9 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	if rejection == nil && isUnchanged && !p.unpublished.hasCapacity(parts) {
 		built, rejection = c.build(p.tree, base, Request{}, buffers) // An empty commit publishes the digests.
 	}
+	if rejection == nil && built != nil {
+		rejection = c.recordSkippedRevs(command, base.Rev, built.Commit.Rev)
+	}
 	if rejection != nil {
 		return c.store.ProposeDeferred(command), unchanged, rejection
 	}
@@ -292,7 +297,7 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	}
 	command.Conditions = request.Conditions
 	command.Head = newHead(base.Head, built.Head, built.Ops, built.Nodes)
-	command.Rows = p.tree.Advance(buffers.rows[:0], command.Head, built.Ops, built.Nodes, isBusy)
+	command.Rows = p.tree.Advance(append(buffers.rows[:0], command.Rows...), command.Head, built.Ops, built.Nodes, isBusy)
 	c.markExecuted(command, parts)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, appendDigests(p.unpublished.takeDigests(command), parts))}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
@@ -307,7 +312,7 @@ func (c *Committer) build(tree *contents.Tree, base *state.Repo, request Request
 	if request.SwapCommit.Defined() && request.SwapCommit != base.Commit {
 		return nil, xrpc.NewError(http.StatusBadRequest, "InvalidSwap", "the head is %s, but swapCommit is %s", base.Commit, request.SwapCommit)
 	}
-	built, err := c.sign(tree, base, c.Clock.NewRevision(base.Rev), request.Writes, buffers)
+	built, err := c.sign(tree, base, c.markIfFirstAfterRestore(base.Rev, c.Clock.NewRevision(base.Rev)), request.Writes, buffers)
 	if errors.Is(err, repo.ErrRecordExists) || errors.Is(err, repo.ErrRecordNotFound) {
 		if isRetry, err := c.isInEffect(tree, base.Head, request.Writes); isRetry || err != nil {
 			return nil, err

@@ -116,6 +116,11 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	if isEarlier && r.IsOwn {
 		return state.Proposal{}, fmt.Errorf("%w: commit %s precedes a deletion of %s", ErrNotReplayable, checked.CID, base.DID)
 	}
+	if r.IsOwn && base.Commit.Defined() && checked.Commit.Prev == base.Commit {
+		if err := c.recordSkippedRevs(change.Command, base.Rev, checked.Commit.Rev); err != nil {
+			return state.Proposal{}, err
+		}
+	}
 	nodes, err := c.computeNodeChanges(p.tree, base.Head, checked)
 	if err := cmp.Or(err, c.completeChange(change)); err != nil {
 		return state.Proposal{}, err

@@ -227,7 +227,7 @@ func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
 		lost := hostapi.RevRange{First: baseRev + 1, Last: lostRev}
 		isNew := baseRev != 0 && baseRev < lostRev && !slices.Contains(ranges, lost)
 		if isNew {
-			change.SetLostRevs(append(ranges[max(0, len(ranges)+1-maxLostRanges):], lost))
+			change.SetLostRevs(append(ranges, lost))
 		}
 		// Views read the list after an empty commit. The end of a fence, an import or a rotation signs the head too.
 		if current.Rev > lostRev && !isNew || current.Phase() != handover.Active || current.RevisionFloor != 0 {
@@ -241,9 +241,6 @@ func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
 	})
 	return err
 }
-
-// maxLostRanges bounds the result of state.Store.ReadLostRevs, which every getHeads returns.
-const maxLostRanges = 8
 
 // signAllHeads signs each head from before the recovery again. A cursor does not say which accounts have lost commits.
 func (s *Service) signAllHeads(ctx context.Context, stored record) error {

@@ -175,6 +175,18 @@ const maxEarlierStarts = 64
 // getLastLostRev returns the highest revision that precedes the recovery.
 func (r record) getLastLostRev() ids.TID { return ids.NewTID(r.StartedAt, 0) - 1 }
 
+// getRestoreStart returns the first revision after the last recovery whose state was old, or 0 if there has been none.
+func (r record) getRestoreStart() ids.TID {
+	startedAt := r.LostBefore
+	if r.Cause.isKnownOld() {
+		startedAt = r.StartedAt
+	}
+	if startedAt.IsZero() {
+		return 0
+	}
+	return ids.NewTID(startedAt, 0)
+}
+
 // findStartAfter returns the first revision of the history that may have skipped rev.
 func (r record) findStartAfter(rev ids.TID) ids.TID {
 	for _, startedAt := range r.EarlierStarts {
@@ -258,6 +270,7 @@ func (s *Service) updateRecord(ctx context.Context, command *state.Command, tran
 		return stored, err
 	}
 	next := transition(stored)
+	s.Committer.SetRestoreStart(next.getRestoreStart())
 	if next.isAbsent = false; command == nil && reflect.DeepEqual(next, stored) {
 		return next, nil
 	}

@@ -25,8 +25,12 @@ func buildLostRevsKey(did ids.DID) []byte { return MetadataKey("lost revisions "
 
 // ReadLostRevs returns the ranges of revisions that the host may have signed for did, and that its history has skipped
 // since a restore.
-func (s *Store) ReadLostRevs(did ids.DID) (ranges []hostapi.RevRange, err error) {
-	row, err := s.ReadRow(buildLostRevsKey(did))
+func (s *Store) ReadLostRevs(did ids.DID) ([]hostapi.RevRange, error) {
+	return s.readRevRanges(buildLostRevsKey(did))
+}
+
+func (s *Store) readRevRanges(key []byte) (ranges []hostapi.RevRange, err error) {
+	row, err := s.ReadRow(key)
 	if row != nil {
 		err = json.Unmarshal(row, &ranges)
 	}
@@ -35,8 +39,28 @@ func (s *Store) ReadLostRevs(did ids.DID) (ranges []hostapi.RevRange, err error)
 
 // SetLostRevs stores the result of ReadLostRevs for the command's account.
 func (c *Command) SetLostRevs(ranges []hostapi.RevRange) {
-	row, _ := json.Marshal(ranges) // It has only revisions.
-	c.Set(buildLostRevsKey(c.DID), row)
+	c.setRevRanges(buildLostRevsKey(c.DID), ranges)
+}
+
+// maxRevRanges bounds the results of ReadLostRevs and ReadSkippedRevs, which every getHeads returns. The last ranges are kept.
+const maxRevRanges = 8
+
+func (c *Command) setRevRanges(key []byte, ranges []hostapi.RevRange) {
+	row, _ := json.Marshal(ranges[max(0, len(ranges)-maxRevRanges):]) // It has only revisions.
+	c.Set(key, row)
+}
+
+func buildSkippedRevsKey(did ids.DID) []byte { return MetadataKey("skipped revisions " + string(did)) }
+
+// ReadSkippedRevs returns the range that the first commit of did after each restore has skipped. Unlike ReadLostRevs, it is
+// no evidence of a loss.
+func (s *Store) ReadSkippedRevs(did ids.DID) ([]hostapi.RevRange, error) {
+	return s.readRevRanges(buildSkippedRevsKey(did))
+}
+
+// SetSkippedRevs stores the result of ReadSkippedRevs for the command's account.
+func (c *Command) SetSkippedRevs(ranges []hostapi.RevRange) {
+	c.setRevRanges(buildSkippedRevsKey(c.DID), ranges)
 }
 
 // ListAccountsWithLostRevs returns the accounts for which ReadLostRevs is not empty.

@@ -155,6 +155,11 @@ func (s service) writeHeads(w http.ResponseWriter, dids []ids.DID) error {
 			if head.LostRevs, err = s.Store.ReadLostRevs(did); err != nil {
 				return err
 			}
+			skipped, err := s.Store.ReadSkippedRevs(did)
+			if err != nil {
+				return err
+			}
+			head.LostRevs = append(head.LostRevs, skipped...)
 		}
 	}
 	return xrpc.WriteJSON(w, output)

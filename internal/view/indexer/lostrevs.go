@@ -19,8 +19,9 @@ func (s *sink) findLostRevs(change *repostate.Change) viewstate.RevSet {
 	for _, reported := range change.LostRevs {
 		lost = append(lost, viewstate.RevRange(reported))
 	}
-	if change.ChildRev != 0 && (previous.State == repostate.AwaitingHost || head.Data == previous.Data) {
-		// The signed link skips these. A host signs an unchanged tree after a move, a rotation or a restore.
+	if change.ChildRev != 0 && (previous.State == repostate.AwaitingHost || head.Data == previous.Data || hostapi.HasRestoreMarker(change.ChildRev)) {
+		// The signed link skips these. A host signs an unchanged tree after a move, a rotation or a restore,
+		// and marks the first commit after a restore.
 		lost = append(lost, viewstate.RevRange{First: previous.Rev + 1, Last: change.ChildRev - 1})
 	}
 	if head.Rev != 0 && head.State != repostate.AwaitingHost && (previous.State == repostate.AwaitingHost || previous.Rev == 0) {
