@@ -182,7 +182,7 @@ func (x *exchange) attempt(ctx context.Context) error {
 func (x *exchange) assembleResponse(ctx context.Context) error {
 	defer func() { x.call.Loaded = nil }()
 	for {
-		err := x.read(ctx, x)
+		err := x.readCache(ctx)
 		switch {
 		case errors.Is(err, viewstate.ErrUnavailable):
 		case x.labels.HasMissed() || (err == nil && x.call.Load != nil):
@@ -212,10 +212,10 @@ func (x *exchange) loadUncached(ctx context.Context) (err error) {
 	return err
 }
 
-func (x *exchange) read(ctx context.Context, assembler cache.Assembler) error {
+func (x *exchange) readCache(ctx context.Context) error {
 	x.beginLaterTurn()
 	defer x.endFilling()
-	return x.server.cache.Read(ctx, &x.reader, assembler)
+	return x.server.cache.Read(ctx, &x.reader, x)
 }
 
 // PrepareToWait implements cache.Assembler.

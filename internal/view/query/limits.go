@@ -21,9 +21,12 @@ const (
 	// other's cells and none completes. A timeline needs about a tenth of cacheBytesPerFillingRead.
 	cacheBytesPerFillingRead = 2 << 20
 	minFillingReads          = 8
-	maxFillingReads          = 512
-	// The reads that miss at most cache.MaxPromptMisses have turns of their own, for less of the cache each.
-	smallFillsPerFillingRead = 8
+	maxFillingReads          = 1024
+	// The reads that miss at most cache.MaxPromptMisses have turns of their own, for less of the cache each,
+	// up to baseSmallFills. A large cache has more, because the turns bound the rate of such reads at a given latency
+	// of the indexers. See journal/fills-of-many-partitions.md.
+	smallFillsPerFillingRead      = 8
+	baseSmallFills, maxSmallFills = 512, 4096
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
 	// sendTimeout is how long a slow client can hold a response.
@@ -50,12 +53,12 @@ type limits struct {
 }
 
 func newLimits(node *daemon.Node, cacheBytes int64) limits {
-	fillingReads := int(min(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads), maxFillingReads))
+	fittingReads := int(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads))
 	return limits{
 		gate:        readgate.New(node.Scheduler, runtime.GOMAXPROCS(0)),
 		unsentBytes: new(atomic.Int64),
-		smallFills:  scheduler.New(min(fillingReads*smallFillsPerFillingRead, maxFillingReads)),
-		fills:       scheduler.New(fillingReads),
+		smallFills:  scheduler.New(min(fittingReads*smallFillsPerFillingRead, max(fittingReads, baseSmallFills), maxSmallFills)),
+		fills:       scheduler.New(min(fittingReads, maxFillingReads)),
 		waiting:     semaphore.NewWeighted(maxWaitingReads),
 		responses:   node.Memory.NewShare(),
 	}

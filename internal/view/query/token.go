@@ -177,9 +177,16 @@ func (x *exchange) verifyOnceFetched(ctx context.Context, token *servicetoken.To
 	}
 }
 
-func (x *exchange) verifyWithCachedKey(ctx context.Context, token *servicetoken.Token) (signing.PublicKey, error) {
+// verifyWithCachedKey keeps the fill turn of a valid token for the assembly, so that a read is not refused after its first fill.
+func (x *exchange) verifyWithCachedKey(ctx context.Context, token *servicetoken.Token) (_ signing.PublicKey, err error) {
+	defer func() {
+		if err != nil {
+			x.endFilling()
+		}
+	}()
 	lookup := keyLookup{exchange: x, did: token.Issuer}
-	if err := x.read(ctx, &lookup); err != nil {
+	x.beginLaterTurn()
+	if err := x.server.cache.Read(ctx, &x.reader, &lookup); err != nil {
 		return signing.PublicKey{}, err
 	}
 	if !lookup.key.Defined() {

@@ -23,8 +23,9 @@ const (
 	maxHotKeys = 1 << 20
 	// maxWarmingTime bounds how long the keys delay readiness. Reads are served meanwhile.
 	maxWarmingTime = 10 * time.Second
-	// maxFeedIndexTime is the same for the feed index, without which a first timeline costs hundreds of queries.
-	maxFeedIndexTime = time.Minute
+	// maxFeedIndexStall is how long the feed index delays readiness after its last progress. Until it is complete, a
+	// first timeline costs hundreds of queries, which slow the load. See journal/fills-of-many-partitions.md.
+	maxFeedIndexStall = time.Minute
 	// A cell stays hot for one to two agingIntervals after a read. The keys are saved at that interval,
 	// at shutdown, and after minSaveInterval if the cache has grown by a quarter.
 	minSaveInterval, agingInterval = 10 * time.Second, 2 * time.Minute
@@ -48,9 +49,7 @@ func (s *Server) keepCacheWarm(ctx context.Context) {
 	if err := s.loadHotKeys(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.node.Logger.Info("some saved hot keys were not loaded", "error", err)
 	}
-	for deadline := time.Now().Add(maxFeedIndexTime); s.cache.IsLoadingFeeds() && time.Now().Before(deadline) && ctx.Err() == nil; {
-		time.Sleep(viewstate.HeartbeatInterval / 10)
-	}
+	s.waitForFeedIndex(ctx)
 	s.isWarm.Store(true)
 	for agedAt, savedBytes := time.Now(), s.cache.UsedBytes(); ctx.Err() == nil; {
 		select {
@@ -66,6 +65,16 @@ func (s *Server) keepCacheWarm(ctx context.Context) {
 		savedBytes = s.cache.UsedBytes()
 		if err := s.saveHotKeys(); err != nil {
 			s.node.Logger.Warn("saving the hot keys failed", "error", err)
+		}
+	}
+}
+
+// waitForFeedIndex returns once the index is complete, or its load has failed or stalled.
+func (s *Server) waitForFeedIndex(ctx context.Context) {
+	for progressTime, chunkCount := time.Now(), int64(0); s.cache.IsLoadingFeeds() && time.Since(progressTime) < maxFeedIndexStall && ctx.Err() == nil; {
+		time.Sleep(viewstate.HeartbeatInterval / 10)
+		if latestCount := s.cache.CountFeedChunks(); latestCount != chunkCount {
+			progressTime, chunkCount = time.Now(), latestCount
 		}
 	}
 }

@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	// These are the numbers of batches in flight in each lane. Misses that arrive while all of its workers are
+	// These bound the batches in flight in each lane, for one partition. Misses that arrive while all of its workers are
 	// busy form the next batch, so batches grow with the load.
 	promptWorkers, bulkWorkers = 8, 4
+	// A batch takes as long as its slowest call, so the workers are multiplied by the partition count, up to maxWorkerFactor.
+	// Their responses take memory, so each multiple needs cacheBytesPerWorkerFactor. See journal/fills-of-many-partitions.md.
+	maxWorkerFactor           = 8
+	cacheBytesPerWorkerFactor = 256 << 20
 	// MaxPromptMisses is the number of cells up to which a read uses the prompt lane. Most reads miss fewer.
 	MaxPromptMisses = 128
 	// A call to a partition costs as much as many cells, on both sides, and most batches call every
@@ -29,8 +33,8 @@ const (
 	maxBatchCells = viewstate.MaxFillQueries / 4
 	// maxBatchCellsInAll leaves a quarter of a call to the queries that only one partition receives.
 	maxBatchCellsInAll = 3 * maxBatchCells
-	// maxFlights bounds the cells that are queued or being loaded.
-	maxFlights = 65536
+	// flightsPerWorkerFactor bounds the cells that are queued or being loaded.
+	flightsPerWorkerFactor = 65536
 	// maxLargeFlights bounds the queue of the large fill workers.
 	maxLargeFlights = 256
 )
@@ -86,6 +90,7 @@ type filler struct {
 	prompt, bulk lane
 	largeQueue   chan *flight
 	batchCells   int // Of a full batch.
+	workerFactor int
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight
@@ -97,12 +102,13 @@ func newFiller(generation *generation) *filler {
 		return lane{queued: make(chan struct{}, 1), pacer: rate.NewLimiter(rate.Limit(maxBatchesPerSecond/scale), batchBurst)}
 	}
 	return &filler{
-		prompt:     newLane(),
-		bulk:       newLane(),
-		batchCells: min(int(maxBatchCells*scale), maxBatchCellsInAll),
-		generation: generation,
-		largeQueue: make(chan *flight, maxLargeFlights),
-		flights:    make(map[flightKey]*flight),
+		workerFactor: max(min(len(generation.feeds), int(generation.cache.config.CapacityBytes/cacheBytesPerWorkerFactor), maxWorkerFactor), 1),
+		prompt:       newLane(),
+		bulk:         newLane(),
+		batchCells:   min(int(maxBatchCells*scale), maxBatchCellsInAll),
+		generation:   generation,
+		largeQueue:   make(chan *flight, maxLargeFlights),
+		flights:      make(map[flightKey]*flight),
 	}
 }
 
@@ -130,7 +136,7 @@ func (f *filler) enqueueMisses(misses []miss, selected *lane) (*waiter, error) {
 	round := &waiter{pendingCount: len(misses), done: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.flights)+len(misses) > maxFlights {
+	if len(f.flights)+len(misses) > f.workerFactor*flightsPerWorkerFactor {
 		return nil, errFillQueueFull
 	}
 	for _, miss := range misses {
@@ -163,10 +169,10 @@ func (l *lane) signalQueue() {
 
 func (f *filler) run(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range promptWorkers {
+	for range f.workerFactor * promptWorkers {
 		workers.Go(func() { f.runBatchWorker(ctx, &f.prompt) })
 	}
-	for range bulkWorkers {
+	for range (f.workerFactor + 1) / 2 * bulkWorkers { // Their calls are long, and the indexers queue prompt ones behind them.
 		workers.Go(func() { f.runBatchWorker(ctx, &f.bulk) })
 	}
 	for range largeFillWorkers {

@@ -28,6 +28,9 @@ var ErrTooManyFollows = errors.New("too many follows")
 // IsLoadingFeeds reports whether the feed index is expected to become complete soon.
 func (c *Cache) IsLoadingFeeds() bool { return c.current.Load().feedIndex.IsLoading() }
 
+// CountFeedChunks changes while the load of the feed index makes progress.
+func (c *Cache) CountFeedChunks() int64 { return c.current.Load().feedIndex.CountChunks() }
+
 // AddTimeline adds the author feeds of viewer and of the accounts in its outbound relation of follows. omitsUnknownFeed
 // reports that one of those IsUnknown and has no entries, so that no item reveals the omission. It must be called once, before Next.
 func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed bool, err error) {

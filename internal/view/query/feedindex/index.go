@@ -22,9 +22,10 @@ import (
 
 // Index is safe for concurrent use.
 type Index struct {
-	accounts *accountid.Table
-	logger   *slog.Logger
-	store    atomic.Pointer[store] // It is replaced under mu.
+	accounts   *accountid.Table
+	logger     *slog.Logger
+	store      atomic.Pointer[store] // It is replaced under mu.
+	chunkCount atomic.Int64
 
 	mu         sync.Mutex
 	version    uint64 // Of the last batch.
@@ -142,6 +143,9 @@ func (x *Index) IsLoading() (isLoading bool) {
 	}
 	return isLoading
 }
+
+// CountChunks returns the number of chunks that all attempts to load a partition have received.
+func (x *Index) CountChunks() int64 { return x.chunkCount.Load() }
 
 // CountBytes returns the memory of the index and of its table of accounts.
 func (x *Index) CountBytes() int64 {

@@ -87,7 +87,7 @@ func (x *Index) loadPartition(ctx context.Context, p *partition) error {
 	x.mu.Unlock()
 
 	startTime := time.Now()
-	if position, err := l.readSnapshot(ctx, p.source, x.accounts); err != nil {
+	if position, err := x.readSnapshot(ctx, l, p.source); err != nil {
 		cancel(err)
 	} else {
 		x.logger.Info("loaded the feed heads", "slots", p.source.Slots(), "accounts", len(l.accounts), "duration", time.Since(startTime))
@@ -112,7 +112,7 @@ func (x *Index) loadPartition(ctx context.Context, p *partition) error {
 	return context.Cause(ctx)
 }
 
-func (l *load) readSnapshot(ctx context.Context, partition viewstate.Partition, accounts *accountid.Table) (viewstate.FeedPosition, error) {
+func (x *Index) readSnapshot(ctx context.Context, l *load, partition viewstate.Partition) (viewstate.FeedPosition, error) {
 	source, hasHeads := partition.(feedhead.Source)
 	if !hasHeads {
 		return viewstate.FeedPosition{}, errHasNoFeedHeads
@@ -120,7 +120,8 @@ func (l *load) readSnapshot(ctx context.Context, partition viewstate.Partition, 
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	position, err := source.ReadFeedHeads(ctx, l.start, func(chunk []byte) error {
-		workers.Go(func() error { return l.addChunk(chunk, accounts) })
+		x.chunkCount.Add(1)
+		workers.Go(func() error { return l.addChunk(chunk, x.accounts) })
 		return ctx.Err()
 	})
 	if err == nil && (position.FeedID != l.start.FeedID || position.Offset < l.start.Offset) {
