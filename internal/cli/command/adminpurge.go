@@ -56,6 +56,11 @@ func newPurgeCommands() (commands []*cli.Command) {
 }
 
 func (p purgeCommand) run(ctx context.Context, command *cli.Command) error {
+	for _, name := range []string{"from-file", "blob", "ref"} { // getSelection and the host check the others.
+		if command.IsSet(name) && strings.TrimSpace(command.String(name)) == "" {
+			return newUsageError("--%s is empty", name)
+		}
+	}
 	selection, err := getSelection(command)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -80,6 +81,27 @@ func TestPurgeIsOneCommandAndCanBeReversed(t *testing.T) {
 	expectCounts("[{active 3}]")
 	shell.expect(0, "Revoked", "admin", "token", "revoke", "mod", "--admin-token-file", rootTokenPath)
 	shell.expect(exitFailure, "has been revoked", "admin", "accounts")
+}
+
+// An unset shell variable gives an empty value. If it were ignored, the other flags would select more accounts.
+func TestPurgeRefusesEveryEmptyValue(t *testing.T) {
+	host := hosttest.Start(t, identitytest.Start(t).URL)
+	t.Setenv("MUMBLE_URL", host.URL)
+	t.Setenv("MUMBLE_ADMIN_TOKEN_FILE", filepath.Join(host.Config.DataDir, daemon.AdminTokenFileName))
+	shell := userShell{t, t.TempDir()}
+	host.CreateAccount("alice")
+	for _, command := range [][]string{{"takedown"}, {"reinstate"}, {"delete-account", "--yes"}} {
+		for _, empty := range [][]string{{"--from-file", ""}, {"--from-file="}, {"--ref", ""}, {"--ref", " "}, {"--created-before", ""}, {""}} {
+			shell.expect(exitUsage, "", slices.Concat([]string{"admin"}, command, []string{"--status", "active"}, empty)...)
+			shell.expect(exitUsage, "", slices.Concat([]string{"admin"}, command, empty, []string{"--status", "active"})...)
+		}
+		for _, flag := range selectionFlags {
+			if !flag.isTime {
+				shell.expect(exitFailure, "is empty", slices.Concat([]string{"admin"}, command, []string{"--status", "active", "--" + flag.name, ""})...)
+			}
+		}
+	}
+	shell.expect(0, "1         active", "admin", "accounts", "--count-by", "status")
 }
 
 func TestRateLimitFlagRefusesBadSettings(t *testing.T) {
