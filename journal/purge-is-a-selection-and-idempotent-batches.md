@@ -16,6 +16,10 @@ and the reversal selects by it. A reference derived from the flags would resume 
 **Tokens.** A leader of 68e91c97 trusts every forwarded administration request, so a named token is checked by the member that receives it, and again by the leader.
 An audit entry is a row in the command of its change. One entry for a batch would be smaller, but could not say which accounts had changed after a failure.
 
+**Two faults that an independent, model-run test found.** `--from-file ""` counted as unset, so `--status active` beside it deleted every account. An empty value is now an error.
+A viewer could not call `getInviteCodes`, but read live codes from the accounts that had used them, and signed up with one. Omitting the field would end counting by invite, and miss a code
+that a reason or a report quotes. So the wrapper of all queries replaces each code in a viewer's response with a fingerprint, which selects and revokes as the code does.
+
 **Measurements.** `go test ./test/spamwave -run '^$' -bench . -benchtime 1x`: 500 users, about 10,080 spammers and 3,000 reports; a host of three members with a file archive, two relays and two views,
 on 8 reserved processors of a heavily loaded machine. The host's and the directory's hourly limits were raised in proportion, because the default admits only 8,000. Times are in seconds.
 

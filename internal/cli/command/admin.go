@@ -35,7 +35,7 @@ func newAdminCommand() *cli.Command {
 				Name: "invite", Usage: "create an invite code on a host", Action: withAdminClient(0, createInvite),
 				Flags: []cli.Flag{&cli.IntFlag{Name: "uses", Value: 1, Usage: "`COUNT` of signups that the code allows"}},
 			},
-			{Name: "revoke-invite", Usage: "disable an invite code", ArgsUsage: "CODE", Action: withAdminClient(1, revokeInvite)},
+			{Name: "revoke-invite", Usage: "disable an invite code", ArgsUsage: "CODE|FINGERPRINT", Action: withAdminClient(1, revokeInvite)},
 			newReportsCommand(),
 			{Name: "resolve-report", Usage: "close the reports about a subject, or delete one report", ArgsUsage: "DID|HANDLE|AT-URI|ID", Action: withAdminClient(1, resolveReport)},
 			newAuditLogCommand(), newTokenCommand(),

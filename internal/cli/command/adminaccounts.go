@@ -27,7 +27,7 @@ var selectionFlags = []struct {
 }{
 	{"created-after", "createdAfter", "select accounts created at or after `TIME`, such as 2026-01-31T12:00:00Z, 2026-01-31 or 2h (ago)", true},
 	{"created-before", "createdBefore", "select accounts created before `TIME`", true},
-	{"invite", "inviteCode", "select accounts that used the invite `CODE`", false},
+	{"invite", "inviteCode", "select accounts that used the invite `CODE`, or the one with that fingerprint", false},
 	{"signup-network", "signupNetwork", "select accounts created from `PREFIX`, such as 203.0.113.0/24, within 30 days", false},
 	{"status", "status", "select by `STATUS`: active, takendown, deactivated or desynchronized", false},
 	{"handle-pattern", "handle", "select handles that match `PATTERN`, such as 'promo*'", false},

@@ -18,7 +18,7 @@ func (s *Service) registerAdministration() {
 	s.Admin.Query("com.atproto.admin.getAccountInfo", viewer, s.getAccountInfo)
 	s.Admin.Query("com.atproto.admin.getAccountInfos", viewer, s.getAccountInfos)
 	s.Admin.Query("com.atproto.admin.searchAccounts", viewer, s.searchAccounts)
-	s.Admin.Query("com.atproto.admin.getInviteCodes", moderator, s.getInviteCodes)
+	s.Admin.Query("com.atproto.admin.getInviteCodes", administration.RoleInviteReader, s.getInviteCodes)
 	s.Admin.Procedure("com.atproto.server.createInviteCode", moderator, s.createInviteCode)
 	s.Admin.Procedure("com.atproto.server.createInviteCodes", moderator, s.createInviteCodes)
 	s.Admin.Procedure("com.atproto.admin.disableInviteCodes", moderator, s.disableInviteCodes)

@@ -128,9 +128,13 @@ func (s *Service) disableInviteCodes(_ http.ResponseWriter, r *http.Request) err
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
+	codes, err := s.resolveInviteFingerprints(input.Codes)
+	if err != nil {
+		return err
+	}
 	var command state.Command
-	for _, code := range input.Codes {
-		invite, isUsable, err := s.readInvite(strings.TrimSpace(code))
+	for _, code := range codes {
+		invite, isUsable, err := s.readInvite(code)
 		if invite.Disabled = true; isUsable && err == nil {
 			err = storeInviteDetails(&command, invite)
 		}
@@ -141,6 +145,28 @@ func (s *Service) disableInviteCodes(_ http.ResponseWriter, r *http.Request) err
 	}
 	administration.Record(r, &command, administration.Entry{Action: "disable-invites", Detail: fmt.Sprintf("codeCount=%d", len(input.Codes))})
 	return s.Store.Execute(r.Context(), &command)
+}
+
+// resolveInviteFingerprints returns the codes in texts, and the usable codes whose fingerprints are in texts.
+func (s *Service) resolveInviteFingerprints(texts []string) (codes []string, err error) {
+	fingerprints, prefix := make(map[string]bool), state.InviteKey("")
+	for _, text := range texts {
+		if text = strings.TrimSpace(text); strings.HasPrefix(text, administration.InviteFingerprintPrefix) {
+			fingerprints[text] = true
+		} else {
+			codes = append(codes, text)
+		}
+	}
+	if len(fingerprints) == 0 {
+		return codes, nil
+	}
+	err = store.Scan(s.Store.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {
+		if code := string(key[len(prefix):]); fingerprints[administration.ComputeInviteFingerprint(code)] {
+			codes = append(codes, code)
+		}
+		return nil
+	})
+	return codes, err
 }
 
 // listInvites returns every code, with the first uses by accounts that still exist.

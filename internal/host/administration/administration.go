@@ -53,10 +53,9 @@ func Register(node *daemon.Node, store *state.Store, clock *commit.Clock) *Servi
 	return s
 }
 
-// Query registers a handler that requires role, and runs once this member's state is current.
+// Query registers a handler that requires role, and runs once this member's state is current. Its output must be JSON.
 func (s *Service) Query(nsid string, role Role, handler xrpc.HandlerFunc) {
-	read := s.store.ServeRead(handler)
-	s.node.Router.Query(nsid, s.dispatchByToken(role, s.node.RequireAdmin(read), read))
+	s.node.Router.Query(nsid, s.dispatchByToken(role, s.node.RequireAdmin(s.store.ServeRead(handler)), s.store.ServeRead(s.withInviteRedaction(handler))))
 }
 
 // Procedure registers a handler that requires role, and runs on the leader. It must call Record for each change.

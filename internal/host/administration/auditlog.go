@@ -20,7 +20,7 @@ const (
 	maxAuditPageSize = 1000
 )
 
-// Entry is one change by an operator. It contains no password, email address or invite code.
+// Entry is one change by an operator. Only Reason and Ref, which the operator writes, can contain a password, email address or invite code.
 type Entry struct {
 	// Record sets these four fields.
 	ID        ids.TID   `json:"id"`

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -124,7 +125,7 @@ func (s selection) requiresSignup() bool {
 
 func (s selection) matchesSignup(signup state.Signup) bool {
 	if signup.CreatedAt.Before(s.createdAfter) || !s.createdBefore.IsZero() && !signup.CreatedAt.Before(s.createdBefore) ||
-		!matchesAny(s.inviteCodes, func(code string) bool { return code == signup.InviteCode }) {
+		!matchesAny(s.inviteCodes, func(text string) bool { return administration.MatchesInvite(text, signup.InviteCode) }) {
 		return false
 	}
 	if len(s.networks) == 0 {
