@@ -42,8 +42,12 @@ const (
 
 const subscribeMethod = "com.atproto.label.subscribeLabels"
 
-// errStreamSilent ends a subscription that may have delivered the whole history.
-var errStreamSilent = errors.New("the stream is silent")
+var (
+	// errStreamSilent ends a subscription that may have delivered the whole history.
+	errStreamSilent = errors.New("the stream is silent")
+	// errHistorySilent replaces it while the subscription's historyCheck is pending.
+	errHistorySilent = errors.New("the stream is silent before the event at the stored cursor")
+)
 
 // labeler follows one label stream into its table. It has one subscription at a time, and repeats each one
 // that is refused, because a labeler may limit their number or rate.
@@ -76,7 +80,12 @@ type labeler struct {
 	silentCursor   int64
 	// isRereading is true from a change of the history until the stream has caught up.
 	isRereading bool
+	// wasCursorAccepted is true from a successful checkStoredCursor until the next attempt to subscribe.
+	wasCursorAccepted bool
 }
+
+// needsEndCheck reports whether the stream may have a backlog, whose end is still to be found.
+func (l *labeler) needsEndCheck() bool { return !l.hasReachedEnd || !l.isComplete() || l.isRereading }
 
 // isComplete reports whether the node has every label up to its cursor, and can receive more.
 func (l *labeler) isComplete() bool { return l.progress.Load().HasCaughtUp }
@@ -91,6 +100,10 @@ func (l *labeler) run(ctx context.Context) {
 		l.connected.Set(0)
 		if errors.Is(err, errStreamSilent) {
 			delay, err = minRetryDelay, l.checkEnd(ctx)
+		} else if errors.Is(err, errHistorySilent) {
+			if delay, err = minRetryDelay, l.checkStoredCursor(ctx); err == nil && l.needsEndCheck() {
+				err = l.checkEnd(ctx)
+			}
 		}
 		// A node that has never had the labels of an optional labeler does not wait for them.
 		if err != nil && !l.isDefault && !l.isComplete() {
@@ -151,6 +164,8 @@ func (l *labeler) resolveService(ctx context.Context) error {
 
 // followStream applies the frames of one connection. It never returns nil.
 func (l *labeler) followStream(ctx context.Context) error {
+	wasCursorAccepted := l.wasCursorAccepted
+	l.wasCursorAccepted = false
 	if err := l.resolveService(ctx); err != nil {
 		return err
 	}
@@ -197,7 +212,9 @@ func (l *labeler) followStream(ctx context.Context) error {
 				l.startTimer.Reset(maxStartDelay)
 			}
 			switch stopSilence(); {
-			case l.hasReachedEnd && l.isComplete() && !l.isRereading:
+			case history.isPending && !wasCursorAccepted:
+				silence, stopSilence = l.startSilenceTimer()
+			case !l.needsEndCheck():
 				silence = nil
 			case lastCreatedAt < connectedAt || lastCreatedAt > l.node.Now().Add(maxClockSkew).UnixMicro():
 				silence, stopSilence = l.startSilenceTimer()
@@ -207,6 +224,9 @@ func (l *labeler) followStream(ctx context.Context) error {
 				}
 			}
 		case <-silence:
+			if history.isPending {
+				return errHistorySilent
+			}
 			return errStreamSilent
 		}
 	}

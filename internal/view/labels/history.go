@@ -2,6 +2,7 @@ package labels
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -69,6 +70,20 @@ func (l *labeler) checkHistory(check *historyCheck, frames [][]byte) ([][]byte, 
 		}
 	}
 	return frames, nil
+}
+
+// checkStoredCursor follows errHistorySilent. Either the labeler has removed the event at the stored cursor, or it was
+// restored and ends just before that cursor. Only the latter refuses it. Without an answer, checkStoredCursor fails.
+func (l *labeler) checkStoredCursor(ctx context.Context) error {
+	switch answer := l.probeCursor(ctx, l.progress.Load().Cursor); {
+	case errors.Is(answer, errFutureCursor):
+		return cmp.Or(l.restartStream(), errHistoryChanged)
+	case errors.Is(answer, errProbeSilent), errors.Is(answer, errStreamContinues):
+		l.wasCursorAccepted = true
+		return nil
+	default:
+		return answer
+	}
 }
 
 func hasLabel(event dagcbor.Value, hash uint64) bool {

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -48,6 +49,36 @@ func TestRestoredLabelerThatPassesTheCursorIsReadAgain(t *testing.T) {
 				labeler.SetDown(false)
 			}
 			waitForLabels(client, post, "a", "b", "c", "d", "e", "f", "g")
+		})
+	}
+}
+
+// The subscription that compares the event at the stored cursor is then accepted, and silent.
+func TestRestoredLabelerThatEndsOneEventBeforeTheCursorIsReadAgain(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"reconnection", "restart"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+			post := createPost(network.CreateAccount("alice"), "a")
+			instance, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+			labeler.Publish(labeler.SignLabel(post, "a"))
+			labeler.Publish(labeler.SignLabel(post, "b"))
+			waitForLabels(client, post, "a", "b")
+			labeler.SetDown(true)
+			labeler.ResetStream()
+			labeler.Publish(labeler.SignLabel(post, "c"))
+			if name == "reconnection" {
+				labeler.SetDown(false)
+			} else {
+				stopError := instance.Stop()
+				labeler.SetDown(false)
+				if err := errors.Join(stopError, instance.TryStart()); err != nil {
+					t.Fatal(err)
+				}
+				instance.WaitUntilReady()
+			}
+			waitForLabels(client, post, "a", "b", "c")
 		})
 	}
 }
