@@ -54,7 +54,7 @@ Each fix has a test that fails without it.
 | A query node without `--collection` answered `getAuthorFeed` from a partial indexer with an empty feed. By reading, a split into a successor with other flags retired its source, and then could not serve. | An indexer refuses the fills and feeds of a caller with other collections. |
 | A built binary of 94 MB was committed. | Removed and ignored |
 
-The role `viewer` sees the invite code of each account, which may have uses left. Selecting a spam wave needs it, so the manual now says so.
+The role `viewer` saw the invite code of each account, which may have uses left. It now sees a fingerprint, which suffices to select a spam wave.
 
 Reading found no loss or wrong answer in the write-back tables, purges without proofs, packed proofs, the replicated relay and its migration, early copies, the end of a host's
 poll, or the roles and rows of administration beside members of 68e91c97. A sole voter's detection of damage is weaker in one case, which
