@@ -33,7 +33,7 @@ distance give 250. Every view of the whole network is behind a mirror, which nee
 |---|---|
 | A second subscription, for provisional commits | Twice the bytes between sites, where one connection with default buffers barely carries the stream. On a local network the two race, and a view gets both copies. |
 | Both copies on one connection | No race, but the same bytes |
-| The early copy, and then an announcement from which the mirror rebuilds the event | Chosen: about 130 more bytes per commit. The relay changes only the `seq` when it logs a frame. If the mirror lacks the copy or the size differs, it subscribes again and gets the event from the log. |
+| The early copy, and then an announcement from which the mirror rebuilds the event | Chosen: about 130 more bytes per commit. Both ends keep the same table of copies, and the server announces only an event that its copy yields exactly. At first it announced every commit that it had once forwarded; a relay that logged one twice then ended its mirrors' connections. |
 
 [where-the-time-goes.md](where-the-time-goes.md) has the measurements.
 

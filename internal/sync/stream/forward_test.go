@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -132,4 +133,24 @@ func TestBlockSwitchChangesAnOpenSubscription(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestEarlyCopiesYieldTheExactLogWhenACommitIsRepeatedOrAltered(t *testing.T) {
+	p, forwarded := startCommitPublisher(t), make(chan struct{}, 2)
+	mirror := subscribe(t, stream.Request{URL: p.url, Forward: func([]stream.ProvisionalCommit) { forwarded <- struct{}{} }})
+	expectEvent := func(event *firehose.Commit) {
+		t.Helper()
+		if frame := <-mirror.frames; !bytes.Equal(frame, event.Append(nil)) {
+			t.Fatalf("the event seq=%d differs from the log's, or the subscription has ended", event.Seq)
+		}
+	}
+	expectEvent(p.logCommit(p.createCommit()))
+	repeated := p.forwardCommit()
+	<-forwarded
+	expectEvent(p.logCommit(repeated))
+	expectEvent(p.logCommit(repeated))
+	altered := p.forwardCommit()
+	<-forwarded
+	altered.Since++
+	expectEvent(p.logCommit(altered))
 }

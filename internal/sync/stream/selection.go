@@ -70,6 +70,9 @@ func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
 	}
 	for _, commit := range s.commits {
 		if s.slots.Contains(commit.Slot) {
+			if s.acceptsEarlyCopies {
+				s.unlogged.addCommit(commit)
+			}
 			frame := s.packIfAccepted(frameID{commit: commit.CID}, commit.Frame)
 			s.messages, s.unsentProgress = append(s.messages, message{frame: frame, seq: seq}), firehose.Summary{}
 		}
@@ -99,9 +102,7 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 			frame = s.packIfAccepted(frameID{summary.Commit, event.Seq}, frame)
 		}
 	} else if s.acceptsEarlyCopies {
-		if summary, isCommit := peekAnnounceable(frame); isCommit && s.provisional.hasRead(summary.Commit) {
-			frame = AppendAnnouncement(nil, summary, len(frame))
-		}
+		frame = s.announceIfCopied(frame)
 	}
 	s.messages, s.unsentProgress = append(s.messages, message{frame: frame, loggedBytes: loggedBytes}), firehose.Summary{}
 }

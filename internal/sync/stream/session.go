@@ -58,6 +58,7 @@ type session struct {
 	buffer      []byte             // It has at most unreservedBytes.
 	provisional *provisionalReader // Nil unless acceptsProvisional.
 	commits     []ProvisionalCommit
+	unlogged    unloggedCommits // Only with acceptsEarlyCopies.
 	renumbered  []byte
 	// unsentProgress is the cursor's last event if that was omitted as a provisional commit, and no message has had its seq.
 	unsentProgress      firehose.Summary
