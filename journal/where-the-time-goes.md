@@ -114,3 +114,54 @@ At the peak's offered rate, the generator got about a tenth of its reads answere
 
 They mostly waited for each other. A query node made 50 to 150 batches of fills a second, because each of its 8 workers waited for the slowest of about 16 partitions. A call took 15 to 26 ms, of which the partition worked for 1 to 3.
 With 8 partitions on one machine that wait does not exist, so no earlier run showed it. The partitions fetched the commits of 600,155 repositories for the 600,000 that were damaged. A query node took 22 GB.
+
+## The whole network, after this tuning
+
+The same workload and servers, with [cheaper ingestion](view-ingestion-limits.md), [packed proofs](packed-proofs.md), [purges without proofs](purges-without-proofs.md) and the changes to hosts and reads. **The load generators changed too:**
+25 of 8 cores with `GOGC=off`, so 113 machines with 787 cores. Most of the gain at p99 is theirs; CPU time is the fair comparison. The healthy window had 8,072 commits/s and 416,000 reads/s, of which one failed.
+
+| Phase, ms | Typical (p50) | Its limit | Slowest 1% (p99) | Its limit |
+|---|---|---|---|---|
+| The host has answered | 80 | 72 | 311 | 152 |
+| The first view shows it | 182 | 144 | 425 | 252 |
+| Half of the views | 283 | 204 | 502 | 254 |
+| 90% of the views | 340 | 254 | 599 | 352 |
+| **The last view: freshness** | **364** | **263** | **648** | **352** |
+| The long tail, from 90% to the last | 24 | 9 | 49 | 0 |
+| A read | 6 | | 52 | |
+
+| Machines | Count × cores | Computing, % | Kernel | Network | Disk | Stolen (most) | Idle | Daemons' cores, before and after |
+|---|---|---|---|---|---|---|---|---|
+| Hosts | 18 × 8 | 14 | 16 | 10 | 2 | 16 (59) | 42 | 41, 40 |
+| Directory | 3 × 6 | 4 | 7 | 10 | 0 | 13 (23) | 67 | 1.2, 1.3 |
+| Relays | 3 × 8 | 14 | 11 | 11 | 0 | 10 (18) | 53 | 4.7, 5.3 |
+| Mirrors | 15 × 3 | 6 | 8 | 7 | 0 | 4 (18) | 75 | 6.2, 4.2 |
+| Indexers of `view-0` | 9 × 6 | 11 | 7 | 6 | 0 | 5 (11) | 70 | 10.6, 8.5 |
+| Its query nodes | 10 × 8 | 27 | 16 | 13 | 0 | 5 (11) | 40 | 107, 93 with the next row |
+| The other views | 24 × 8 | 27 | 11 | 10 | 0 | 7 (35) | 45 | |
+| Load generators | 25 × 8 | 11 | 14 | 11 | 0 | 11 (45) | 53 | |
+
+Freshness is within 1.4 times its limit at the median and 1.8 times at p99, and the daemons use 152 cores. Views still wait 70 or 101 ms for the barrier, and 0.6 ms for fsync. Half of the excess at p99 is already in the host's answer:
+60 to 72 members share each machine, of which one lost 59% of its time. The last view was one in `europe` for most probes, which is distance.
+
+| Window | Freshness p50, p99, ms | Read p99, ms | Failed reads | Also |
+|---|---|---|---|---|
+| Migration | 371, 1,894 | Failed | 177,000 | The generators were 288 ms late at p99, and did not send 171,000 reads. The first post met its 2 s. |
+| Replay | 433, 1,720 | 952 | 86 | The generators were 102 ms late. All was repaired after 13.8 s, and **a withheld final commit after 15.2 s**, against 15. |
+| Purge | 1,526, 3,154 | 65 | 443 | 48,500 deletes/s, because 160 spammers do not divide among 25 generators. **Deletes took under 2.5 s at p99 in 12 views, and over 28 s in 6.** |
+| Kills of a host machine, a query node and a relay; pauses of the directory's first member and an indexer | 1,157, 5,018 | 50 | 1,462 | No write failed. |
+| `europe` cut off for 25 s | 5,100, never | 59 | 3,344 | Normal 23 s after the reconnection |
+
+It met 10 of its 12 thresholds. No answer was wrong, every repository converged (5.4 million heads), and `mumble check` found no violation in 112 repositories.
+
+**Most views had left their mirrors.** A view that fails over stayed where it was, some from the start, when their mirror was not ready. Then the migration's stale host made a lying relay log one commit twice, which ended its mirrors' connections.
+So one lying relay sent 405 MB/s, and the mirrors a third of what they had before. Both causes are fixed, but not measured again. They may explain a part of the purge's tail, because three of its six slowest views had under 4% stolen time.
+
+## What stands in the way
+
+| Of | It is | Shown by |
+|---|---|---|
+| Freshness between sites | One round trip to a majority of the directory, which P2 needs | 70 to 101 ms of the limit of 263. [A lease](barrier-or-lease.md) would trade it for a bound on clocks. |
+| The purge | A view's processor time per delete | A view goes from 2.7 to 4.4 cores, so one slow machine misses the threshold for all. |
+| 80 cores for the whole network | Small hosts, and reads | A host of three members takes 5 ms per commit at a batch of one, more than half of it in the kernel. Query nodes and views take 93 cores. |
+| 2 million accounts | Loading, at about 1,200 accounts/s with their records | A sign-up crosses to the directory, its majority and two archives, and the loader then waits for the slowest of 25 views. |
