@@ -29,6 +29,18 @@ With the default cache of 256 MiB, or the 64 MiB of `cold-cache.yaml`, every lim
 
 - A read keeps the turn that loaded its key. Without that, the read of `TestReadIsNotRefusedAfterLoadingItsKey` gets 503.
 - Readiness waits for the feed index until a minute after its last chunk.
+- Every 10 ms, a batch publishes the cells whose only partition has answered. Beside a partition that takes 2 s, a record of another took 2 s, and now takes at most 40 ms
+  (`TestSlowPartitionDoesNotDelayTheCellsOfOthers`). The worker stays busy until the last call returns.
+
+Real processes without a network delay do not reproduce the collapse, so they show only the cost. With 20 partitions, one query node with 4 GiB of cache, 100,000 accounts, 1,000 new readers/s and
+4,050 reads/s on 12 reserved processors, two alternating runs each had no failed read or wrong answer:
+
+| | Read p50, ms | Read p99, ms | Query node, µs per read | Indexers, µs per read |
+|---|---|---|---|---|
+| Before | 6.8, 7.0 | 21.3, 20.9 | 357, 356 | 395, 403 |
+| All changes | 7.0, 7.2 | 22.6, 23.0 | 366, 345 | 401, 394 |
+
+One earlier run of each had no reserved processors, and a p99 of 51 ms before and 891 ms after; the second ran beside the package's tests and the simulation.
 
 ## Not built, and what stands in the way
 

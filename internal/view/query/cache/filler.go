@@ -183,6 +183,7 @@ func (f *filler) run(ctx context.Context) {
 
 func (f *filler) runBatchWorker(ctx context.Context, own *lane) {
 	loader := newLoader(f.generation)
+	loader.onLoaded = func(loaded []*flight) { f.completeFlights(ctx, loaded) }
 	for {
 		select {
 		case <-own.queued:
@@ -190,10 +191,13 @@ func (f *filler) runBatchWorker(ctx context.Context, own *lane) {
 				return
 			}
 			if flights := f.takeFlights(own); len(flights) > 0 {
-				if missing := f.selectMissing(flights); len(missing) > 0 {
+				missing, cached := f.separateMissing(flights)
+				if len(cached) > 0 {
+					f.completeFlights(ctx, cached)
+				}
+				if len(missing) > 0 {
 					loader.loadBatch(ctx, missing)
 				}
-				f.completeFlights(ctx, flights)
 			}
 		case <-ctx.Done():
 			return
@@ -201,19 +205,29 @@ func (f *filler) runBatchWorker(ctx context.Context, own *lane) {
 	}
 }
 
-// selectMissing omits the cells that an earlier flight published after a read had missed them. That
+// separateMissing returns as cached the cells that an earlier flight published after a read had missed them. That
 // flight ended before the present one began, so its cell is visible here.
-func (f *filler) selectMissing(flights []*flight) []*flight {
+func (f *filler) separateMissing(flights []*flight) (missing, cached []*flight) {
 	f.generation.writeMu.Lock()
 	defer f.generation.writeMu.Unlock()
-	return slices.DeleteFunc(slices.Clone(flights), func(queued *flight) bool {
-		stored := f.generation.store.findHeader(queued.key)
-		if isCached := stored != nil && !queued.pin.hasDiscarded(&stored.validity); !isCached || queued.after.IsZero() {
-			return isCached
+	for _, queued := range flights {
+		if f.isCached(queued) {
+			cached = append(cached, queued)
+		} else {
+			missing = append(missing, queued)
 		}
-		list, _ := stored.getCell(queued.pin.version).(*List)
-		return list != nil && list.findWindow(queued.after) != nil
-	})
+	}
+	return missing, cached
+}
+
+// isCached requires generation.writeMu.
+func (f *filler) isCached(queued *flight) bool {
+	stored := f.generation.store.findHeader(queued.key)
+	if isCached := stored != nil && !queued.pin.hasDiscarded(&stored.validity); !isCached || queued.after.IsZero() {
+		return isCached
+	}
+	list, _ := stored.getCell(queued.pin.version).(*List)
+	return list != nil && list.findWindow(queued.after) != nil
 }
 
 func (f *filler) runLargeWorker(ctx context.Context) {

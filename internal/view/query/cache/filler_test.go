@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -152,3 +155,46 @@ func TestMarkCoversOnlyTheRevisionsOfItsSnapshot(t *testing.T) {
 }
 
 func (assembler) FinishWait(context.Context) error { return nil }
+
+// One batch has a record of each partition, and a handle, which needs both.
+func TestSlowPartitionDoesNotDelayTheCellsOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowDelay = 2 * time.Second
+		network := querytest.NewNetwork(t, 2, bsky.Indexes())
+		var owners [2]*querytest.Account
+		for number := 0; owners[0] == nil || owners[1] == nil; number++ {
+			account := network.CreateAccount(fmt.Sprint("user", number))
+			owners[slices.Index(network.Partitions, account.Partition)] = account
+		}
+		fastURI, slowURI := owners[0].Create("com.example.note", nil), owners[1].Create("com.example.note", nil)
+		owners[1].Partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { time.Sleep(slowDelay) }})
+		cells := startCache(t, network, 1<<20)
+		synctest.Wait()
+		expectFound := func(isFound func(*cache.Reader) bool) {
+			hasFound := false
+			err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) { hasFound = isFound(reader) }, func() error { return nil }})
+			if err != nil || !hasFound {
+				t.Errorf("found = %v, error = %v, expected every cell", hasFound, err)
+			}
+		}
+		hasRecord := func(reader *cache.Reader, uri string) bool {
+			record := reader.Record(uri)
+			return record != nil && record.Found
+		}
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		reads.Go(func() {
+			expectFound(func(reader *cache.Reader) bool {
+				hasFast, hasSlow := hasRecord(reader, fastURI), hasRecord(reader, slowURI)
+				owner, _ := reader.ResolveHandle(owners[0].Handle)
+				return hasFast && hasSlow && owner == owners[0].DID
+			})
+		})
+		synctest.Wait()
+		start := time.Now()
+		expectFound(func(reader *cache.Reader) bool { return hasRecord(reader, fastURI) })
+		if elapsed := time.Since(start); elapsed > slowDelay/50 {
+			t.Errorf("the record of the fast partition took %v, expected at most %v", elapsed, slowDelay/50)
+		}
+	})
+}

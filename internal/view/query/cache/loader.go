@@ -28,6 +28,9 @@ const (
 	minPartitionBatchBytes = 2 << 20
 	// provisionalLifetime is how long the snapshots accept a cell that records the lack of an answer.
 	provisionalLifetime = clockTime(125 * time.Millisecond)
+	// stragglerInterval is how long a cell of one partition waits for the other calls of its batch. Publishing after
+	// every call would take the writer's lock once for each partition.
+	stragglerInterval = 10 * time.Millisecond
 	// rowMargin is added to a partition's share of a list.
 	rowMargin = 10
 )
@@ -94,6 +97,8 @@ type loader struct {
 	fills []partitionFill // Parallel to generation.feeds.
 	// beforeFeedWait, if set, is called when a response is ahead of its feed.
 	beforeFeedWait func()
+	// onLoaded, if set, takes over each flight of loadBatch once it is published, has failed or has proved large.
+	onLoaded func([]*flight)
 }
 
 func newLoader(generation *generation) *loader {
@@ -139,12 +144,59 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 	if len(flights) > 1 {
 		fillCtx = viewstate.WithMaxFillBytes(ctx, int64(max(maxBatchBytes/max(len(l.fills), 1), minPartitionBatchBytes)))
 	}
-	if fits := l.planFills(flights) && l.executeFills(fillCtx, start); !fits && len(flights) > 1 {
+	plannedCount := len(flights)
+	finishEarly := func(answered []int) { flights = l.finishAnsweredFlights(flights, answered) }
+	if fits := l.planFills(flights) && l.executeFills(fillCtx, start, finishEarly); !fits && plannedCount > 1 {
 		l.resetFills()
-		l.loadBatch(ctx, flights[:len(flights)/2])
-		l.loadBatch(ctx, flights[len(flights)/2:])
+		for part := range slices.Chunk(flights, max((len(flights)+1)/2, 1)) {
+			l.loadBatch(ctx, part)
+		}
 		return
 	}
+	l.finishFlights(flights)
+}
+
+// finishAnsweredFlights finishes the flights that need only one of the answered partitions, removes them from
+// its fill, and returns the other flights. It does not access the fills of the partitions that are still being called.
+func (l *loader) finishAnsweredFlights(flights []*flight, answered []int) (remaining []*flight) {
+	early := &loader{planner: l.planner, fills: make([]partitionFill, len(l.fills)), onLoaded: l.onLoaded}
+	for _, index := range answered {
+		if fill := &l.fills[index]; fill.err == nil {
+			early.fills[index] = fill.extractLocalQueries()
+		}
+	}
+	var finished []*flight
+	for _, planned := range flights {
+		if planned.hasPartition && planned.partition != allPartitions && len(early.fills[planned.partition].owners) > 0 {
+			finished = append(finished, planned)
+		} else {
+			remaining = append(remaining, planned)
+		}
+	}
+	if len(finished) > 0 {
+		early.finishFlights(finished)
+	}
+	return remaining
+}
+
+// extractLocalQueries moves the queries and results of the flights that need no other partition to a copy of fill.
+func (fill *partitionFill) extractLocalQueries() partitionFill {
+	whole := *fill
+	fill.queries, fill.owners, fill.response.Results = nil, nil, nil
+	local := *fill
+	for index, owner := range whole.owners {
+		target := &local
+		if owner.partition == allPartitions {
+			target = fill
+		}
+		target.queries, target.owners = append(target.queries, whole.queries[index]), append(target.owners, owner)
+		target.response.Results = append(target.response.Results, whole.response.Results[index])
+	}
+	return local
+}
+
+// finishFlights requires that flights are the owners of all queries, and that every call has returned.
+func (l *loader) finishFlights(flights []*flight) {
 	l.loadResults()
 	for _, loaded := range flights {
 		if set, isSet := loaded.cell.(*edgeSet); isSet {
@@ -156,7 +208,9 @@ func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
 			l.generation.cache.config.OnHandleVerified(handle.handle)
 		}
 	}
-	l.publishFlights(flights)
+	if l.publishFlights(flights); l.onLoaded != nil {
+		l.onLoaded(flights)
+	}
 }
 
 // loadLargeSet loads a set again that was too large for a batch.
@@ -184,7 +238,7 @@ func (l *loader) loadFollowList(ctx context.Context, large *flight) {
 	for large.err == nil && (first.before == nil || set.getNextPath() != "") {
 		l.resetFills()
 		l.planFills(flights)
-		l.executeFills(ctx, start)
+		l.executeFills(ctx, start, nil)
 		l.loadResults()
 		if first.before == nil {
 			first = *fill
@@ -209,30 +263,53 @@ func (l *loader) planFills(flights []*flight) (fits bool) {
 	return true
 }
 
-// executeFills calls the partitions in parallel, and returns false if a response was too large.
-func (l *loader) executeFills(ctx context.Context, start *snapshot) (fits bool) {
+// executeFills calls the partitions in parallel, and returns false if a response was too large. While
+// calls are outstanding, it passes the newly answered partitions to finishEarly after every stragglerInterval.
+func (l *loader) executeFills(ctx context.Context, start *snapshot, finishEarly func(answered []int)) (fits bool) {
 	l.generation.cache.metrics.fillBatches.Inc()
-	var calls sync.WaitGroup
-	last := -1
+	var called []int
 	for index := range l.fills {
-		if len(l.fills[index].queries) == 0 {
-			continue
+		if len(l.fills[index].queries) > 0 {
+			called = append(called, index)
 		}
-		if previous := last; previous >= 0 {
-			calls.Go(func() { l.executeFill(ctx, start, previous) })
-		}
-		last = index
 	}
-	if last >= 0 {
-		l.executeFill(ctx, start, last)
+	if len(called) == 1 {
+		l.executeFill(ctx, start, called[0])
+	} else if len(called) > 1 {
+		l.executeParallelFills(ctx, start, called, finishEarly)
 	}
-	calls.Wait()
 	for index := range l.fills {
 		if errors.Is(l.fills[index].err, viewstate.ErrResponseTooLarge) {
 			return false
 		}
 	}
 	return true
+}
+
+func (l *loader) executeParallelFills(ctx context.Context, start *snapshot, called []int, finishEarly func(answered []int)) {
+	var calls sync.WaitGroup
+	returned := make(chan int, len(called))
+	for _, index := range called {
+		calls.Go(func() {
+			l.executeFill(ctx, start, index)
+			returned <- index
+		})
+	}
+	defer calls.Wait()
+	ticker := time.NewTicker(stragglerInterval)
+	defer ticker.Stop()
+	var answered []int
+	for pendingCount := len(called); pendingCount > 0; {
+		select {
+		case index := <-returned:
+			answered, pendingCount = append(answered, index), pendingCount-1
+		case <-ticker.C:
+			if len(answered) > 0 {
+				finishEarly(answered)
+				answered = answered[:0]
+			}
+		}
+	}
 }
 
 func (l *loader) executeFill(ctx context.Context, start *snapshot, partitionIndex int) {
