@@ -21,6 +21,7 @@ It ran only single tests, and the simulation.
 | Every test outside `test/` | It has a process of its own. | A race between two tests over a global variable is no longer detected, and tests load each other less. |
 | `TestSuitableInputIsNearlyAsSmallAsWithTheLibrary` | Text in other scripts went to the library. It may now be 150% (Cyrillic) or 160% (kana) of that size. Latin keeps 130%. | A change of the product, in exchange for processor time |
 | The fixture of the restore tests | It waits until the relay has the sign-up. | A rotation that overtakes a sign-up is no longer met by chance, and has no test of its own there. |
+| The tests of `startMailboxGroup` | Their election timeout is 2 s instead of 400 ms. | Accepted, and proposed by this review: they inject no fault and repeat no request. |
 | The simulation's seeds | The number of a relay's members is one more draw, so each seed is another scenario. | The same number of seeds, with more checks (F4) |
 
 ## Equivalent or stricter
@@ -34,6 +35,7 @@ It ran only single tests, and the simulation.
 | `TestKnownIssuePurgeThatFillsTheProcessorDelaysReads` | Its reads wait as a view's now do. The load and the limit are the same. |
 | `TestMatchesAndFullSlotsHaveAtLeastAByte` | The bound for full slots follows from `minCodeLength`, which a new test checks for random counts. |
 | `TestWorkOfAReadDoesNotDependOnLaterWrites`, `TestWithdrawnHandleIsInvalidAfterOneLookupUnlessTheAccountIsMoving` | Virtual time and a stopped clock, with the same assertions |
+| `TestRelayRefusesAnotherRelaysCursor`, `TestNewAccountThatNoListingHasReportedIsNotFetchedAfterARestart` | They wait for a precondition, with the same assertions. |
 | `TestQueryNodeExportsTheHostStalenessOfItsPartitions` | It finds its metric by name. |
 | `TestRandomRepetitionsDecodeToTheInput`, `TestTutorial`, `FuzzRecordRoundTrip`, the tests of formats, restores, parameters, routes and imports | More cases |
 | The checker and the load generator | They compare a partial view with the topology's collections, and a full one as before. The lying relay also forwards provisional commits. The loader waits up to 40 s for a slow view, which precedes every measurement. |
@@ -59,3 +61,6 @@ The role `viewer` saw the invite code of each account, which may have uses left.
 Reading found no loss or wrong answer in the write-back tables, purges without proofs, packed proofs, the replicated relay and its migration, early copies, the end of a host's
 poll, or the roles and rows of administration beside members of 68e91c97. A sole voter's detection of damage is weaker in one case, which
 [its entry](one-fsync-with-two-copies.md) states: a disk that drops synced writes of the log and keeps the mark's.
+
+That reading was wrong about early copies. It took a mirror's event to be exact if its commit and length matched, but a repeated or altered frame broke that.
+Someone else found and fixed it: see `TestEarlyCopiesYieldTheExactLogWhenACommitIsRepeatedOrAltered`.
