@@ -155,7 +155,7 @@ Freshness is within 1.4 times its limit at the median and 1.8 times at p99, and 
 It met 10 of its 12 thresholds. No answer was wrong, every repository converged (5.4 million heads), and `mumble check` found no violation in 112 repositories.
 
 **Most views had left their mirrors.** A view that fails over stayed where it was, some from the start, when their mirror was not ready. Then the migration's stale host made a lying relay log one commit twice, which ended its mirrors' connections.
-So one lying relay sent 405 MB/s, and the mirrors a third of what they had before. Both causes are fixed, but not measured again. They may explain a part of the purge's tail, because three of its six slowest views had under 4% stolen time.
+So one lying relay sent 405 MB/s, and the mirrors a third of what they had before. Both causes are fixed, but not measured again. They may explain a part of the purge's tail, because three of its six slowest views had at most 4% stolen time.
 
 ## What stands in the way
 

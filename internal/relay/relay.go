@@ -161,6 +161,18 @@ func (r *Relay) serveOnLeader(handler sessionHandler) xrpc.HandlerFunc {
 	return r.group.ForwardToLeader(r.bindToSession(handler))
 }
 
+// serveLargeRequest is serveOnLeader for anonymous bodies of up to megabytes. A sole member in session never
+// repeats a request, and so keeps no second copy of each one that a client leaves incomplete.
+func (r *Relay) serveLargeRequest(handler sessionHandler) xrpc.HandlerFunc {
+	serveLocally, serveOnLeader := r.bindToSession(handler), r.serveOnLeader(handler)
+	return func(w http.ResponseWriter, request *http.Request) error {
+		if r.session.Load() != nil && r.group.CountMembers() == 1 {
+			return serveLocally(w, request)
+		}
+		return serveOnLeader(w, request)
+	}
+}
+
 // serveAdminOnLeader is serveOnLeader for a handler that requires the administration token.
 func (r *Relay) serveAdminOnLeader(handler sessionHandler) xrpc.HandlerFunc {
 	return r.group.ServeAdminOnLeader(r.bindToSession(handler))
@@ -177,7 +189,7 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.getRepoStatus", r.serveOnLeader(requireReady((*session).handleGetRepoStatus)))
 	router.Query("com.atproto.sync.getLatestCommit", r.serveOnLeader(requireReady((*session).handleGetLatestCommit)))
 	router.Query("com.atproto.sync.getRepo", r.serveOnLeader((*session).redirectToHost))
-	router.Procedure("social.mumble.sync.getCommits", r.serveOnLeader((*session).handleGetCommits))
+	router.Procedure("social.mumble.sync.getCommits", r.serveLargeRequest((*session).handleGetCommits))
 	router.Query(hostapi.MethodListHeldCommits, r.serveOnLeader((*session).handleListHeldCommits))
 	router.Query(hostapi.MethodListSeals, r.serveOnLeader((*session).handleListSeals))
 	router.Procedure(MethodUpdateHost, r.serveAdminOnLeader(requirePolicies((*session).handleUpdateHost)))
