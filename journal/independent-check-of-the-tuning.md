@@ -12,7 +12,7 @@ heavily loaded, so it judged answers and no times. The promises were those of [p
 | A `viewer` token lists accounts | It read invite codes that `getInviteCodes` refuses it, and a signup with one succeeded. | Fixed in a6b7f3da, and tried again |
 | `delete-account --status active --from-file "" --yes` | The empty flag was ignored, and every match was deleted. | Fixed in 41fc9b8e, and tried again |
 | SIGKILL of a single host, and a flipped bit in both copies of its last commit | It started without that acknowledged write. | Reported since 9ed31f68, and tried again. After a power loss it is a stated limit. |
-| 300 anonymous `getCommits` requests withhold their last byte | A single relay grew by 348 to 455 MiB, against 167 to 186 at c3272c20. 1,200 requests added 325 MiB, so it is bounded. `ForwardToLeader` records a second copy of each body. | Open at f1927c88 |
+| 300 anonymous `getCommits` requests withhold their last byte | A single relay grew by 348 to 455 MiB, against 167 to 186 at c3272c20. 1,200 requests added 325 MiB, so it was bounded. `ForwardToLeader` recorded a second copy of each body. | Fixed in 32682521: 152 to 156 MiB in three runs |
 
 A random sequence of labeler faults found the first. A fixed case with more new events than lost ones passes.
 
@@ -57,7 +57,7 @@ At fd61fac4, 318 of 329 scripts pass. Nine of the others also fail at c3272c20.
 | 3 | They expect a host with an empty disk to lose an account. It now restores that from the archive, so the view is right to show it. |
 | 3 | Their setup needs what was removed: `--recovery-timeout`, a changed `--public-url`, or seals that anyone can read |
 | 1 | It looks for the relay's events at their former path, and passes with the new one. |
-| 1 | The relay's memory, above |
+| 1 | The memory of a relay, above. It passes since that fix, which was not tried on a relay of several members. |
 
 ## Not tried
 
