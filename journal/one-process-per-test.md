@@ -30,3 +30,8 @@ The 502 itself was not reproduced, so the stalls are its likely cause and not a 
 Builds that tests start (the simulation, indigo, an installation) are limited to about a quarter of the processors.
 
 With the detector, `daemontest.Timeout` is four minutes. Some waits of the directory's tests need a large part of a minute of CPU time there. Without it the timeout is still one minute.
+
+## Result
+
+`.ci/run` passed in one piece at 9e64c7d7, in 1,382 s, on 32 processors that other work shared for most of that time, with the dependencies already compiled. That is one run.
+The tests with the detector took about 400 s, and used about 40% of the processors in a sampled minute. The simulation's seeds then took 131 s, so they now run beside those tests, at a lower priority.
