@@ -1,18 +1,18 @@
 # An independent check after the tuning
 
-An independent, model-run test used real processes as a user and an operator, from 0682d7ec to f1927c88. The networks were small and the machine was
+An independent, model-run test used real processes as a user and an operator, from 2ec5a05f to f0218136. The networks were small and the machine was
 heavily loaded, so it judged answers and no times. The promises were those of [promises.md](../docs/promises.md) and of the manual's pages for each feature.
 
 ## Bugs
 
 | Trigger | Effect | State |
 |---|---|---|
-| A default labeler is restored, and ends one event before the stored cursor | The subscription at that event is valid and silent. The view showed taken-down posts and called the labeler complete, also after a restart, until the next label. | Fixed in aed67f19, and tried again |
-| A restore loses a commit that no relay or view has, and the account writes again | The minimum revision of the lost write gave 200, without that write. | Fixed in cad23eae, and tried again |
-| A `viewer` token lists accounts | It read invite codes that `getInviteCodes` refuses it, and a signup with one succeeded. | Fixed in a6b7f3da, and tried again |
-| `delete-account --status active --from-file "" --yes` | The empty flag was ignored, and every match was deleted. | Fixed in 41fc9b8e, and tried again |
-| SIGKILL of a single host, and a flipped bit in both copies of its last commit | It started without that acknowledged write. | Reported since 9ed31f68, and tried again. After a power loss it is a stated limit. |
-| 300 anonymous `getCommits` requests withhold their last byte | A single relay grew by 348 to 455 MiB, against 167 to 186 at c3272c20. 1,200 requests added 325 MiB, so it was bounded. `ForwardToLeader` recorded a second copy of each body. | Fixed in 32682521: 152 to 156 MiB in three runs |
+| A default labeler is restored, and ends one event before the stored cursor | The subscription at that event is valid and silent. The view showed taken-down posts and called the labeler complete, also after a restart, until the next label. | Fixed in 08e400bd, and tried again |
+| A restore loses a commit that no relay or view has, and the account writes again | The minimum revision of the lost write gave 200, without that write. | Fixed in bdda6507, and tried again |
+| A `viewer` token lists accounts | It read invite codes that `getInviteCodes` refuses it, and a signup with one succeeded. | Fixed in 609447ba, and tried again |
+| `delete-account --status active --from-file "" --yes` | The empty flag was ignored, and every match was deleted. | Fixed in 05be06a2, and tried again |
+| SIGKILL of a single host, and a flipped bit in both copies of its last commit | It started without that acknowledged write. | Reported since b2bc6521, and tried again. After a power loss it is a stated limit. |
+| 300 anonymous `getCommits` requests withhold their last byte | A single relay grew by 348 to 455 MiB, against 167 to 186 at c3272c20. 1,200 requests added 325 MiB, so it was bounded. `ForwardToLeader` recorded a second copy of each body. | Fixed in 0d5438a4: 152 to 156 MiB in three runs |
 
 A random sequence of labeler faults found the first. A fixed case with more new events than lost ones passes.
 
@@ -25,7 +25,7 @@ No rule was ignored, and none was violated.
 | `test/independent` | 5 | 135 | 11,439 acknowledged commits | A replicated relay's leader killed, paused, or started on an empty or old disk, with a standard subscriber at each member and the mirror, and no gap excused. SIGKILL of every role. Rebuilds, moves and rotations. |
 | `mumble check` | 8 | 77 | 56,745, and 26,218 reads of views | Lying relays and a stale host behind mirrors, during purges. Views and indexers with 32 MiB of cache killed under load. A view of selected collections. |
 
-Two runs of the first and three of the second were at f1927c88.
+Two runs of the first and three of the second were at f0218136.
 
 ## Other attempts that found nothing
 
@@ -49,7 +49,7 @@ Three smaller omissions are corrected: the password prompt, the loss of a whole 
 
 ## Earlier reproductions
 
-At fd61fac4, 318 of 329 scripts pass. Nine of the others also fail at c3272c20.
+At 887f0176, 318 of 329 scripts pass. Nine of the others also fail at c3272c20.
 
 | Scripts | Reason |
 |---|---|

@@ -6,7 +6,7 @@ Readers fetch each original image from its author's host, which is slow, and fai
 
 ## Design
 
-The commit "Serve resized images and HLS video from the view" (COMMIT) has all of it, with its page of the manual. It is in main's history, and not in its tree.
+The commit "Serve resized images and HLS video from the view" (748240a4) has all of it, with its page of the manual. It is in main's history, and not in its tree.
 
 | Decision | Reason |
 |---|---|

@@ -33,5 +33,5 @@ With the detector, `daemontest.Timeout` is four minutes. Some waits of the direc
 
 ## Result
 
-`.ci/run` passed in one piece at 9e64c7d7, in 1,382 s, on 32 processors that other work shared for most of that time, with the dependencies already compiled. That is one run.
+`.ci/run` passed in one piece at 635c4c93, in 1,382 s, on 32 processors that other work shared for most of that time, with the dependencies already compiled. That is one run.
 The tests with the detector took about 400 s, and used about 40% of the processors in a sampled minute. The simulation's seeds then took 131 s, so they now run beside those tests, at a lower priority.
