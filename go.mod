@@ -69,6 +69,7 @@ require (
 	github.com/aws/aws-sdk-go-v2/service/ssooidc v1.44.8 // indirect
 	github.com/aws/aws-sdk-go-v2/service/sts v1.54.0 // indirect
 	github.com/molecule-man/go-brrr v1.3.1 // indirect
+	golang.org/x/image v0.48.0
 )
 
 require (

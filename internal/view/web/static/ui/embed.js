@@ -1,8 +1,9 @@
 // Renders the images, link and quote of a post. They come from the record, not from the view's
 // rendering of it, so that verifying the record verifies what is displayed.
 
+import { config } from '../api/config.js';
 import { posts, profiles } from '../api/store.js';
-import { formatBlobUrl, getImageOrigin, getQuotedUri } from '../api/syntax.js';
+import { formatBlobUrl, formatImageUrl, formatVideoUrl, getImageOrigin, getQuotedUri, parseAtUri } from '../api/syntax.js';
 import { mergeProfile, renderActorLink } from './actor.js';
 import { createElement, setChildren } from './dom.js';
 import { openDialog, renderButton } from './feedback.js';
@@ -27,11 +28,15 @@ function renderMedia(post) {
   if (!post.record.embed) return undefined;
   const { $type, items, images = items, video, alt, external } = post.record.embed.media ?? post.record.embed;
   const origin = getImageOrigin(post);
+  const { did, rkey } = parseAtUri(post.uri);
+  // A query node of an earlier release names the author's host.
+  const formatUrl = (/** @type {BlobRef} */ blob, /** @type {typeof formatImageUrl} */ formatAtView) =>
+    (origin === config.mediaUrl ? formatAtView(config.mediaUrl, did, rkey, blob) : formatBlobUrl(origin ?? '', post.author.did, blob));
   if (video && origin) {
-    return createElement('video', { src: formatBlobUrl(origin, post.author.did, video), controls: true, preload: 'none', 'aria-label': alt || 'Video without a description' });
+    return createElement('video', { src: formatUrl(video, formatVideoUrl), controls: true, preload: 'none', 'aria-label': alt || 'Video without a description' });
   }
   if (images && origin) {
-    return createElement('div', { class: 'images' }, ...images.map((image) => renderImage(image, formatBlobUrl(origin, post.author.did, image.image))));
+    return createElement('div', { class: 'images' }, ...images.map((image) => renderImage(image, formatUrl(image.image, formatImageUrl))));
   }
   if (external) {
     return createElement('div', { class: 'embed' }, renderExternalLink(external.uri, external.title || external.uri),
