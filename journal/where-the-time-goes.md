@@ -157,11 +157,27 @@ It met 10 of its 12 thresholds. No answer was wrong, every repository converged 
 **Most views had left their mirrors.** A view that fails over stayed where it was, some from the start, when their mirror was not ready. Then the migration's stale host made a lying relay log one commit twice, which ended its mirrors' connections.
 So one lying relay sent 405 MB/s, and the mirrors a third of what they had before. Both causes are fixed, but not measured again. They may explain a part of the purge's tail, because three of its six slowest views had at most 4% stolen time.
 
+## `overload-active-readers.yaml`, after this tuning
+
+33 machines, seed 41, with the outages as pauses. Frames were 3.8 KB instead of 2.7, and the two views of one process lost 33 and 41% of their time before the first fault, so it is no comparison with `overload.yaml`.
+It met 12 of 19 thresholds; two of the misses are generators that were 11 ms late. **None of 7.2 million reads failed,** no answer was wrong, and `mumble check` found no violation in 256 repositories.
+
+| Window | Freshness p50, p99, ms | Read p99, ms | Miss, and its cause |
+|---|---|---|---|
+| Healthy | 356, 648 | 124 | The farthest view's median was 324 ms, against 356 without provisional commits. |
+| Burst of 24,000 commits/s; after it | 2,376, 11,469; 348, 4,096 | 321; 136 | Probably those two views' lost time |
+| Batched purge | 364, 804 | 105 | Deletes took 0.7 and 1.7 s at p99 in two views, and 23 s in the one with 19% stolen time. |
+| Single purge | 458, never | 42 | Three thresholds: the hosts refused 6.1% of the deletes. The machines of the small hosts' leaders were 88 to 92% busy, because one machine leads all of a site's hosts. |
+| Replay; import | 305, 507; 428, 947 | 40; 79 | |
+| Outage of the directory | 27,361, never | 56 | No threshold. 41 probes were not seen within a minute; I did not find out whether a view or the probe's paging was late. |
+| Outages of two relays and of a host, the others | 308, 463; 306, 602 | 62; 87 | |
+
 ## What stands in the way
 
 | Of | It is | Shown by |
 |---|---|---|
 | Freshness between sites | One round trip to a majority of the directory, which P2 needs | 70 to 101 ms of the limit of 263. [A lease](barrier-or-lease.md) would trade it for a bound on clocks. |
 | The purge | A view's processor time per delete | A view goes from 2.7 to 4.4 cores, so one slow machine misses the threshold for all. |
+| Single deletes at 50,000/s | The hosts' cost per request, on the few machines that hold their leaders | Both overload runs refused 5 to 6% of them. Nothing spreads leaders over machines. |
 | 80 cores for the whole network | Small hosts, and reads | A host of three members takes 5 ms per commit at a batch of one, more than half of it in the kernel. Query nodes and views take 93 cores. |
 | 2 million accounts | Loading, at about 1,200 accounts/s with their records | A sign-up crosses to the directory, its majority and two archives, and the loader then waits for the slowest of 25 views. |
