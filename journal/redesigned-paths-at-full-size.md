@@ -65,3 +65,20 @@ and 5% more CPU time per commit was the difference between passing and failing.
 ## Not run at full size
 
 `peak.yaml`, the three purges, `dead-hosts.yaml`, `leader-faults.yaml` and `three-sites.yaml`.
+
+## After the tuning
+
+The same method, on an idle AMD EPYC machine, alternating with 68e91c97. No answer was wrong. The old version's generator was 13 to 41 ms late, so its latencies count as not measured.
+
+| `peak-short.yaml` | 68e91c97 | Tuned |
+|---|---|---|
+| Runs that pass | 0 of 3 | 3 of 3 |
+| Freshness p50, ms | 399, 70, 67 | 18, 18, 19 |
+| Freshness p99, ms | 7,291, 571, 300 | 49, 79, 151 |
+| Read p99, ms | 10% failed, 260, 95 | 11, 11, 11 |
+| Write p99, ms | 247, 150, 108 | 16, 24, 50 |
+| µs per commit: host; view, with its reads | 1,005-1,011; 357-366 | 758-763; 334-336 |
+| µs per commit: relay | 140-143 | **166-169** |
+
+The relay is a fifth more expensive than at 68e91c97, and it was 146 µs before the tuning. It now packs proofs for its views and runs on the Raft layer; I did not measure which of them costs that.
+Freshness p99 follows the hosts' write p99 from run to run, at about three times its value.
