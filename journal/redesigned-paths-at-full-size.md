@@ -82,3 +82,13 @@ The same method, on an idle AMD EPYC machine, alternating with 68e91c97. No answ
 
 The relay is a fifth more expensive than at 68e91c97, and it was 146 µs before the tuning. It now packs proofs for its views and runs on the Raft layer; I did not measure which of them costs that.
 Freshness p99 follows the hosts' write p99 from run to run, at about three times its value.
+
+| `active-readers.yaml` | 68e91c97 | Tuned | Tuned, at three times the reads (two runs) |
+|---|---|---|---|
+| Failed reads | 28, 40, 28% | 0 | 0 |
+| Freshness p50, ms | 420, 1,132, 172 | 9, 11, 11 | 16, 14 |
+| Freshness p99, ms | Failed | 19, 26, 45 | 88, 71 |
+| Read p99, ms | Failed | 7, 8, 9 | 26, 22 |
+| Relay, µs per commit | 131-148 | **170-177** | 172-173 |
+
+One run of `leader-faults.yaml` missed one threshold: the slowest write took 1,413 ms when a host's leader was paused. It took 269 ms after a kill, and 1,741 ms with a blocked disk.

@@ -172,6 +172,20 @@ It met 12 of 19 thresholds; two of the misses are generators that were 11 ms lat
 | Outage of the directory | 27,361, never | 56 | No threshold. 41 probes were not seen within a minute; I did not find out whether a view or the probe's paging was late. |
 | Outages of two relays and of a host, the others | 308, 463; 306, 602 | 62; 87 | |
 
+## One view of 30 million accounts, after the change of its fills
+
+`synthetic/target.yaml` with [more fills in flight](fills-of-many-partitions.md), and partitions of 6 cores: 41 machines with 282. **It still fails 9 of its 10 thresholds.** The backfill took 833 s.
+No answer was wrong, all 600,000 damaged repositories were repaired, and no undamaged one was fetched. The generators lost up to 66% of their time and were 24 to 223 ms late, so no latency counts.
+
+| Window | Reads answered per second | Failed | Query nodes: computing, kernel, network, stolen, idle, % | Partitions: the same | Cores of both |
+|---|---|---|---|---|---|
+| Medium, at 60,000 first pages/s | 30,700 | 55% | 28, 14, 11, 14, 34 | 11, 6, 5, 11, 65 | 44 |
+| Peak, at 180,000 | 95,900 | 53% | 53, 15, 14, 9, 8 | 24, 7, 6, 4, 58 | 80 |
+
+At the peak that is about four times what one generator's progress showed before. In the medium window one partition's machine lost 66% of its time: a call for a fill took 43 ms on average, of which a sampled partition
+worked for 0.8, and a query node refused 10,000 reads a second for too many fills. A cold post needs every partition for its counts, so **the slowest machine sets the rate of all cold reads.** At the peak the query nodes were
+also out of processors, while their caches were still cold. The repair took 95 s, of which the late generators needed 55 for the damage, and the first post after the migration up to 23 s.
+
 ## What stands in the way
 
 | Of | It is | Shown by |
@@ -179,5 +193,6 @@ It met 12 of 19 thresholds; two of the misses are generators that were 11 ms lat
 | Freshness between sites | One round trip to a majority of the directory, which P2 needs | 70 to 101 ms of the limit of 263. [A lease](barrier-or-lease.md) would trade it for a bound on clocks. |
 | The purge | A view's processor time per delete | A view goes from 2.7 to 4.4 cores, so one slow machine misses the threshold for all. |
 | Single deletes at 50,000/s | The hosts' cost per request, on the few machines that hold their leaders | Both overload runs refused 5 to 6% of them. Nothing spreads leaders over machines. |
+| 250,000 reads/s in one view of 30 million accounts | Cold reads, which ask every partition for counts | 96,000 were answered, with 58% of the partitions' time idle. Counts from the feed, a second member to ask, or fewer partitions would each shorten that wait; none is built. |
 | 80 cores for the whole network | Small hosts, and reads | A host of three members takes 5 ms per commit at a batch of one, more than half of it in the kernel. Query nodes and views take 93 cores. |
 | 2 million accounts | Loading, at about 1,200 accounts/s with their records | A sign-up crosses to the directory, its majority and two archives, and the loader then waits for the slowest of 25 views. |

@@ -111,3 +111,14 @@ Seeds 1 to 10,000 ran on 3b9bebfc, at 1.19 s of CPU time each. They covered 84 v
 
 Its first run, on the core packages before they had the log archive, found no race. Neither did 20 seeds with the directory's archive. With four processors on a
 loaded machine, six tests of large volumes took from 2 to 6 minutes each, and two of them timed out. `scripts/test-race` omits those six, and `.ci/run` runs it beside the other tests.
+
+## Seeds 1 to about 6,600, with replicated relays
+
+At 2c8c3136, 11 failed, and none of those is fixed. A seed's scenario changes with the source.
+
+| Seeds | Violation | What the trace shows |
+|---|---|---|
+| 6224 | **P3: a view's revision decreased** | All three members of a host got disks from 0.9 s earlier, and lost power during their recovery. The host then published a `#sync` below a commit that both relays had, and the view followed it. |
+| 344, 2001, 2086, 3547, 3964, 5960, 6606 | P4: a commit took over 2 s without a fault | Each has a relay of three members. In 344, a commit from the network's second second never reached the view, which fetched it after 10 s. The others are not examined. |
+| 4617, 6526 | A destroyed member of a host was not replaced by its spare | Both have no archive, and follow a crash of a majority. Not examined. |
+| 4869 | A relay did not recover | Two members got empty disks after a spare had replaced the third. They wait for the destroyed one. |
