@@ -122,3 +122,7 @@ At 2c8c3136, 11 failed, and none of those is fixed. A seed's scenario changes wi
 | 344, 2001, 2086, 3547, 3964, 5960, 6606 | P4: a commit took over 2 s without a fault | Each has a relay of three members. In 344, a commit from the network's second second never reached the view, which fetched it after 10 s. The others are not examined. |
 | 4617, 6526 | A destroyed member of a host was not replaced by its spare | Both have no archive, and follow a crash of a majority. Not examined. |
 | 4869 | A relay did not recover | Two members got empty disks after a spare had replaced the third. They wait for the destroyed one. |
+
+In 6224's trace, the host logged no restore and answered 2.5 s after it got the old disks, so they seem to have passed for a reboot, which [the limits](../docs/limits.md) allow. The account's identity changed next, and
+then the power failed. After the restart the host signed the old head's revision plus one, and the view accepted that as the start of a new epoch. So the first thing to try is that a host asks its relays for an account's head
+before it signs under a new key. This is read from the trace, and not tested.
