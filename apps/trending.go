@@ -19,7 +19,7 @@ import (
 // repost is in one of levelCount lists, chosen by its hash, and each list gets a quarter of the
 // entries of the one before. The newest samplesPerLevel entries of every list then cover the recent
 // past completely, and older periods ever more sparsely. The ranking is exact as long as no list is
-// longer than that. See journal/trending-by-multilevel-sampling.md.
+// longer than that. See journal/decisions/trending-by-multilevel-sampling.md.
 const (
 	levelCount            = 10
 	samplesPerLevel       = 200

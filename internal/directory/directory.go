@@ -44,7 +44,7 @@ type Config struct {
 	RebuildKey *plc.CheckpointSigner
 	// LocalWitnesses lets a barrier ask only the nearest member. Across three sites that lowers freshness p99 from 380 to
 	// 295 ms, and a site that is cut off keeps applying commits. It is off because one absent member then stops every
-	// migration and key rotation. Turn it on if that is acceptable. See journal/barrier-candidates.md.
+	// migration and key rotation. Turn it on if that is acceptable. See journal/decisions/barrier-candidates.md.
 	LocalWitnesses bool
 }
 

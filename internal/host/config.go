@@ -38,13 +38,13 @@ type Config struct {
 	// RateLimits replaces policies of admission.DefaultPolicies.
 	RateLimits ratelimit.Policies
 	// UsesWeakPasswordHash saves about 20 ms per sign-in. It is only for the simulation, and has no flag, because such a
-	// hash protects nothing. See journal/whole-system-simulation.md.
+	// hash protects nothing. See journal/decisions/whole-system-simulation.md.
 	UsesWeakPasswordHash bool
 	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account. Package blobs has the defaults.
 	MaxBlobBytes, AccountStorageBytes int64
 	// WaitsForArchivedCommits acknowledges a commit only once the archive has it. It closes the loss of the last second's
 	// commits that no relay has received. It is off because it adds an upload to each write, and fails writes during an
-	// outage of the archive; turn it on for a host without a relay. See journal/host-changes-wait-for-the-archive.md.
+	// outage of the archive; turn it on for a host without a relay. See journal/decisions/host-changes-wait-for-the-archive.md.
 	WaitsForArchivedCommits bool
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64

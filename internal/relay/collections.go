@@ -21,7 +21,7 @@ import (
 )
 
 // A relay has no records, so it answers listReposByCollection from its hosts, in the order of their URLs. A host that fails
-// is asked again after all others. See journal/views-of-selected-collections.md.
+// is asked again after all others. See journal/decisions/views-of-selected-collections.md.
 const (
 	// A page ends after collectionPageTime, to which one request to a host can add collectionHostTimeout. Clients wait 30 s.
 	collectionPageTime    = 15 * time.Second

@@ -1,5 +1,5 @@
 // Package hostcost measures the whole-process CPU time and the latency of one host's writes. It runs a directory and
-// the host's members as processes, with one subscriber and no relay or view. See journal/host-cost-per-commit.md.
+// the host's members as processes, with one subscriber and no relay or view. See journal/decisions/host-cost-per-commit.md.
 //
 //	go build -o mumble ./cmd/mumble
 //	go test ./test/hostcost -bench . -benchtime 1x -timeout 0 -binary $PWD/mumble -data-dir DIR

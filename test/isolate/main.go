@@ -4,7 +4,7 @@
 //
 // Tests in one process share its scheduler, its collector and its race detector, so a heavy test stalls the timers of
 // all others. All instances with the same -slot-directory together run at most -slots tests at once.
-// See journal/one-process-per-test.md.
+// See journal/decisions/one-process-per-test.md.
 package main
 
 import (

@@ -30,7 +30,7 @@ const (
 
 func skipUnlessComparing(t *testing.T) {
 	if os.Getenv("COMPARE_PEERS") == "" {
-		t.Skip("set COMPARE_PEERS=1 to measure CPU time beside the peers; see journal/peer-comparison.md")
+		t.Skip("set COMPARE_PEERS=1 to measure CPU time beside the peers; see journal/measurements/peer-comparison.md")
 	}
 }
 

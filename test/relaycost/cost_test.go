@@ -1,6 +1,6 @@
 // Package relaycost measures the whole-process CPU time of a relay at saturation. The relay and the directory are
 // processes. The hosts are logs of signed commits that were generated beforehand, so they outrun any relay.
-// See journal/relay-cost-per-commit.md.
+// See journal/decisions/relay-cost-per-commit.md.
 //
 //	go build -o mumble ./cmd/mumble
 //	go test ./test/relaycost -bench . -benchtime 1x -timeout 0 -binary $PWD/mumble -data-dir DIR

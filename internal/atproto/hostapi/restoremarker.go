@@ -5,7 +5,7 @@ import "mumble.social/mumble/internal/atproto/ids"
 // An account's first commit after a restore of its host has a marker in the low bits of its revision. It states that the
 // host may have acknowledged revisions between the commit's parent and the commit, and has lost them. The marker is signed,
 // and every relay preserves it. An accidental one is harmless, because the history has no revision in that range.
-// See journal/first-commit-after-a-restore.md.
+// See journal/bugs/first-commit-after-a-restore.md.
 const (
 	// RestoreClockID is the clock ID of a marked revision. A host does not use it otherwise.
 	RestoreClockID = 1023

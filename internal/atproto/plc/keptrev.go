@@ -7,7 +7,7 @@ import (
 )
 
 // The operation of a move can name the last revision that the new host has received. Only the mover knows it, and views need it
-// to tell a kept write from a lost one. It is a service entry, which every directory accepts. See journal/a-move-names-its-revision.md.
+// to tell a kept write from a lost one. It is a service entry, which every directory accepts. See journal/decisions/a-move-names-its-revision.md.
 const (
 	keptRevServiceID   = "mumble_move"
 	keptRevServiceType = "MumbleMovedRevision"

@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/mst"
 )
 
-// Whoever has a repository's whole tree needs no proof of a commit that only deletes. See journal/purges-without-proofs.md.
+// Whoever has a repository's whole tree needs no proof of a commit that only deletes. See journal/decisions/purges-without-proofs.md.
 
 // AppendFrameWithoutProof appends a #commit frame that only deletes to dst, without its tree nodes and without the prev of
 // its operations. For any other frame, ok is false and dst is returned unchanged.

@@ -10,7 +10,7 @@ import (
 )
 
 // A packed archive has the blocks of a #commit in about 60% of the bytes of its CAR archive, and no CID of any of them.
-// Only a subscriber that asks for it gets one. See journal/packed-proofs.md.
+// Only a subscriber that asks for it gets one. See journal/decisions/packed-proofs.md.
 //
 //	archive = packedPrefix (packed proof of package mst) block...
 //	block   = uvarint(length<<1 | its CID has the raw codec) bytes

@@ -1,7 +1,7 @@
 package cluster
 
 // Go sizes its scheduler and garbage collector for the whole machine. Where many nodes share one, their idle
-// processors spin for work and their collectors preempt each other; see journal/full-size-runs.md.
+// processors spin for work and their collectors preempt each other; see journal/measurements/full-size-runs.md.
 const (
 	// processorOversubscription lets a busy node use several times its equal share of the machine.
 	processorOversubscription = 3

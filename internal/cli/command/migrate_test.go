@@ -233,7 +233,7 @@ func TestReplacedRotationKeyIsReportedAndNeverReinstated(t *testing.T) {
 	}
 }
 
-// The key that can do so could also be a thief's. See journal/replaced-key-cannot-undo.md.
+// The key that can do so could also be a thief's. See journal/bugs/replaced-key-cannot-undo.md.
 func TestReplacedRotationKeyCannotUndoItsReplacement(t *testing.T) {
 	u := startMovingUser(t)
 	backupDirectory := u.takeBackup()

@@ -55,7 +55,7 @@ func newRelayCommand() *cli.Command {
 }
 
 // prepareRelayHeap puts a relay's heap on huge pages. It holds the caches and the buffers, and grows to twice
-// their size between collections. See journal/relay-cost-per-commit.md.
+// their size between collections. See journal/decisions/relay-cost-per-commit.md.
 func prepareRelayHeap(ctx context.Context, cacheBytes, bufferBytes int64) {
 	go hugepage.ReserveHeap(2 * (cacheBytes + bufferBytes)).Prefault(ctx)
 }

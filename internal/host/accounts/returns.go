@@ -12,7 +12,7 @@ import (
 )
 
 // The copy of an account that has moved away has the credentials of that time, which the owner may have replaced since.
-// So createAccount accepts it like a first arrival, and keeps only its contents. See journal/return-replaces-credentials.md.
+// So createAccount accepts it like a first arrival, and keeps only its contents. See journal/decisions/return-replaces-credentials.md.
 
 // isReturnable is false for a did:web, whose former document a cache can serve to the advantage of a former host.
 func isReturnable(account *state.Repo) bool {

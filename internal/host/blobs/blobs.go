@@ -1,6 +1,6 @@
 // Package blobs stores and serves the files that records refer to. A blob's metadata is replicated state. Its content is an
 // object in the archive or, on a host without one, a run of chunk rows. It is public only while a current record refers to it.
-// Handlers run concurrently, and the periodic tasks run on the leader. See journal/blobs-in-the-archive.md.
+// Handlers run concurrently, and the periodic tasks run on the leader. See journal/decisions/blobs-in-the-archive.md.
 package blobs
 
 import (

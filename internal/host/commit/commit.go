@@ -33,7 +33,7 @@ const (
 	// maxLiveWrites is the size above which a request is bulk work.
 	maxLiveWrites = 16
 	// AdmissionTimeout is how long a write waits for a processor: half of a usual client's timeout. Waiting costs nothing,
-	// whereas a refused write comes back at once, and through a follower. See journal/host-fairness.md.
+	// whereas a refused write comes back at once, and through a follower. See journal/decisions/host-fairness.md.
 	AdmissionTimeout = 5 * time.Second
 )
 

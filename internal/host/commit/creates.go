@@ -10,7 +10,7 @@ import (
 )
 
 // While a host has a backlog, the creates of one account that wait for a processor share its turn and its commit. None waits
-// longer for that, and at ordinary load each has a commit of its own. See journal/creates-share-a-commit-in-a-backlog.md.
+// longer for that, and at ordinary load each has a commit of its own. See journal/decisions/creates-share-a-commit-in-a-backlog.md.
 
 const (
 	// maxSharedCreates and maxSharedRecordBytes keep the commit from counting as bulk in relays and views.

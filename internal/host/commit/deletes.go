@@ -13,7 +13,7 @@ import (
 )
 
 // Every commit costs a signature here, and a verification in each relay and view. Deletes that wait at the same time
-// therefore share one. They have no precondition, so none can fail because of another. See journal/host-fairness.md.
+// therefore share one. They have no precondition, so none can fail because of another. See journal/decisions/host-fairness.md.
 
 // lingerDuration is how long a batch of a purging account stays open. It is an eighth of the freshness target.
 const lingerDuration = 250 * time.Millisecond

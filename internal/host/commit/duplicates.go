@@ -17,7 +17,7 @@ import (
 )
 
 // A request can be delayed or repeated, and must not then undo a write that was acknowledged meanwhile.
-// See journal/delayed-duplicate-undoes-later-write.md.
+// See journal/bugs/delayed-duplicate-undoes-later-write.md.
 
 // Origin describes how a Request reached the leader. The zero value sets no condition.
 type Origin struct {

@@ -13,7 +13,7 @@ import (
 )
 
 // An export has no request IDs, so a request may repeat one of the commits that the export has replaced.
-// See journal/restore-forgets-request-ids.md.
+// See journal/bugs/restore-forgets-request-ids.md.
 
 var errRequestInGap = xrpc.NewError(http.StatusConflict, hostapi.ErrorRequestHistoryLost,
 	"a restore has lost the request IDs of the account's last commits, so this write may have been executed and undone before; it had no effect now. "+

@@ -9,7 +9,7 @@ import (
 )
 
 // A proxy with a bounded connection pool shows the host only the head of its queue, in which no write need reach
-// AdmissionTimeout. See journal/writes-behind-a-pool.md.
+// AdmissionTimeout. See journal/bugs/writes-behind-a-pool.md.
 const (
 	// There is an excess while more than maxStandingAccounts wait. Once it is refused, only minStandingAccounts may,
 	// because most of a pool's requests are unread or wait for the log.

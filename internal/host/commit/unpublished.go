@@ -8,7 +8,7 @@ import (
 )
 
 // A request that changes nothing has no event. Its repetition after a restore can only undo a later commit, so the next
-// one publishes its digest. See journal/restore-forgets-request-ids.md.
+// one publishes its digest. See journal/bugs/restore-forgets-request-ids.md.
 
 const maxUnpublishedRequests = 100
 

@@ -14,7 +14,7 @@ import (
 
 // A change of a key below minStoredHeight, as 15 of 16 are, leaves every stored node with the same entries, and changes
 // only the links towards that key. Such a commit may list its paths in the head instead of rewriting the nodes. A load
-// of the root then recomputes those links. See journal/host-repository-storage.md.
+// of the root then recomputes those links. See journal/decisions/host-repository-storage.md.
 
 // maxDeferredBytes bounds the head row, and the subtrees that a load recomputes: about 15 paths of the usual length.
 const maxDeferredBytes = 512

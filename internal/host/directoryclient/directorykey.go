@@ -21,7 +21,7 @@ const (
 )
 
 // CheckDirectoryKey must follow the submission of a genesis operation. It fails if the directory has started a second log,
-// which its restore would discard. See journal/directory-without-key-starts-second-log.md.
+// which its restore would discard. See journal/bugs/directory-without-key-starts-second-log.md.
 func (c *Client) CheckDirectoryKey(ctx context.Context) error {
 	startedAt := time.Now()
 	if checkedAt := c.directoryKeyCheckedAt.Load(); checkedAt != nil && startedAt.Sub(*checkedAt) < directoryKeyLifetime {

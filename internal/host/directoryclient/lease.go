@@ -11,7 +11,7 @@ import (
 )
 
 // A complete read of the directory's updates is a lease: no move that it lacks is acknowledged within plc.MoveDelay of its
-// start. See journal/writes-after-published-move.md.
+// start. See journal/bugs/writes-after-published-move.md.
 const (
 	// leaseDuration allows for clocks that run at different rates.
 	leaseDuration = plc.MoveDelay * 19 / 20

@@ -13,7 +13,7 @@ import (
 )
 
 // A directory that is restored from a backup can lack operations that it has acknowledged. So the host retains each
-// one that its accounts depend on, and the key that it replaced. See journal/lost-directory-operations.md.
+// one that its accounts depend on, and the key that it replaced. See journal/decisions/lost-directory-operations.md.
 
 // operationRetention exceeds the age of the backup from which a directory would be restored.
 const operationRetention = 30 * 24 * time.Hour

@@ -11,7 +11,7 @@ import (
 )
 
 // A standard directory lists every operation of the network, and allows few requests. So a Watcher sends it one for each
-// poll, and crosses a backlog by its pages or by the host's accounts, whichever are fewer. See journal/following-a-standard-directory.md.
+// poll, and crosses a backlog by its pages or by the host's accounts, whichever are fewer. See journal/decisions/following-a-standard-directory.md.
 
 // standardPollInterval applies without a backlog. Writes do not depend on it, since they renew their own lease.
 const standardPollInterval = 5 * time.Second

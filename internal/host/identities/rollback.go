@@ -12,7 +12,7 @@ import (
 )
 
 // A restored directory can lack the operation that names an account's key, until a node submits it again.
-// See journal/returned-operation-leaves-fence.md.
+// See journal/bugs/returned-operation-leaves-fence.md.
 
 // buildRollbackKey returns the key that marks a fence with that cause. Its value is the did:key of that fence's PendingSigningKey.
 func buildRollbackKey(did ids.DID) []byte { return append(state.DetailsKey(did), 'R') }

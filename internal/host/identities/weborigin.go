@@ -12,7 +12,7 @@ import (
 )
 
 // A web cache can return the did:web document that preceded an account's arrival, and its owner can publish that document
-// again. Only the host that it names can distinguish the two. See journal/cached-document-fences-account.md.
+// again. Only the host that it names can distinguish the two. See journal/bugs/cached-document-fences-account.md.
 
 // webOriginTimeout bounds the request to that host, during which the account's lock is held.
 const webOriginTimeout = 2 * time.Second

@@ -1,6 +1,6 @@
 // Package linger decides whether a batch stays open for further requests although nothing else delays it. That pays if
 // they arrive meanwhile, and slows clients that send them only after their responses. So batches linger only while the
-// requests keep half of the rate that they had without, or keep arriving late in a batch. See journal/host-fairness.md.
+// requests keep half of the rate that they had without, or keep arriving late in a batch. See journal/decisions/host-fairness.md.
 package linger
 
 import "time"

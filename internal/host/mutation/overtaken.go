@@ -13,7 +13,7 @@ import (
 
 // checkNotOvertaken has r sent again, once its client is known to wait, if the account has changed since the last such
 // check: the client may have abandoned r and made that change. r must have been read, and have had no effect yet.
-// A change that r could undo must set commit.Change.IsAssignment if it changes nothing. See journal/abandoned-request-undoes-account-change.md.
+// A change that r could undo must set commit.Change.IsAssignment if it changes nothing. See journal/bugs/abandoned-request-undoes-account-change.md.
 func (m *Mutator) checkNotOvertaken(r *http.Request, current *state.Repo) error {
 	if m.committer.CheckAccountOvertaken(current, replication.GetConfirmedSeq(r), ReadTicket(r)) == nil {
 		return nil

@@ -14,7 +14,7 @@ import (
 
 // Standard apps write back the whole list of preferences without a condition. So each change stores which sessions can
 // hold an earlier list, and those may write only after a read that the leader remembers. Forgetting a read costs
-// the app another one, and never a change. See journal/concurrent-preference-changes.md.
+// the app another one, and never a change. See journal/bugs/concurrent-preference-changes.md.
 
 const maxPreferenceReaders = 50_000
 

@@ -11,7 +11,7 @@ import (
 // Pebble's own bloom filters hold whole keys, so they cannot help a scan. Each table therefore also has a
 // property that is a bloom filter of its StorageIDs, by which a scan of one repository skips the tables
 // that lack it. A table without the property, such as a restored one, is never skipped.
-// See journal/host-cost-per-commit.md.
+// See journal/decisions/host-cost-per-commit.md.
 
 const (
 	storagePropertyName = "mumble.host.storage"

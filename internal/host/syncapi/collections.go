@@ -18,7 +18,7 @@ import (
 )
 
 // No index lists the accounts of a collection, because every commit would pay for it. These methods seek in each
-// repository instead, as bulk work. See journal/views-of-selected-collections.md.
+// repository instead, as bulk work. See journal/decisions/views-of-selected-collections.md.
 
 const (
 	// maxCollectionScanTime ends a page of listReposByCollection, which can then be short or empty.

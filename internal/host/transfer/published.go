@@ -19,7 +19,7 @@ import (
 
 // After a move that the owner has published directly, the previous host can keep signing, and chooses the dates of its
 // commits. So a commit is adopted only if a relay accepted it before the move. The others are given up only if that host
-// ignores the move, and none of them can precede it. See journal/previous-host-keeps-signing.md.
+// ignores the move, and none of them can precede it. See journal/decisions/previous-host-keeps-signing.md.
 
 // isDated reports whether the move is published, at a known time.
 func (f fetcher) isDated() bool { return f.move.Operation == nil && !f.move.Time.IsZero() }

@@ -3,7 +3,7 @@
 // The monotonic clock advances while a process or its machine is paused. On resumption every ordinary timeout expires
 // at once, before the peer, which may have been paused too, can answer. A timeout here is a sequence of stepCount
 // timers, each started when the previous one expires, so a pause of any length consumes at most one step.
-// See journal/timeouts-and-pauses.md.
+// See journal/decisions/timeouts-and-pauses.md.
 package activetime
 
 import (

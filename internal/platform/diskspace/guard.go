@@ -3,7 +3,7 @@
 // requests that add data, compactions, flushes, other requests, and the logs.
 //
 // Available space is the file system's free space plus a reserve, which is allocated in advance so that no other
-// process can take it. See journal/full-disks.md.
+// process can take it. See journal/decisions/full-disks.md.
 package diskspace
 
 import (

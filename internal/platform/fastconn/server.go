@@ -1,6 +1,6 @@
 // Package fastconn serves the small requests on a persistent connection with one pass over the head
 // and one write per response, instead of net/http's goroutine handoffs and allocations. See
-// journal/response-compression.md and journal/host-cost-per-commit.md for the gain.
+// journal/decisions/response-compression.md and journal/decisions/host-cost-per-commit.md for the gain.
 //
 // A connection starts in net/http, and is adopted after a run of small requests. At the first request
 // of any other kind, or one that is malformed or incomplete, it is given back with its unread bytes. So

@@ -1,6 +1,6 @@
 // Package heapgrowth lets the heap grow between collections in proportion to the part that the collector scans. GOGC is
 // relative to the whole live heap, so beside a large cache without pointers it spends memory and saves no processor time.
-// See journal/fixed-cost-of-a-read.md. The effect is process-wide, so only a program's entry point should use it.
+// See journal/decisions/fixed-cost-of-a-read.md. The effect is process-wide, so only a program's entry point should use it.
 package heapgrowth
 
 import (

@@ -1,6 +1,6 @@
 // Package hugepage puts the Go heap on transparent huge pages, where Linux gives them only to memory
 // that asks for them. A process whose time goes to random reads of a large heap then misses the TLB
-// far less often. See journal/read-memory-latency.md. The effect is process-wide, so only a program's
+// far less often. See journal/decisions/read-memory-latency.md. The effect is process-wide, so only a program's
 // entry point should use it.
 package hugepage
 

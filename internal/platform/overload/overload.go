@@ -1,5 +1,5 @@
 // Package overload decides from samples of a queue what share of its arrivals to refuse. It is deterministic, has no
-// clock, and is not safe for concurrent use. See journal/admission-without-a-queue.md.
+// clock, and is not safe for concurrent use. See journal/decisions/admission-without-a-queue.md.
 //
 // A client with a bounded connection pool shows a node only the head of its backlog, so no timeout in the node can end
 // that backlog. The sign of overload is therefore a queue that stands, and not one that is old.

@@ -5,7 +5,7 @@
 //   - While reads are late, those of a heavy tenant are deferred. They resume in fair order, a few milliseconds of work
 //     at a time, and each batch only after the input that arrived before it.
 //
-// Every other read costs a few atomic operations. A Gate is safe for concurrent use. See journal/admission-without-a-queue.md.
+// Every other read costs a few atomic operations. A Gate is safe for concurrent use. See journal/decisions/admission-without-a-queue.md.
 package readgate
 
 import (

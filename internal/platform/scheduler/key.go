@@ -3,7 +3,7 @@
 //
 // Queue and Machine are deterministic and have no clock, so simulations run them in virtual time.
 // Scheduler runs a Machine for goroutines; a node has one. Budget divides bytes or connections.
-// See journal/scheduler.md.
+// See journal/decisions/scheduler.md.
 package scheduler
 
 // Class is a kind of work. Each has a guaranteed share of the processors, and gets what the others leave idle.

@@ -8,7 +8,7 @@ import (
 )
 
 // A virtual machine whose hypervisor is busy delays input although its processors are idle. Limiting background work
-// helps no read then, and makes a purge lag. See journal/purge-at-full-size.md.
+// helps no read then, and makes a purge lag. See journal/measurements/purge-at-full-size.md.
 const (
 	// spareInterval is ten ticks of the kernel's counters.
 	spareInterval = 100 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 //
 // The slots alternate, so an interrupted commit leaves the copy of the previous one intact. They are used only after SyncedSeq covers an
 // event that follows them, so damage that extends from a slot to the end, such as a truncation, is still reported.
-// See journal/one-fsync-with-two-copies.md.
+// See journal/decisions/one-fsync-with-two-copies.md.
 //
 // A slot starts at a page boundary. Its fields, little-endian:
 //

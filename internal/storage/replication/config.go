@@ -56,7 +56,7 @@ type Config struct {
 	DeadMemberTimeout time.Duration
 	// TrustDisk lets this member vote without its peers' confirmation that its disk is current. That restores service
 	// when a restarted member is needed for a majority and another member is lost for good. It is off because an old
-	// disk would then lose acknowledged writes. See journal/recovery-from-an-old-disk.md.
+	// disk would then lose acknowledged writes. See journal/decisions/recovery-from-an-old-disk.md.
 	TrustDisk bool
 	// IsRecomputable means that the role derives its whole state from other services. A sole voter then saves the second
 	// copy or fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
@@ -94,7 +94,7 @@ type Config struct {
 	TuneStore func(*pebble.Options)
 	// UsesBranches gives each command its own Transaction, which it uses through Transaction.Branched, and keeps recent
 	// writes in Group.Store. It is off because that costs a commit per command, and has its own types of readers. Turn it
-	// on for a state machine with large commands and random keys. See journal/write-back-tables.md.
+	// on for a state machine with large commands and random keys. See journal/decisions/write-back-tables.md.
 	UsesBranches bool
 	// KeyHints are for Group.Store.
 	KeyHints writeback.KeyHints

@@ -13,7 +13,7 @@ import (
 
 // The events of a publication are most of its size, and the Raft log would write them a second time. A standalone member
 // has no peer to send them to, so it syncs the event log instead, with the command in the last event. Its other
-// commands are in the Raft log, and Open merges the two. See journal/replicated-relay.md.
+// commands are in the Raft log, and Open merges the two. See journal/decisions/replicated-relay.md.
 
 // maxRetainedBufferBytes bounds the buffer that a directWriter keeps between publications.
 const maxRetainedBufferBytes = 32 << 20

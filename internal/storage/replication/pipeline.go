@@ -13,7 +13,7 @@ import (
 // A batch passes two stages: the append, which submits the queued proposals and syncs the Raft log, and the apply. A stage runs on
 // one goroutine at a time, and belongs to none. The goroutine that ends a stage continues with the next work, and wakes a worker
 // only if both stages can run. So an isolated batch has no handoff, and a busy group overlaps its stages.
-// See journal/host-write-path.md.
+// See journal/decisions/host-write-path.md.
 
 const pipelineWorkerCount = 2
 

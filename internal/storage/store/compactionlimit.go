@@ -12,7 +12,7 @@ import (
 const limitCheckInterval = 100 * time.Millisecond
 
 // compactionLimiter is a pebble.CompactionScheduler that applies the store's own concurrency limit. The default one
-// does the same, but its timer also runs in an idle store, and was half of an idle node's wakeups. See journal/idle-groups.md.
+// does the same, but its timer also runs in an idle store, and was half of an idle node's wakeups. See journal/decisions/idle-groups.md.
 type compactionLimiter struct {
 	db           pebble.DBForCompaction
 	runningCount atomic.Int64

@@ -10,7 +10,7 @@ import (
 // SyncData is file.SyncData for a file that buffers nothing, but gives the goroutine's processor to another thread at once.
 //
 // Otherwise the runtime's monitor thread takes the processor, and then polls every 20 µs for the next 50 rounds. A busy
-// log keeps it polling, which cost a host 6% of its CPU time. See journal/host-cost-per-commit.md.
+// log keeps it polling, which cost a host 6% of its CPU time. See journal/decisions/host-cost-per-commit.md.
 func SyncData(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
 		return file.SyncData()

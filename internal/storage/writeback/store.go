@@ -4,7 +4,7 @@
 // The memtable is one skip list, in which a random key costs about 30 comparisons, most of them cache misses. Here the
 // first uniformly distributed bits of a key select one of many short lists, which are in key order together. So an
 // insertion or a seek takes two or three misses, and the batches of one commit are inserted concurrently.
-// See journal/write-back-tables.md.
+// See journal/decisions/write-back-tables.md.
 //
 // The database always has the state after some commit. The caller has its own log for the later ones. The package starts
 // no long-lived goroutines.

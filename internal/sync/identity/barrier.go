@@ -12,7 +12,7 @@ import (
 
 const (
 	// Reads start latencyMultiple times their recent latency apart. That latency grows with the load of this machine and
-	// of the directory, and with it the batches of everything that waits for a barrier. See journal/barrier-pacing.md.
+	// of the directory, and with it the batches of everything that waits for a barrier. See journal/decisions/barrier-pacing.md.
 	latencyMultiple  = 4
 	minReadInterval  = 500 * time.Microsecond
 	maxReadInterval  = 10 * time.Millisecond

@@ -17,7 +17,7 @@ import (
 
 // A mirror can read another copy of the log before the directory. Each operation is validated as usual, and each page
 // against its checkpoint. A directory without checkpoints cannot prove that nothing is omitted, so its pages are sampled.
-// See journal/directory-copy-from-a-relay.md.
+// See journal/decisions/directory-copy-from-a-relay.md.
 
 const (
 	maxBootstrapFailures = 5

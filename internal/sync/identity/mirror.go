@@ -39,7 +39,7 @@ type Options struct {
 	MemberURLs []string
 	// Standard, if set, replaces barriers with a bounded lag, at one request per second instead of one per commit. It is
 	// off because a former key's commits then pass during that lag. Turn it on for a directory with a rate limit.
-	// See journal/standard-directory.md.
+	// See journal/decisions/standard-directory.md.
 	Standard *StandardOptions
 	// Bootstrap, if set, is a copy of the log to read first: the normalized URL of a relay or of another server with /export,
 	// or a file of its lines. Without Standard it must have the directory's checkpoints.

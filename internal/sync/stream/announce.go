@@ -12,7 +12,7 @@ import (
 
 const (
 	// announceParameter, set to true, lets the server replace a bulk or late #commit by an #announcement: the
-	// fields ops, rev, seq, repo, size and commit. A standard peer ignores the parameter. See journal/deferral.md.
+	// fields ops, rev, seq, repo, size and commit. A standard peer ignores the parameter. See journal/decisions/deferral.md.
 	announceParameter  = "announce"
 	announcementHeader = "\xa2\x61t\x6d#announcement\x62op\x01"
 

@@ -9,7 +9,7 @@ import (
 
 // A subscriber that accepts announcements may send these messages. After blocksOffMessage, every #commit of a did:plc
 // is announced in the compact form, and every event is at least announcementDelay late, so that another server's copy normally precedes it.
-// Any other server ignores them. See journal/one-copy-of-each-frame.md.
+// Any other server ignores them. See journal/decisions/one-copy-of-each-frame.md.
 const (
 	blocksOnMessage   = "blocks=true"
 	blocksOffMessage  = "blocks=false"

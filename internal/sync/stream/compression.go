@@ -18,7 +18,7 @@ const (
 	// compressedPrefix is the CBOR "break" code, with which no frame can start.
 	compressedPrefix = "\xff"
 	// minCompressedBytes leaves ordinary commits alone, so that only bulk traffic pays for
-	// compression. See journal/purge-overload.md.
+	// compression. See journal/decisions/purge-overload.md.
 	minCompressedBytes = 20 << 10
 	// maxExpansion bounds the work that a received byte can cause. A frame that would compress further is sent as it is.
 	maxExpansion = 16

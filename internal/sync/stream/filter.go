@@ -20,7 +20,7 @@ import (
 
 // A subscription with the parameter "collection" gets the commits that have an operation in such a collection, and every
 // event of its accounts. Those are the authors of such commits, from then on, and the accounts whose hashes the subscriber
-// sends in binary messages. So the server keeps nothing between connections. See journal/views-of-selected-collections.md.
+// sends in binary messages. So the server keeps nothing between connections. See journal/decisions/views-of-selected-collections.md.
 const (
 	collectionParameter = "collection"
 	// accountCountParameter is the number of hashes that the server waits for before it sends an event.

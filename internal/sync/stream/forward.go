@@ -10,7 +10,7 @@ import (
 
 const (
 	// provisionalParameter, set to true, lets the server send a commit before it is in the log, in place of the log's copy.
-	// Such a frame repeats the seq up to which the subscriber has every event. See journal/provisional-commits.md.
+	// Such a frame repeats the seq up to which the subscriber has every event. See journal/decisions/provisional-commits.md.
 	provisionalParameter = "provisional"
 
 	// A session that is more than maxProvisionalBytes behind takes its frames from the log.

@@ -3,7 +3,7 @@ package stream
 import "sync"
 
 // A purge makes a view receive hundreds of megabytes a second in large frames that it needs only briefly.
-// Reusing their buffers halves the frequency of its garbage collections. See journal/purge-margin.md.
+// Reusing their buffers halves the frequency of its garbage collections. See journal/decisions/purge-margin.md.
 const (
 	// The capacity of a reusable buffer is a multiple of frameClassBytes.
 	frameClassBytes     = 16 << 10

@@ -1,5 +1,5 @@
 // Package knownissue marks the test of an open bug as expected to fail. The name of such a test starts with
-// TestKnownIssue, and the README's known issues link to it.
+// TestKnownIssue, and docs/known-issues.md names it.
 package knownissue
 
 import "testing"

@@ -10,7 +10,7 @@ import (
 
 // The protocol has no event that could report a gap. So a view has one horizon, the latest time before which some partition
 // may lack changes that it has delivered. No earlier event is replayed, and an earlier cursor is refused, unless it is so old
-// that its client expects a gap. See journal/jetstream-horizon.md.
+// that its client expects a gap. See journal/decisions/jetstream-horizon.md.
 
 // eventTimeStride separates the times of events from format 5 on. It is part of their cursors, and so cannot change.
 const eventTimeStride = 5

@@ -23,7 +23,7 @@ import (
 
 // A Jetstream cursor is the time_us of an event, and clients expect that to increase. Each event of
 // the merged feeds therefore gets the time of its change, or the next free one after its predecessor, before
-// any filter applies. See journal/jetstream-cursors.md.
+// any filter applies. See journal/decisions/jetstream-cursors.md.
 
 const (
 	// JetstreamPath is the endpoint of version 1 of the Jetstream protocol.

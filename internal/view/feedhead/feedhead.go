@@ -1,5 +1,5 @@
 // Package feedhead has the compact form of the newest items of an author feed, which indexers send and query nodes
-// keep for every account. See journal/timeline-index.md. Its functions are pure.
+// keep for every account. See journal/decisions/timeline-index.md. Its functions are pure.
 package feedhead
 
 import (

@@ -18,7 +18,7 @@ import (
 )
 
 // The record in the archive has a digest of each host's heads. An old disk that reaches the same digest, usually through a relay's
-// replay, has everything that the lost disk had of that host, whichever source lags or lies. See journal/replay-confirms-an-old-disk.md.
+// replay, has everything that the lost disk had of that host, whichever source lags or lies. See journal/decisions/replay-confirms-an-old-disk.md.
 
 const (
 	digestEntryBytes = 16

@@ -10,7 +10,7 @@ import (
 )
 
 // A minimum revision is compared by number, so the view must know which lower revisions the head does not include. A revision
-// from before a move counts as lost unless something shows that the move kept it. See journal/a-move-names-its-revision.md.
+// from before a move counts as lost unless something shows that the move kept it. See journal/decisions/a-move-names-its-revision.md.
 
 // findLostRevs returns the revisions that change shows to be lost, or whose writes its head may lack.
 func (s *sink) findLostRevs(change *repostate.Change) viewstate.RevSet {

@@ -28,7 +28,7 @@ import (
 
 // The operator's takedowns and host policies are in the store and in the archive. Either copy can be behind: the disk may be
 // old or empty, and the archive may have been unreachable. So each decision has a version, and the higher one wins. A reversed
-// decision keeps its version. See journal/view-record-in-the-archive.md.
+// decision keeps its version. See journal/decisions/view-record-in-the-archive.md.
 //
 // A partition also writes its policies to a set of the whole view, which a partition at another URL or with other slots inherits.
 

@@ -15,7 +15,7 @@ import (
 )
 
 // A partition writes its feed position to its record in the archive. A disk that contains that position is current, also after
-// a reboot, and one that does not is old, whatever its witness says. See journal/view-record-in-the-archive.md.
+// a reboot, and one that does not is old, whatever its witness says. See journal/decisions/view-record-in-the-archive.md.
 
 const (
 	recordSection  = "partition"

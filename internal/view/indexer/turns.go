@@ -7,7 +7,7 @@ import (
 )
 
 // Live commits wait for the applier, the feed and, in the end, for compactions, so each of those is a tenant of the
-// live class. The goroutines that speed up a large command are bulk work. See journal/scheduling-storage.md.
+// live class. The goroutines that speed up a large command are bulk work. See journal/decisions/scheduling-storage.md.
 
 // acquireLiveTurn waits for a turn of tenant. The wait is short, because the class has a guaranteed share.
 func (x *Indexer) acquireLiveTurn(tenant string) scheduler.Ticket {

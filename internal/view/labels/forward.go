@@ -20,7 +20,7 @@ import (
 )
 
 // A count is one stored sum, so what every reader must omit has to leave the index. Each query node therefore
-// copies the takedowns of the default labelers to the partitions. See journal/exact-counts.md.
+// copies the takedowns of the default labelers to the partitions. See journal/decisions/exact-counts.md.
 
 const (
 	// generationPollInterval bounds how long a partition that has lost takedowns goes unnoticed.

@@ -1,6 +1,6 @@
 // Package labels follows the label streams of the labelers that a view's operator names, and gives
 // reads the verified labels. Each node that answers reads keeps its own copy, with one store, cache
-// and goroutine per labeler, so that no labeler delays another. See journal/labels.md.
+// and goroutine per labeler, so that no labeler delays another. See journal/decisions/labels.md.
 //
 // A Set is safe for concurrent use. A Selection belongs to one request.
 package labels

@@ -18,7 +18,7 @@ const (
 )
 
 // Compression selects the clients whose large responses are compressed, if they accept gzip. That
-// makes a timeline 4 times smaller, for 0.7 to 1.4 µs of CPU time per KB. See journal/response-compression.md.
+// makes a timeline 4 times smaller, for 0.7 to 1.4 µs of CPU time per KB. See journal/decisions/response-compression.md.
 type Compression uint8
 
 // The values of Compression.

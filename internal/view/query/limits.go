@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/view/query/cache"
 )
 
-// See journal/read-overload.md for how these values were chosen.
+// See journal/decisions/read-overload.md for how these values were chosen.
 const (
 	// The reads that wait for the indexers must fit in the cache together, or they evict each
 	// other's cells and none completes. A timeline needs about a tenth of cacheBytesPerFillingRead.
@@ -24,7 +24,7 @@ const (
 	maxFillingReads          = 1024
 	// The reads that miss at most cache.MaxPromptMisses have turns of their own, for less of the cache each,
 	// up to baseSmallFills. A large cache has more, because the turns bound the rate of such reads at a given latency
-	// of the indexers. See journal/fills-of-many-partitions.md.
+	// of the indexers. See journal/decisions/fills-of-many-partitions.md.
 	smallFillsPerFillingRead      = 8
 	baseSmallFills, maxSmallFills = 512, 4096
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.

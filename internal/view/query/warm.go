@@ -16,7 +16,7 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// See journal/warm-start.md.
+// See journal/decisions/warm-start.md.
 const (
 	hotKeysFileName = "hot-keys"
 	// maxHotKeys is about what a node can load in maxWarmingTime.
@@ -24,7 +24,7 @@ const (
 	// maxWarmingTime bounds how long the keys delay readiness. Reads are served meanwhile.
 	maxWarmingTime = 10 * time.Second
 	// maxFeedIndexStall is how long the feed index delays readiness after its last progress. Until it is complete, a
-	// first timeline costs hundreds of queries, which slow the load. See journal/fills-of-many-partitions.md.
+	// first timeline costs hundreds of queries, which slow the load. See journal/decisions/fills-of-many-partitions.md.
 	maxFeedIndexStall = time.Minute
 	// A cell stays hot for one to two agingIntervals after a read. The keys are saved at that interval,
 	// at shutdown, and after minSaveInterval if the cache has grown by a quarter.

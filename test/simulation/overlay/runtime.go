@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// runtimeEdits make a synctest bubble deterministic in a process with GOMAXPROCS=1. See journal/whole-system-simulation.md.
+// runtimeEdits make a synctest bubble deterministic in a process with GOMAXPROCS=1. See journal/decisions/whole-system-simulation.md.
 var runtimeEdits = []struct{ file, oldText, newText string }{
 	// Virtual time advances while a goroutine waits for a mutex, whose holder may wait for a simulated disk.
 	{"runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n", `var isIdleInSynctest = [len(waitReasonStrings)]bool{

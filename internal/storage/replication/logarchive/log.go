@@ -2,7 +2,7 @@
 //
 // The log is a sequence of segments with consecutive numbers. Each is created only if absent, so two writers cannot
 // both extend the log, and a restore shuts out the former writer by taking the next number. The Manifest lists the
-// snapshots, and says which segments continue each. See journal/log-archive.md.
+// snapshots, and says which segments continue each. See journal/decisions/log-archive.md.
 package logarchive
 
 import (

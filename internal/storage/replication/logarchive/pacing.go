@@ -6,7 +6,7 @@ import (
 )
 
 // At full speed a snapshot takes a processor, and triples the time of a small host's writes. So one that nothing waits for is paced.
-// See journal/tail-of-host-writes.md.
+// See journal/decisions/tail-of-host-writes.md.
 const (
 	minSnapshotBytesPerSecond = 16 << 20
 	// maxSnapshotPause is the total of the pauses of a large snapshot, which delays the erasure of deleted data while it is open.

@@ -1,6 +1,6 @@
 // Package audit finds the damage that no later commit reveals. It lists each host's heads, compares them with the stored
 // ones, and starts a repair for each difference that package delivery classifies as lost. The same listings backfill an
-// empty sink, and keep it current when no stream works. See journal/head-audit.md.
+// empty sink, and keep it current when no stream works. See journal/decisions/head-audit.md.
 package audit
 
 import (

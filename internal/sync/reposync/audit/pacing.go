@@ -10,7 +10,7 @@ import (
 )
 
 // The audit asks a host less often while it is idle or down, and its total rate does not grow with the number of such
-// hosts. Times are in audit intervals. See journal/dead-and-idle-hosts.md.
+// hosts. Times are in audit intervals. See journal/decisions/dead-and-idle-hosts.md.
 const (
 	// A standard host is swept after a tenth of the time for which it has been idle, within these bounds.
 	minSweepIntervals = 3

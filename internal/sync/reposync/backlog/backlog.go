@@ -1,6 +1,6 @@
 // Package backlog holds the commits that are not live, unverified, and feeds them to the machines as fast as the scheduler
 // and the sink allow: fairly by host, then by account. A frame waits in memory, in the spool, or in its relay's log. The
-// stored cursors stay behind it, so it needs no durability of its own. See journal/deferral.md.
+// stored cursors stay behind it, so it needs no durability of its own. See journal/decisions/deferral.md.
 package backlog
 
 import (

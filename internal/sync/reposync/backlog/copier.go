@@ -29,7 +29,7 @@ var errSpoolUnavailable = errors.New("the spool is full or has failed")
 // copier moves a backlog of referenced frames to the spool before its relay trims them. Otherwise a view that
 // lags in a purge would have to fetch the repositories, which costs more than their commits. Spooled frames are
 // unverified, so another relay's copy is used only if this relay confirms its digest. It penalizes no relay for a failure,
-// which the prefetchers do when they need the frames. The engine's mutex guards it. See journal/purge-outlasts-the-relays-retention.md.
+// which the prefetchers do when they need the frames. The engine's mutex guards it. See journal/bugs/purge-outlasts-the-relays-retention.md.
 type copier struct {
 	*Backlog
 	source *sourceBacklog

@@ -9,7 +9,7 @@ import (
 )
 
 // In a view with readers, small deferred commits are live work at the rate at which new ones arrive, so that their
-// backlog does not grow. Beyond that rate they are background work, like bulk commits. See journal/catch-up-delays-reads.md.
+// backlog does not grow. Beyond that rate they are background work, like bulk commits. See journal/bugs/catch-up-delays-reads.md.
 
 // hasLiveCredit reports whether the next commit of the live work queue is live work.
 func (d *Backlog) hasLiveCredit() bool {
@@ -48,7 +48,7 @@ func (d *Backlog) hasBackgroundCapacity() bool {
 
 // finishBackgroundBatch is called when the sink has stored what a background worker took at takenAt. The scheduler has
 // charged only an estimate for that, so late reads get time in proportion to the actual duration.
-// See journal/slow-purge-exceeds-its-share.md.
+// See journal/bugs/slow-purge-exceeds-its-share.md.
 func (d *Backlog) finishBackgroundBatch(weight int, takenAt time.Time) {
 	if d.backgroundWeight -= weight; d.isPaused || !d.env.HasReaders() || !d.env.Scheduler.HasLateReads() {
 		return

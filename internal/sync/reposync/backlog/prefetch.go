@@ -21,7 +21,7 @@ import (
 )
 
 // A relay with the extension only announces bulk and late commits, so that they do not fill the connection that
-// carries the live ones. Each is fetched from one relay, shortly before its time slice. See journal/deferral.md.
+// carries the live ones. Each is fetched from one relay, shortly before its time slice. See journal/decisions/deferral.md.
 const (
 	// The window allows about 100 MB/s at a round trip of 150 ms.
 	maxPrefetchRequests     = 8

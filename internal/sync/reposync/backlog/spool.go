@@ -27,7 +27,7 @@ const (
 
 // spool keeps a backlog that would fill a source's memory in files, so that the frames behind it are read.
 // The stored cursors stay behind it, so it is never synced. If it is full or fails, frames stay in memory.
-// The engine's mutex guards it. See journal/relay-backlog-delays-host.md.
+// The engine's mutex guards it. See journal/bugs/relay-backlog-delays-host.md.
 type spool struct {
 	env        *env.Env
 	output     *output.Writer

@@ -22,7 +22,7 @@ import (
 
 // With Config.RetainsSpool, a starting engine queues the spooled frames above each stored cursor, which their relay would
 // repeat unless it has trimmed them. They are verified like any frame and advance no cursor, so a missing or damaged file
-// costs only a repair. See journal/restart-discards-spooled-backlog.md.
+// costs only a repair. See journal/bugs/restart-discards-spooled-backlog.md.
 const (
 	// RetainedFileFormat takes NewHostID of the relay's URL, and a number.
 	RetainedFileFormat = "spool-%016x-%d"

@@ -1,6 +1,6 @@
 // Package blocksource decides which of a view's relays send the blocks of commits. The others only announce them, and the
 // view fetches a commit that was announced before its blocks arrived: a miss. So the choice affects bytes and
-// milliseconds, and never what is applied. It reads no clock and does no I/O. See journal/one-copy-of-each-frame.md.
+// milliseconds, and never what is applied. It reads no clock and does no I/O. See journal/decisions/one-copy-of-each-frame.md.
 package blocksource
 
 import (

@@ -2,7 +2,7 @@
 //
 // Being behind is not damage: a late commit that is fetched costs its host a request just when the network is overloaded.
 // So a commit is fetched only once every stream has skipped it, or has stopped advancing toward it through no fault of
-// this node. Classify is that decision. The package reads no clock, does no I/O and takes no lock. See journal/head-audit.md.
+// this node. Classify is that decision. The package reads no clock, does no I/O and takes no lock. See journal/decisions/head-audit.md.
 package delivery
 
 import (
@@ -120,7 +120,7 @@ func (s *Stream) IsDown(timing *Timing, now time.Time) bool {
 }
 
 // isBehindAccount reports whether a relay is still delivering a backlog of the account. A busy relay lets other accounts go
-// first, so its stream passes that account's newest commit without skipping it. See journal/overtaken-account-is-fetched.md.
+// first, so its stream passes that account's newest commit without skipping it. See journal/bugs/overtaken-account-is-fetched.md.
 func (o *Observation) isBehindAccount(timing *Timing, now time.Time) bool {
 	for index := range o.Streams {
 		stream := &o.Streams[index]

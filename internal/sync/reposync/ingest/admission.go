@@ -167,7 +167,7 @@ func (g *Pipeline) deferCommit(src *subscription, entry *repotable.Entry, event 
 
 // GetPacingLimit returns the number of inputs that a host's stream may have waiting for a verifier:
 // one batch for each, twice over, because its reader resumes at half of it. A frame that waited longer would
-// have left the processor's caches. See journal/relay-cost-per-commit.md.
+// have left the processor's caches. See journal/decisions/relay-cost-per-commit.md.
 func (g *Pipeline) GetPacingLimit() int { return 2 * g.env.ProcessorCount * maxVerifyBatchSize }
 
 // isAhead reports whether further frames of src must wait in its own log.

@@ -7,7 +7,7 @@ import (
 )
 
 // A relay offers the commits that it expects to apply to Mumble views before its own barrier and its fsync. A view verifies
-// them and waits for a barrier of its own, like any commit. See journal/provisional-commits.md.
+// them and waits for a barrier of its own, like any commit. See journal/decisions/provisional-commits.md.
 
 // forwardInputs selects the verified commits that continue the entry's head, through inputs that were forwarded too.
 func (g *Pipeline) forwardInputs(entry *repotable.Entry) {

@@ -9,7 +9,7 @@ import (
 )
 
 // A stored cursor may be behind the stored events, so it does not show a host that its disk lacks them. A relay therefore
-// also stores the highest seq that it has received from each host. See journal/stored-cursor-hides-later-events.md.
+// also stores the highest seq that it has received from each host. See journal/bugs/stored-cursor-hides-later-events.md.
 
 // legacySeqSuffix ends a second key of a host, which only 68e91c97 wrote.
 const legacySeqSuffix = " seal"

@@ -1,6 +1,6 @@
 // Package namedviews fills a view from the exports of the views that its operator names, for the hosts that are down or
 // answer only one request at a time. It selects each account's highest revision. Package repair fetches and verifies that
-// like a host's answer, and the audit compares it with the host once that answers. See journal/named-views.md.
+// like a host's answer, and the audit compares it with the host once that answers. See journal/decisions/named-views.md.
 package namedviews
 
 import (

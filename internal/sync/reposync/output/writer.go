@@ -28,7 +28,7 @@ const (
 	BytesPerWeight         = 2 << 10
 	// relayBulkWeight leaves most of the smallest memory budget to live commits while half of it is queued.
 	relayBulkWeight = 32 << 20 / BytesPerWeight
-	// unreadBulkFactor raises the limit for a sink without readers. See journal/parallel-apply.md.
+	// unreadBulkFactor raises the limit for a sink without readers. See journal/decisions/parallel-apply.md.
 	unreadBulkFactor = 8
 	// maxQueuedRepairWeight is where repair requests pause. Streams are bounded by their own budgets.
 	maxQueuedRepairWeight = 32 << 10
@@ -264,7 +264,7 @@ type PreparedSnapshot struct {
 }
 
 // StoredRecordCost is the processor time that a view needs to store an operation or a commit, which
-// the scheduler charges to the time slice that verified it if it is bulk. See journal/purge-margin.md.
+// the scheduler charges to the time slice that verified it if it is bulk. See journal/decisions/purge-margin.md.
 const StoredRecordCost = 40 * time.Microsecond
 
 // PreparedRecordCost is what remains of StoredRecordCost after repostate.OpsPreparer.

@@ -1,6 +1,6 @@
 // Package purgetree keeps the whole trees of the repositories that are being purged, so that a view can fetch their commits
 // without proofs. A tree is only a cache: a commit counts only if it turns the tree's root into its signed one, and is
-// fetched with its proof otherwise. See journal/purges-without-proofs.md.
+// fetched with its proof otherwise. See journal/decisions/purges-without-proofs.md.
 package purgetree
 
 import (

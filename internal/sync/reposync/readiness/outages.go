@@ -12,7 +12,7 @@ import (
 )
 
 // A view presumes that a host is gone once its listing has failed for long enough. The accounts that it has never fetched
-// from there then count as absent. See journal/dead-and-idle-hosts.md.
+// from there then count as absent. See journal/decisions/dead-and-idle-hosts.md.
 const (
 	// UnseenHostTimeout applies to a host that has answered neither this view nor its relays. It then becomes dormant.
 	UnseenHostTimeout = 30 * time.Second

@@ -23,7 +23,7 @@ import (
 
 // Readiness waits for a host for a base time plus readinessTimePerAccount for each account that the
 // directory gives it, and for the base time without progress. So a host cannot extend the wait by anything
-// that it sends. Its accounts stay unconfirmed for as long as it takes. See journal/readiness-per-host.md.
+// that it sends. Its accounts stay unconfirmed for as long as it takes. See journal/decisions/readiness-per-host.md.
 const (
 	backfillBaseTime        = 30 * time.Second
 	restartBaseTime         = 5 * time.Second

@@ -10,7 +10,7 @@ import (
 )
 
 // priority is a class of repairs. Each has its own queues at a host, so a backlog of one class does not delay another.
-// See journal/repair-priorities.md.
+// See journal/decisions/repair-priorities.md.
 type priority uint8
 
 const (

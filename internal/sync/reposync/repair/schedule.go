@@ -79,7 +79,7 @@ type repairTask struct {
 }
 
 // postpone delays the task by a quarter of the time that it has waited. At a fixed interval, the checks of a large backlog's
-// repairs hold the engine's mutex so long that it never drains; see journal/where-the-time-goes.md.
+// repairs hold the engine's mutex so long that it never drains; see journal/measurements/where-the-time-goes.md.
 func (t *repairTask) postpone(now time.Time) {
 	t.postponedAt = cmp.Or(t.postponedAt, now)
 	t.dueAt = now.Add(min(max(now.Sub(t.postponedAt)/4, inputWaitDelay), maxInputWaitDelay))

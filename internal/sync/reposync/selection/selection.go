@@ -1,6 +1,6 @@
 // Package selection decides which accounts a view of selected collections tracks: those that have had a record in such a
 // collection, and those that were added on request. A stream only proposes accounts. The hosts' listings decide too, so no
-// relay can hide one. See journal/views-of-selected-collections.md.
+// relay can hide one. See journal/decisions/views-of-selected-collections.md.
 package selection
 
 import (

@@ -31,7 +31,7 @@ type block struct {
 
 // forEachPaced calls task for each of accounts, roughly in order, at the pace of the slowest view. A view that a bulk
 // load outruns drops commits and fetches them from the hosts later, which takes longer than waiting for it; see
-// journal/loading-a-population.md. Each host has its own part of the workers, so a slow one neither holds up the
+// journal/measurements/loading-a-population.md. Each host has its own part of the workers, so a slow one neither holds up the
 // others nor receives their requests in flight.
 func (l *Loader) forEachPaced(ctx context.Context, description string, accounts []population.ID, task func(context.Context, population.ID) error) error {
 	blockSize := max(l.Population.Share.Divide(minBlockSize), l.Workload.Concurrency)

@@ -25,7 +25,7 @@ const gcPercent = 1000
 
 // ReduceCollections makes garbage collection rare, because it delays requests, which would be reported as their
 // latency. The limit of memoryFraction of the machine's memory is only a safeguard: a collection that it triggers
-// blocks every goroutine that allocates until the marking ends. See journal/load-generator-model.md.
+// blocks every goroutine that allocates until the marking ends. See journal/decisions/load-generator-model.md.
 // A GOGC in the environment is kept, with its GOMEMLIMIT.
 func ReduceCollections(memoryFraction float64) (restore func()) {
 	if os.Getenv("GOGC") != "" {

@@ -1,7 +1,7 @@
 // Package postings is an inverted index in a key range of a Pebble store. A writer only appends to
 // two logs, of additions and of removals. A Maintainer seals the additions into immutable segments,
 // marks the removals in their bitmaps, and merges them. Every state of the store is searchable, so the
-// index needs nothing of its own for crashes, snapshots or backups. See journal/search-segments.md.
+// index needs nothing of its own for crashes, snapshots or backups. See journal/decisions/search-segments.md.
 //
 // The index is a multiset of documents. The key of a document is its position, by which results are
 // sorted, and a version of its content. A removal deletes one document with the same key, so

@@ -23,7 +23,7 @@ import (
 
 // A request of FillNSID offers to upgrade its connection. An indexer that accepts sends its response as a frame,
 // and then takes further fills as frames, one at a time. Otherwise the exchange is ordinary HTTP, as through a
-// proxy or with an earlier release. See journal/fill-streams.md.
+// proxy or with an earlier release. See journal/decisions/fill-streams.md.
 //
 // A frame is the length of its payload in 4 bytes, an argument in 8, and the payload. A request's argument is
 // twice its maxBytes, plus one for viewstate.WithEarliestState. That of a response is an HTTP status.

@@ -23,7 +23,7 @@ const (
 	// A call that has waited hedgeLatencyFactor times the recent mean, and at least minHedgeDelay,
 	// also asks the next member. That bounds the delay that a paused or destroyed member causes
 	// before its probe fails. A fixed delay would send every call to every member of a partition
-	// that is slow because it is overloaded. See journal/scale-out.md.
+	// that is slow because it is overloaded. See journal/measurements/scale-out.md.
 	minHedgeDelay      = 30 * time.Millisecond
 	hedgeLatencyFactor = 4
 	hedgesPerSecond    = 50

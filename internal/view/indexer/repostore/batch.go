@@ -20,7 +20,7 @@ import (
 //   - Lists, which no command reads. Their changes are collected and written afterwards.
 //
 // The stored state and the feed do not depend on the number of writers, which differs between
-// members. See journal/parallel-apply.md.
+// members. See journal/decisions/parallel-apply.md.
 
 const (
 	// updateCost is the work of an update without its writes, in units of one small record.

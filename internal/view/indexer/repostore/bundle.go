@@ -18,7 +18,7 @@ import (
 // and several compactions. While its bucket is deferred, a new account's rows of bundledTables are
 // stored as one row instead, its bundle. A command that needs those rows first expands the bundle.
 // The bundles that remain are ingested, in key order, with the lists of their bucket.
-// See journal/view-backfill.md.
+// See journal/decisions/view-backfill.md.
 
 var bundledTables = [...]byte{tableRecord, tableDistinct}
 

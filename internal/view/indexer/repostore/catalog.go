@@ -12,7 +12,7 @@ import (
 
 // Entries are derived from records, and neither a command nor an offset of the feed depends on them.
 // So each member maintains the indexes of its own Schema, whatever the other members have, and
-// describes them in a Catalog that is not replicated. See journal/online-indexes.md.
+// describes them in a Catalog that is not replicated. See journal/decisions/online-indexes.md.
 
 // StoredID is the position of an index in a member's Catalog. It names the index in keys and in the
 // member's feed, and stays the same when the index moves to another viewstate.IndexID.

@@ -18,7 +18,7 @@ import (
 // which are the most expensive to insert and to compact, so changes to them are deferred: they are
 // appended to their bucket in tableDeferred. Each bucket is later sorted and ingested as a table.
 // Invariant: tableEntry has no rows of a deferred bucket, except those of a build that a crash
-// interrupted, which the next build replaces. See journal/view-backfill.md.
+// interrupted, which the next build replaces. See journal/decisions/view-backfill.md.
 
 const (
 	// bucketsPerCommand are built concurrently.

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
-// See journal/view-compaction.md for the measurements behind these values.
+// See journal/decisions/view-compaction.md for the measurements behind these values.
 const (
 	// maxBaseLevelBytes bounds what each compaction of level 0 rewrites: the keys are random, so a flush
 	// of a few megabytes overlaps the whole base level.

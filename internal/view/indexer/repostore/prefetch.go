@@ -14,7 +14,7 @@ import (
 // Reading the records that a batch replaces or deletes is most of the work of a purge. The leader
 // makes those reads when it has verified a commit, before earlier ones are applied, so a result can be obsolete.
 // A writer uses it only if no command that the read may have missed has changed that record.
-// See journal/purge-margin.md.
+// See journal/decisions/purge-margin.md.
 
 const (
 	// readsPerTask is the number of stored records to read that justifies waking another goroutine.

@@ -13,7 +13,7 @@ import (
 )
 
 // A first read needs all of a reader's follows and likes. Their subjects are at fixed offsets of their packed records, so
-// they are copied from there, without unpacking or Extract. See journal/first-read.md.
+// they are copied from there, without unpacking or Extract. See journal/decisions/first-read.md.
 
 const (
 	edgeBytes      = 32

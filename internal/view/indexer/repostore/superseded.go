@@ -12,7 +12,7 @@ import (
 
 // An account is withheld from a change of its key or host until the new host answers, which usually takes milliseconds. Its entries
 // stay meanwhile, and readers hide them. Only if it takes longer do they leave their lists and counts, and the feed then
-// names those lists, so that no other response is marked. See journal/marks-of-unknown-accounts.md.
+// names those lists, so that no other response is marked. See journal/decisions/marks-of-unknown-accounts.md.
 const (
 	// SupersededListingTime is how long such an account stays in lists and counts.
 	SupersededListingTime = 3 * time.Second

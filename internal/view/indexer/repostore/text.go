@@ -14,7 +14,7 @@ import (
 
 // A Text index is a postings index in tableText, and is not in the feed. A record or a verified handle
 // is one document, and its removal needs no terms.
-// Invariant: each addition of a document is followed by at most one removal. See journal/search-segments.md.
+// Invariant: each addition of a document is followed by at most one removal. See journal/decisions/search-segments.md.
 
 // termsPerCost terms cost as much as one small record.
 const termsPerCost = 16

@@ -7,7 +7,7 @@
 //
 // A partition answers a fill from a state that precedes every pin, and the node applies the cell's logged
 // events to that. If the partition has only a later state, and the cell has changed in between, the reads with
-// an earlier pin start again. See journal/pinned-reads.md.
+// an earlier pin start again. See journal/decisions/pinned-reads.md.
 //
 // One writer at a time applies changes, publishes fills and evicts.
 package cache

@@ -17,14 +17,14 @@ const (
 	// busy form the next batch, so batches grow with the load.
 	promptWorkers, bulkWorkers = 8, 4
 	// A batch takes as long as its slowest call, so the workers are multiplied by the partition count, up to maxWorkerFactor.
-	// Their responses take memory, so each multiple needs cacheBytesPerWorkerFactor. See journal/fills-of-many-partitions.md.
+	// Their responses take memory, so each multiple needs cacheBytesPerWorkerFactor. See journal/decisions/fills-of-many-partitions.md.
 	maxWorkerFactor           = 8
 	cacheBytesPerWorkerFactor = 256 << 20
 	// MaxPromptMisses is the number of cells up to which a read uses the prompt lane. Most reads miss fewer.
 	MaxPromptMisses = 128
 	// A call to a partition costs as much as many cells, on both sides, and most batches call every
 	// partition. Beyond a burst, batches that are not full are therefore paced. The square root of the
-	// partition count divides maxBatchesPerSecond and multiplies the size of a full batch. See journal/fill-cost.md.
+	// partition count divides maxBatchesPerSecond and multiplies the size of a full batch. See journal/decisions/fill-cost.md.
 	maxBatchesPerSecond = 600
 	batchBurst          = 16
 	// largeFillWorkers load the cells that need several pages, so that those delay no batch.

@@ -11,7 +11,7 @@ import (
 // A page touches hundreds of cells, spread over gigabytes. Following their references one post at a
 // time waits for memory once per reference. The functions here instead walk a whole page one level of
 // references at a time, so that the loads of a level overlap. They change no result. See
-// journal/read-memory-latency.md.
+// journal/decisions/read-memory-latency.md.
 
 const (
 	// maxPrefetchBytes bounds the prefetch of one array or fragment.

@@ -13,7 +13,7 @@ import (
 )
 
 // Author feeds are merged from the feed index. A feed whose head is exhausted continues in its list, and while the index
-// is being loaded every head is. See journal/timeline-index.md.
+// is being loaded every head is. See journal/decisions/timeline-index.md.
 
 const (
 	// maxCheckedEmptyFeeds bounds the accounts that a timeline loads to find an unknown one. MaxFollows of them would exceed a cache.

@@ -7,7 +7,7 @@ import (
 )
 
 // A reply is detached if its parent, itself a reply, is gone. No remaining record says where in the
-// thread that parent was, so such replies are listed under the root. See journal/app-methods.md.
+// thread that parent was, so such replies are listed under the root. See journal/decisions/app-methods.md.
 
 const (
 	// detachedScanLength is the number of a thread's nested replies whose parents the first page checks.

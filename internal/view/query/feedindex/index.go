@@ -2,7 +2,7 @@
 //
 // An Index loads one snapshot from each partition, and then follows the changes that its owner passes to it. It keeps
 // each version that a reader can still use, outside the Go heap, and readers take no lock. It is only an accelerator:
-// a reader gets from the author feeds themselves whatever it does not have. See journal/timeline-index.md.
+// a reader gets from the author feeds themselves whatever it does not have. See journal/decisions/timeline-index.md.
 package feedindex
 
 import (

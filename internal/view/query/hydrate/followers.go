@@ -8,7 +8,7 @@ import (
 )
 
 // An account's followers are those that follow it and that it does not block. The two records are in different
-// partitions, so a read intersects them, by visiting whichever set is smaller. See journal/exact-counts.md.
+// partitions, so a read intersects them, by visiting whichever set is smaller. See journal/decisions/exact-counts.md.
 
 const (
 	// maxCheckedAccounts is the size of the largest set that one followersCount visits.

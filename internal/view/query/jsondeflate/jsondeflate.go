@@ -2,7 +2,7 @@
 //
 // What repeats in a response is member names, URIs and whole objects, all of which start at punctuation.
 // The rest is hashes and short texts. So matches are sought only at punctuation, and the Huffman codes are
-// fixed, except that they adapt to text in other scripts than Latin. Any input is encoded correctly. See journal/response-compression.md. All functions are pure.
+// fixed, except that they adapt to text in other scripts than Latin. Any input is encoded correctly. See journal/decisions/response-compression.md. All functions are pure.
 package jsondeflate
 
 import (

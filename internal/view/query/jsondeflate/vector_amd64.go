@@ -11,7 +11,7 @@ import (
 
 // The portable encoder spends most of its time on mispredicted branches. This one has three passes with almost none:
 // it finds the matches, lays them and the literals out in slots of four bytes, and encodes 16 slots at a time.
-// A slot has up to four literals, padded with zeros, or only zeros for the next match. See journal/vector-deflate.md.
+// A slot has up to four literals, padded with zeros, or only zeros for the next match. See journal/decisions/vector-deflate.md.
 
 // hasVectors is false with GODEBUG=cpu.avx512vbmi2=off.
 var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2

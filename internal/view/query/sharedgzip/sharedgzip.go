@@ -2,7 +2,7 @@
 // have in common. DEFLATE streams that were compressed independently can be concatenated.
 //
 // A segment is cached under the hash of its content, so no entry can be stale, and what differs
-// between two viewers is never shared. See journal/response-compression.md. An Encoder is safe for
+// between two viewers is never shared. See journal/decisions/response-compression.md. An Encoder is safe for
 // concurrent use.
 package sharedgzip
 

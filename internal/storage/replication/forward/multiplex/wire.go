@@ -1,6 +1,6 @@
 // Package multiplex carries small POST requests and their buffered responses as frames on one connection. Frames that are
 // ready together share a write, and the server reuses its goroutines, so a request costs a fraction of an HTTP/2 stream.
-// See journal/host-write-path.md. Both ends trust each other, and are safe for concurrent use.
+// See journal/decisions/host-write-path.md. Both ends trust each other, and are safe for concurrent use.
 package multiplex
 
 import (

@@ -1,5 +1,5 @@
 // Elliptic curve arithmetic for K-256, which WebCrypto lacks. It is not constant-time, so it must only
-// receive public values. See journal/web-provenance.md.
+// receive public values. See journal/decisions/web-provenance.md.
 
 /** @typedef {{name: string, p: bigint, a: bigint, b: bigint, n: bigint}} Curve y² = x³ + ax + b modulo p, of prime order n. */
 /** @typedef {{x: bigint, y: bigint}} Point The point at infinity is undefined. */

@@ -1,128 +1,0 @@
-# A simulation of the whole system
-
-## Problem
-
-The archive replaced the code that restores a host, and restores had caused a third of the known issues. Each of those needed two or
-three faults at once, such as an old disk while a relay is behind. The tests that join real roles use sockets and real time. They take
-seconds to minutes for one schedule, and cannot repeat a failure. The models that can repeat one each cover a single component.
-
-## Design
-
-[test/simulation](../test/simulation) runs every real role in one `testing/synctest` bubble, on Pebble's crashable `MemFS`, an in-memory
-network and an in-memory object store. [Testing](../docs/testing.md#simulation) lists its faults and checks.
-
-- **One process per seed.** Goroutines cannot be killed. A "killed" node loses its sockets, and each of its goroutines blocks forever at
-  its next use of the disk or the archive. So it runs no shutdown code against the disk, and a crash keeps the unsynced writes, as a kernel
-  does. The leftovers end with the process. That also made three planned changes unnecessary: a zstd encoder per node, stopping the
-  caches' goroutines, and a callback instead of `os.Exit`.
-- **The product has three hooks:** `daemon.Config.IsSimulated`, a file system for the witness token and the list of known members, and a cheap password hash.
-- **The network fails as TCP does.** A partition delays data and delivers it later, and a machine without power is silent. The prototype reset
-  connections instead. Two of the bugs below need a connection that survives.
-- **Private state is a set of registers.** A write is certain from its acknowledgement, or from the first read that shows it. That one rule checks
-  "acknowledged changes survive", "a replaced password never works", and "nothing is served before it is archived".
-- **The allowed losses are computed, not assumed.** For each acknowledged commit, `losses.go` asks whether the host had an undisturbed second, and whether a
-  relay's process read its bytes. Only if neither holds does its outcome become unknown for the history checker.
-
-## Exact replay
-
-The prototype repeated a seed's faults but not its timing: 4 different histories in 10 runs. Its study concluded that exact replay means
-rewriting the concurrency of every role. That was wrong. `go build -overlay` can replace files of the runtime for one build, and
-[14 edits](../test/simulation/overlay/runtime.go) suffice, with `GOMAXPROCS=1` and no garbage collection.
-
-| Step | Seeds whose two traces differed |
-|---|---|
-| One seeded generator for maps, `select` and timers; no preemption by real time | 2 of 30, then 9 of 50 |
-| Also no random allocation in type assertions, and no locked thread during initialization | 0 of 30, with heap addresses in the trace |
-
-My first guess for the remainder was `crypto/rand`, since tokens differed while times did not. The cause was heap addresses: `net/http` and others iterate
-over maps with pointer keys, and an extra thread at the start shifted every later allocation.
-
-One edit lets virtual time advance while a goroutine waits for a mutex. Without it, a sync or a request under a lock could not take time.
-The alternative, channels instead of those mutexes, would have changed the product for its test.
-
-The costs: the first build recompiles everything (about 8 minutes of CPU time), and a new Go release may need new edits. The build then fails and names the text that is missing.
-A seed repeats only on the same source, because any change shifts the schedule. So a seed is no regression test, and each bug needs an ordinary one.
-Goroutines switch only when they block, so the simulation finds no bug that needs preemption. The race detector covers part of that.
-
-## Cost
-
-A seed covers about 30 virtual seconds and takes 0.8 to 1.3 s of CPU time on a loaded 32-core machine, or about 10 s with the race detector. The profile is flat: TLS
-handshakes between members take 6%, stack growth 6%, signatures 4% and the checker 5%. I optimized none of it.
-
-## What it found
-
-Before hosts and the directory had an archive, 1,500 seeds of crashes, partitions and lost disks of members and views found no violation. These bugs came later, and are fixed.
-
-| Bug | Needs |
-|---|---|
-| A restored host forked over commits that both relays had. It compared their position with its last sequence number, which the restore had already raised. | A pending private change at the loss, and relays that wait for the directory |
-| The same, for commits that a relay held until the host confirmed a reactivation | A reactivation just before the loss |
-| Followers of a replaced group answered reads after a restart. Only the leader checked the stored verdict. | A former group that cannot reach the archive |
-| A former host never stopped. The relay asked for the new incarnation on a pooled connection to the former machine. | Connections that outlive the change of address |
-| A repeated `mumble restore` did not wait for the former service, because the killed attempt had cleared its record of running members. | A kill during that wait |
-| Views kept an account taken down for good, after a restore had lost the unacknowledged takedown. | An outage of the archive, then an old disk |
-| A group whose disks were all copies from the archive's end reused sequence numbers and forked. So did a single host whose relay was down. | A copy from the last second, or from an outage |
-| A view stayed ahead of a host that had resumed from such a copy, until the account wrote again. | The relay loses the commit too |
-| A relay on an old or empty disk reported a banned host as unknown, before it had read its archive. | A request during its start |
-
-It also found a bug of the history checker: indigo's tree keeps its height when its last key is removed, so an emptied repository got a wrong root.
-
-A relay's copy first counted only once the relay had published it. That would have excused the second bug, which showed only because the former host came back. The
-simulation now looks for revisions in the bytes that a relay reads.
-
-## Planted bugs
-
-`scripts/simulate-bugs` applies each patch through the overlay. A seed counts if it fails with the patch and passes without it.
-
-The first attempt showed two weaknesses. Uploads that came after four seconds instead of one were not found in 300 seeds, and a directory that did not wait for the archive not in 990.
-Both "finds" after that were other failures, which the changed timing had exposed, so read the message and not only the verdict. The reason is redundancy: a relay nearly always had the
-commit, and each private change flushed the log. Faults at independent times rarely remove all of that at once. A loss of disks now often follows an
-acknowledgement, an outage of the archive, or a partition from the relays during which clients only commit. Each seed also makes a few kinds of fault and request eight times as frequent.
-
-| Patch | First seed that found it |
-|---|---|
-| `former-group-ignores-record`, `minimum-revision-ignored` | 1 |
-| `log-not-synced`, `host-read-without-barrier`, `release-before-archived` | 3, 4, 5 |
-| `commits-archived-late`, `host-change-not-archived`, `sync-commit-not-archived` | 6, 8, 12 |
-| `restore-ignores-relays`, `restore-reuses-seqs` | 13 |
-| `relay-forgets-bans`, `former-host-ignores-peers`, `signature-not-checked` | 21, 31, 62 |
-| `blob-upload-error-ignored`, `takedown-not-archived`, `view-trusts-old-disk` | 152, 165, 341 |
-
-Two of those first survived 1,000 seeds. The relay had begun to refuse the simulation's ban, which left that check without effect, so a request that
-is never acknowledged now fails the run. And a reinstatement nearly always preceded the next read of a takedown. The repaired check of bans found the last bug above.
-
-A seventeenth patch, `Propose` instead of `ProposeArchived` in the directory, was at first not found in 1,000 seeds, because relays keep
-copies of the directory's log and hosts submit lost operations again. A later fault cuts off both, and reads the directory just before and after it loses its disks.
-
-## The long run
-
-Seeds 1 to 10,000 ran on 3b9bebfc, at 1.19 s of CPU time each. They covered 84 virtual hours, 60,000 faults, 5,956 restores, 2,479 former groups, 10,087 moves and
-433,665 acknowledged commits. **Seven failed.** Two earlier runs were stopped after about 2,500 and 1,000 seeds, each for a bug above.
-
-| Seeds | Cause | State |
-|---|---|---|
-| 3603 | A view on an old disk reported an earlier revision of an account that had become inactive. A host serves no commit of such an account. | Fixed: such an account awaits its host, and has no revision until it is active. `TestOldDiskReportsNoEarlierRevisionOfAnInactiveAccount` |
-| 6333, 8316, 8838 | A host's old disks were at the archive's end, and it could not reach its relay when it started. It counted as current, wrote, and so lost a commit that the relay had. I traced 8838 only in part. | Since [narrowed, and stated as a limit](old-disk-or-reboot.md). |
-| 6408 | A restore of the old host lost, within the limit, a commit that a move had already copied. The move then refuses to continue, and its advice to use another directory does not fit `migrate`. | Fixed: a host below the download's revision has signed nothing since its restore, so the download is moved, and the commit survives. Refusing with better advice would have made the owner choose between two copies of which one contains the other. `TestMoveCompletesWithACommitThatItsRestoredSourceHasLost` |
-| 3832 | Two views had one secret, and so shared takedowns, as documented. | The simulation was wrong, and is fixed. |
-| 4514 | A restore listed an unacknowledged commit as unrecoverable, and the simulated owner did not activate the account. | The same |
-
-## The race detector
-
-Its first run, on the core packages before they had the log archive, found no race. Neither did 20 seeds with the directory's archive. With four processors on a
-loaded machine, six tests of large volumes took from 2 to 6 minutes each, and two of them timed out. `scripts/test-race` omits those six, and `.ci/run` runs it beside the other tests.
-
-## Seeds 1 to about 6,600, with replicated relays
-
-At 2c8c3136, 11 failed, and none of those is fixed. A seed's scenario changes with the source.
-
-| Seeds | Violation | What the trace shows |
-|---|---|---|
-| 6224 | **P3: a view's revision decreased** | All three members of a host got disks from 0.9 s earlier, and lost power during their recovery. The host then published a `#sync` below a commit that both relays had, and the view followed it. |
-| 344, 2001, 2086, 3547, 3964, 5960, 6606 | P4: a commit took over 2 s without a fault | Each has a relay of three members. In 344, a commit from the network's second second never reached the view, which fetched it after 10 s. The others are not examined. |
-| 4617, 6526 | A destroyed member of a host was not replaced by its spare | Both have no archive, and follow a crash of a majority. Not examined. |
-| 4869 | A relay did not recover | Two members got empty disks after a spare had replaced the third. They wait for the destroyed one. |
-
-In 6224's trace, the host logged no restore and answered 2.5 s after it got the old disks, so they seem to have passed for a reboot, which [the limits](../docs/limits.md) allow. The account's identity changed next, and
-then the power failed. After the restart the host signed the old head's revision plus one, and the view accepted that as the start of a new epoch. So the first thing to try is that a host asks its relays for an account's head
-before it signs under a new key. This is read from the trace, and not tested.
