@@ -42,7 +42,7 @@ func (l *Log) Append(events ...Event) error {
 		if l.active.size >= l.options.SegmentBytes && (index == 0 || l.options.EndsBatch == nil) { // Open reads only the last segment.
 			l.startSegment()
 		}
-		l.appendRecord(event, l.active.syncedBytes.Load())
+		l.appendEvent(event)
 	}
 	return nil
 }
@@ -60,20 +60,18 @@ func validateEvents(events []Event, previousSeq int64) error {
 	return nil
 }
 
-// appendRecord requires appendMutex, as do the functions up to startSegment.
-func (l *Log) appendRecord(event Event, syncedBytes int64) {
+// appendEvent requires appendMutex, as do the functions up to startSegment.
+func (l *Log) appendEvent(event Event) {
 	size := recordHeaderBytes + len(event.Payload)
 	if l.activeChunk == nil || cap(l.activeChunk.data)-len(l.activeChunk.data) < size {
 		l.addChunk(size)
 	}
-	data := appendRecord(l.activeChunk.data, event, l.active.salt, syncedBytes)
+	data := appendRecord(l.activeChunk.data, event, l.active.salt, l.active.syncedBytes.Load())
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activeChunk.data = data
-	if syncedBytes != reservedMarker {
-		l.active.index = extendIndex(l.active.index, event.Seq, l.active.size)
-	}
+	l.active.index = extendIndex(l.active.index, event.Seq, l.active.size)
 	l.active.lastSeq = event.Seq
 	l.active.size += int64(size)
 	l.unsyncedBytes.Add(int64(size))

@@ -95,9 +95,8 @@ type Log struct {
 
 	trimMutex sync.Mutex // Serializes the removal of files.
 
-	syncMutex  sync.Mutex
-	writer     segmentWriter
-	slotBuffer []byte
+	syncMutex sync.Mutex
+	writer    segmentWriter
 
 	appendMutex sync.Mutex
 	active      *segment // The last segment. Changing it also requires mutex.
@@ -186,7 +185,7 @@ func (l *Log) recoverLastSegment() error {
 		return err
 	}
 	defer file.Close()
-	scan, err := last.scanAndRestore(file, l.limitResumption(l.options.SyncedSeq))
+	scan, err := last.scan(file, l.limitResumption(l.options.SyncedSeq))
 	switch {
 	case !l.options.ToleratesDamage && err == nil:
 		err = last.checkTornTail(file, scan, l.options.SyncedSeq)

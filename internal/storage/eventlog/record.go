@@ -17,10 +17,6 @@ import (
 // The salt is random, so a payload cannot contain bytes that pass for a header.
 const recordHeaderBytes = 26
 
-// reservedMarker, as the durable length, marks the reserved record of tailcopy.go. It is no event: it repeats the previous sequence
-// number, so cursors skip it, and its payload changes and has no valid checksum.
-const reservedMarker = 0
-
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // record is a byte slice that starts with a complete record header.
@@ -46,10 +42,6 @@ func (r record) syncedBytes() int64 {
 	return int64(binary.LittleEndian.Uint32(r[12:]))
 }
 
-func (r record) isReserved() bool {
-	return r.syncedBytes() == reservedMarker
-}
-
 func (r record) seq() int64 {
 	return int64(binary.LittleEndian.Uint64(r[16:]))
 }
@@ -73,7 +65,7 @@ func measureValidRecords(data []byte, salt uint32) int {
 		if !next.hasValidHeader(salt) || next.size() > len(next) {
 			break
 		}
-		if !next.isReserved() && binary.LittleEndian.Uint32(next[4:]) != crc32.Checksum(next.event().Payload, checksumTable) {
+		if binary.LittleEndian.Uint32(next[4:]) != crc32.Checksum(next.event().Payload, checksumTable) {
 			break
 		}
 		length += next.size()

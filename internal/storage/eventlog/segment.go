@@ -136,8 +136,6 @@ type segmentScan struct {
 	index      []indexEntry
 	lastSeq    int64
 	validBytes int64
-	// reservedOffset is that of the reserved record, or zero.
-	reservedOffset int64
 }
 
 // readHeader returns a scan that has read no record yet.
@@ -177,11 +175,8 @@ func (s *segment) scan(file vfs.File, resumedThroughSeq int64) (segmentScan, err
 		}
 		for len(block) > 0 {
 			next := record(block)
-			if result.lastSeq = next.seq(); next.isReserved() {
-				result.reservedOffset = result.validBytes
-			} else {
-				result.index = extendIndex(result.index, next.seq(), result.validBytes)
-			}
+			result.lastSeq = next.seq()
+			result.index = extendIndex(result.index, next.seq(), result.validBytes)
 			result.validBytes += int64(next.size())
 			block = block[next.size():]
 		}

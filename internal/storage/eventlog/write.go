@@ -28,7 +28,6 @@ type segmentWriter struct {
 	writtenBytes int64 // Length of file, without padding.
 	paddedBytes  int64 // End of the last padding.
 	isRecycled   bool  // The file's blocks are allocated, and hold the records of a trimmed segment.
-	copier       tailCopier
 	// meanCommitBytes is the size of the commit that a recent byte was part of, over about the length of padding.
 	meanCommitBytes int64
 }

@@ -44,6 +44,11 @@ func (g *Group) appendMessages(messages []*raftpb.Message) error {
 		if err := g.commitLog(); err != nil {
 			return err
 		}
+		if g.holdsOnlyCopy() { // Nothing else would report damage to this commit after a power loss.
+			if err := g.log.SyncMark(); err != nil {
+				return err
+			}
+		}
 		g.metrics.syncDuration.Observe(time.Since(startedAt).Seconds())
 		g.log.EvictCache(math.MaxUint64, maxCachedBytes)
 	}
@@ -79,7 +84,7 @@ func (g *Group) holdsOnlyCopy() bool {
 // commitLog makes the Raft log durable, and tells the witness if the log has every entry that this member may have
 // acknowledged. Only the log's writer calls it.
 func (g *Group) commitLog() error {
-	if err := g.log.Commit(g.holdsOnlyCopy()); err != nil || g.log.GetDurableID().IsBefore(g.witnessFloor) {
+	if err := g.log.Commit(); err != nil || g.log.GetDurableID().IsBefore(g.witnessFloor) {
 		return err
 	}
 	g.witnessFloor = entryID{}

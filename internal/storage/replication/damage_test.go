@@ -178,39 +178,23 @@ func TestDamageJustBeforeAPowerLossIsReported(t *testing.T) {
 	}
 }
 
-func TestSoleVoterRepairsDamageJustBeforeAPowerLoss(t *testing.T) {
+func TestLossOfTheLastSyncedWriteToTheLogIsReported(t *testing.T) {
 	t.Parallel()
-	disk, member, text := vfs.NewCrashableMem(), newStandalone(t, replication.Config{}), rand.Text()
+	const segmentPath = "/data/replica/raft/0000000000000000000.segment"
+	disk, member := vfs.NewCrashableMem(), newStandalone(t, replication.Config{})
 	member.Config.FS, member.Config.DataDir = disk, "/data"
 	member.Start()
-	for range 16 { // The log then stores each small commit twice.
+	for range 16 {
 		appendValue(t, member, "b=1")
 	}
-	appendValue(t, member, "a="+text)
+	previousContent, err := durable.ReadFile(disk, segmentPath)
+	requireNoError(t, err)
+	appendValue(t, member, "a=1")
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 	stopMembers(t, member)
-	const path = "/data/replica/raft/0000000000000000000.segment"
-	content, err := durable.ReadFile(crashed, path)
-	requireNoError(t, err)
-	content[bytes.LastIndex(content, []byte(text))]++
-	requireNoError(t, durable.WriteFile(crashed, path, content))
+	requireNoError(t, durable.WriteFile(crashed, segmentPath, previousContent))
 	member.Config.FS = crashed
-	member.Start()
-	requireList(t, member, "a", text)
-}
-
-func TestDamageToBothCopiesOfTheLastCommitIsReportedAfterAKill(t *testing.T) {
-	t.Parallel()
-	member, text := startOnMemoryDisk(t), rand.Text()
-	for range 16 { // The log then stores each small commit twice.
-		appendValue(t, member, "b=1")
-	}
-	appendValue(t, member, "a="+text)
-	killProcess(t, member)
-	for range 2 {
-		damageText(t, member.Config.FS, "/data/replica/raft", text)
-	}
-	if err := member.TryStart(); !errors.Is(err, eventlog.ErrCorrupt) {
-		t.Errorf("TryStart() = %v, expected ErrCorrupt", err)
+	if err := member.TryStart(); !errors.Is(err, eventlog.ErrShortened) {
+		t.Errorf("TryStart() = %v, expected ErrShortened", err)
 	}
 }

@@ -100,7 +100,7 @@ func (t *restoreTarget) AppendEntries(entries []*raftpb.Entry) error {
 
 func (r *replica) syncLog() error {
 	defer r.log.EvictCache(math.MaxUint64, 0)
-	return r.log.Commit(false)
+	return r.log.Commit()
 }
 
 // beginIncarnation durably appends the entries of a new epoch after index lastIndex: the service, the commands of

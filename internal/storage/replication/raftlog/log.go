@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -56,10 +59,12 @@ type logSlot struct {
 
 // Log stores Raft's entries and hard state as records of an event log. One goroutine at a time may write.
 type Log struct {
-	Files     *eventlog.Log
-	mark      *syncMark
-	buffer    []byte
-	HardState HardState
+	Files           *eventlog.Log
+	syncMark        vfs.File
+	hasUnsyncedMark atomic.Bool
+	markSyncMutex   sync.Mutex
+	buffer          []byte
+	HardState       HardState
 
 	mutex        sync.Mutex
 	base         EntryID   // The entry that precedes slots.
@@ -94,7 +99,10 @@ func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 		err = log.AlignWithStore(applied)
 	}
 	if err == nil {
-		log.mark, err = openSyncMark(options.FS, markPath)
+		log.syncMark, err = options.FS.OpenReadWrite(markPath, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		err = durable.SyncDirectory(options.FS, options.Dir)
 	}
 	if err != nil {
 		files.Close()
@@ -105,7 +113,7 @@ func Open(options eventlog.Options, applied EntryID) (*Log, error) {
 
 // Close syncs and closes the files.
 func (l *Log) Close() error {
-	return errors.Join(l.Files.Close(), l.mark.file.Close())
+	return errors.Join(l.Files.Close(), l.syncMark.Close())
 }
 
 func (l *Log) replayRecords() error {
@@ -211,14 +219,17 @@ func (l *Log) Reset(base EntryID) error {
 	return err
 }
 
-// Commit makes the hard state and everything appended durable. The hard state is written last, so its commit index never
-// covers an entry that a torn write lost. With isOnlyCopy, damage to this commit is repaired or reported even after an immediate power loss.
-func (l *Log) Commit(isOnlyCopy bool) error {
+// Commit makes the hard state and everything appended durable, with one fsync. The hard state is written last, so its
+// commit index never covers an entry that a torn write lost.
+func (l *Log) Commit() error {
 	seq, err := l.appendRecord(tagHardState, l.HardState.Commit, l.HardState.Term, l.HardState.Vote, nil)
 	if err != nil {
 		return err
 	}
-	if err := l.commitAndMark(seq, isOnlyCopy); err != nil {
+	if err := l.Files.Commit(); err != nil {
+		return err
+	}
+	if err := l.writeMarks(0, uint64(seq)); err != nil {
 		return err
 	}
 	last := l.GetLastID()
