@@ -224,8 +224,7 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 		defer g.archiver.progress.RequestUpload()
 	}
 
-	g.updateRaft(func() {
-		g.setAppliedState(batch.state)
+	g.recordAppliedState(batch.state, func() {
 		g.reconfigureRaft(entries)
 		if prepared := &g.archiver.prepared; len(prepared.commands) > 0 {
 			prepared.added.notify()

@@ -149,6 +149,21 @@ func (g *Group) updateRaft(change func()) {
 func (g *Group) advanceRaft(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.advanceLockedRaft(change)
+}
+
+// recordAppliedState records the state that the store now reflects, and calls updateRaft(change) in the same critical
+// section. It records state even if Raft has stopped: the next batch continues from it, and the final upload ends at it.
+func (g *Group) recordAppliedState(state storedState, change func()) {
+	defer g.pipeline.wakeWorker()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.setAppliedState(state)
+	g.advanceLockedRaft(change)
+}
+
+// advanceLockedRaft is advanceRaft for a caller that holds mutex.
+func (g *Group) advanceLockedRaft(change func()) {
 	if g.raft == nil {
 		return
 	}
@@ -252,7 +267,6 @@ func (g *Group) advertiseMembers() {
 	g.advertised.Store(&responseHeaders{members: []string{members}, leader: []string{leader.URL}, service: g.formatServiceNames(g.membership.GroupID)})
 }
 
-// setAppliedState records the state that the store now reflects.
 func (g *Group) setAppliedState(state storedState) {
 	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
 	hasNewEpoch := len(g.membership.Boundaries) != len(state.Membership.Boundaries)

@@ -64,9 +64,8 @@ func (g *Group) installSnapshot(ctx context.Context, sourceURL string, offer *ra
 		g.metrics.installedSnapshots.Inc()
 		g.logger.Info("installed snapshot", "member", sourceURL, "index", state.Position.Index)
 	}
-	g.updateRaft(func() {
+	g.recordAppliedState(state, func() {
 		g.failProposals(ErrOutcomeUnknown)
-		g.setAppliedState(state)
 		offer.Snapshot = newRaftSnapshot(state)
 		g.stepRaft(offer)
 	})

@@ -225,6 +225,9 @@ func (u *Uploader) Flush(ctx context.Context) error {
 		if entries, err = u.source.ReadEntries(ctx, end.ID, maxSegmentBytes); err == nil {
 			end.Position, err = u.appendSegment(ctx, manifest, end.Position, entries)
 		}
+		if errors.Is(err, archive.ErrExists) { // A canceled request, or another former leader, has written that segment.
+			end, err = u.FindEnd(ctx, manifest)
+		}
 	}
 	return err
 }
