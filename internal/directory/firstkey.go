@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -72,7 +73,7 @@ func (d *Directory) waitWhileRelayHasKey(ctx context.Context, requiresAnswers bo
 }
 
 func (d *Directory) waitUntilRelayLacksKey(ctx context.Context, url string, requiresAnswer bool) {
-	for warnedAt := time.Now(); ctx.Err() == nil && d.machine.signer.Load() == nil; sleep(ctx, firstAnswerRetryDelay) {
+	for warnedAt := time.Now(); ctx.Err() == nil && d.machine.signer.Load() == nil; _ = syncutil.Sleep(ctx, firstAnswerRetryDelay, nil) {
 		key, err := d.fetchCopyKey(ctx, url)
 		switch {
 		case key != "":
@@ -80,7 +81,7 @@ func (d *Directory) waitUntilRelayLacksKey(ctx context.Context, url string, requ
 			conflict := fmt.Sprintf("the relay %s has a signed log, but this directory has no key; restore a backup that has it, or start with "+
 				"--rebuild-key-file; for a new network, empty that relay's data directory, or pass --new-service", url)
 			d.recovery.keyConflict.Store(&conflict)
-			sleep(ctx, copyRetryDelay)
+			_ = syncutil.Sleep(ctx, copyRetryDelay, nil)
 		case err == nil || !requiresAnswer || keepsNoCopy(err):
 			return
 		default:

@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -186,7 +187,7 @@ func (d *Directory) catchUp(ctx context.Context) error {
 	isStarted, registeredReads := make(map[string]bool), semaphore.NewWeighted(maxRegisteredCopyReads)
 	hasLostState := d.Continuity() == replication.StateRestored || d.machine.isRebuilding.Load()
 	var lastSeq int64
-	for grownAt, warnedAt := time.Now(), time.Now(); sleep(ctx, statePollInterval); {
+	for grownAt, warnedAt := time.Now(), time.Now(); syncutil.Sleep(ctx, statePollInterval, nil) == nil; {
 		awaited := d.recovery.listAwaited() // Read first: a finished copy has registered the copies that it lists.
 		urls, err := d.listCopies(math.MaxInt)
 		if err != nil {
@@ -240,7 +241,7 @@ func (d *Directory) readCopyWithRetries(ctx context.Context, url string, reads *
 		return d.readCopy(ctx, url)
 	}
 	for err := read(); err != nil; err = read() {
-		if d.recovery.setAwaited(url, err.Error()); !sleep(ctx, copyRetryDelay) {
+		if d.recovery.setAwaited(url, err.Error()); syncutil.Sleep(ctx, copyRetryDelay, nil) != nil {
 			break
 		}
 	}
@@ -276,14 +277,4 @@ func (d *Directory) registerListedCopies(ctx context.Context, url string) error 
 		return nil
 	}
 	return d.propose(ctx, &command{ListedCopies: urls})
-}
-
-// sleep reports whether duration passed before ctx was canceled.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -189,7 +190,7 @@ func (d *Directory) propose(ctx context.Context, proposed *command) error {
 // proposeUntilArchived is propose for a command of the leader's own, which waits out an outage of the archive.
 func (d *Directory) proposeUntilArchived(ctx context.Context, proposed *command) error {
 	err := d.propose(ctx, proposed)
-	for errors.Is(err, replication.ErrArchiveUnavailable) && sleep(ctx, copyRetryDelay) {
+	for errors.Is(err, replication.ErrArchiveUnavailable) && syncutil.Sleep(ctx, copyRetryDelay, nil) == nil {
 		err = d.propose(ctx, proposed)
 	}
 	return err

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // leaderPollInterval is below the time for which a stream waits for a silent member.
@@ -17,7 +19,7 @@ const leaderPollInterval = 200 * time.Millisecond
 func (c *Client) WaitForBetterMember(ctx context.Context, service, member string) bool {
 	for attempt := 0; ; attempt++ {
 		others, hasLeader := c.members.listOtherMembers(service, member)
-		if len(others) == 0 && (hasLeader || member == service) || !sleep(ctx, leaderPollInterval) {
+		if len(others) == 0 && (hasLeader || member == service) || syncutil.Sleep(ctx, leaderPollInterval, nil) != nil {
 			return false
 		}
 		if !hasLeader {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // A paused or disconnected member neither answers nor closes its connections. A request that waits
@@ -109,7 +110,7 @@ func (c *Client) probeMember(member string, electorate []string) error {
 	defer cancel()
 	for _, voter := range electorate {
 		go func() { // It ends with ctx.
-			for voter != member && sleep(ctx, successorPollInterval) {
+			for voter != member && syncutil.Sleep(ctx, successorPollInterval, nil) == nil {
 				if response, err := sendProbe(ctx, c.directClient, voter+healthPath); err == nil {
 					if leader := response.Header.Get(LeaderHeader); leader != member && slices.Contains(electorate, leader) {
 						cancel()
@@ -119,15 +120,6 @@ func (c *Client) probeMember(member string, electorate []string) error {
 		}()
 	}
 	return requestHealth(ctx, c.directClient, member)
-}
-
-func sleep(ctx context.Context, delay time.Duration) (hasSlept bool) {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
-	}
 }
 
 // cancelingBody releases a request's context when its response is closed.

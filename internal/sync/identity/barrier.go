@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -136,7 +137,7 @@ func (m *Mirror) scheduleReads(ctx context.Context) {
 			defer func() { <-slots }()
 			m.runRead(ctx, number, start)
 		})
-		if !sleep(ctx, m.barrier.getReadInterval()) {
+		if syncutil.Sleep(ctx, m.barrier.getReadInterval(), nil) != nil {
 			return
 		}
 		if m.isBusy() || m.barrier.getStatus().completed == 0 {
@@ -158,7 +159,7 @@ func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
 		m.metrics.barrierDuration.Observe(time.Since(start).Seconds())
 		return
 	}
-	if m.recordFailedRead(ctx, number, err) && sleep(ctx, readRetryDelay) {
+	if m.recordFailedRead(ctx, number, err) && syncutil.Sleep(ctx, readRetryDelay, nil) == nil {
 		m.barrier.requestRead()
 	}
 }
@@ -179,16 +180,6 @@ func (m *Mirror) recordFailedRead(ctx context.Context, number uint64, err error)
 	}
 	m.warnings.Do(func() { m.logger.Warn("identity barrier failed; inputs wait until it succeeds", "error", err) })
 	return m.barrier.failRead(number, err)
-}
-
-// sleep reports whether duration passed before ctx was canceled.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // LastBarrierStart returns the start of the last completed barrier, on the

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // A mirror can read another copy of the log before the directory. Each operation is validated as usual, and each page
@@ -84,7 +85,7 @@ func (m *Mirror) readBootstrapServer(ctx context.Context, url string) error {
 		if failureCount++; m.Seq() > mergedSeq {
 			failureCount, mergedSeq = 1, m.Seq()
 		}
-		if errors.Is(err, ErrDiverged) || errors.Is(err, errCopyDiffers) || failureCount == maxBootstrapFailures || !sleep(ctx, max(bootstrapRetryDelay, getRetryAfter(err))) {
+		if errors.Is(err, ErrDiverged) || errors.Is(err, errCopyDiffers) || failureCount == maxBootstrapFailures || syncutil.Sleep(ctx, max(bootstrapRetryDelay, getRetryAfter(err)), nil) != nil {
 			return err
 		}
 	}
@@ -100,7 +101,7 @@ func (m *Mirror) mergeFirstPage(ctx context.Context) (hasBacklog bool, _ error) 
 		case err == nil || m.Seq() > 0: // The ordinary reads know more ways to a directory that is down.
 			return err == nil && !page.reachesHead, nil
 		}
-		if m.recordFailedRead(ctx, m.barrier.beginRead(), err); !sleep(ctx, copyRetryDelay) {
+		if m.recordFailedRead(ctx, m.barrier.beginRead(), err); syncutil.Sleep(ctx, copyRetryDelay, nil) != nil {
 			return false, ctx.Err()
 		}
 	}

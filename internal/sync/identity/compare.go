@@ -9,6 +9,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -26,7 +27,7 @@ var errUnproven = errors.New("a peer's checkpoint does not fit this node's")
 func (m *Mirror) compareWithRelay(ctx context.Context, relay plc.Client) {
 	unprovenCount := m.alarm.gauge.WithLabelValues(reasonUnproven)
 	var previousSeq int64
-	for wasUnproven := false; m.waitForCheckpoint(ctx) && sleep(ctx, comparisonInterval); {
+	for wasUnproven := false; m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, comparisonInterval, nil) == nil; {
 		own := m.database.getTree().Checkpoint
 		err := m.exchangeCheckpoints(ctx, relay, own, previousSeq)
 		previousSeq = own.N
@@ -145,7 +146,7 @@ func (m *Mirror) challengeDirectory(ctx context.Context, known plc.Checkpoint) e
 // resolveContradictions challenges the directory while it contradicts this mirror, and then tries to end that.
 func (m *Mirror) resolveContradictions(ctx context.Context) {
 	var rebaseAt time.Time
-	for rebaseDelay := comparisonInterval; m.waitForCheckpoint(ctx) && sleep(ctx, comparisonInterval); {
+	for rebaseDelay := comparisonInterval; m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, comparisonInterval, nil) == nil; {
 		if m.CheckDirectory() == nil {
 			rebaseAt, rebaseDelay = time.Time{}, comparisonInterval
 			continue

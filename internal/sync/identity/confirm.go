@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -103,7 +104,7 @@ func (m *Mirror) waitForLastOperation(ctx context.Context, did ids.DID) error {
 		if err != nil || stored.chain.Head() == last.CID {
 			return err
 		}
-		sleep(ctx, readRetryDelay)
+		_ = syncutil.Sleep(ctx, readRetryDelay, nil)
 		if _, err := m.StartBarrier().waitForRead(ctx); err != nil || ctx.Err() != nil {
 			return fmt.Errorf("the directory reports operation %s, which its export has not delivered as a valid one", last.CID)
 		}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // maxStreamDelay is how long a subscription may lack an entry that a poll has found.
@@ -65,7 +66,7 @@ func (f *standardFollower) subscribe(ctx context.Context) error {
 	tasks.Go(func() error { return f.mergeMessages(ctx, reader, &streamedSeq) })
 	tasks.Go(func() error {
 		defer conn.Close()
-		for polledSeq := m.Seq(); sleep(ctx, maxStreamDelay); polledSeq = m.Seq() {
+		for polledSeq := m.Seq(); syncutil.Sleep(ctx, maxStreamDelay, nil) == nil; polledSeq = m.Seq() {
 			if streamedSeq.Load() < polledSeq {
 				return fmt.Errorf("the stream has not delivered seq %d within %v", polledSeq, maxStreamDelay)
 			}

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -105,7 +106,7 @@ func (m *Mirror) waitForCheckpoint(ctx context.Context) bool {
 
 // registerPeriodically keeps this copy registered, and its list of the other copies recent.
 func (m *Mirror) registerPeriodically(ctx context.Context) {
-	for delay := time.Duration(0); m.waitForCheckpoint(ctx) && sleep(ctx, delay); {
+	for delay := time.Duration(0); m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, delay, nil) == nil; {
 		if err := m.registerCopy(ctx); err == nil {
 			delay = registrationInterval
 		} else if delay = min(2*delay+copyRetryDelay, maxRegistrationDelay); ctx.Err() == nil {
@@ -146,7 +147,7 @@ func (m *Mirror) completeCopy(ctx context.Context) {
 	for m.waitForCheckpoint(ctx) && frontier.Size < m.database.getTree().UnsignedCount && ctx.Err() == nil {
 		if next, err := m.copyOldPage(ctx, frontier); err == nil {
 			frontier = next
-		} else if sleep(ctx, copyRetryDelay) {
+		} else if syncutil.Sleep(ctx, copyRetryDelay, nil) == nil {
 			m.warnings.Do(func() {
 				m.logger.Warn("the copy of the directory's log is incomplete", "seq", frontier.Size, "error", err)
 			})
@@ -213,7 +214,7 @@ func (m *Mirror) assistRecoveries(ctx context.Context) {
 			if err := m.assistRecovery(ctx, directorySeq); err != nil {
 				m.logger.Debug("the directory did not take this mirror's entries", "error", err)
 			}
-			sleep(ctx, copyRetryDelay)
+			_ = syncutil.Sleep(ctx, copyRetryDelay, nil)
 		case <-ctx.Done():
 			return
 		}

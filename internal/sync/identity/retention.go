@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // A mirror may be the only node from which a restored directory can get the entries that none of its relays has. While no
@@ -49,7 +50,7 @@ func (m *Mirror) replacesRelays() bool {
 // fillGaps reads the entries that no relay has and that filtered pages have omitted.
 func (m *Mirror) fillGaps(ctx context.Context) {
 	var completeSeq int64
-	for m.waitForCheckpoint(ctx) && sleep(ctx, gapFillInterval) {
+	for m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, gapFillInterval, nil) == nil {
 		for m.replacesRelays() && ctx.Err() == nil {
 			own := m.database.getTree().Checkpoint
 			coveredSeq, _ := m.coverage.getStatus()

@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -73,7 +74,7 @@ func (f *standardFollower) poll(ctx context.Context) {
 
 // pause waits for the poll interval, or for the Retry-After of err.
 func (f *standardFollower) pause(ctx context.Context, err error) {
-	sleep(ctx, max(f.getPollInterval(), getRetryAfter(err)))
+	_ = syncutil.Sleep(ctx, max(f.getPollInterval(), getRetryAfter(err)), nil)
 }
 
 // getPollInterval returns two requests' share of the budget.

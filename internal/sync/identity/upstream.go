@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/parallel"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -159,7 +160,7 @@ func (u *upstream) listProbes(getAnchor func() anchor) (tasks []func(context.Con
 		u.relay: u.selectNextRelay, u.directory: isRelayed, u.anyMember: isRelayed,
 	} {
 		tasks = append(tasks, func(ctx context.Context) {
-			for target != nil && sleep(ctx, probeInterval) {
+			for target != nil && syncutil.Sleep(ctx, probeInterval, nil) == nil {
 				if target.getLastError() != nil && isProbeNeeded(ctx) {
 					_, _ = target.readPage(ctx, getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}) // readPage records the result.
 				}

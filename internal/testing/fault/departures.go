@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/population"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/verify"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
@@ -62,7 +62,7 @@ func (e *execution) migrateClass(ctx context.Context) (string, error) {
 		for single.ToHost = e.Population.Account(id).Host(); single.ToHost == e.Population.Account(id).Host() || e.Workload.IsDestroyed(single.ToHost); {
 			single.ToHost = e.random.IntN(len(e.Network.Hosts))
 		}
-		transport.Sleep(ctx, time.Until(e.started.Add(e.Duration*time.Duration(index)/time.Duration(len(accounts)))))
+		_ = syncutil.Sleep(ctx, time.Until(e.started.Add(e.Duration*time.Duration(index)/time.Duration(len(accounts)))), nil)
 		moveCtx, endMove := context.WithCancel(ctx)
 		moves.Go(func() { defer endMove(); errs[index] = single.migrateAccount(ctx, id) })
 		if e.Workload.KeepsRecords(e.Class) {

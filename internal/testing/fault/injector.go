@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/traffic"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
@@ -80,10 +80,10 @@ func (i *Injector) Run(ctx context.Context, start time.Time) {
 	for _, node := range i.nodes {
 		i.serviceLocks[node.Service] = new(sync.Mutex)
 	}
-	transport.Sleep(ctx, time.Until(start.Add(-i.Workload.Warmup)))
+	_ = syncutil.Sleep(ctx, time.Until(start.Add(-i.Workload.Warmup)), nil)
 	var faults sync.WaitGroup
 	faults.Go(func() {
-		transport.Sleep(ctx, time.Until(start))
+		_ = syncutil.Sleep(ctx, time.Until(start), nil)
 		i.damage.observe(i.Session)
 	})
 	for index, fault := range i.Workload.ListFaults() {
@@ -111,7 +111,7 @@ func (e *execution) run(ctx context.Context) {
 	if e.Kind == workload.FaultOldDisk || e.Kind == workload.FaultRestore {
 		beginning -= e.Age
 	}
-	if !transport.Sleep(ctx, time.Until(e.start.Add(beginning))) {
+	if syncutil.Sleep(ctx, time.Until(e.start.Add(beginning)), nil) != nil {
 		return
 	}
 	ctx, cancel := context.WithDeadline(ctx, e.start.Add(e.At+e.Duration+e.Workload.Checks.ConvergenceTimeout))
@@ -136,7 +136,7 @@ func (e *execution) run(ctx context.Context) {
 
 // waitOut waits until the fault has lasted for its duration.
 func (e *execution) waitOut(ctx context.Context) {
-	transport.Sleep(ctx, time.Until(e.started.Add(e.Duration)))
+	_ = syncutil.Sleep(ctx, time.Until(e.started.Add(e.Duration)), nil)
 }
 
 // waitForEffect waits until the fault has lasted for its duration and countEffects is positive. On a slow machine,

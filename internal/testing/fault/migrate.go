@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/session"
@@ -89,7 +90,7 @@ func repeatUntil(ctx context.Context, interval time.Duration, action func()) (st
 	ctx, cancel := context.WithCancel(ctx)
 	var loop sync.WaitGroup
 	loop.Go(func() {
-		for transport.Sleep(ctx, interval) {
+		for syncutil.Sleep(ctx, interval, nil) == nil {
 			action()
 		}
 	})
@@ -154,7 +155,7 @@ func (m *move) switchHost(ctx context.Context, beforeFirstPost func()) error {
 
 // probeUntilEnd measures further posts on the new host for the rest of the fault.
 func (m *move) probeUntilEnd(ctx context.Context) {
-	for time.Since(m.started)+laterPostInterval < m.Duration && transport.Sleep(ctx, laterPostInterval) {
+	for time.Since(m.started)+laterPostInterval < m.Duration && syncutil.Sleep(ctx, laterPostInterval, nil) == nil {
 		m.Generator.ProbePost(ctx, "migration.later_post", time.Now(), m.id)
 	}
 }

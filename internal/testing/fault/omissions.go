@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
@@ -70,7 +71,7 @@ func checkOmission(did, mark string, body []byte) (isOmitted bool, err error) {
 
 // probeOmissions sends the probes in turn, to each view in turn, until ctx ends.
 func (e *execution) probeOmissions(ctx context.Context, did string, probes []omissionProbe) {
-	for index := 0; len(e.Network.Views) > 0 && transport.Sleep(ctx, omissionProbeInterval); index++ {
+	for index := 0; len(e.Network.Views) > 0 && syncutil.Sleep(ctx, omissionProbeInterval, nil) == nil; index++ {
 		probe := probes[index%len(probes)]
 		exchange := probe.newExchange()
 		if e.Network.Views[index/len(probes)%len(e.Network.Views)].Do(exchange); exchange.OK() {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/session"
@@ -113,7 +114,7 @@ func (e *execution) restartInTurn(ctx context.Context) (string, error) {
 	e.targets = e.listCandidates()
 	defer e.lockServices(e.targets)()
 	for index, target := range e.targets {
-		transport.Sleep(ctx, time.Until(e.started.Add(e.Duration*time.Duration(index)/time.Duration(len(e.targets)))))
+		_ = syncutil.Sleep(ctx, time.Until(e.started.Add(e.Duration*time.Duration(index)/time.Duration(len(e.targets)))), nil)
 		single := execution{Injector: e.Injector, random: e.random, started: time.Now(), targets: []*node{target}}
 		if _, err := single.restart(ctx, e.Supervisor.Stop, e.prepareRestart); err != nil {
 			return "", err
@@ -174,7 +175,7 @@ func (e *execution) restoreOldDisk(ctx context.Context) (string, error) {
 		return "", err
 	}
 	copied := time.Now()
-	transport.Sleep(ctx, e.Age)
+	_ = syncutil.Sleep(ctx, e.Age, nil)
 	defer e.lockServices(e.targets)()
 	evidence, err := e.restart(ctx, e.Supervisor.Kill, func(target *node) error {
 		return errors.Join(os.RemoveAll(target.DataDir), os.Rename(locateCopy(target), target.DataDir))

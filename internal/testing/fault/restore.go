@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
@@ -37,7 +38,7 @@ func (e *execution) restoreBackup(ctx context.Context) (string, error) {
 		return "", err
 	}
 	copied := time.Now()
-	transport.Sleep(ctx, e.Age)
+	_ = syncutil.Sleep(ctx, e.Age, nil)
 	defer e.lockServices(e.targets)()
 
 	resumeWrites, err := e.drainWrites(ctx)

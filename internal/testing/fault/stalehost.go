@@ -9,6 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/fault/lyingdirectory"
 	"mumble.social/mumble/internal/testing/fault/lyingrelay"
 	"mumble.social/mumble/internal/testing/history"
@@ -52,7 +53,7 @@ func (m *move) moveFromStaleHost(ctx context.Context) (string, error) {
 	if err := stale.deactivate(ctx); err != nil {
 		return "", err
 	}
-	transport.Sleep(ctx, laterPostInterval)
+	_ = syncutil.Sleep(ctx, laterPostInterval, nil)
 	m.Generator.ProbePost(ctx, "migration.later_post", time.Now(), m.id)
 	// Every view has shown a post of the new host, so from here on the model requires the rollback.
 	account.Finish(stale.orphans, history.Failed, 0, false)

@@ -8,11 +8,11 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/fault/lyingrelay"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/resources"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 // timedRepairCount is the number of repairs that are timed one by one. Polling for more would be load of its own.
@@ -56,7 +56,7 @@ func (e *execution) withhold(ctx context.Context) (string, error) {
 	timingInterval := len(accounts)/e.Population.Share.Divide(timedRepairCount) + 1
 	for index, id := range accounts {
 		scheduled := e.started.Add(e.Duration * time.Duration(index) / time.Duration(len(accounts)))
-		if !transport.Sleep(ctx, time.Until(scheduled)) {
+		if syncutil.Sleep(ctx, time.Until(scheduled), nil) != nil {
 			break
 		}
 		pattern := damagePatterns[index/timingInterval%len(damagePatterns)]

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/fault"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/loader"
@@ -241,7 +242,7 @@ func (r *run) sendTraffic(ctx context.Context) error {
 	tasks.Go(func() { r.PrintProgress(ctx, start, end) })
 	for _, note := range r.Workload.Notes {
 		tasks.Go(func() {
-			if transport.Sleep(ctx, time.Until(start.Add(note.At))) {
+			if syncutil.Sleep(ctx, time.Until(start.Add(note.At)), nil) == nil {
 				r.Printf("%s", note.Text)
 			}
 		})

@@ -10,8 +10,8 @@ import (
 
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/report"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 const (
@@ -81,7 +81,7 @@ func (g *generator) observeBackfill(ctx context.Context) error {
 		}
 	}
 	indexerCount, isReady := g.definition.Topology.ViewPartitions*g.definition.Topology.ViewReplicas, false
-	for !isReady && transport.Sleep(ctx, backfillPollInterval) {
+	for !isReady && syncutil.Sleep(ctx, backfillPollInterval, nil) == nil {
 		if next := g.scrapeView(ctx); ctx.Err() == nil {
 			state = next
 		}

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/report"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/synthetic/dataset"
 )
 
@@ -92,13 +92,13 @@ func (g *generator) damageRepositories(ctx context.Context) {
 		return
 	}
 	start := g.start.Add(settings.At)
-	transport.Sleep(ctx, time.Until(start))
+	_ = syncutil.Sleep(ctx, time.Until(start), nil)
 	// The interval is odd, so that the sample has every pattern.
 	timedInterval := settings.Repositories/timedRepairCount | 1
 	var observers sync.WaitGroup
 	err := g.ForEach(ctx, "damaging repositories", len(state.targets), func(forEachCtx context.Context, position int) error {
 		target := state.targets[position]
-		transport.Sleep(forEachCtx, time.Until(start.Add(settings.Duration/time.Duration(settings.Repositories)*time.Duration(target.index))))
+		_ = syncutil.Sleep(forEachCtx, time.Until(start.Add(settings.Duration/time.Duration(settings.Repositories)*time.Duration(target.index))), nil)
 		pattern, damagedAt, firstFetch := damagePatterns[target.index%len(damagePatterns)], time.Now(), make(chan struct{})
 		state.mutex.Lock()
 		state.damaged[target.account] = firstFetch
@@ -143,7 +143,7 @@ func (g *generator) timeRepair(ctx context.Context, metric string, damagedAt tim
 	case <-ctx.Done():
 	}
 	for isRepaired := false; !isRepaired; {
-		if !transport.Sleep(ctx, repairPollInterval) {
+		if syncutil.Sleep(ctx, repairPollInterval, nil) != nil {
 			g.Recorder.RecordFailure(metric, damagedAt, "not repaired")
 			return
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/report"
 	"mumble.social/mumble/internal/testing/loadgen/session"
@@ -26,7 +27,7 @@ func (g *generator) isMigrating(account dataset.Account) bool {
 // migrate moves MostFollowed to the next host, if this generator has that host, and times its first post there in
 // the timelines of the readers that follow it. The former host keeps serving the old head.
 func (g *generator) migrate(ctx context.Context) {
-	if g.definition.MigrationAt == nil || g.getHost(dataset.MostFollowed) == nil || !transport.Sleep(ctx, time.Until(g.start.Add(*g.definition.MigrationAt))) {
+	if g.definition.MigrationAt == nil || g.getHost(dataset.MostFollowed) == nil || syncutil.Sleep(ctx, time.Until(g.start.Add(*g.definition.MigrationAt)), nil) != nil {
 		return
 	}
 	g.checkFollowerCount(ctx, "followers_before_migration")

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -13,7 +14,7 @@ const correctionPageSize = 1000
 
 // correctWebIdentities compares the stored did:web accounts with the mirror, once this member first serves as the leader.
 func (x *Indexer) correctWebIdentities(ctx context.Context) error {
-	for after := ids.DID(""); sleep(ctx, catalogPollInterval) == nil; {
+	for after := ids.DID(""); syncutil.Sleep(ctx, catalogPollInterval, nil) == nil; {
 		session, err := x.requireActiveSession()
 		if err != nil || !x.isCaughtUp() {
 			continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
@@ -37,7 +38,7 @@ func (s *session) storeDirectoryMembers(ctx context.Context) error {
 		if known := x.node.Network.GetMembersHeader(x.config.DirectoryURL); err == nil && known != "" && known != stored {
 			err = s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)})
 		}
-		if err := cmp.Or(err, sleep(ctx, directoryMembersInterval)); err != nil {
+		if err := cmp.Or(err, syncutil.Sleep(ctx, directoryMembersInterval, nil)); err != nil {
 			return err
 		}
 	}
@@ -46,7 +47,7 @@ func (s *session) storeDirectoryMembers(ctx context.Context) error {
 // learnDirectoryMembers returns once this member knows the directory's members, or has reached it.
 func (x *Indexer) learnDirectoryMembers(ctx context.Context) error {
 	network := x.node.Network
-	for sleep(ctx, directoryMembersInterval) == nil && x.mirror.Ready() != nil && network.GetMembersHeader(x.config.DirectoryURL) == "" {
+	for syncutil.Sleep(ctx, directoryMembersInterval, nil) == nil && x.mirror.Ready() != nil && network.GetMembersHeader(x.config.DirectoryURL) == "" {
 		header, err := x.loadDirectoryMembers()
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
@@ -149,7 +150,7 @@ func (c *feedChecker) followUntil(partition viewstate.Partition, check func(view
 		if !errors.Is(err, viewstate.ErrUnavailable) {
 			c.t.Fatalf("Follow after %v: %v; last difference: %v", c.position, err, difference)
 		}
-		_ = sleep(ctx, 10*time.Millisecond) // The next Follow reports a timeout.
+		_ = syncutil.Sleep(ctx, 10*time.Millisecond, nil) // The next Follow reports a timeout.
 	}
 }
 

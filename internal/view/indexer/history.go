@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -60,7 +61,7 @@ func (c *historyCopier) run(ctx context.Context) error {
 		} else if errors.Is(err, viewstate.ErrFeedReset) { // The oldest changes were trimmed meanwhile.
 			c.progress.Position = viewstate.FeedPosition{}
 		}
-		if err := sleep(ctx, importRetryDelay); err != nil {
+		if err := syncutil.Sleep(ctx, importRetryDelay, nil); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/remote"
@@ -60,7 +61,7 @@ func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata
 // pollDirectory keeps describeImport's knowledge of the directory current.
 func (i *importer) pollDirectory(ctx context.Context) error {
 	for {
-		if err := cmp.Or(i.indexer.mirror.StartBarrier().Wait(ctx), sleep(ctx, maxImportBarrierAge/4)); err != nil {
+		if err := cmp.Or(i.indexer.mirror.StartBarrier().Wait(ctx), syncutil.Sleep(ctx, maxImportBarrierAge/4, nil)); err != nil {
 			return err
 		}
 	}
@@ -90,7 +91,7 @@ func (i *importer) run(ctx context.Context) error {
 		}
 		i.status.LastError = err.Error()
 		i.importStatus.Store(new(i.status))
-		if err := sleep(ctx, importRetryDelay); err != nil {
+		if err := syncutil.Sleep(ctx, importRetryDelay, nil); err != nil {
 			return err
 		}
 	}

@@ -377,13 +377,3 @@ func (m stateMachine) Apply(tx *replication.Transaction, encoded []byte, local a
 	}
 	return m.Machine.Apply(tx.Branched(), command)
 }
-
-// sleep waits for duration, or returns the error of ctx.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}

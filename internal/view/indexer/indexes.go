@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -41,7 +42,7 @@ func (x *Indexer) maintainIndexes(ctx context.Context) error {
 			return err
 		}
 		if metadata.ID == 0 || x.hasOwnCatalog(metadata) && !metadata.HasIndexWork() {
-			_ = sleep(ctx, catalogPollInterval) // The loop's condition checks ctx.
+			_ = syncutil.Sleep(ctx, catalogPollInterval, nil) // The loop's condition checks ctx.
 			continue
 		}
 		x.metrics.indexSteps.Inc()
@@ -79,7 +80,7 @@ func (x *Indexer) applyTextRemovals(ctx context.Context) error {
 		if err := x.runInBackground(ctx, x.machine.ApplyTextRemovals); err != nil && ctx.Err() == nil {
 			return err
 		}
-		_ = sleep(ctx, min(pauseFactor*time.Since(start), time.Minute)) // The select checks ctx.
+		_ = syncutil.Sleep(ctx, min(pauseFactor*time.Since(start), time.Minute), nil) // The select checks ctx.
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -68,7 +69,7 @@ func TestFillsAreLimitedToTheIndexesOfTheFeed(t *testing.T) {
 	runUntilCleanup(t, func(ctx context.Context) {
 		var position viewstate.FeedPosition
 		err := viewstate.ErrUnavailable
-		for errors.Is(err, viewstate.ErrUnavailable) && sleep(ctx, time.Millisecond) == nil {
+		for errors.Is(err, viewstate.ErrUnavailable) && syncutil.Sleep(ctx, time.Millisecond, nil) == nil {
 			err = partition.FollowBriefly(ctx, position, func(batch viewstate.ChangeBatch) error { position = batch.Position; return nil })
 		}
 		feedErrors <- err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -90,7 +91,7 @@ func (x *Indexer) serveProgress(w http.ResponseWriter, _ *http.Request) error {
 // The age in the answer is counted from the start of the request, so no clocks are compared.
 func (x *Indexer) pollLeaderProgress(ctx context.Context) error {
 	self := x.newConnector().Connect(x.getMemberURL())
-	for sleep(ctx, viewstate.HeartbeatInterval/2) == nil {
+	for syncutil.Sleep(ctx, viewstate.HeartbeatInterval/2, nil) == nil {
 		var err error
 		if x.group.IsLeader() {
 			err = x.confirmProgress(ctx)

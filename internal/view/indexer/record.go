@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -92,7 +93,7 @@ func (x *Indexer) awaitArchive(ctx context.Context, isOptional bool, request fun
 			return err == nil, err
 		}
 		x.archiveStatus.awaitedErr.Store(&err)
-		_ = sleep(requestCtx, archiveRetryDelay) // The loop's condition checks the context.
+		_ = syncutil.Sleep(requestCtx, archiveRetryDelay, nil) // The loop's condition checks the context.
 	}
 	return false, ctx.Err()
 }
@@ -156,7 +157,7 @@ func (s *session) maintainRecord(ctx context.Context) error {
 		case !hasFailed && ctx.Err() == nil:
 			x.node.Logger.Warn("the partition's record in the archive is not current; it keeps serving", "error", err)
 		}
-		if hasFailed = err != nil; sleep(ctx, recordInterval-time.Since(start)) != nil {
+		if hasFailed = err != nil; syncutil.Sleep(ctx, recordInterval-time.Since(start), nil) != nil {
 			return ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -65,7 +66,7 @@ func TestRecordFollowsTheFeedAndIsNotWrittenWhileIdle(t *testing.T) {
 	view.waitUntilMatching(member.Service)
 	var previous recordedPosition
 	daemontest.WaitUntil(t, "the record has the last offset, and stays the same", func() error {
-		_ = sleep(t.Context(), 2*recordInterval)
+		_ = syncutil.Sleep(t.Context(), 2*recordInterval, nil)
 		recorded, err := member.Service.readRecordedPosition(t.Context())
 		if lastOffset := member.Service.group.Events().LastSeq(); recorded != previous || recorded.Offset != lastOffset {
 			previous = recorded

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -72,7 +73,7 @@ func (x *Indexer) leadTerm(ctx context.Context) error {
 		case ctx.Err() != nil, errors.Is(err, errPhaseChanged):
 		case errors.Is(err, replication.ErrNotLeader), errors.Is(err, replication.ErrOutcomeUnknown), errors.Is(err, repostore.ErrRejected), errors.Is(err, errDiskBehind):
 			x.node.Logger.Warn("restarting ingestion", "error", err)
-			_ = sleep(ctx, sessionRetryDelay) // The loop's condition checks ctx.
+			_ = syncutil.Sleep(ctx, sessionRetryDelay, nil) // The loop's condition checks ctx.
 		default:
 			return err
 		}
@@ -215,7 +216,7 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 				return err
 			}
 		}
-		if err := sleep(ctx, publishPollInterval); err != nil {
+		if err := syncutil.Sleep(ctx, publishPollInterval, nil); err != nil {
 			return err
 		}
 	}
@@ -255,7 +256,7 @@ func (s *session) executeWithoutJobs(ctx context.Context, control repostore.Cont
 		if err == nil && !hasJobs {
 			return s.executeControl(ctx, control)
 		}
-		if err := cmp.Or(err, sleep(ctx, publishPollInterval)); err != nil {
+		if err := cmp.Or(err, syncutil.Sleep(ctx, publishPollInterval, nil)); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -28,7 +29,7 @@ const (
 func (s *session) completeSignatures(ctx context.Context) error {
 	x := s.indexer
 	for !x.hasFormat7() {
-		if err := sleep(ctx, catalogPollInterval); err != nil {
+		if err := syncutil.Sleep(ctx, catalogPollInterval, nil); err != nil {
 			return err
 		}
 	}
@@ -43,7 +44,7 @@ func (s *session) completeSignatures(ctx context.Context) error {
 		if isComplete {
 			return s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: signaturesCompleteKey, Value: []byte{1}})
 		}
-		if err := sleep(ctx, delay); err != nil {
+		if err := syncutil.Sleep(ctx, delay, nil); err != nil {
 			return err
 		}
 	}
@@ -70,7 +71,7 @@ func (s *session) fetchMissingSignatures(ctx context.Context) (isComplete bool, 
 				}
 			}
 		}
-		if err := sleep(ctx, publishPollInterval); err != nil {
+		if err := syncutil.Sleep(ctx, publishPollInterval, nil); err != nil {
 			return false, err
 		}
 	}

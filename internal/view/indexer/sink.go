@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -195,7 +196,7 @@ func (s *sink) PrepareSnapshot(ctx context.Context, did ids.DID, records iter.Se
 			err = s.diffRecords(did, records, addWrite)
 		}
 	}
-	for errors.Is(err, repostore.ErrDraining) && sleep(ctx, drainPollInterval) == nil {
+	for errors.Is(err, repostore.ErrDraining) && syncutil.Sleep(ctx, drainPollInterval, nil) == nil {
 		err = s.diffRecords(did, records, addWrite)
 	}
 	if err == nil && snapshot.isStaged {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -66,7 +67,7 @@ func (s *session) revealConfirmed(ctx context.Context) error {
 		if err == nil && !bytes.Equal(unconfirmed, previous) {
 			previous, err = unconfirmed, s.updateWithholding(ctx, unconfirmed, false)
 		}
-		if err := cmp.Or(err, sleep(ctx, unconfirmedPollInterval)); err != nil {
+		if err := cmp.Or(err, syncutil.Sleep(ctx, unconfirmedPollInterval, nil)); err != nil {
 			return err
 		}
 	}
@@ -87,7 +88,7 @@ func (s *session) updateWithholding(ctx context.Context, unconfirmed repostate.U
 
 // unlistOverdueAccounts removes the entries of each account whose new host does not answer in time.
 func (s *session) unlistOverdueAccounts(ctx context.Context) error {
-	for sleep(ctx, unconfirmedPollInterval) == nil {
+	for syncutil.Sleep(ctx, unconfirmedPollInterval, nil) == nil {
 		if dids := s.indexer.machine.ListOverdueAccounts(time.Now()); len(dids) > 0 && s.indexer.hasFormat7() {
 			if err := s.executeControl(ctx, repostore.Control{Superseded: dids}); err != nil {
 				return err
@@ -99,7 +100,7 @@ func (s *session) unlistOverdueAccounts(ctx context.Context) error {
 
 // maintainWithheldKeys runs on every member.
 func (x *Indexer) maintainWithheldKeys(ctx context.Context) error {
-	for sleep(ctx, unconfirmedPollInterval) == nil {
+	for syncutil.Sleep(ctx, unconfirmedPollInterval, nil) == nil {
 		metadata, err := x.loadMetadata(x.group.Store())
 		if err == nil && metadata.IsPublished {
 			err = x.machine.UpdateWithheldKeys(x.group.Store(), time.Now())
@@ -137,7 +138,7 @@ func (c *unfetchedClaims) update(change func()) {
 func (x *Indexer) trackUnfetchedClaims(ctx context.Context) error {
 	claims := &x.unfetchedClaims
 	claims.update(func() { claims.claimants = make(map[string][]ids.DID) })
-	for seq, delay := int64(0), time.Duration(0); sleep(ctx, delay) == nil; {
+	for seq, delay := int64(0), time.Duration(0); syncutil.Sleep(ctx, delay, nil) == nil; {
 		delay = unconfirmedPollInterval
 		unconfirmed, err := repostore.LoadUnconfirmed(x.group.Store())
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -119,19 +120,9 @@ func (l *labeler) run(ctx context.Context) {
 		if time.Since(start) > maxRetryDelay {
 			delay = minRetryDelay
 		}
-		if !sleep(ctx, delay) {
+		if syncutil.Sleep(ctx, delay, nil) != nil {
 			return
 		}
-	}
-}
-
-// sleep returns false if ctx is canceled first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -75,7 +76,7 @@ func (s *Set) WaitUntilForwarded(ctx context.Context, slots ids.SlotRange) error
 				break
 			}
 		}
-		if !sleep(ctx, flushPollInterval) {
+		if syncutil.Sleep(ctx, flushPollInterval, nil) != nil {
 			return fmt.Errorf("%w: the partition of slots %s may lack takedowns of the default labelers", viewstate.ErrUnavailable, slots)
 		}
 	}
@@ -160,7 +161,7 @@ func (f *forwarder) run(ctx context.Context) {
 	for ctx.Err() == nil && len(f.set.defaults) > 0 {
 		if err != nil && !errors.Is(err, errMustResend) {
 			f.set.logger.Error("takedowns of labelers were not forwarded", "slots", f.slots, "error", err)
-			sleep(ctx, maxRetryDelay)
+			_ = syncutil.Sleep(ctx, maxRetryDelay, nil)
 		}
 		if err = f.sendTables(ctx); err == nil {
 			err = f.sendChanges(ctx)
@@ -173,7 +174,7 @@ func (f *forwarder) retryCall(ctx context.Context, call func() error) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, generationPollInterval) {
 		err := call()
 		f.isUnsupported.Store(xrpc.HasErrorName(err, "MethodNotImplemented"))
-		if err == nil || !sleep(ctx, delay) {
+		if err == nil || syncutil.Sleep(ctx, delay, nil) != nil {
 			return err
 		}
 		if delay == generationPollInterval && len(f.set.defaults) > 0 {

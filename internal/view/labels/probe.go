@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -52,7 +53,7 @@ func (l *labeler) probeCursor(ctx context.Context, cursor int64) error {
 	for delay := minRetryDelay; ; delay *= 2 {
 		err := l.subscribeOnce(ctx, cursor)
 		isAnswer := errors.Is(err, errFutureCursor) || errors.Is(err, errStreamContinues) || errors.Is(err, errProbeSilent)
-		if isAnswer || delay > maxProbeRetryDelay || !sleep(ctx, delay) {
+		if isAnswer || delay > maxProbeRetryDelay || syncutil.Sleep(ctx, delay, nil) != nil {
 			return err
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // The procedures by which a load generator starts a lie and confirms it. They need the administration token, and
@@ -102,7 +102,7 @@ func (r *Relay) tellLies(ctx context.Context, request LiesRequest) (lies []Lie, 
 			close(allTold)
 		}
 	}})
-	transport.Sleep(ctx, request.Duration)
+	_ = syncutil.Sleep(ctx, request.Duration, nil)
 	select {
 	case <-allTold:
 	case <-ctx.Done():

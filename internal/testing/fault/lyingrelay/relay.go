@@ -20,10 +20,10 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/fault/httpproxy"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 const (
@@ -99,7 +99,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.copyStream(ctx) })
 	tasks.Go(func() (err error) {
-		for err == nil && transport.Sleep(ctx, retentionInterval) {
+		for err == nil && syncutil.Sleep(ctx, retentionInterval, nil) == nil {
 			err = r.log.Sync()
 		}
 		return err
@@ -115,7 +115,7 @@ func (r *Relay) Run(ctx context.Context) error {
 }
 
 func (r *Relay) copyStream(ctx context.Context) (logErr error) {
-	for cursor := int64(0); logErr == nil && transport.Sleep(ctx, reconnectDelay); {
+	for cursor := int64(0); logErr == nil && syncutil.Sleep(ctx, reconnectDelay, nil) == nil; {
 		request := stream.Request{URL: r.relayURL, Cursor: new(cursor), OnConnect: func(*stream.Window) { r.connected.Store(true) }}
 		request.Forward = r.forwardProvisional
 		// The upstream relay is expected to fail, so every disconnection is retried.

@@ -10,9 +10,9 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/stream"
 	"mumble.social/mumble/internal/testing/loadgen/population"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 const (
@@ -89,7 +89,7 @@ func (r *Relay) forwardEvents(ctx context.Context, moved *forwarding) {
 	reportConnection := sync.OnceFunc(func() { close(moved.connected) })
 	slot := int(moved.DID.Slot())
 	request := stream.Request{URL: moved.HostURL, Slots: &ids.SlotRange{First: slot, Last: slot}, OnConnect: func(*stream.Window) { reportConnection() }}
-	for transport.Sleep(ctx, reconnectDelay) {
+	for syncutil.Sleep(ctx, reconnectDelay, nil) == nil {
 		// The count tells the load generator whether forwarding worked.
 		_ = stream.Subscribe(ctx, r.node.Network, request, func(frames [][]byte) error {
 			selected := slices.DeleteFunc(slices.Clone(frames), func(frame []byte) bool {

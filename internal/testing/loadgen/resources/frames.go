@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 // sampledFrameCount keeps the subscription short, because it is load on the relay.
@@ -19,7 +19,7 @@ var errSampleComplete = errors.New("the sample is complete")
 func MeasureFrameSize(ctx context.Context, relayURL string, start, end time.Time) float64 {
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	transport.Sleep(ctx, time.Until(start))
+	_ = syncutil.Sleep(ctx, time.Until(start), nil)
 	network := netclient.NewUnguarded()
 	defer network.Close()
 	frameCount, byteCount := 0, 0

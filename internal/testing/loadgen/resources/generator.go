@@ -11,8 +11,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/report"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 // DescribeMachine returns the platform and processor count of this process.
@@ -50,9 +50,9 @@ func readCPUTime() time.Duration {
 
 // MeasureOwnUsage returns what this process consumes from start to end, fault injection included.
 func MeasureOwnUsage(ctx context.Context, start, end time.Time) report.Usage {
-	transport.Sleep(ctx, time.Until(start))
+	_ = syncutil.Sleep(ctx, time.Until(start), nil)
 	before := readCPUTime()
-	transport.Sleep(ctx, time.Until(end))
+	_ = syncutil.Sleep(ctx, time.Until(end), nil)
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	return report.Usage{Nodes: 1, Services: 1, CPUSeconds: (readCPUTime() - before).Seconds(), MemoryBytes: float64(memory.Sys - memory.HeapReleased)}

@@ -13,8 +13,8 @@ import (
 
 	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/report"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 // scrapeInterval bounds the consumption that is not counted when a node is killed.
@@ -123,12 +123,12 @@ func splitMetrics(families scrape.Metrics) (counters, gauges Values) {
 
 // MeasureUsage scrapes the nodes from start to end, and returns the usage of each role in that period.
 func (m *Monitor) MeasureUsage(ctx context.Context, start, end time.Time) map[string]report.Usage {
-	transport.Sleep(ctx, time.Until(start))
+	_ = syncutil.Sleep(ctx, time.Until(start), nil)
 	before := m.Scrape(ctx)
-	for time.Until(end) > 2*scrapeInterval && transport.Sleep(ctx, scrapeInterval) {
+	for time.Until(end) > 2*scrapeInterval && syncutil.Sleep(ctx, scrapeInterval, nil) == nil {
 		m.Scrape(ctx)
 	}
-	transport.Sleep(ctx, time.Until(end))
+	_ = syncutil.Sleep(ctx, time.Until(end), nil)
 
 	usages := map[string]report.Usage{}
 	services := map[[2]string]bool{}

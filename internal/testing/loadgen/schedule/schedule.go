@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/report"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
@@ -82,7 +82,7 @@ func (r Scheduler) Run(ctx context.Context, s Stream, streamIndex int) {
 		}
 		next := Arrival{Index: index, Scheduled: r.Start.Add(time.Duration(offset)), Random: population.NewRandom(random.Uint64())}
 		index++
-		if delay := time.Until(next.Scheduled); delay > 0 && !transport.Sleep(ctx, max(delay, minSleep)) {
+		if delay := time.Until(next.Scheduled); delay > 0 && syncutil.Sleep(ctx, max(delay, minSleep), nil) != nil {
 			return
 		}
 		if !workers.submit(next) {

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 // PrintProgress summarizes the traffic periodically from start to end.
 func (s *Session) PrintProgress(ctx context.Context, start, end time.Time) {
 	const interval = 10 * time.Second
-	for next := start.Add(interval); next.Before(end) && transport.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
+	for next := start.Add(interval); next.Before(end) && syncutil.Sleep(ctx, time.Until(next), nil) == nil; next = next.Add(interval) {
 		s.Printf("%v: %s", next.Sub(start), s.Recorder.Summarize(next.Sub(start)-interval, next.Sub(start)))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
@@ -40,7 +41,7 @@ func (s *Session) GetRepoStatus(view *transport.Service, id population.ID) (Repo
 func Poll(ctx context.Context, check func() error) error {
 	const firstDelay, maxDelay = 10 * time.Millisecond, 200 * time.Millisecond
 	for delay := firstDelay; ; delay = min(2*delay, maxDelay) {
-		if err := check(); err == nil || !transport.Sleep(ctx, delay) {
+		if err := check(); err == nil || syncutil.Sleep(ctx, delay, nil) != nil {
 			return err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/session"
@@ -127,7 +128,7 @@ func (s *subscriber) consumeIntermittently(ctx context.Context) {
 		onlineCtx, cancel := context.WithTimeout(ctx, offlineTime)
 		s.consume(onlineCtx, math.MaxInt)
 		cancel()
-		transport.Sleep(ctx, offlineTime)
+		_ = syncutil.Sleep(ctx, offlineTime, nil)
 		for range shortConnectionCount {
 			s.consume(ctx, 1+s.random.IntN(maxCursorCount))
 		}
@@ -137,7 +138,7 @@ func (s *subscriber) consumeIntermittently(ctx context.Context) {
 // consume reads from any query node until it has cursorCount cursors, the connection fails or ctx ends.
 func (s *subscriber) consume(ctx context.Context, cursorCount int) {
 	err := s.readConnection(ctx, s.view.Members[s.random.IntN(len(s.view.Members))], cursorCount)
-	if err != nil && transport.Sleep(ctx, retryDelay) {
+	if err != nil && syncutil.Sleep(ctx, retryDelay, nil) == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.lastError = err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
@@ -27,7 +28,7 @@ func (g *Generator) probePartialViews(ctx context.Context, scheduled time.Time, 
 		isVisible := false
 		for !isVisible && ctx.Err() == nil {
 			if isVisible = g.readPartialView(view, id, operation, rev); !isVisible {
-				transport.Sleep(ctx, probeRetryDelay)
+				_ = syncutil.Sleep(ctx, probeRetryDelay, nil)
 			}
 		}
 		// An account whose only record was deleted before the view saw it is never tracked.

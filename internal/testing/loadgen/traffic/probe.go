@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/reading"
@@ -77,7 +78,7 @@ func (g *Generator) await(ctx context.Context, change observation) bool {
 	for index := range visibleAt {
 		observers.Go(func() {
 			for change.rev != 0 {
-				if visibleAt[index] = change.observe(index); !visibleAt[index].IsZero() || !transport.Sleep(ctx, probeRetryDelay) {
+				if visibleAt[index] = change.observe(index); !visibleAt[index].IsZero() || syncutil.Sleep(ctx, probeRetryDelay, nil) != nil {
 					return
 				}
 			}

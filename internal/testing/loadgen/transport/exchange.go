@@ -15,6 +15,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/history"
 )
 
@@ -236,7 +237,7 @@ func (s *Service) DoPersistently(ctx context.Context, exchange *Exchange) {
 	for {
 		s.Do(exchange)
 		exchange.Sent = started
-		if !exchange.IsTransient() || time.Since(started) > maxRetryPeriod || !Sleep(ctx, 2*retryDelay) {
+		if !exchange.IsTransient() || time.Since(started) > maxRetryPeriod || syncutil.Sleep(ctx, 2*retryDelay, nil) != nil {
 			return
 		}
 		exchange.Retried = exchange.Retried || exchange.wasSent()
@@ -251,16 +252,6 @@ func (s *Service) Call(ctx context.Context, exchange *Exchange, output any) erro
 		return exchange.Failure()
 	}
 	return exchange.Decode(output)
-}
-
-// Sleep waits for duration, and returns false if ctx ended first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
 }
 
 // Interval returns the times of the exchange. scheduled may be zero.

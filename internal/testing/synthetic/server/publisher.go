@@ -11,9 +11,9 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 const (
@@ -72,7 +72,7 @@ func (p *publisher) publish(frames ...[]byte) error {
 
 // Run implements daemon.Service. It syncs the log, so that publish never has to.
 func (p *publisher) Run(ctx context.Context) error {
-	for transport.Sleep(ctx, syncInterval) {
+	for syncutil.Sleep(ctx, syncInterval, nil) == nil {
 		if err := p.log.Sync(); err != nil {
 			return err
 		}

@@ -7,8 +7,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 )
 
 const reconnectDelay = 500 * time.Millisecond
@@ -51,6 +51,6 @@ func (r *Relay) followHost(ctx context.Context, hostURL string) {
 			return r.publish(frames...)
 		})
 		r.node.Logger.Debug("subscription ended", "host", hostURL, "error", err)
-		transport.Sleep(ctx, reconnectDelay)
+		_ = syncutil.Sleep(ctx, reconnectDelay, nil)
 	}
 }
