@@ -27,7 +27,7 @@ func IsSameService(names, otherNames string) bool {
 		slices.ContainsFunc(strings.Fields(names), func(name string) bool { return slices.Contains(strings.Fields(otherNames), name) })
 }
 
-// isMemberResponse reports whether a response is from the service. A member of an earlier release sends no names.
+// isMemberResponse reports whether a response is from the service. The mirror of a relay sends members and no names.
 func (s *replicatedService) isMemberResponse(header http.Header) bool {
 	if names := header.Get(ServiceHeader); names != "" && s.names != "" {
 		return IsSameService(names, s.names)

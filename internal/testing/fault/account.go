@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/testing/loadgen/population"
 	"mumble.social/mumble/internal/testing/loadgen/session"
-	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
@@ -77,7 +77,7 @@ func (e *execution) rotateKeys(ctx context.Context) (string, error) {
 			subject := e.Population.PickBulkSubject(random)
 			e.Commit("write_rotating", time.Now(), id, account.BeginCreate(population.Like, subject), account.BeginCreate(population.Repost, subject))
 		})()
-		defer transport.Sleep(ctx, rotationInterval)
+		defer syncutil.Sleep(ctx, rotationInterval, nil)
 		return session.Poll(ctx, func() error { return e.RotateSigningKey(id) })
 	})
 	return fmt.Sprintf("the host acknowledged %d rotations", roundCount), err
