@@ -227,9 +227,9 @@ func (w *world) startServices() bool {
 
 func (w *world) waitUntilReady(services ...*service) bool {
 	for _, s := range services {
-		for _, m := range s.members {
-			isReady := w.waitUntil(m.name+" is ready", func() error {
-				return w.send(request{node: m, method: http.MethodGet, path: "/readyz", isSilent: true}).decode(nil)
+		for index := range s.members { // A concurrent fault can replace the machine at index.
+			isReady := w.waitUntil(s.name+" is ready", func() error {
+				return w.send(request{node: s.members[index], method: http.MethodGet, path: "/readyz", isSilent: true}).decode(nil)
 			})
 			if !isReady {
 				return false
