@@ -1,5 +1,5 @@
 // Package view assembles the processes of a view from its two tiers: a query node over an indexer
-// in the same process, or a stateless query node over remote indexers. A View runs its parts in one
+// in the same process, or a query node over remote indexers. A View runs its parts in one
 // errgroup.
 package view
 

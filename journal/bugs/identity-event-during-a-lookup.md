@@ -11,7 +11,7 @@ the handle 72 s later, also in e71e2c6. The next lookup was due after 24 hours, 
 Members apply commands as before. The handle was now invalid after 28 s.
 
 **Not changed.** A verified handle outlasts eight failed lookups, which took 27 s in both releases, because a move makes it fail for a while. A new view
-finds it invalid at once. That fits the violation, whose later comparisons agreed, but its logs are gone. The manual now [states these rules](../../docs/views.md#handles).
+finds it invalid at once. That fits the violation, whose later comparisons agreed, but its logs are gone. The manual now [states these rules](../../docs/reads.md#handles).
 
 **Cost.** One more lookup in that case.
 

@@ -22,7 +22,7 @@ limit of 0.01% failed reads**: 17,221 reads got 503, nearly all from the busiest
 confirmed, is that the admission queue serves the newest first in a burst, and refuses after 250 ms. It used 14.8 cores for views, 7.4 for hosts,
 2.9 for relays and 2.5 for the generator, and 36 GB of memory.
 
-![Latency over time in run 4](../../docs/images/peak.svg)
+![Latency over time in run 4](images/peak.svg)
 
 ### Run 1: a cold query cache stopped ingestion
 

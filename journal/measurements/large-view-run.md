@@ -33,7 +33,7 @@ Identities were merged with the indexers on 20 of 80 cores, probably limited by 
 | Damage and repair, 60 s | 40 ms, 242 ms | 11 ms, 111 ms | 21.3, 4.6 |
 | Migration, 20 s | 37 ms, 69 ms | 7 ms, 46 ms | 16.6, 3.9 |
 
-![Latency over time](../../docs/images/large-view.svg)
+![Latency over time](images/large-view.svg)
 
 - **Repair.** 600,000 repositories each lost a commit within 16.8 s. The last was fetched 20.2 s after the first damage, and the last of 2,986 timed ones was
   repaired after 20.3 s. From its own damage, a gap took 0.68 s at the median and a final commit 3.7 s; the longest took 5.2 s. All were repaired from commits, and

@@ -23,7 +23,7 @@ import (
 func newAdminCommand() *cli.Command {
 	const accountArgument = "DID|HANDLE"
 	return &cli.Command{
-		Name: "admin", Category: categoryOperate, Usage: "manage a host's invites and accounts, or a relay's bans and quotas",
+		Name: "admin", Category: categoryOperate, Usage: "manage a host's invites and accounts, a relay's bans and quotas, or a view's takedowns and bans",
 		Flags: []cli.Flag{
 			newURLFlag("url", "`URL` of the node", false),
 			&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the node's administration token (admin-token in its data directory), or a host's named token"},

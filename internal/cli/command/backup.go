@@ -30,7 +30,7 @@ const backupKeyFileName = "backup-key"
 func newBackupCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "backup",
-		Usage: "copy the state of a running directory, host or indexer to an encrypted file",
+		Usage: "copy the state of a running directory, host, indexer or view of one process to an encrypted file",
 		Description: "The file holds every write acknowledged before the command started. It is encrypted with the key of the node's archive. " +
 			"For a node without one, the key is --archive-key-file, or else " + backupKeyFileName + " in --config-dir, which the first backup creates.",
 		ArgsUsage: "FILE",

@@ -16,7 +16,7 @@ import (
 func newMemberCommand() *cli.Command {
 	return &cli.Command{
 		Name:     "member",
-		Usage:    "list, add or remove the members of a replicated directory, host or indexer",
+		Usage:    "list, add or remove the members of a replicated directory, host, relay or indexer",
 		Category: categoryOperate,
 		Commands: []*cli.Command{
 			{Name: "list", Usage: "show the members, as their leader sees them", Flags: newNodeAdminFlags(newJSONFlag()), Action: listMembers},

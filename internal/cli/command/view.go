@@ -26,7 +26,7 @@ func newViewCommand() *cli.Command {
 		Category: categoryNetwork,
 		Usage:    "run a view: verify and index the network, and serve feeds",
 		Description: "With --directory, one process verifies, stores and serves everything.\n" +
-			"With --indexer, the process is a stateless query node over `mumble indexer` processes.",
+			"With --indexer, the process is a query node over `mumble indexer` processes, and stores no repositories.",
 		Flags: newDaemonFlags("127.0.0.1:4300", append(newIngestionFlags(false),
 			newURLListFlag("indexer", "`URL` of any member of each partition; the others are discovered", false),
 			newViewSecretFlag(false),

@@ -1,0 +1,776 @@
+# Journal
+
+The journal records why Mumble is built as it is: each problem, the options that were tried with their numbers, and what failed. An entry describes the code
+at the time of its writing, and is kept when that changes. For today's product, read [the manual](../docs/README.md).
+
+| Directory | An entry is |
+|---|---|
+| [decisions](decisions) | A design decision, with its alternatives |
+| [bugs](bugs) | A bug, with its symptom, cause, fix and test. The open ones are in the [known issues](../docs/known-issues.md). |
+| [measurements](measurements) | A benchmark run, a profile or a check of the product, with its method |
+
+## Start here
+
+These entries explain most of today's design.
+
+| Entry | Explains |
+|---|---|
+| [One state machine for relays and views, and how it is tested](decisions/sync-state-machine.md) | How relays and views decide what to apply |
+| [The identity barrier](decisions/identity-barrier.md) | Why a former key is never accepted |
+| [Taking the directory off the critical path](decisions/barrier-candidates.md) | What the barrier costs between sites, and the alternatives |
+| [When the head audit may fetch, and who asks the hosts](decisions/head-audit.md) | How a lost commit is told from a late one |
+| [Deferring commits instead of dropping them](decisions/deferral.md) | What happens to commits under overload |
+| [A view receives each frame once](decisions/one-copy-of-each-frame.md) | How a view uses several relays |
+| [The event log's files](decisions/event-log-format.md) | The log under every stream |
+| [The replicated write path](decisions/replicated-write-path.md) | Raft for hosts, directories and indexers |
+| [Recovery from an old or empty disk](decisions/recovery-from-an-old-disk.md) | What Raft lacks when a disk forgets |
+| [The log archive](decisions/log-archive.md) | How a service outlives its machines |
+| [One restore path for a host](decisions/host-restore-from-the-archive.md) | Where a restored host gets its data |
+| [A relay on the Raft layer, without writing its stream twice](decisions/replicated-relay.md) | A relay that survives a machine |
+| [How a host stores repositories](decisions/host-repository-storage.md) | A host's tables |
+| [Migration as one state machine](decisions/migration-state-machine.md) | Why a move loses no write |
+| [The storage layout of a view](decisions/view-storage-layout.md) | An indexer's tables |
+| [A read keeps the snapshot at which it began](decisions/pinned-reads.md) | Why a read is consistent |
+| [An index of every account's newest feed items](decisions/timeline-index.md) | How timelines are merged |
+| [Admitting reads without a queue](decisions/admission-without-a-queue.md) | How a view refuses excess reads |
+| [One scheduler per node](decisions/scheduler.md) | How a node divides its processors |
+| [Checking histories](decisions/history-checker.md) | How the promises are checked |
+| [A simulation of the whole system](decisions/whole-system-simulation.md) | How rare faults are found |
+| [Where the time goes](measurements/where-the-time-goes.md) | What limits freshness on many machines |
+
+## Decisions
+
+### Hosts
+
+- [A follower refuses for an overloaded leader](decisions/follower-refusal.md)
+- [A purge beside other accounts' writes](decisions/host-fairness.md)
+- [A purge is a selection, followed by idempotent batches](decisions/purge-is-a-selection-and-idempotent-batches.md)
+- [A retried write happens once](decisions/retried-writes.md)
+- [Creates share a commit while a host has a backlog](decisions/creates-share-a-commit-in-a-backlog.md)
+- [How a host stores repositories](decisions/host-repository-storage.md)
+- [Listing changed repositories and finding commits](decisions/host-change-listing.md)
+- [OAuth and other credentials on a replicated host](decisions/oauth.md)
+- [One hosting state, and one path for changes](decisions/one-hosting-state-and-one-mutation-path.md)
+- [One JSON library](decisions/one-json-library.md)
+- [One MST editor over encoded nodes](decisions/mst-over-encoded-nodes.md)
+- [Service tokens without a JWT library](decisions/service-tokens.md)
+- [The host's write path at ordinary load](decisions/host-write-path.md)
+- [The order of a sign-up's two writes](decisions/publishing-a-sign-up.md)
+- [What a commit costs a host](decisions/host-cost-per-commit.md)
+- [What a host adds to the tail of freshness](decisions/tail-of-host-writes.md)
+- [Which services the host keeps private state for](decisions/proxy-to-other-services.md)
+
+### Moves between hosts
+
+- [A departed copy is never public](decisions/departed-copy-is-private.md)
+- [A move names the revision that it kept](decisions/a-move-names-its-revision.md)
+- [A return is authorized like a first arrival](decisions/return-replaces-credentials.md)
+- [Activation while the previous host keeps signing](decisions/previous-host-keeps-signing.md)
+- [Migration as one state machine](decisions/migration-state-machine.md)
+- [The order of a migration](decisions/migration-order.md)
+- [When a host stops signing, and what it fetches before it starts](decisions/host-fencing-and-recovery.md)
+
+### Directory and identities
+
+- [A host retains the operations that its accounts depend on](decisions/lost-directory-operations.md)
+- [A node's copy of the directory from a relay](decisions/directory-copy-from-a-relay.md)
+- [Directory timestamps](decisions/directory-timestamps.md)
+- [Following a standard directory](decisions/following-a-standard-directory.md)
+- [Following a standard directory](decisions/standard-directory.md)
+- [How often a node reads the directory](decisions/barrier-pacing.md)
+- [Identity barrier or directory lease](decisions/barrier-or-lease.md)
+- [Recovering a directory from copies of its log](decisions/directory-recovery.md)
+- [Storing 30 million identities](decisions/identity-mirror-storage.md)
+- [Taking the directory off the critical path](decisions/barrier-candidates.md)
+- [The identity barrier](decisions/identity-barrier.md)
+
+### Replication and storage
+
+- [A full disk](decisions/full-disks.md)
+- [A rolling restart behind nginx](decisions/restart-behind-a-proxy.md)
+- [A second accepted secret, and a relay's bans of domains and rates](decisions/group-secret-rotation-and-relay-policies.md)
+- [An erasure that checks its result](decisions/erasure-that-checks-its-result.md)
+- [Erasing deleted data from a member's files](decisions/erasing-deleted-data.md)
+- [Format versions and rolling upgrades](decisions/format-migrations.md)
+- [How a client finds the members of a replicated service](decisions/finding-members.md)
+- [One fsync for each commit of a single host, with two copies](decisions/one-fsync-with-two-copies.md)
+- [Spare nodes](decisions/spare-nodes.md)
+- [The cost of an idle group](decisions/idle-groups.md)
+- [The event log's files](decisions/event-log-format.md)
+- [The replicated write path](decisions/replicated-write-path.md)
+- [Timeouts and pauses](decisions/timeouts-and-pauses.md)
+
+### Restores and the archive
+
+- [A host's changes wait for the archive unless they say otherwise](decisions/host-changes-wait-for-the-archive.md)
+- [A partition keeps its position and its policies in the archive](decisions/view-record-in-the-archive.md)
+- [A relay's replay confirms an old disk](decisions/replay-confirms-an-old-disk.md)
+- [An old disk or a reboot, and a pause across a restore](decisions/old-disk-or-reboot.md)
+- [Blobs as objects in the archive](decisions/blobs-in-the-archive.md)
+- [Consumers report the revisions that a restore has lost](decisions/consumers-report-lost-revisions.md)
+- [One restore path for a host](decisions/host-restore-from-the-archive.md)
+- [Recovery from an old or empty disk](decisions/recovery-from-an-old-disk.md)
+- [Restoring a host](decisions/host-restore.md) (**partly superseded** by [One restore path for a host](decisions/host-restore-from-the-archive.md))
+- [Starting with a record outside the disks](decisions/start-decision.md)
+- [The archive's object store and encryption](decisions/archive-object-store.md)
+- [The log archive](decisions/log-archive.md)
+- [What a relay keeps outside its disk](decisions/relay-record.md)
+
+### Relays and synchronization
+
+- [A commit waits for one identity barrier](decisions/provisional-commits.md)
+- [A crawl must not delay a takedown](decisions/repair-priorities.md)
+- [A new account waits for its host](decisions/new-accounts-wait-for-their-host.md)
+- [A purge without proofs](decisions/purges-without-proofs.md)
+- [A relay on the Raft layer, without writing its stream twice](decisions/replicated-relay.md)
+- [A relay used half of eight processors](decisions/relay-saturation.md)
+- [A relay's cost per commit, with and without AVX-512](decisions/relay-cost-per-commit.md)
+- [A view receives each frame once](decisions/one-copy-of-each-frame.md)
+- [CPU per commit in the sync pipeline](decisions/sync-pipeline-cost.md)
+- [Dead, idle and rate-limited hosts](decisions/dead-and-idle-hosts.md)
+- [Deferring commits instead of dropping them](decisions/deferral.md)
+- [Importing from a named view](decisions/named-views.md)
+- [K-256 verification in eight lanes](decisions/k256-verification-in-lanes.md)
+- [Keeping live commits fresh during a purge](decisions/purge-overload.md) (**partly superseded** by [Deferring commits instead of dropping them](decisions/deferral.md))
+- [One fsync for a relay's frames, heads and cursors](decisions/relay-durability.md)
+- [One scheduler per node](decisions/scheduler.md)
+- [One state machine for relays and views, and how it is tested](decisions/sync-state-machine.md)
+- [Packed proofs](decisions/packed-proofs.md)
+- [Readiness per host, and status in order with commits](decisions/readiness-per-host.md)
+- [Records and commits of other implementations](decisions/foreign-content.md)
+- [Removing the SHA-256 assembly](decisions/sha256-assembly.md)
+- [Splitting the sync engine into packages](decisions/sync-packages.md)
+- [Subscribers that are behind](decisions/lagging-subscribers.md)
+- [Two relays in full, or one in full and one as heads only](decisions/relay-heads-only.md) (**superseded** by [A view receives each frame once](decisions/one-copy-of-each-frame.md))
+- [When the head audit may fetch, and who asks the hosts](decisions/head-audit.md)
+
+### Views
+
+- [A count is exact, absent or marked](decisions/exact-counts.md)
+- [A feed loads new posts before it applies them](decisions/preloading-new-posts.md)
+- [A read keeps the snapshot at which it began](decisions/pinned-reads.md)
+- [A reader's follows and likes, without packed rows](decisions/first-read.md)
+- [A timeline waits for memory](decisions/read-memory-latency.md) (**partly superseded** by [Cells live in segments that the collector does not scan](decisions/cache-segments.md))
+- [A view of one process becomes partitions](decisions/splitting-a-view-of-one-process.md)
+- [A view's recent writes are not in Pebble's memtable](decisions/write-back-tables.md)
+- [Admitting reads without a queue](decisions/admission-without-a-queue.md)
+- [An index of every account's newest feed items](decisions/timeline-index.md)
+- [Applying a view's commands on many cores](decisions/parallel-apply.md)
+- [Backfill and the serial part of the indexer](decisions/view-backfill.md)
+- [Cells live in segments that the collector does not scan](decisions/cache-segments.md)
+- [Compaction, purges and restarts of a view](decisions/view-compaction.md)
+- [Compressing responses](decisions/response-compression.md)
+- [DEFLATE with vectors](decisions/vector-deflate.md)
+- [Fills keep their connection](decisions/fill-streams.md)
+- [Fills of many partitions](decisions/fills-of-many-partitions.md)
+- [HTTP and compression for reads](decisions/read-http-path.md) (**partly superseded** by [Compressing responses](decisions/response-compression.md))
+- [Indexes change online](decisions/online-indexes.md)
+- [Large changes to one repository](decisions/view-large-changes.md)
+- [Notifications and continuations have indexes](decisions/notifications-by-recipient.md)
+- [Notifications without an index of their own](decisions/notifications-on-read.md) (**superseded** by [Notifications and continuations have indexes](decisions/notifications-by-recipient.md))
+- [Overload of a query node](decisions/read-overload.md) (**superseded** by [Admitting reads without a queue](decisions/admission-without-a-queue.md))
+- [Reading a viral post](decisions/hot-objects.md)
+- [Reads while a partition is down or slow](decisions/partial-responses.md)
+- [Restarting a view under reads](decisions/warm-start.md)
+- [Scheduling a view's storage, and one memory budget](decisions/scheduling-storage.md)
+- [Search in segments](decisions/search-segments.md)
+- [Sorted lists, the follow graph and mutes for apps](decisions/sorted-lists-for-apps.md)
+- [Splitting partitions, and feed positions](decisions/view-partition-handover.md)
+- [Takedowns in a view](decisions/view-takedowns.md)
+- [The cost of a cold read over many partitions](decisions/partition-fan-out.md)
+- [The cost of a miss](decisions/fill-cost.md)
+- [The CPU time of a read](decisions/read-cost.md)
+- [The fixed cost of a read](decisions/fixed-cost-of-a-read.md)
+- [The margin of a view in a purge](decisions/purge-margin.md)
+- [The methods of the official app](decisions/app-methods.md)
+- [The query tier: a coherent cache against scatter-gather](decisions/query-cache.md) (**partly superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
+- [The search index](decisions/search-index.md) (**superseded** by [Search in segments](decisions/search-segments.md))
+- [The serial stage of a view: parallel commit and the account cache](decisions/parallel-commit.md)
+- [The storage layout of a view](decisions/view-storage-layout.md)
+- [Threadgates, postgates and list blocks](decisions/gates-on-read.md)
+- [Trending from indexes alone](decisions/trending-by-multilevel-sampling.md)
+- [Views export what they have verified](decisions/views-export-repositories.md)
+- [Views of selected collections](decisions/views-of-selected-collections.md)
+- [What a write costs a view](decisions/view-write-cost.md)
+- [Which responses an unknown account marks](decisions/marks-of-unknown-accounts.md)
+
+### Streams of a view, and labels
+
+- [A Jetstream cursor over many partitions](decisions/jetstream-cursors.md)
+- [Exact snapshots and cursors in subscribeChanges](decisions/exact-change-streams.md)
+- [Jetstream has one horizon](decisions/jetstream-horizon.md)
+- [Labels and feed generators](decisions/labels.md)
+- [One subscription for each labeler](decisions/one-label-subscription.md)
+
+### Web client and Go client
+
+- [Resized images and video from the view: built, and not in use](decisions/media-through-the-view.md)
+- [The web client: no build step, and where credentials go](decisions/web-client.md)
+- [Verifying a post in the browser](decisions/web-provenance.md)
+
+### Tests and tools
+
+- [A population of realistic readers](decisions/realistic-readers.md)
+- [A simulation of the whole system](decisions/whole-system-simulation.md)
+- [Checking histories](decisions/history-checker.md)
+- [Faults are injected from outside the daemons](decisions/fault-injection-by-interposition.md)
+- [How the load generator knows the right answer](decisions/load-generator-model.md)
+- [One process per test](decisions/one-process-per-test.md)
+- [One view of 30 million accounts, without loading them](decisions/synthetic-hosts.md)
+- [Requests are counted in fixed arrays, and alerts are tested with their real durations](decisions/request-metrics-and-alerts.md)
+
+## Measurements
+
+### Speed and cost
+
+- [CPU per operation beside the peers](measurements/peer-comparison.md)
+- [Figures of earlier releases](measurements/figures-of-earlier-releases.md)
+- [Loading 2 million accounts into 25 views](measurements/loading-a-population.md)
+- [One view of 16 million accounts](measurements/large-view-run.md)
+- [One view on many machines](measurements/scale-out.md)
+- [Overload of a view and a host, at a small size](measurements/small-overload-runs.md)
+- [The baseline, and later versions against it](measurements/baseline.md)
+- [The cost of the correctness fixes on the main job](measurements/cost-of-the-correctness-fixes.md)
+- [The peak load after the overload redesign](measurements/peak-after-the-overload-redesign.md)
+- [The purges at a smaller scale](measurements/purges-at-a-smaller-scale.md)
+- [The redesigned read and write paths at full size](measurements/redesigned-paths-at-full-size.md)
+- [The whole network on 1,000 machines](measurements/whole-network-run.md)
+- [The workloads at full size](measurements/full-size-runs.md)
+- [What limits a view's ingestion](measurements/view-ingestion-limits.md)
+- [What the archive and the fixes beside it cost the main job](measurements/cost-of-the-archive-at-peak.md)
+- [Where a read spends its time](measurements/where-a-read-spends-its-time.md)
+- [Where a small host spends a commit](measurements/where-a-host-spends-a-commit.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
+- [Where the time goes in a purge](measurements/purge-at-full-size.md)
+
+### Checks and reviews
+
+- [A review of changed tests](measurements/review-of-changed-tests.md)
+- [A review of the changed tests of views and streams](measurements/review-of-changed-tests-views.md)
+- [A review of the tests that changed with the archive](measurements/review-of-changed-tests-archive.md)
+- [A review of the tests that changed with the redesigns](measurements/review-of-changed-tests-redesigns.md)
+- [A review of the tests that changed with the tuning of the main paths](measurements/review-of-changed-tests-tuning.md)
+- [A timeline lacked its last post during a move (not reproduced)](measurements/timeline-without-its-last-post.md)
+- [An independent check after the tuning](measurements/independent-check-of-the-tuning.md)
+- [An independent check of procedures](measurements/independent-check-of-procedures.md)
+- [An independent check of restores, the audit, search and labels](measurements/independent-check-of-changes.md)
+- [Checking restores, status changes, interrupted moves and subscriptions](measurements/checking-procedures.md)
+- [Comparing answers with the reference AppView and PDS](measurements/comparison-with-the-reference.md)
+- [Does a takedown outlast a move in a view? (not a bug)](measurements/takedown-status-after-a-move.md)
+- [First use from the documentation alone](measurements/newcomer-check.md)
+- [Independent check of identity barriers](measurements/independent-check-of-barriers.md)
+- [Independent check of the promises](measurements/independent-check.md)
+- [Independent checks of recorded requests after the correctness fixes](measurements/independent-check-of-the-fixes.md)
+- [Regression tests for the faults of release bbd5010](measurements/regression-tests-of-procedures.md)
+- [Suspected bugs of hosts and replication](measurements/suspects-of-hosts.md)
+- [Suspected bugs of query nodes, clients and tools](measurements/suspects-of-queries-and-clients.md)
+- [Suspected bugs of relays and ingestion](measurements/suspects-of-ingestion.md)
+- [Suspected bugs of restores](measurements/suspects-of-restores.md)
+- [Testing limits at their boundaries](measurements/limit-tests.md)
+- [Two leads about upgrades of views](measurements/unconfirmed-leads-of-view-upgrades.md)
+- [Two suspects of overload that were no defects of ingestion](measurements/fetches-during-a-pause-of-all-relays.md)
+
+## Bugs
+
+### Hosts
+
+- [A compressed upload was stored compressed](bugs/compressed-upload-is-stored-as-is.md)
+- [A deactivated account's OAuth export hid the 401 challenge](bugs/export-hides-nonce-challenge.md)
+- [A delayed or repeated write undid a later one](bugs/delayed-duplicate-undoes-later-write.md)
+- [A deleted account shadowed its reused handle](bugs/deleted-account-shadows-handle.md)
+- [A deleted account's handle resolved in a view](bugs/handle-of-a-deleted-account.md)
+- [A deposed leader denied an uploaded blob](bugs/deposed-leader-denies-blob.md)
+- [A directory's clock expired a new blob](bugs/directory-clock-expires-blob.md)
+- [A double click on the account page reported a failure for a change that took effect](bugs/double-click-on-account-page.md)
+- [A double click on the sign-in or sign-up page gave an error](bugs/double-click-on-sign-in.md)
+- [A failover invalidated a fresh emailed code](bugs/failover-invalidates-code.md)
+- [A feed generator's 429 paused all anonymous reads through a host](bugs/proxied-retry-after-pauses-host.md)
+- [A former leader consumed a new DPoP proof](bugs/former-leader-consumes-proof.md)
+- [A full pool aborted progressing transfers and kept stalled ones](bugs/progressing-transfers-are-aborted.md)
+- [A handover of leadership failed a change of handle](bugs/handover-fails-identity-change.md)
+- [A handover of leadership failed OAuth requests and forms](bugs/handover-fails-oauth-requests.md)
+- [A host accepted a post that no view shows](bugs/large-post-is-accepted-but-not-shown.md)
+- [A host buffered large proxied responses without a bound](bugs/proxied-responses-are-buffered-without-a-bound.md)
+- [A host group accepted state that its oldest member could not keep](bugs/new-state-in-mixed-host-group.md)
+- [A leaked session could use another host's rotation key](bugs/leaked-session-uses-other-host.md)
+- [A legacy blob reference had no size limit, and a move changed a blob's type](bugs/blob-size-and-type-checks.md)
+- [A paused indexer member undid a takedown](bugs/delayed-takedown-copies.md)
+- [A paused view made a host run out of file descriptors](bugs/outbound-connections-exhaust-descriptors.md)
+- [A proxied read got 401 during a key rotation](bugs/proxied-read-fails-in-key-rotation.md)
+- [A reassigned domain stayed taken](bugs/reassigned-handle-stays-taken.md)
+- [A repeated applyWrites committed again, or failed](bugs/repeated-apply-writes.md)
+- [A request in progress outlived a password change](bugs/request-outlives-revocation.md)
+- [A response with status 101 defeated every timeout](bugs/unrequested-status-101.md)
+- [A session prevented a change of the password by changing the handle or key](bugs/identity-change-prevents-password-change.md)
+- [A session prevented a change of the password while hashing was slow](bugs/slow-hash-outlasts-reservation.md)
+- [A wait for a lock or a did:web document starved a request](bugs/lock-wait-outlasts-reservation.md)
+- [A write waited for eight retries of a failed key rotation](bugs/write-waits-for-failed-rotation.md)
+- [Abandoned `listBlobs` calls starved a host, and five addresses took all imports](bugs/few-clients-starve-a-host.md)
+- [An abandoned form undid a later change](bugs/overtaken-form-undoes-later-change.md)
+- [An abandoned request undid a later change of an account](bugs/abandoned-request-undoes-account-change.md)
+- [An access token could take over an account through `getServiceAuth`](bugs/service-token-takeover.md)
+- [An interrupted identity change was denied, or never ended](bugs/interrupted-identity-change.md)
+- [An OAuth grant for preferences included drafts, bookmarks and mutes](bugs/preference-scope-includes-private-state.md)
+- [Deletes that met a key rotation were committed one at a time](bugs/rotation-serializes-deletes.md)
+- [Deleting and recreating an account cleared its takedowns](bugs/recreation-clears-takedowns.md)
+- [Excess writes waited in a connection pool until they timed out](bugs/writes-behind-a-pool.md)
+- [Followers failed writes that the leader accepts](bugs/follower-fails-uploads.md)
+- [Large replies made a proxied thread fail](bugs/large-replies-fail-proxied-reads.md)
+- [Locally served methods ignored the audience of an `rpc:` scope](bugs/local-method-ignores-audience.md)
+- [Notifications were read before they were seen, and new after a move](bugs/notification-read-state.md)
+- [One device's preferences undid another's](bugs/concurrent-preference-changes.md)
+- [Pages of bookmarks and mutes ignored revisions, or called a post deleted](bugs/pages-of-private-lists.md)
+- [Periodic stalls of a host's writes](bugs/write-stalls.md)
+- [`QueryView` got 501 for an app's query](bugs/app-query-through-the-host.md)
+- [Saving settings erased newer private state while an account was deactivated](bugs/preferences-erase-private-state.md)
+- [The fifth attempt of an overtaken request undid a later write](bugs/fifth-attempt-undoes-later-write.md)
+- [The final upload omitted the last commit](bugs/final-upload-omits-last-commit.md)
+- [The host's own retries used up an account's rate limit](bugs/attempts-consume-rate-limit.md)
+- [The host's pages accepted a password of one character](bugs/short-password-at-reset.md)
+- [The host's proxy followed redirects](bugs/proxy-follows-redirects.md)
+- [The lookup of a request ID ignored the last level's bloom filters](bugs/request-lookup-ignores-filters.md)
+- [The move of an inactive account made every notification unread](bugs/read-state-of-inactive-account.md)
+- [The revision of a deleted record counted as lost](bugs/deleted-record-counts-as-lost.md)
+- [Three kinds of 429 lacked `Retry-After`, and a generator's empty page lost its cursor](bugs/missing-retry-after.md)
+
+### Moves between hosts
+
+- [`--abort` reported a success that was none](bugs/abort-reports-false-success.md)
+- [`--late-writes keep` overwrote a deactivated account on a standard host](bugs/late-writes-on-a-host-that-reports-no-arrival.md)
+- [`--late-writes keep` overwrote an account that another device had moved](bugs/late-writes-after-another-devices-move.md)
+- [A backup from before an import restored an empty account](bugs/backup-before-an-import.md)
+- [A blob that the new host had taken down stopped every move](bugs/taken-down-blob-stops-a-move.md)
+- [A delayed import replaces an active repository at the reference PDS](bugs/delayed-import-at-a-standard-host.md)
+- [A delayed request of a migration undid a later one](bugs/delayed-migration-request.md)
+- [A fenced host acknowledged drafts, mutes, bookmarks and preferences](bugs/fenced-host-acknowledges-private-state.md)
+- [A fenced host acknowledged updateSeen](bugs/fenced-host-acknowledges-read-state.md)
+- [A former host reported changes of its old copy as the account's](bugs/former-host-reports-success.md)
+- [A large audit log made a takeover permanent](bugs/large-audit-log-prevents-recovery.md)
+- [A move adopted or lost the late writes of a standard host](bugs/late-writes-of-a-standard-host.md)
+- [A move could not be completed after a sign-out](bugs/signed-out-move-cannot-resume.md)
+- [A move failed for preferences that the host had accepted](bugs/escaped-preferences-block-move.md)
+- [A move made a deactivated account public](bugs/move-publishes-deactivated-account.md)
+- [A move made every notification unread while the old host's view was down](bugs/move-without-a-view-loses-read-state.md)
+- [A move made recently read notifications unread](bugs/move-reads-seen-time-before-the-fence.md)
+- [A move to the reference PDS omitted a blob that had been uploaded there before](bugs/temporary-blob-on-the-reference-host.md)
+- [A move took an emptied account for a new one](bugs/resumed-move-reactivates-emptied-account.md)
+- [A move undid a deactivation during its last copy](bugs/deactivation-after-the-fence.md)
+- [A move with the standard methods skipped the last commits](bugs/move-skips-previous-host.md)
+- [A new host signed below a revision that views had accepted](bugs/imported-revision-is-lowered.md)
+- [A preference outside `app.bsky` blocked a move to the reference PDS](bugs/foreign-preference-blocks-move.md)
+- [A recovery after a failure in the step `create` made a deactivated account public](bugs/recovery-forgets-a-deactivation.md)
+- [A recovery changed the directory before it found a damaged backup](bugs/recovery-verifies-too-little.md)
+- [A recovery changed the identity before the new host refused its handle](bugs/recovery-checks-handle-too-late.md)
+- [A recovery discarded the newer download of an interrupted move](bugs/recovery-discards-download.md)
+- [A recovery kept earlier preferences, and reported them as later](bugs/recovery-keeps-earlier-preferences.md)
+- [A recovery left a thief's key in control](bugs/recovery-leaves-thief-in-control.md)
+- [A recovery made a deactivated account public](bugs/backup-omits-a-deactivation.md)
+- [A recovery overwrote a newer copy on a former host](bugs/recovery-overwrites-newer-copy.md)
+- [A recovery replaced the only copy of later preferences and drafts](bugs/recovery-overwrites-later-preferences.md)
+- [A recovery that completed a move undid a change of the handle](bugs/recovery-undoes-a-handle-change.md)
+- [A recovery that continued an unfinished move overwrote a newer copy](bugs/resumed-recovery-overwrites-a-newer-copy.md)
+- [A repeated upload overwrote an account that another device had moved](bugs/repeated-upload-overwrites-a-moved-account.md)
+- [A resumed migration forgot its source and options](bugs/resumed-migration-forgets-its-intent.md)
+- [A resumed move gave up the commits that a restore had lost](bugs/resumed-move-ignores-lost-commits.md)
+- [A resumed move left a deactivated account public](bugs/resumed-move-publishes-a-deactivated-account.md)
+- [A resumed move never imported again after the new host's restore](bugs/resumed-move-skips-lost-import.md)
+- [A resumed move overwrote an account that was already in use](bugs/resumed-move-overwrites-used-account.md)
+- [A resumed move to the reference PDS blamed another device](bugs/import-time-is-taken-for-a-revision.md)
+- [A resumed move undid a change of the handle](bugs/move-undoes-a-handle-change.md)
+- [A return to a former host revived old mutes, bookmarks and drafts](bugs/return-revives-private-state.md)
+- [A second import at the reference PDS lost a record](bugs/second-import-loses-shared-block.md)
+- [A split or move put deleted accounts into the successor's Raft log](bugs/move-copies-deleted-account-into-raft-log.md)
+- [A takedown at a standard host counted as a deactivation](bugs/takedown-is-backed-up-as-deactivation.md)
+- [A truncated blob stopped every migration, and a return ignored the handle](bugs/truncated-blob-stops-migration.md)
+- [A verified backup lacked a blob, or kept a damaged one](bugs/verified-backup-lacks-blobs.md)
+- [An abort confirmed the removal of a second rotation key without a message](bugs/abort-confirms-a-removed-rotation-key.md)
+- [An abort restored the rotation keys from before the move](bugs/abort-restores-former-rotation-keys.md)
+- [An account that was taken down could not move in the browser](bugs/taken-down-account-cannot-move-in-browser.md)
+- [`migrate --abort` discarded a published move of the first release](bugs/abort-of-published-format-2-move.md)
+- [The advised `--from-backup` lost the writes of a healthy old host](bugs/advised-backup-loses-writes.md)
+- [The advised deletion of a newer copy blocked the recovery](bugs/advised-deletion-blocks-a-recovery.md)
+- [The browser reported that a signed move of a taken-down account was canceled](bugs/taken-down-abort-leaves-fence.md)
+- [The check of blobs exceeded the rate limit of the reference PDS](bugs/blob-check-exceeds-a-rate-limit.md)
+- [The copy of an abandoned move acknowledged `updateSeen`](bugs/abandoned-copy-acknowledges-read-state.md)
+- [The former copy of a `did:web` account was never erased](bugs/former-copy-of-a-web-account.md)
+- [The former host of a did:web acknowledged writes after the move](bugs/former-host-acknowledges-web-writes.md)
+- [The hourly pass erased accounts that had not left](bugs/erasure-of-arriving-account.md)
+- [The old host acknowledged writes after a published move](bugs/writes-after-published-move.md)
+
+### Directory and identities
+
+- [A 301 at the directory turned identity changes into false successes](bugs/redirect-discards-directory-operation.md)
+- [A cached `did:web` document fenced an account on its current host](bugs/cached-document-fences-account.md)
+- [A cached did:web document hid an account that had moved in](bugs/cached-web-document.md)
+- [A change of the rotation key nullified a concurrent change by the host](bugs/rotation-key-change-nullifies-host-operation.md)
+- [A deposed leader published an outdated operation](bugs/deposed-leader-publishes-operation.md)
+- [A did:web without a document stayed visible](bugs/removed-web-document.md)
+- [A directory leader's clock closes every recovery window](bugs/directory-clock-ahead.md)
+- [A directory without its key starts a second log](bugs/directory-without-key-starts-second-log.md)
+- [A failed checkpoint request hid a directory's second log](bugs/failed-checkpoint-hides-second-log.md)
+- [A first rotation key undid a change of handle or signing key](bugs/first-rotation-key-reverts-identity.md)
+- [A handle lookup cancelled a later `#identity` event](bugs/identity-event-during-a-lookup.md)
+- [A host missed a move in a restored directory](bugs/host-cursor-in-a-restored-directory.md)
+- [A host that rebooted during a directory outage answered nothing](bugs/reboot-during-directory-outage.md)
+- [A missing account on the former host ended a fence](bugs/missing-account-ends-web-fence.md)
+- [A paused query node understated its identity age](bugs/identity-age-in-transit.md)
+- [A replaced rotation key cannot undo its replacement](bugs/replaced-key-cannot-undo.md)
+- [A restored directory loses identities that other nodes hold](bugs/restored-directory-loses-identities.md)
+- [A stranger blocks or weakens a directory's recovery](bugs/stranger-blocks-directory-recovery.md)
+- [A view kept the former key and host of a did:web](bugs/former-key-of-a-web-identity.md)
+- [A view that restarted during a directory outage refused every read](bugs/restart-without-directory.md)
+- [An account stayed fenced after its lost operation had returned to the directory](bugs/returned-operation-leaves-fence.md)
+- [An indexer with a new disk knew only the directory member that was down](bugs/empty-indexer-lacks-directory-members.md)
+- [Hanging handles failed the others of their batch](bugs/hanging-handles-fail-their-batch.md)
+- [The export by time skips operations](bugs/export-by-time-skips-operations.md)
+- [Valid DID documents were misread](bugs/did-documents-are-misread.md)
+
+### Replication and storage
+
+- [A crash undoes a change of membership](bugs/crash-undoes-membership-change.md)
+- [A disk from before a lost majority serves the abandoned history](bugs/abandoned-history-returns.md)
+- [A few requests blocked everyone's writes or sign-ins at a follower](bugs/bodies-block-forwarded-requests.md)
+- [A follower with a blocked disk is elected and stays](bugs/blocked-follower-elected.md)
+- [A large entry deposes every leader](bugs/large-entry-deposes-leader.md)
+- [A member wins one term twice](bugs/term-won-twice.md)
+- [A query node stayed on the feed of a stalled or removed member](bugs/feed-of-a-stalled-member.md)
+- [A removal right after a failure left a group without a majority](bugs/removal-after-a-failure-loses-majority.md)
+- [A removed member stays ready](bugs/removed-member-stays-ready.md)
+- [A removed member's log kept a group from electing a leader](bugs/non-voter-sets-vote-floor.md)
+- [A snapshot or an absent member prolongs deleted data](bugs/deleted-data-outlives-bound.md)
+- [A survivor's uncommitted entries reuse sequence numbers (open)](bugs/survivor-tail-reuses-sequence-numbers.md)
+- [Containers deleted each other's witnesses](bugs/containers-share-a-witness-directory.md)
+- [Damage to the last commit is dropped silently](bugs/damaged-last-commit.md)
+- [Failover without a tail](bugs/failover-without-a-tail.md)
+- [`Mumble-Members` was trusted too far](bugs/member-lists-trusted-too-far.md)
+- [Nodes stayed with a stopped member behind a reverse proxy](bugs/failover-behind-a-proxy.md)
+- [One damaged event stops a member](bugs/damaged-event-stops-member.md)
+- [One foreign identity hid a replicated host while its first member was down](bugs/foreign-identity-blocks-member-discovery.md)
+- [Requests to a member carried the public URL's Host header](bugs/host-header-of-member-requests.md)
+- [The erasure trims entries that the store lacks](bugs/erasure-trims-unflushed-entries.md)
+- [The first member of a grown group formed a second group on an empty disk](bugs/empty-founder-splits-grown-group.md)
+- [The supplied proxy keeps a client on a paused host member](bugs/proxy-keeps-client-on-paused-member.md)
+- [Two healthy members elect no leader](bugs/vote-floor-deadlock.md)
+
+### Restores and the archive
+
+- [A host on an old disk started without the relay that had its last commit](bugs/old-disk-skips-silent-relay.md)
+- [A host that restarts on an empty disk denies its accounts](bugs/empty-host-denies-accounts.md)
+- [A late relay fenced new accounts repeatedly](bugs/late-relay-fences-repeatedly.md)
+- [A late relay's cursor counted as a loss](bugs/late-relay-cursor-counts-as-a-loss.md)
+- [A lying relay fenced accounts, or returned an old seal](bugs/lying-relay-in-recovery.md)
+- [A minimum revision of a lost write was met](bugs/minimum-revision-of-a-lost-write.md)
+- [A move back from a restored host replaced the only complete repository](bugs/move-from-restored-host-replaces-former-copy.md)
+- [A recovering host waited for requests that it held itself](bugs/recovery-waits-for-its-own-requests.md)
+- [A relay demoted a restored host](bugs/relay-demotes-restored-host.md)
+- [A relay gave anyone the skipped commits of an inactive account](bugs/recovery-frames-of-inactive-account.md)
+- [A relay that stopped soon after its first subscription skipped events](bugs/relay-forgets-first-cursor.md)
+- [A repeated key rotation superseded a silent relay's commits](bugs/former-machine-repeats-rotation.md)
+- [A restarted relay's cursor hid its later events from a host](bugs/stored-cursor-hides-later-events.md)
+- [A restore announced an inactive account as active](bugs/restore-announces-earlier-activation.md)
+- [A restore around a key rotation locked the account](bugs/restore-around-key-rotation.md)
+- [A restore gave up an arrival whose commits a relay still had](bugs/restore-ignores-previous-host.md)
+- [A restore ignored skipped commits above a relay's head](bugs/restore-ignores-skipped-commits.md)
+- [A restore left a departed account's copy outdated, without a mark](bugs/restore-skips-departed-account.md)
+- [A restore left an account with `handle.invalid`](bugs/restore-keeps-outdated-handle.md)
+- [A restore missed events in a relay's socket](bugs/restore-misses-unread-events.md)
+- [A restore never ended after a start on an empty disk](bugs/restore-waits-after-not-found.md)
+- [A restore published commits of a desynchronized account](bugs/restore-publishes-hidden-commits.md)
+- [A restored host forked below a revision that a relay could not prove](bugs/restore-forks-below-unsigned-revision.md)
+- [A restored host missed events that a relay had received but not stored](bugs/restore-misses-events-in-relay.md)
+- [A restored host served a head that it knew to be outdated](bugs/restored-host-serves-outdated-head.md)
+- [A retry after a restore republished a deleted post](bugs/restore-forgets-request-ids.md)
+- [A second restore forgot that an inactive account must be signed again](bugs/second-restore-forgets-deferred-signature.md)
+- [A second restore took a departed account's outdated copy for complete](bugs/second-restore-forgets-departed-loss.md)
+- [A starting relay reported no cursor for its hosts](bugs/starting-relay-reports-no-cursor.md)
+- [A survivor and a backup answer from a state that may be old](bugs/answers-before-recovery.md)
+- [A witness vouches for a disk after the member ran elsewhere](bugs/witness-of-former-machine.md)
+- [An old disk from a group of one elects itself](bugs/old-disk-of-sole-voter.md)
+- [FutureCursor lowered the seq that a relay had stored for a host](bugs/future-cursor-lowers-stored-seq.md)
+- [The backup of an empty node replaced a complete backup](bugs/backup-of-empty-node-replaces-backup.md)
+- [The first commit after a restore declares the revisions that it skips](bugs/first-commit-after-a-restore.md)
+- [The former group served beside a restored host](bugs/former-group-after-restore.md)
+- [The import of a restored head leaves `RepoBehind`](bugs/import-of-the-restored-head.md)
+- [The minimum revision of a lost write was met after a deletion](bugs/minimum-revision-of-a-lost-write-after-a-deletion.md)
+- [Views disagreed with a host that had gone back](bugs/views-disagree-after-host-rollback.md)
+
+### Relays and synchronization
+
+- [A backlog that expired by age was not spooled](bugs/retention-age-is-not-announced.md)
+- [A ban by name missed a host without TLS](bugs/ban-by-name-misses-host.md)
+- [A busy host never compared itself with a late relay](bugs/busy-host-skips-late-comparison.md)
+- [A catch-up or a purge took the readers' processors](bugs/catch-up-delays-reads.md)
+- [A corrupt spooled frame displaced another relay's copy](bugs/corrupt-spooled-frame-displaces-valid-copy.md)
+- [A deactivation or takedown was lost](bugs/status-change-is-lost.md)
+- [A deactivation right after a key rotation or a move gave 503](bugs/deactivation-after-new-epoch.md)
+- [A distant relay trimmed a backlog before the view had copied it](bugs/backlog-copier-limited-by-round-trip.md)
+- [A dozen slow exports froze a view](bugs/slow-exports-freeze-view.md)
+- [A few failing accounts delayed every check of their host](bugs/failing-accounts-delay-their-host.md)
+- [A few hundred broken accounts hid their whole host after a reboot](bugs/broken-accounts-hide-host.md)
+- [A flood of small commits kept every bulk commit waiting](bugs/small-commits-starve-bulk-ones.md)
+- [A host did not tell an empty relay to crawl it](bugs/host-does-not-renew-crawl.md)
+- [A lagging mirror reported no staleness](bugs/mirror-reports-no-staleness.md)
+- [A lying relay postponed a repair without limit](bugs/announcements-postpone-repair.md)
+- [A mirror behind a congested link reported no staleness](bugs/congested-mirror-reports-no-staleness.md)
+- [A mirror refused a cursor that its relay had issued](bugs/mirror-refuses-a-lost-cursor.md)
+- [A purge that is slow to store exceeds its share of a view](bugs/slow-purge-exceeds-its-share.md)
+- [A relay dropped commits that its own repair had overtaken](bugs/relay-drops-overtaken-commits.md)
+- [A relay dropped most of a backlog that it skipped](bugs/relay-drops-a-skipped-backlog.md)
+- [A relay hid the status of an inactive account after a key rotation](bugs/relay-hides-status-in-new-epoch.md)
+- [A relay never crawled a host on a private http:// address](bugs/crawl-request-omits-scheme.md)
+- [A relay published commits twice after a partial write, and refused its own cursor](bugs/relay-repeats-torn-batch.md)
+- [A relay sent no `#sync` for an account that returned from a deletion](bugs/relay-omits-sync-after-return.md)
+- [A relay that had never read a host stood in for one that had banned it](bugs/empty-relay-beside-a-ban.md)
+- [A relay that started empty denied that accounts exist](bugs/empty-relay-denies-accounts.md)
+- [A relay uses a directory entry before it is durable](bugs/relay-uses-entry-before-it-is-durable.md)
+- [A restarted relay did not look for a host's members again](bugs/restarted-relay-forgets-host-members.md)
+- [A restarted view fetched repositories whose commits its relay retained](bugs/restored-spool-opens-false-gap.md)
+- [A stall was charged as work](bugs/stall-is-charged-as-work.md)
+- [A standard host was never audited or repaired](bugs/standard-host-is-not-audited.md)
+- [A view fetched an account that was waiting in a busy relay](bugs/overtaken-account-is-fetched.md)
+- [A view never erased an account that a standard host had deleted](bugs/standard-deletion-is-not-erased.md)
+- [A view that lagged in a purge lost its backlog, and fetched the repositories](bugs/purge-outlasts-the-relays-retention.md)
+- [A view that was paused during a catch-up fetched undamaged repositories](bugs/paused-view-drops-its-backlog.md)
+- [A view without relays alternated between stale and ready](bugs/staleness-flaps-without-relays.md)
+- [A view's restart discarded its spooled backlog](bugs/restart-discards-spooled-backlog.md)
+- [Accounts that moved in bypassed a relay's limit](bugs/moved-accounts-bypass-limit.md)
+- [An account that its host had lost stayed visible](bugs/lost-account-stays-visible.md)
+- [An account that was inactive without a known reason stayed unknown](bugs/desynchronized-account-stays-unknown.md)
+- [An account that was not fetched was "not found"](bugs/unfetched-account-is-not-found.md)
+- [An empty relay whose clock was behind lowered its sequence numbers](bugs/empty-relay-clock.md)
+- [An inactive account with a new key stayed unavailable](bugs/inactive-account-stays-unavailable.md)
+- [Changes of status kept a new view from serving](bugs/status-changes-block-new-view.md)
+- [Commits of `did:web` accounts were dropped, or cost an export](bugs/web-commits-are-dropped.md)
+- [Events ended the wait for a new host early](bugs/hints-end-the-wait-for-an-activation.md)
+- [Fetched commits were outside the memory budget](bugs/fetched-commits-outside-budget.md)
+- [Hosts of `did:web` accounts were forgotten, and moves were not noticed](bugs/web-only-host-is-not-audited.md)
+- [One account's backlog delayed its whole host in a relay, and was fetched by a view](bugs/relay-backlog-delays-host.md)
+- [One failed or silent `getFrames` cost fetches or 10 s](bugs/get-frames-failure-discards-backlog.md)
+- [One failing page of listRepos stopped the audit of a standard host](bugs/failing-page-stops-sweep.md)
+- [One large frame blocked a stream for good](bugs/oversized-frame-blocks-stream.md)
+- [`pendingGaps` stayed above zero after a host's upgrade](bugs/postponed-gap-is-not-retried.md)
+- [Slow hosts kept others from repairs and from the copy of their seals](bugs/slow-hosts-starve-others.md)
+- [The deletion of an inactive account was lost](bugs/deletion-of-inactive-account-is-lost.md)
+- [Valid repositories could not be read](bugs/valid-repositories-are-unreadable.md)
+
+### Views
+
+- [`#C++` also counted as `#c`](bugs/hashtag-matches-its-prefix.md)
+- [A busy timeline or a gated viral post was never served](bugs/late-items.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
+- [A cold cache refused reads beside idle processors](bugs/cold-cache-refuses-reads.md)
+- [A deactivation lifted the account's threadgates](bugs/deactivation-lifts-threadgates.md)
+- [A deep read of a changing list needed a fill for each cached window](bugs/window-eviction-repeats-fills.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
+- [A Jetstream cursor from a burst repeated events after a split](bugs/successor-counts-as-trimmed.md)
+- [A leftover `--standby` stopped a partition's rebuild](bugs/leftover-standby-flag.md)
+- [A long list showed part of a commit](bugs/part-of-a-commit-in-a-long-list.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
+- [A move retired its source before the successor could ingest](bugs/successor-without-a-directory.md)
+- [A muted list lapsed while its owner was unknown](bugs/muted-list-lapses.md)
+- [A page behind many hidden items timed out](bugs/hidden-items-time-out-a-page.md)
+- [A page of muted notifications kept older ones unread](bugs/muted-notifications-keep-badge.md)
+- [A query node with a lagging feed reported no staleness](bugs/lagging-query-node-reports-no-staleness.md)
+- [A read with a minimum revision gave 401 or an empty timeline](bugs/first-read-of-a-new-account.md)
+- [A refused quote notified once its subject was deleted](bugs/refused-quote-of-a-deleted-post.md)
+- [A reply to a parent that the view never received chooses its own root](bugs/reply-to-an-unknown-parent-names-its-root.md)
+- [A rolling upgrade left one member with wrong counts](bugs/format-2-follower-counts.md)
+- [A search omitted a match of an account whose revision it reported](bugs/search-omits-match-of-a-shown-account.md)
+- [A search or a page of bookmarks mixed revisions](bugs/search-and-bookmarks-at-one-revision.md)
+- [A split or move lost a claimed handle and the status beneath a takedown](bugs/state-lost-in-a-split.md)
+- [A stranger's record made the official client reject whole responses](bugs/record-fails-the-official-client.md)
+- [A view never erased an account whose owner had emptied it](bugs/emptied-account-is-not-erased.md)
+- [A view that missed a move guessed which writes it had lost](bugs/view-guesses-what-a-move-lost.md)
+- [A withheld account stayed in counts](bugs/superseded-accounts-in-counts.md)
+- [A withheld or unconfirmed account counted as absent](bugs/unknown-accounts-counted-as-absent.md)
+- [An app's page of two lists skipped entries](bugs/page-of-two-lists.md)
+- [An unconfirmed account was served with a deleted post](bugs/unconfirmed-account-is-served.md)
+- [Anonymous requests filled a relay's and a view's memory](bugs/anonymous-requests-fill-memory.md)
+- [Apps received placeholder times and creators](bugs/placeholder-times-in-apps.md)
+- [Blocked accounts and redacted records stayed in lists](bugs/blocks-and-redaction-in-lists.md)
+- [Counts and some lists omitted an unknown account silently](bugs/counts-omit-unknown-accounts.md)
+- [Counts include what lists omit](bugs/counts-differ-from-lists.md) (**superseded** by [A count is exact, absent or marked](decisions/exact-counts.md))
+- [Counts were newer than the reported revision](bugs/counts-newer-than-a-pin.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
+- [getPostThreadV2 omitted replies to a deleted reply](bugs/flat-thread-omits-detached-replies.md)
+- [Hidden notifications end the unread count](bugs/hidden-items-end-the-unread-count.md)
+- [Immediate refusals took a view's processors](bugs/immediate-refusals-collapse.md)
+- [Incomplete bodies and unread responses held memory without a bound](bugs/slow-clients-hold-memory.md)
+- [Likes and reposts were listed without a revision of their subject](bugs/likes-without-a-revision.md)
+- [Lists omitted a possible blocker without saying so](bugs/possible-blocker-is-omitted-silently.md)
+- [Lists omitted a withheld or never fetched account without saying so](bugs/unknown-account-without-entries-is-omitted-silently.md)
+- [Lists omitted unconfirmed accounts without saying so](bugs/unconfirmed-account-is-omitted-silently.md)
+- [One sampled like could lead `trending`](bugs/trending-with-one-like.md)
+- [Only the limit of open files bounded the memory of connections](bugs/connections-outside-budget.md)
+- [Paging skipped items](bugs/paging-that-skipped-items.md)
+- [Query nodes changed their routing table too early](bugs/routing-table-too-early.md)
+- [Query nodes ignored a partition restored from before its move](bugs/restored-partition-after-move.md)
+- [Queued requests were served for clients that had left](bugs/reads-of-disconnected-clients.md)
+- [Reads waited for seconds in a client's connection pool](bugs/reads-behind-a-pool.md)
+- [Search missed links and handles without a facet](bugs/search-misses-plain-links.md)
+- [Search missed matching posts](bugs/search-misses.md)
+- [Search missed words with invisible characters, and topics missed hashtags](bugs/search-misses-invisible-characters.md)
+- [Slow reads made each other slower](bugs/slow-reads-index-all-commits.md)
+- [Stalled clients displaced a slow one](bugs/stalled-clients-displace-a-slow-one.md)
+- [The backup of a retired partition replaced the last usable one](bugs/retired-partition-replaces-its-backup.md)
+- [The documented upgrade order failed timelines](bugs/upgrade-order-fails-timelines.md)
+- [The failover of an indexer under read load](bugs/indexer-failover.md)
+- [The responses of fills could take 768 MiB per partition](bugs/fill-responses-outside-budget.md)
+- [Threadgates and postgates could be bypassed](bugs/bypassed-gates.md)
+- [Three endpoints lacked the size limit of a page](bugs/pages-without-a-size-limit.md)
+- [Two views at the same revisions disagreed on a gate](bugs/views-disagree-on-a-gate.md)
+- [Undone reposts starved a timeline](bugs/undone-reposts-starve-a-timeline.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
+
+### Streams of a view, and labels
+
+- [A clock difference made a Jetstream cursor skip events](bugs/jetstream-clock-differences.md)
+- [A crash lost applied labels](bugs/labels-lost-in-a-crash.md)
+- [A Jetstream cursor from a burst skipped events](bugs/jetstream-cursor-from-a-burst.md)
+- [A Jetstream cursor of the last time plus 1 repeated an event and hid a gap](bugs/jetstream-cursor-plus-one.md)
+- [A read was older than the same node's stream](bugs/read-older-than-stream.md)
+- [A ready view lacked labels of a default labeler](bugs/incomplete-labelers.md)
+- [A replay showed an account that its host no longer had](bugs/replay-shows-lost-account.md)
+- [A split or move renumbered Jetstream events](bugs/move-renumbers-jetstream.md)
+- [A view missed the labels of a restored labeler](bugs/restored-labeler-passes-the-cursor.md)
+- [An unsupported label made a key rotation repeat a labeler's stream](bugs/unsupported-label-rewinds-stream.md)
+- [Checks for takedowns made live streams fall behind](bugs/takedown-checks-delay-live-streams.md)
+- [Jetstream accepted a cursor from the period that a restore had lost](bugs/jetstream-after-a-restored-view.md)
+- [Jetstream deleted an account that returned](bugs/jetstream-deletes-account-that-returns.md)
+- [Jetstream misjudged a replay's cursor after two rebuilds](bugs/jetstream-rebuild-during-a-replay.md)
+- [Jetstream named records that a taken-down account had written](bugs/jetstream-names-records-of-hidden-account.md)
+- [Jetstream refused a cursor that it had delivered](bugs/jetstream-refuses-a-delivered-cursor.md) (**superseded** by [Jetstream has one horizon](decisions/jetstream-horizon.md))
+- [Jetstream refused the documented number of DIDs](bugs/jetstream-dids-in-the-url.md)
+- [Jetstream silently skipped events](bugs/jetstream-gaps.md)
+- [Jetstream skipped events after a clock's correction or a rebuild](bugs/jetstream-after-a-clock-step-or-a-rebuild.md)
+- [Labels that preceded the publication of their key were lost](bugs/labels-before-their-key.md)
+- [One commit stopped a view with many apps](bugs/oversized-change-event.md)
+- [Streams replayed what a view had taken down](bugs/replay-serves-taken-down-content.md)
+
+### Web client and Go client
+
+- ["Stay on the current host" left the account fenced](bugs/web-abort-leaves-fence.md)
+- [A browser repeated a move that had been completed and reversed](bugs/web-move-keeps-outdated-operation.md)
+- [A command's first write went to a stopped or paused member](bugs/first-write-goes-to-stopped-member.md)
+- [A contended draft that was delayed and edited was published twice](bugs/web-contended-draft-is-published-twice.md)
+- [A contended post failed beside another device's mutes](bugs/web-post-fails-beside-mutes.md)
+- [A delayed profile save undid later edits after a reload](bugs/web-profile-request-id-lost-in-a-reload.md)
+- [A delayed profile, preference or mute of the browser undid a later change](bugs/web-delayed-settings-undo-later-ones.md)
+- [A did:web move adopted a commit of the former host](bugs/web-move-adopts-later-commit.md)
+- [A draft that another tab had corrected was published twice](bugs/web-draft-corrected-in-another-tab.md)
+- [A draft that was edited after an unknown outcome was published twice](bugs/web-edited-draft-is-published-twice.md)
+- [A lagging view made the browser vote twice](bugs/web-duplicate-poll-votes.md)
+- [A late response lowered a client's position token](bugs/late-response-lowers-position.md)
+- [A leftover draft overwrote or deleted a published post](bugs/web-draft-changes-published-post.md)
+- [A mute did not reach another tab](bugs/mute-in-another-tab.md)
+- [A poll did not follow its post](bugs/web-poll-outlives-post.md)
+- [A post that was killed just before its output was published twice](bugs/post-is-confirmed-before-its-output.md)
+- [A profile save omitted a name that was typed back](bugs/web-profile-save-ignores-a-restored-name.md)
+- [A repeated `post` was saved twice, and a second one was dropped silently](bugs/repeated-post-is-saved-twice.md)
+- [A repeated follow or block in the browser saved nothing](bugs/repeated-follow-in-browser-not-saved.md)
+- [A second device changed only the former host's copy](bugs/commands-act-on-former-host.md)
+- [A second sign-in at the new host forgot a signed move](bugs/web-sign-in-forgets-signed-move.md)
+- [A slow copy in the browser replaced a later one](bugs/web-slow-copy-replaces-later-one.md)
+- [A stored handle selected another account](bugs/stale-handle-selects-wrong-account.md)
+- [A verified post implied a verified poll](bugs/web-verification-omits-poll.md)
+- [A view at `localhost` could not sign in at the reference PDS](bugs/web-sign-in-at-reference-host.md)
+- [`account login` kept the revision of a lost write](bugs/login-keeps-a-lost-revision.md)
+- [An edited draft reused a deleted URI, or its delayed version appeared later](bugs/web-delayed-draft-version.md)
+- [An emoji became part of a domain, and `#2024年` was no tag](bugs/web-facets-cross-scripts.md)
+- [An undo in the browser kept a duplicate while the view lagged](bugs/web-undo-keeps-duplicate.md)
+- [An undo in the browser left a duplicate that the view had not indexed](bugs/undo-in-lagging-view-keeps-duplicate.md)
+- [An undo kept a duplicate that its view had taken down](bugs/undo-keeps-taken-down-duplicate.md)
+- [An undo succeeded at a former host](bugs/undo-at-a-former-host.md)
+- [An undo timed out while it listed a large collection](bugs/undo-lists-every-record.md)
+- [Another app's writes made every post of the browser fail](bugs/web-post-starved-by-other-writes.md)
+- [Cached pages and a lagging view showed an undone state](bugs/web-pages-disagree.md)
+- [Drafts were lost, posted twice or posted under another account](bugs/web-drafts-across-tabs.md)
+- [`follow --allow-stale` wrote nothing after an unfollow](bugs/follow-trusts-stale-view.md)
+- [Four errors of the web client](bugs/web-client-small-cases.md)
+- [Notifications that were never shown became read](bugs/unshown-notifications-become-read.md)
+- [One of eight concurrent mutes in the browser got `InvalidSwap`](bugs/web-concurrent-mutes-fail.md)
+- [One tab's image appeared in another tab's draft](bugs/web-draft-takes-another-tabs-image.md)
+- [`post` waited for a paused member, and `UploadBlob` failed at a stopped one](bugs/clients-do-not-fail-over.md)
+- [Signing out one device on the account page ended all of that app's](bugs/sign-out-ends-every-device.md)
+- [The browser moved an account from hosts that could not hand over every write](bugs/web-move-loses-writes-of-source.md)
+- [The browser sent preferences and mutes without a version](bugs/web-settings-without-a-version.md)
+- [The browser verified a post with a key that the directory could forge](bugs/web-verification-trusts-directory.md)
+- [The browser's backup did not report a blob that the host lacks](bugs/web-backup-hides-missing-blob.md)
+- [The browser's move overwrote newer data](bugs/web-move-uses-stale-copy.md)
+- [The browser's move undid a deactivation during its last step](bugs/web-move-undoes-late-deactivation.md)
+- [The browser's settings needed the directory on a host of an earlier release](bugs/web-settings-on-an-earlier-host-need-the-directory.md)
+- [The browser: discarded drafts, counts and cached lists](bugs/browser-discards-and-list-updates.md)
+- [The Go client repeated a put or delete under a new request ID](bugs/repeated-put-has-new-request-id.md)
+- [The Go client trusted a view that lagged or omitted data](bugs/client-trusts-an-incomplete-view.md)
+- [The Go client's undo succeeded without deleting](bugs/go-undo-keeps-record.md)
+- [The web client's reactivation gave up lost commits without a warning](bugs/web-reactivation-gives-up-commits.md)
+- [Two pins at once lost one](bugs/web-preference-updates-overlap.md)
+
+### Tests and tools
+
+- [A restore of `https://localhost` lost its sign-ups](bugs/bare-hostname-selects-wrong-scheme.md)
+- [An account of a deleted network made a name ambiguous](bugs/deleted-network-shadows-a-name.md)
+- [Intermittent test failures](bugs/intermittent-tests.md)
+- [`mumble audit` accepted forged feed items, and omitted takedowns](bugs/audit-accepts-forged-items.md)
+- [`mumble audit` accused a view with a default labeler](bugs/audit-accuses-labeled-view.md)
+- [`mumble check` accepted four kinds of wrong response](bugs/checker-accepts-wrong-responses.md)
+- [`mumble post help` posted nothing](bugs/post-named-help.md)
+- [`mumble status` called a view ready that was over 25 s behind](bugs/status-hides-a-stale-view.md)
+- [`mumble status` hid nodes that could not reach a healthy host](bugs/status-hides-unreachable-host.md)
+- [`mumble trace` called a lagging query node up to date](bugs/trace-reports-the-partitions-revision.md)
+- [`mumble trace` called a node up to date that refused the account](bugs/trace-misses-unconfirmed-account.md)
+- [`mumble trace` called a view up to date that hid the post](bugs/trace-calls-hidden-post-up-to-date.md)
+- [`mumble trace` said "up to date" while the host was unreachable](bugs/trace-without-host.md)
+- [`mumble up` moved nodes to machines without their data](bugs/up-moves-nodes-to-empty-machines.md)
+- [The advice for a move's lost session did not help](bugs/advice-omits-new-host.md)
+- [The audit of a former host waited for a moved account](bugs/audit-waits-for-moved-account.md)
+- [The benchmark missed an unmarked omission](bugs/omissions-during-a-move.md)
+- [The dashboard missed or misdated outages](bugs/dashboard-misses-outages.md)
+- [The manual contradicted itself and the requirements](bugs/contradictions-in-the-manual.md)
+- [The test of a forged handle failed by chance](bugs/provenance-test-races-with-suggestions.md)
+- [`trace` and `audit` checked only the first node of each service](bugs/tools-check-only-the-first-node.md)
+- [`trace` took a takedown for a missing commit](bugs/trace-misreports-takedown.md)
+
+### Seals and copies at relays (superseded)
+
+A host once kept an encrypted copy of each account, called a seal, and its exports at its relays. The archive has replaced both: see
+[One restore path for a host](decisions/host-restore-from-the-archive.md). These bugs were in that mechanism.
+
+- [86 mutes replace the preferences of a late seal](bugs/mutes-replace-late-preferences.md)
+- [A backup with unmerged changes hid a late relay's seal](bugs/backup-with-interim-seal.md)
+- [A busy leader read every seal from its relay](bugs/busy-leader-reads-all-seals.md)
+- [A change of an account superseded the seal of a relay that returned later](bugs/account-change-supersedes-late-seal.md)
+- [A deletion superseded a late relay's takedown](bugs/deletion-supersedes-late-takedown.md)
+- [A key rotation undid the deletion in a late relay's seal](bugs/rotation-undoes-late-deletion.md)
+- [A late relay replaced its export with an older one](bugs/late-relay-replaces-its-export.md)
+- [A new host's copies evicted the recovery data of other hosts](bugs/backfill-evicts-recovery-exports.md)
+- [A reboot dropped a late relay's takedown](bugs/reboot-drops-late-takedown.md)
+- [A recovery superseded the seal of a relay that returned later](bugs/recovery-supersedes-late-seal.md)
+- [A recovery's seq jump makes a relay skip a seal](bugs/seq-jump-skips-seal.md)
+- [A relay discarded a seal that the next one lacked](bugs/concurrent-seals.md)
+- [A relay dropped the first seal of a former copy](bugs/former-copy-loses-its-first-seal.md)
+- [A relay missed seals, and a restore undid them](bugs/relay-misses-seals.md)
+- [A relay that had started empty could not restore a host](bugs/empty-relay-protects-no-commit.md)
+- [A replaced password undid a deactivation](bugs/replaced-password-undoes-deactivation.md)
+- [A reset through a discarded address survived the merge](bugs/reset-without-an-address-survives-merge.md)
+- [A restore lost preferences above 32 KiB](bugs/restore-loses-large-preferences.md)
+- [A restore lost private state, blobs and reports](bugs/restore-loses-private-state.md)
+- [A restore lost the records of an account that moved in and was deactivated](bugs/restore-loses-inactive-moved-account.md)
+- [A restore never ended after an activation that the relay had not confirmed](bugs/restore-waits-for-unconfirmed-activation.md)
+- [A restore silently undid a second import, or the last commits of a move](bugs/restore-undoes-later-import.md)
+- [A restore silently undid the import of an older export](bugs/restore-undoes-older-import.md)
+- [A restore skips the commits of an account with a superseded deletion](bugs/superseded-deletion-skips-commits.md)
+- [A restore supersedes a change made after one reboot](bugs/restore-supersedes-change-after-reboot.md)
+- [A second restore activated an inactive account](bugs/second-restore-activates-account.md)
+- [A second upgrade erased an account that was in use](bugs/second-upgrade-erases-account.md)
+- [A sign-up superseded a late relay's takedown](bugs/sign-up-supersedes-late-takedown.md)
+- [A write during a second upgrade erased a revived account](bugs/write-during-upgrade-erases-revived-account.md)
+- [An activation undoes the deletion in a late seal](bugs/activation-undoes-late-deletion.md)
+- [An empty placeholder superseded the repository of a late relay](bugs/placeholder-supersedes-late-repository.md)
+- [An upgraded relay could not prove its earlier heads](bugs/upgraded-relay-lacks-signed-heads.md)
+- [Merged preferences above a limit were dropped](bugs/merged-preferences-exceed-limits.md)
+- [No relay copied the import of an account that stayed inactive](bugs/inactive-import-is-not-copied.md)
+- [Revoked and spent credentials worked again](bugs/revoked-credentials-return.md)
+- [The comparison with a late relay missed its backlog](bugs/late-relay-backlog-is-ignored.md)
+- [The merge of a late seal undid later changes](bugs/merge-discards-later-changes.md)
+- [The merge of seals kept a password that a revoked one had set](bugs/merge-replays-credentials.md)
+- [The order of a merge decided whether preferences survived](bugs/small-seal-merge-order.md)
+- [The rollback of an upgrade lost sign-ups, deletions and password changes](bugs/rollback-of-an-upgrade-ignores-seals.md)
+- [The times of changed preferences made seals too large](bugs/change-times-exceed-seal.md)
+- [The upgrade from format 2 sealed no account](bugs/upgrade-seals-no-account.md)
+- [Thousands of signed moves made relays ignore an account's seal](bugs/pending-moves-overflow-a-seal.md)
