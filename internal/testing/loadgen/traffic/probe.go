@@ -183,7 +183,7 @@ func (g *Generator) observePost(change observation, viewIndex int, key populatio
 		}
 		if !g.readAtRevision(exchange, change, viewIndex, &probe.follower) {
 			exchange.Release()
-			return time.Time{}
+			break
 		}
 		if firstPageAt.IsZero() {
 			firstPageAt = exchange.Received
@@ -201,6 +201,9 @@ func (g *Generator) observePost(change observation, viewIndex int, key populatio
 				g.Network.Views[viewIndex].Name, change.rev, uri, g.Population.DID(probe.follower))
 			return firstPageAt
 		}
+	}
+	if !firstPageAt.IsZero() { // The view has the revision, so a failure of this probe is not its delay.
+		g.Recorder.Add("probe_searches_unfinished", 1)
 	}
 	return time.Time{}
 }
