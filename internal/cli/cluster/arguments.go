@@ -40,13 +40,13 @@ func (p *Plan) buildArgs(node *NodeSpec) []string {
 	return slices.Concat(args, p.buildRoleArgs(node), buildAppArgs(node, extraArgs), extraArgs)
 }
 
-// buildEnvironment tells a directory its relays, other nodes the members of a replicated directory, and a host the query
-// nodes of its view. Unlike flags, variables are ignored by the roles and the earlier versions that do not have the setting.
+// buildEnvironment tells a directory its relays, a host the query nodes of its view, and other nodes the members of a
+// replicated directory. Unlike flags, variables are ignored by the earlier versions that do not have the setting.
 func (p *Plan) buildEnvironment(node *NodeSpec) (variables []string) {
 	if node.Role == RoleDirectory {
 		return defineURLList("MUMBLE_RELAY", p.selectFirstNodes(RoleRelay, p.topology.Relays))
 	}
-	if members := p.services[RoleDirectory]; len(members) > 1 {
+	if members := p.services[RoleDirectory]; len(members) > 1 && node.Role != RoleHost {
 		variables = defineURLList("MUMBLE_DIRECTORY_MEMBER", members)
 	}
 	if node.Role == RoleHost && p.topology.Views > 0 {
