@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -25,6 +26,12 @@ type Member struct {
 func deriveMemberID(url string) uint64 {
 	digest := sha256.Sum256([]byte(url))
 	return binary.BigEndian.Uint64(digest[:])>>2 | 1<<62 // Avoids standaloneID and the IDs that Raft reserves.
+}
+
+// comparePrecedence orders the members that could found or lead a group. The order of their URLs would select the same
+// machine for every group that shares a set of machines, and a leader does several times the work of a follower.
+func comparePrecedence(url, otherURL string) int {
+	return cmp.Compare(deriveMemberID(url), deriveMemberID(otherURL))
 }
 
 // membership is replicated state. It has no members for a standalone member and for one that has not joined yet.

@@ -238,12 +238,12 @@ func (g *Group) excludeAbandonedDisks(poll pollResult) error {
 }
 
 // formGroup creates the first membership, if this member is the one to do so: the only one with data, which it has from
-// running standalone or from a backup, or else the one with the lowest URL.
+// running standalone or from a backup, or else the first by comparePrecedence.
 func (g *Group) formGroup(poll pollResult) error {
 	if len(poll.failures) > 0 {
 		return fmt.Errorf("the first start of a group needs every member: %w", poll.joinFailures())
 	}
-	founder := g.config.Members[0]
+	founder := slices.MinFunc(g.config.Members, comparePrecedence)
 	if g.applied.Index > 0 {
 		founder = g.config.MemberURL
 	}

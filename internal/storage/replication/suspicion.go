@@ -40,7 +40,7 @@ func (g *Group) suspectLeader() {
 	previous := g.suspicion
 	g.suspicion = suspicion{term: g.status.GetTerm(), attemptCount: ticksPerElection}
 	for _, url := range g.membership.listVoterURLs() {
-		if url < g.config.MemberURL && deriveMemberID(url) != g.status.Lead {
+		if comparePrecedence(url, g.config.MemberURL) < 0 && deriveMemberID(url) != g.status.Lead {
 			g.suspicion.delayTicks += ticksPerRank
 		}
 	}
