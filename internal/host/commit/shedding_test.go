@@ -138,7 +138,7 @@ func TestBacklogOfRetriedWritesIsCommittedAtFullCapacity(t *testing.T) {
 		}
 	})
 	if overload.lateCount.Load() == 0 {
-		t.Error("no write was late, so docs/limits.md is out of date")
+		t.Error("no write was late, so docs/unpreventable.md is out of date")
 	}
 }
 

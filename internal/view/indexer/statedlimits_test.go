@@ -11,7 +11,7 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// Each input is also that of a history in which the revision was kept. See docs/limits.md.
+// Each input is also that of a history in which the revision was kept. See docs/unpreventable.md.
 func TestRevisionThatLeavesNoEvidenceOfItsLossIsComparedByNumber(t *testing.T) {
 	const plcDID, webDID, requestedRev, headRev = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa", "did:web:alice.test", ids.TID(60), 90
 	superseded := repostate.Head{Rev: 20, Data: cid.SumCBOR(nil), State: repostate.AwaitingHost}
