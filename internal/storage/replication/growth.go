@@ -37,11 +37,14 @@ func (g *Group) listLaterVoterURLs(stored membership) []string {
 	return nil
 }
 
-// mayHaveLostGroup reports whether neither the disk nor the flags could name a group that this member is already in.
+// mayHaveLostDisk reports whether this member may be in a group that its disk does not name.
 // A restore and TrustDisk both ask for a new group. It requires mutex.
-func (g *Group) mayHaveLostGroup() bool {
-	return g.membership.GroupID == "" && len(g.config.Members) == 1 && !g.config.TrustDisk && g.rollbacks.getContinuity() != StateRestored
+func (g *Group) mayHaveLostDisk() bool {
+	return g.membership.GroupID == "" && !g.config.TrustDisk && g.rollbacks.getContinuity() != StateRestored
 }
+
+// mayHaveLostGroup reports whether the flags name no other member of that group either. It requires mutex.
+func (g *Group) mayHaveLostGroup() bool { return len(g.config.Members) == 1 && g.mayHaveLostDisk() }
 
 // checkSoleFounder returns nil unless a new group of one might run beside the grown group of this member.
 func (g *Group) checkSoleFounder(poll pollResult, elapsed time.Duration) error {

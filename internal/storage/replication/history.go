@@ -133,14 +133,14 @@ func (g *Group) checkAppend(senderURL string, message *raftpb.Message) error {
 	return nil
 }
 
-// noteCaller handles a connection from the member at url, which an old disk may not know. Before Raft starts, that
-// member joins the poll. Afterwards, a sole voter can only learn that it has served beside the real group. Its terms
+// noteCaller handles a connection from the member at url, which an old or empty disk and the flags may not know. Before Raft
+// starts, that member joins the poll. Afterwards, a sole voter can only learn that it has served beside the real group. Its terms
 // may then equal that group's, so no later comparison would show the difference, and the verdict is stored.
 func (g *Group) noteCaller(url, groupID string, membershipIndex uint64) error {
 	g.mutex.Lock()
 	_, isMember := g.membership.findMember(deriveMemberID(url))
 	isUnknown := !isMember && groupID != "" && groupID == g.membership.GroupID
-	if g.raft == nil && (isUnknown || groupID != "" && g.mayHaveLostGroup()) {
+	if g.raft == nil && (isUnknown || groupID != "" && g.mayHaveLostDisk()) {
 		g.callerURLs[url] = true
 	}
 	hasDiverged := isUnknown && g.isSoleLeader.Load() && membershipIndex > g.membership.Index

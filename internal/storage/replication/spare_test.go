@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -65,6 +66,36 @@ func TestSpareReplacesADestroyedLeaderAndKeepsItsPlaceAfterRestarts(t *testing.T
 	service.commitArchived("a=3")
 	requireList(t, spare.listInstance, "a", "123")
 	service.requireRestoreCount(0)
+}
+
+func TestEmptyMembersRejoinASpareThatTheirFlagsOmit(t *testing.T) {
+	t.Parallel()
+	var cluster *listCluster
+	cluster = replicationtest.New(t, "test", 4, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		configureSpares(&config, cluster.Members)
+		return openListService(node, config)
+	})
+	emptied, lost, spare := cluster.Members[:2], cluster.Members[2], cluster.Members[3]
+	for _, member := range cluster.Members[:3] {
+		member.Start()
+	}
+	appendValue(t, lost, "a=1")
+	for _, voter := range cluster.Members[:3] {
+		requireList(t, voter, "a", "1")
+	}
+	requireNoError(t, lost.Stop())
+	spare.Start()
+	waitForReplacement(t, spare, lost, cluster.Members[3:])
+	for _, member := range emptied {
+		requireNoError(t, member.Stop())
+	}
+	for _, member := range emptied {
+		requireNoError(t, os.RemoveAll(member.Config.DataDir))
+		member.Start()
+	}
+	for _, member := range emptied {
+		requireList(t, member, "a", "1")
+	}
 }
 
 func TestMemberThatIsCutOffIsReplacedOnce(t *testing.T) {
