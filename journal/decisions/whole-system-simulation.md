@@ -114,14 +114,14 @@ loaded machine, six tests of large volumes took from 2 to 6 minutes each, and tw
 
 ## Seeds 1 to about 6,600, with replicated relays
 
-At 2c8c3136, 11 failed, and none of those is fixed. A seed's scenario changes with the source.
+At 2c8c3136, 11 failed. A seed's scenario changes with the source.
 
 | Seeds | Violation | What the trace shows |
 |---|---|---|
 | 6224 | **P3: a view's revision decreased** | All three members of a host got disks from 0.9 s earlier, and lost power during their recovery. The host then published a `#sync` below a commit that both relays had, and the view followed it. |
-| 344, 2001, 2086, 3547, 3964, 5960, 6606 | P4: a commit took over 2 s without a fault | Each has a relay of three members. In 344, a commit from the network's second second never reached the view, which fetched it after 10 s. The others are not examined. |
+| 344, 2001, 2086, 3547, 3964, 5960, 6606 | P4: a commit took over 2 s without a fault | [Fixed](../bugs/late-first-subscription.md). The view subscribed late and without a cursor, and then waited 10 s for an earlier commit. |
 | 4617, 6526 | A destroyed member of a host did not become ready | An error of the simulation, since fixed. The spare had replaced that member within 12 s, but an overlapping isolation waited for the list of machines from before the loss. With `waitUntilReady` reading the current list, both seeds pass with the same faults up to the loss. |
-| 4869 | A relay did not recover | Two members got empty disks after a spare had replaced the third. They wait for the destroyed one. |
+| 4869 | A relay did not recover | Two members got empty disks after a spare had replaced the third. They waited for the destroyed one, because their flags omit the spare. Fixed: a member with an empty disk also polls the members that connect to it, as a sole founder already did. `TestEmptyMembersRejoinASpareThatTheirFlagsOmit` |
 
 In 6224's trace, the host logged no restore and answered 2.5 s after it got the old disks, so they seem to have passed for a reboot, which [the limits](../../docs/limits.md) allow. The account's identity changed next, and
 then the power failed. After the restart the host signed the old head's revision plus one, and the view accepted that as the start of a new epoch. So the first thing to try is that a host asks its relays for an account's head

@@ -68,6 +68,33 @@ func TestCommitQueuedInARelayIsNotFetched(t *testing.T) {
 	n.expectFetches(lagging, 0, 1)
 }
 
+func TestCommitFromBeforeTheFirstSubscriptionIsNotAwaited(t *testing.T) {
+	n := newNetwork(t, withoutAudit, withDeliveryTimeout(time.Hour))
+	account := n.createAccount(n.hosts[0])
+	for _, relay := range n.relays {
+		relay.setDown(true)
+	}
+	n.node.Start()
+	n.waitUntilSynchronized(account)
+	n.waitUntil("each relay has refused a subscription", func() (err error) {
+		for _, relay := range n.relays {
+			relay.update(func() {
+				if len(relay.cursors) == 0 {
+					err = fmt.Errorf("%s has had no request", relay.url)
+				}
+			})
+		}
+		return err
+	})
+	n.publish(account.commit(newPost()))
+	for _, relay := range n.relays {
+		relay.setDown(false)
+		n.waitUntil("the engine is subscribed", relay.checkSubscribed)
+	}
+	n.engine().Prioritize(account.DID)
+	n.waitUntilSynchronized(account)
+}
+
 func TestCommitQueuedBehindTheViewsBacklogIsNotFetched(t *testing.T) {
 	n, accounts := startWithAccounts(t, 1+2*backlog.AccountBacklogDivisor, withDeliveryTimeout(2*time.Second), func(n *testNetwork) { n.bufferBytes = 2 * backlog.MaxResidentBytes })
 	user, writers := accounts[0], accounts[1:]

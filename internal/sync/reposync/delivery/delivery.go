@@ -63,6 +63,7 @@ type Stream struct {
 	ReceivedAt     time.Time // When the last commit arrived.
 	DelayedAt      time.Time // When this node last kept it from delivering.
 	CursorLostAt   time.Time // When it last could not resume at this node's cursor.
+	LiveStartAt    time.Time // When it last reconnected without a cursor, and so omitted what it had published.
 	// AccountBacklogAt is when it last delivered a part of a backlog of the commit's account. It is zero for an unreliable relay.
 	AccountBacklogAt time.Time
 
@@ -148,6 +149,9 @@ func (o *Observation) mayDeliver(timing *Timing, stream *Stream, now time.Time) 
 	waitTime := now.Sub(syncutil.SelectLatest(commit.CreatedAt, stream.DelayedAt, o.ResumedAt))
 	// For a host without later commits, those of all hosts show whether the stream is approaching this one.
 	isApproaching := stream.HostPosition.isApproaching(timing, commit, now) || stream.Position.isApproaching(timing, commit, now)
+	if commit.CreatedAt.Before(stream.LiveStartAt) && !isApproaching {
+		return now.Sub(syncutil.SelectLatest(stream.LiveStartAt, stream.DelayedAt)) < timing.LiveStartTimeout
+	}
 	return waitTime < timing.DeliveryTimeout || waitTime < timing.BacklogTimeout && isApproaching
 }
 

@@ -50,6 +50,9 @@ func TestClassify(t *testing.T) {
 	superseded := advancingAt(1)
 	superseded.HostPosition.RecordOverdue(&testTiming, &Commit{RevTime: getTime(-1)}, true, time.Time{}, getTime(0))
 	cursorLost := newStream(func(s *Stream) { s.CursorLostAt = getTime(1) })
+	startedLater := newStream(func(s *Stream) { s.LiveStartAt = getTime(1) })
+	startedBehind := advancingAt(2)
+	startedBehind.LiveStartAt = getTime(1)
 
 	for _, test := range []struct {
 		name        string
@@ -97,6 +100,11 @@ func TestClassify(t *testing.T) {
 
 		{"lost cursor before CursorLossTimeout", Observation{}, []Stream{cursorLost}, 2.9, InTransit},
 		{"lost cursor at CursorLossTimeout", Observation{}, []Stream{cursorLost}, 3, Overdue},
+		{"started later, before LiveStartTimeout", Observation{}, []Stream{startedLater}, 1.2, InTransit},
+		{"started later, after LiveStartTimeout", Observation{}, []Stream{startedLater}, 1.4, Overdue},
+		{"started later, beside an idle stream", Observation{}, []Stream{startedLater, idle}, 5, InTransit},
+		{"started later, and delivering earlier commits", Observation{}, []Stream{startedBehind}, 11, InTransit},
+		{"started earlier", Observation{}, []Stream{newStream(func(s *Stream) { s.LiveStartAt = getTime(-1) })}, 9.9, InTransit},
 		{"host's stream before HostIdleTimeout", Observation{}, []Stream{newStream(func(s *Stream) { s.IsHost, s.ReceivedAt = true, getTime(498) })}, 500, InTransit},
 		{"host's stream at HostIdleTimeout", Observation{}, []Stream{newStream(func(s *Stream) { s.IsHost, s.ReceivedAt = true, getTime(497) })}, 500, Overdue},
 		{"relay that only sends other commits", Observation{}, []Stream{newStream(func(s *Stream) { s.ReceivedAt = getTime(498) })}, 500, Overdue},

@@ -35,6 +35,8 @@ type Timing struct {
 	HostIdleTimeout time.Duration
 	// CursorLossTimeout replaces DeliveryTimeout for a commit from before an idle stream lost its cursor (3 s).
 	CursorLossTimeout time.Duration
+	// LiveStartTimeout is how long after a subscription without a cursor an idle stream may deliver an earlier commit (300 ms).
+	LiveStartTimeout time.Duration
 
 	// DeliveryTimeout is how long a stream has for a commit. It restarts while this node causes the delay (10 s).
 	DeliveryTimeout time.Duration
@@ -73,6 +75,7 @@ func NewTiming(reorderBound, deliveryTimeout time.Duration) Timing {
 		FailoverTimeout:   reorderBound / 2,
 		HostIdleTimeout:   reorderBound,
 		CursorLossTimeout: reorderBound,
+		LiveStartTimeout:  min(repostate.ReorderTimeout, reorderBound),
 
 		DeliveryTimeout:       deliveryTimeout,
 		SkippedTimeout:        deliveryTimeout,

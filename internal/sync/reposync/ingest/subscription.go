@@ -100,6 +100,10 @@ func (g *Pipeline) subscribe(ctx context.Context, src *subscription) error {
 func (g *Pipeline) recordConnection(src *subscription, window *stream.Window) {
 	g.env.Lock()
 	defer g.env.Unlock()
+	health, now := &src.Health, time.Now()
+	if src.Seq == nil && health.HasAttempted { // The first listing covers the time before the first attempt.
+		health.LiveStartAt = now
+	}
 	hasBacklog := src.Seq != nil && (window == nil || *src.Seq < window.LastSeq)
 	if src.InitialEndSeq == nil && src.Seq != nil && window != nil && window.TrimmedSeq <= *src.Seq && *src.Seq <= window.LastSeq {
 		src.InitialEndSeq = &window.LastSeq
@@ -110,7 +114,6 @@ func (g *Pipeline) recordConnection(src *subscription, window *stream.Window) {
 		// The next batch must have it, or a restart would begin at the live end again and skip what lies between.
 		g.output.StoreCursorsNow()
 	}
-	health, now := &src.Health, time.Now()
 	// Only the first backlog is due to this node. Otherwise a source could postpone the audit for ever by reconnecting.
 	if hasBacklog && health.ConnectedAt.IsZero() {
 		src.DelayedAt = now

@@ -31,6 +31,7 @@ type Health struct {
 	ConnectedAt    time.Time
 	DisconnectedAt time.Time // When its last connection ended.
 	EventsLostAt   time.Time // When it last could not resume at our cursor.
+	LiveStartAt    time.Time // When it last connected without a cursor, after an earlier attempt.
 	ReceivedAt     time.Time // When the last commit arrived.
 
 	// Lag is the lowest age of a commit that arrived since about LagWindow ago, and windowLag the

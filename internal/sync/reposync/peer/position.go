@@ -73,7 +73,7 @@ func (src *Source) DescribeStream(hostID repostate.HostID, did ids.DID, now time
 	described := delivery.Stream{
 		IsHost: src.Host != nil, HasAttempted: health.HasAttempted, IsConnected: health.IsConnected, IsDelivering: src.IsDelivering(now), IsRefusing: health.IsRefusing,
 		DisconnectedAt: health.DisconnectedAt, ReceivedAt: health.ReceivedAt, DelayedAt: src.DelayedAt, CursorLostAt: health.EventsLostAt,
-		HostPosition: *src.FindWatermark(hostID), Position: src.Progress,
+		LiveStartAt: health.LiveStartAt, HostPosition: *src.FindWatermark(hostID), Position: src.Progress,
 	}
 	if src.isReliable(now) {
 		described.AccountBacklogAt = src.laggingAccounts[did]
