@@ -66,6 +66,9 @@ type SignedHead struct {
 	LastImport Import `json:"lastImport,omitzero"`
 	// LostRevs, which a host sends in getHeads, holds revisions that it may have signed, and has skipped since a restore.
 	LostRevs []RevRange `json:"lostRevs,omitempty"`
+	// IsProvisional, which a host sends in getHeads, says that it may have lost the request's KnownRev. It will recover
+	// that commit or sign above it, so the caller must not go back to this head.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // RevRange holds the revisions from First to Last, both included.
@@ -106,7 +109,7 @@ type DIDBatch struct {
 	KnownRevs []KnownRev `json:"knownRevs,omitempty"`
 }
 
-// KnownRev is the revision that a consumer has stored from the account's current host.
+// KnownRev is the revision that a consumer has stored. It can be from an earlier identity epoch.
 type KnownRev struct {
 	DID ids.DID `json:"did"`
 	Rev ids.TID `json:"rev"`

@@ -7,10 +7,12 @@ import (
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/state"
 )
 
 // A consumer that the host does not know can have the only copy of a commit. It names its revision in getHeads, and the
 // host signs above that. Anyone can send such a claim, so it causes at most one empty commit for each account and recovery.
+// Until then the response marks the head as provisional, because a new key would otherwise take the consumer back to it.
 
 // maxClaimCount bounds record.ClaimedRevs. With more claims, every head is signed again.
 const maxClaimCount = 1000
@@ -27,6 +29,18 @@ func (s *Service) SelectNewClaims(knownRevs []hostapi.KnownRev) (claims []hostap
 		}
 	}
 	return claims, nil
+}
+
+// MayLackRev reports whether rev is above the head of account, and precedes a start at which the state may have been old.
+func (s *Service) MayLackRev(account *state.Repo, rev ids.TID) (bool, error) {
+	if rev <= getStoredRev(account) {
+		return false, nil
+	}
+	if check := s.diskCheck.Load(); check != nil && rev.Time().Before(check.startedAt) {
+		return true, nil
+	}
+	stored, err := s.readRecord() // After diskCheck, which repeatDiskCheck clears once the record has its start.
+	return err == nil && stored.Cause != "" && rev <= stored.getLastLostRev(), err
 }
 
 // mayHaveLost reports whether rev is above the head of an active account, and both precede the recovery.

@@ -129,7 +129,7 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if len(claims) == 0 {
-		return s.writeHeads(w, input.DIDs)
+		return s.writeHeads(w, input)
 	}
 	// The consumer asks only once, so the response follows the leader's record of the claims.
 	r.Body = io.NopCloser(bytes.NewReader(body))
@@ -137,18 +137,25 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 		if err := s.losses.RecordClaims(r.Context(), claims); err != nil {
 			return err
 		}
-		return s.writeHeads(w, input.DIDs)
+		return s.writeHeads(w, input)
 	})(w, r)
 }
 
-func (s service) writeHeads(w http.ResponseWriter, dids []ids.DID) error {
-	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(dids))}
-	for index, did := range dids {
+func (s service) writeHeads(w http.ResponseWriter, input hostapi.DIDBatch) error {
+	knownRevs := make(map[ids.DID]ids.TID, len(input.KnownRevs))
+	for _, known := range input.KnownRevs {
+		knownRevs[known.DID] = known.Rev
+	}
+	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
+	for index, did := range input.DIDs {
 		head, repo := &output.Heads[index], s.Store.GetRepo(did)
 		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
 			head.HasArrived = !repo.IsFenced()
 		} else if head.Active {
 			var err error
+			if head.IsProvisional, err = s.losses.MayLackRev(repo, knownRevs[did]); err != nil {
+				return err
+			}
 			if head.LastImport, err = s.Store.ReadLastImport(did); err != nil {
 				return err
 			}

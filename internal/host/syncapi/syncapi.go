@@ -51,6 +51,8 @@ type service struct {
 type LossRecorder interface {
 	// CheckCursor takes the seq of a cursor that is not from this host's history.
 	CheckCursor(ctx context.Context, seq int64)
+	// MayLackRev reports whether rev is above the head of account, and may be from a history that the host has lost.
+	MayLackRev(account *state.Repo, rev ids.TID) (bool, error)
 	// SelectNewClaims returns those of knownRevs that RecordClaims must receive, on the leader.
 	SelectNewClaims(knownRevs []hostapi.KnownRev) ([]hostapi.KnownRev, error)
 	RecordClaims(ctx context.Context, claims []hostapi.KnownRev) error

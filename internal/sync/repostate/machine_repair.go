@@ -219,6 +219,12 @@ func (m *Machine) ObserveHostHead(token StepToken, answer HostHead, now time.Tim
 		m.FailStep(token, now)
 		return
 	}
+	// Only a new epoch could take a head below the stored one, and the host is about to replace this one.
+	if answer.IsProvisional && m.Head.State == AwaitingHost {
+		m.repair.isRequired = true
+		m.FailStep(token, now)
+		return
+	}
 	// Neither the erased revision nor a lower one can be shown, and the account is not deleted either.
 	if m.isErasedAhead = answer.Commit != nil && !m.Head.Commit.Defined() && m.Head.State != AwaitingHost && answer.Commit.Rev < m.Head.Rev; m.isErasedAhead {
 		m.repair.isRequired = true

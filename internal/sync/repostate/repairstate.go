@@ -82,6 +82,7 @@ type HostHead struct {
 	IsHeadUnconfirmed   bool          // The stored head may come from an old disk.
 	LastImport          hostapi.Import
 	LostRevs            []hostapi.RevRange
+	IsProvisional       bool // The host may have lost the stored head, and has neither recovered it nor signed above it yet.
 }
 
 func (r *repairState) needsCheck() bool { return r.isCheckRequested || r.expectedRev != 0 }

@@ -61,7 +61,10 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 	}
 	signatures.Verify()
 	for i, job := range r.jobs {
-		answer := repostate.HostHead{Status: repostate.ParseAccountStatus(heads[i].Active, heads[i].Status), Rev: heads[i].Rev, IsMigrationComplete: heads[i].HasArrived, LastImport: heads[i].LastImport, LostRevs: heads[i].LostRevs}
+		answer := repostate.HostHead{
+			Status: repostate.ParseAccountStatus(heads[i].Active, heads[i].Status), Rev: heads[i].Rev, IsMigrationComplete: heads[i].HasArrived,
+			LastImport: heads[i].LastImport, LostRevs: heads[i].LostRevs, IsProvisional: heads[i].IsProvisional,
+		}
 		switch {
 		case job.failure != nil:
 		case results[i].SignatureError != nil:
@@ -109,10 +112,11 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 	return heads, nil
 }
 
-// listKnownRevs returns the stored revisions that the host has signed, so that it notices those that it has lost.
+// listKnownRevs returns the stored revisions, so that the host notices those that it has lost. That includes the revisions
+// of an earlier epoch, since a host can change an account's key after such a loss.
 func (r *repairRequest) listKnownRevs() (knownRevs []hostapi.KnownRev) {
 	for _, job := range r.jobs {
-		if stored := &job.token.Head; stored.Rev != 0 && stored.State != repostate.AwaitingHost {
+		if stored := &job.token.Head; stored.Rev != 0 {
 			knownRevs = append(knownRevs, hostapi.KnownRev{DID: job.entry.DID, Rev: stored.Rev})
 		}
 	}
