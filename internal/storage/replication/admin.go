@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
@@ -173,7 +174,7 @@ func (g *Group) waitForCatchUp(ctx context.Context, url string) error {
 	for ctx.Err() == nil {
 		var targetIndex uint64
 		g.updateRaft(func() { targetIndex = g.status.GetCommit() })
-		sleep(ctx, g.config.ElectionTimeout)
+		_ = syncutil.Sleep(ctx, g.config.ElectionTimeout, nil)
 		isLeader, isBehind := false, false
 		g.updateRaft(func() {
 			isLeader = g.leadership != nil

@@ -213,9 +213,9 @@ func (b *appliedBatch) updateMembership(tx *Transaction, entry *raftpb.Entry) er
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.
 func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, proposals []*Proposal) {
 	g.events.Publish(batch.state.Position.EmittedSeq)
-	g.maintenanceSignal.notify()
+	g.maintenanceSignal.Notify()
 	if g.events.UnsyncedBytes() >= eventSyncBytes {
-		g.eventSignal.notify()
+		g.eventSignal.Notify()
 	}
 	g.metrics.appliedEntries.Add(float64(batch.entryCount))
 	g.evictLogCache(batch.state)
@@ -227,7 +227,7 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 	g.recordAppliedState(batch.state, func() {
 		g.reconfigureRaft(entries)
 		if prepared := &g.archiver.prepared; len(prepared.commands) > 0 {
-			prepared.added.notify()
+			prepared.added.Notify()
 		}
 	})
 	g.proposals.resolve(proposals, nil)

@@ -17,6 +17,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/startup"
 )
@@ -43,7 +44,7 @@ type archiver struct {
 	recordFailure atomic.Pointer[recordFailure]
 	// pauseDeadline passes only if the process is paused; see watchPauses. It is nil without an archive.
 	pauseDeadline atomic.Pointer[instant]
-	pauseSignal   signal // A request has found that deadline to have passed.
+	pauseSignal   syncutil.Signal // A request has found that deadline to have passed.
 
 	// Protected by Group.mutex.
 	serviceIndex   uint64 // The log index that service reflects.
@@ -58,8 +59,8 @@ type recordFailure struct {
 
 func (g *Group) openArchiver() {
 	g.archiver = &archiver{
-		progress: logarchive.NewProgress(), run: runState{id: rand.Text()}, pauseSignal: newSignal(),
-		prepared: preparedQueue{proposals: make(map[uint64]*Proposal), added: newSignal()},
+		progress: logarchive.NewProgress(), run: runState{id: rand.Text()}, pauseSignal: syncutil.NewSignal(),
+		prepared: preparedQueue{proposals: make(map[uint64]*Proposal), added: syncutil.NewSignal()},
 	}
 	g.archiver.service.Store(new(serviceState))
 	if g.config.ArchivesLog && g.node.Archive != nil {
@@ -187,7 +188,7 @@ func (g *Group) watchRecord(ctx context.Context) error {
 			warnings.Do(func() { g.logger.Warn("the service's record in the archive is unavailable", "error", err) })
 		case err == nil && leaderlessCount > 1 && g.isGroupRestoreDue(ctx):
 			g.updateRaft(func() { g.archiver.isRecoveryDue = true })
-			g.driverSignal.notify()
+			g.driverSignal.Notify()
 		}
 	}
 	return nil
@@ -269,7 +270,7 @@ func (s archiveSource) NoteArchived() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.notifyWaiters()
-	s.maintenanceSignal.notify()
+	s.maintenanceSignal.Notify()
 }
 
 // containsEntry reports whether the history of this disk, whose epochs have boundaries, has a committed entry.

@@ -110,7 +110,7 @@ func (g *Group) limitTable(ctx context.Context) error {
 			return err
 		}
 	} else if fill >= 1 {
-		g.drainSignal.notify()
+		g.drainSignal.Notify()
 	}
 	return nil
 }

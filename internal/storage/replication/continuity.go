@@ -98,7 +98,7 @@ func (g *Group) mergeRollbacks(other rollbackRecord) {
 		g.endLeadership()
 	}
 	g.broadcastAnnouncement()
-	g.rollbacksSignal.notify()
+	g.rollbacksSignal.Notify()
 }
 
 // publishContinuity requires mutex.

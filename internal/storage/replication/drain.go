@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // handoverDelay lets clients learn of the new leader before the old one stops listening.
@@ -21,7 +23,7 @@ func (g *Group) Drain(ctx context.Context) {
 	var waits sync.WaitGroup
 	wasLeader := g.handOverLeadership(ctx)
 	if wasLeader {
-		waits.Go(func() { sleep(ctx, max(handoverDelay, g.config.ElectionTimeout/2)) })
+		waits.Go(func() { _ = syncutil.Sleep(ctx, max(handoverDelay, g.config.ElectionTimeout/2), nil) })
 	}
 	// Only its sender knows of a request that is still in transit, and whose outcome a closed tunnel would make unknown.
 	g.updateRaft(func() {
@@ -52,7 +54,7 @@ func (g *Group) handOverLeadership(ctx context.Context) (wasLeader bool) {
 			break
 		}
 		wasLeader = true
-		sleep(ctx, g.config.ElectionTimeout/ticksPerElection)
+		_ = syncutil.Sleep(ctx, g.config.ElectionTimeout/ticksPerElection, nil)
 	}
 	return wasLeader
 }
@@ -68,7 +70,7 @@ func (g *Group) hasResponsiveVoter() bool {
 func (g *Group) waitForForwardedRequests(ctx context.Context, url string) {
 	ctx, cancel := g.withLeaderTimeout(ctx)
 	defer cancel()
-	for id := deriveMemberID(url); ctx.Err() == nil; sleep(ctx, g.config.ElectionTimeout/ticksPerElection) {
+	for id := deriveMemberID(url); ctx.Err() == nil; syncutil.Sleep(ctx, g.config.ElectionTimeout/ticksPerElection, nil) {
 		isForwarding := false
 		g.updateRaft(func() {
 			isForwarding = g.status.Lead == id || g.peers[id] != nil && g.peers[id].forwardedCount.Load() > 0

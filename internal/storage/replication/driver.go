@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
@@ -43,7 +44,7 @@ func (g *Group) suspendRaft(ctx context.Context) error {
 	g.mutex.Unlock()
 	g.stopRaft()
 	for ctx.Err() == nil && !g.pipeline.isIdle() {
-		sleep(ctx, time.Millisecond)
+		_ = syncutil.Sleep(ctx, time.Millisecond, nil)
 	}
 	g.mutex.Lock()
 	g.archiver.isRecoveryDue, g.isDownloading = false, false
@@ -242,7 +243,7 @@ func (g *Group) refreshStatus() {
 		g.advertiseMembers()
 		g.logLeaderChange()
 		g.updateRoute()
-		g.driverSignal.notify() // An election needs every tick.
+		g.driverSignal.Notify() // An election needs every tick.
 		if g.status.Lead != raft.None {
 			g.metrics.leaderChanges.Inc()
 			g.reads.retryAll()
@@ -254,7 +255,7 @@ func (g *Group) refreshStatus() {
 	}
 	g.updateBatchInFlight()
 	if g.reads.completeRounds(g.applied.Index) {
-		g.driverSignal.notify()
+		g.driverSignal.Notify()
 	}
 	if g.isQuiescent.Load() {
 		g.updateQuiescence(previous)
@@ -285,7 +286,7 @@ func (g *Group) setAppliedState(state storedState) {
 		g.logMembership()
 		g.connectMembers()
 		g.advertiseMembers()
-		g.driverSignal.notify() // The clock of a group of one is stopped.
+		g.driverSignal.Notify() // The clock of a group of one is stopped.
 	}
 	g.notifyWaiters()
 }

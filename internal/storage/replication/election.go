@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -124,12 +123,4 @@ func (g *Group) transferLeadership() bool {
 		g.raft.TransferLeader(successor)
 	}
 	return successor != raft.None
-}
-
-// sleep returns after delay, or earlier when ctx ends.
-func sleep(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -53,7 +54,7 @@ func (g *Group) runErasure(ctx context.Context) error {
 		if len(pending) > 0 {
 			delay = min(delay, maintenanceInterval)
 		}
-		sleep(ctx, delay)
+		_ = syncutil.Sleep(ctx, delay, nil)
 		var err error
 		if ctx.Err() == nil && !time.Now().Before(passAt) {
 			var compactionTime time.Duration

@@ -102,7 +102,7 @@ func (w *directWriter) commitQueued() (err error) {
 			g.applied = tx.position
 			g.mutex.Unlock()
 			g.events.Publish(tx.position.EmittedSeq)
-			g.maintenanceSignal.notify()
+			g.maintenanceSignal.Notify()
 			applied.finish(nil)
 		})
 		for _, next := range queued {

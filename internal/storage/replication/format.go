@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"mumble.social/mumble/internal/platform/daemon"
@@ -36,12 +35,6 @@ func (tx *Transaction) FormatVersion() int {
 // commands of that version. Commands of a later version must not be proposed.
 func (g *Group) FormatVersion() int {
 	return int(g.formatVersion.Load())
-}
-
-// ReadFormatVersion returns the format version of a store or snapshot, for example in StateMachine.Reload.
-func ReadFormatVersion(reader pebble.Reader) (int, error) {
-	applied, err := readPosition(reader)
-	return applied.getFormatVersion(), err
 }
 
 // checkMigrationCount refuses state that a later release has written.

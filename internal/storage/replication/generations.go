@@ -78,7 +78,7 @@ func (g *Group) recordGeneration(ctx context.Context, url string, generation uin
 	if !g.generations.raise(url, generation) {
 		return
 	}
-	g.rollbacksSignal.notify()
+	g.rollbacksSignal.Notify()
 	ctx, cancel := context.WithTimeout(ctx, g.getPeerTimeout()/2)
 	defer cancel()
 	_ = g.waitUntil(ctx, g.generations.isSaved)

@@ -25,6 +25,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/forward"
@@ -64,11 +65,11 @@ type Group struct {
 	tasks    sync.WaitGroup
 	isStuck  bool // Run returned while a goroutine was blocked in the store.
 
-	driverSignal      signal
-	maintenanceSignal signal
-	eventSignal       signal
-	drainSignal       signal
-	rollbacksSignal   signal
+	driverSignal      syncutil.Signal
+	maintenanceSignal syncutil.Signal
+	eventSignal       syncutil.Signal
+	drainSignal       syncutil.Signal
+	rollbacksSignal   syncutil.Signal
 	pipeline          pipeline
 	isLeading         atomic.Bool                 // Whether leadership is set.
 	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
@@ -145,8 +146,8 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	}
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
-		driverSignal: newSignal(), eventSignal: newSignal(), drainSignal: newSignal(), maintenanceSignal: newSignal(), rollbacksSignal: newSignal(),
-		pipeline: pipeline{wakeups: newSignal()},
+		driverSignal: syncutil.NewSignal(), eventSignal: syncutil.NewSignal(), drainSignal: syncutil.NewSignal(), maintenanceSignal: syncutil.NewSignal(), rollbacksSignal: syncutil.NewSignal(),
+		pipeline: pipeline{wakeups: syncutil.NewSignal()},
 		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		callerURLs: make(map[string]bool), spareOffers: make(map[string]time.Time),
 		reads: readQueue{lastID: rand.Uint64() >> 1, stalled: make(chan struct{})}, // No response to an earlier process matches a request of this one.

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -55,7 +57,7 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 		case <-ticker.C:
 		case <-g.maintenanceSignal:
 		}
-		if sleep(ctx, maintenanceInterval); ctx.Err() != nil {
+		if syncutil.Sleep(ctx, maintenanceInterval, nil) != nil {
 			return nil
 		}
 		if err := g.log.SyncMark(); err != nil {

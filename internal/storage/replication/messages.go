@@ -95,7 +95,7 @@ func (g *Group) receiveMessages(ctx context.Context, conn net.Conn) error {
 			sender = g.addPeer(hello.URL)
 			sender.streamCount++
 			streamNumber, sender.heardAt = sender.streamCount, time.Now()
-			sender.redial.notify()
+			sender.redial.Notify()
 			g.mergeAnnouncement(hello.URL, hello.announcement)
 			g.broadcastAnnouncement() // The write reveals an idle connection to the sender's previous process.
 		}

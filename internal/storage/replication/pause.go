@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
 
@@ -42,7 +43,7 @@ func (g *Group) waitForPauseCheck(ctx context.Context) error {
 	if !g.isPauseUnchecked() {
 		return nil
 	}
-	g.archiver.pauseSignal.notify()
+	g.archiver.pauseSignal.Notify()
 	return g.waitUntil(ctx, func() bool { return !g.isPauseUnchecked() })
 }
 
@@ -82,7 +83,7 @@ func (g *Group) checkRecord(ctx context.Context, timeout time.Duration) error {
 	g.mutex.Unlock()
 	ctx, cancel := activetime.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ; isRunning && g.archiver.service.Load().IsRegistered && ctx.Err() == nil; sleep(ctx, timeout/8) {
+	for ; isRunning && g.archiver.service.Load().IsRegistered && ctx.Err() == nil; syncutil.Sleep(ctx, timeout/8, nil) {
 		if _, err := (archiveSource{g}).SyncRecord(ctx); err == nil || logarchive.IsFatal(err) {
 			return err
 		}

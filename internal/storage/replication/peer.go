@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
@@ -36,7 +37,7 @@ type peer struct {
 	keepaliveCount atomic.Int64 // Keepalives received from it.
 	isConnected    atomic.Bool  // It acknowledges the stream of messages to it.
 	outbound       *workQueue[*raftpb.Message]
-	redial         signal // Ends the delay before the next connection attempt.
+	redial         syncutil.Signal // Ends the delay before the next connection attempt.
 	cancel         context.CancelFunc
 
 	streamCount   uint64    // Numbers the inbound streams. Only the newest may deliver messages.
@@ -104,7 +105,7 @@ func (g *Group) addPeer(url string) *peer {
 	id := deriveMemberID(url)
 	if g.peers[id] == nil {
 		ctx, cancel := context.WithCancel(g.lifetime)
-		added := &peer{url: url, addedAt: time.Now(), outbound: newWorkQueue[*raftpb.Message](), redial: newSignal(), cancel: cancel}
+		added := &peer{url: url, addedAt: time.Now(), outbound: newWorkQueue[*raftpb.Message](), redial: syncutil.NewSignal(), cancel: cancel}
 		g.peers[id] = added
 		g.tasks.Go(func() { g.runSender(ctx, added) })
 	}

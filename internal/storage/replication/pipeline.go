@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // A batch passes two stages: the append, which submits the queued proposals and syncs the Raft log, and the apply. A stage runs on
@@ -32,7 +34,7 @@ const (
 // pipeline holds the work of the stages. Adding work wakes no goroutine, so wakeWorker or beginStage must follow.
 // Raft's flow control bounds the queues. It is safe for concurrent use.
 type pipeline struct {
-	wakeups signal
+	wakeups syncutil.Signal
 	// proposers is held for reading by each goroutine other than a worker that runs a stage.
 	proposers sync.RWMutex
 
@@ -90,7 +92,7 @@ func (p *pipeline) wakeWorker() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.selectStage() != noStage {
-		p.wakeups.notify()
+		p.wakeups.Notify()
 	}
 }
 
@@ -101,7 +103,7 @@ func (p *pipeline) beginStage() stage {
 	next := p.selectStage()
 	p.isAppending, p.isApplying = p.isAppending || next == appendStage, p.isApplying || next == applyStage
 	if p.selectStage() != noStage {
-		p.wakeups.notify()
+		p.wakeups.Notify()
 	}
 	return next
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -35,7 +36,7 @@ func makePreparedKey(index uint64) []byte {
 type preparedQueue struct {
 	commands  []preparedCommand    // Ascending.
 	proposals map[uint64]*Proposal // This member's, by index.
-	added     signal               // Unlike Group.changed, it does not wake its reader for other commands.
+	added     syncutil.Signal      // Unlike Group.changed, it does not wake its reader for other commands.
 }
 
 type preparedCommand struct {

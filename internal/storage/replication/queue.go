@@ -3,38 +3,26 @@ package replication
 import (
 	"context"
 	"sync"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
-
-// signal wakes one goroutine. Notifications are coalesced.
-type signal chan struct{}
-
-func newSignal() signal {
-	return make(signal, 1)
-}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
 
 // workQueue passes items to one consumer, in batches. push never blocks; Raft's flow control bounds the length.
 type workQueue[T any] struct {
 	mutex    sync.Mutex
 	items    []T
-	nonEmpty signal
+	nonEmpty syncutil.Signal
 }
 
 func newWorkQueue[T any]() *workQueue[T] {
-	return &workQueue[T]{nonEmpty: newSignal()}
+	return &workQueue[T]{nonEmpty: syncutil.NewSignal()}
 }
 
 func (q *workQueue[T]) push(item T) {
 	q.mutex.Lock()
 	q.items = append(q.items, item)
 	q.mutex.Unlock()
-	q.nonEmpty.notify()
+	q.nonEmpty.Notify()
 }
 
 func (q *workQueue[T]) takeAll() []T {

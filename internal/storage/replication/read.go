@@ -157,7 +157,7 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 	if round == nil {
 		return err
 	}
-	g.driverSignal.notify()
+	g.driverSignal.Notify()
 	select {
 	case <-round.done:
 		return nil

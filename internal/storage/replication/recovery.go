@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/startup"
 )
 
@@ -57,7 +58,7 @@ func (g *Group) recoverState(ctx context.Context) error {
 			g.logger.Warn("this member cannot start yet", "reason", err)
 		}
 		g.setStartupError(err)
-		sleep(ctx, delay)
+		_ = syncutil.Sleep(ctx, delay, nil)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
@@ -66,7 +67,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 				retryCtx, cancel = g.withLeaderTimeout(r.Context())
 				defer cancel()
 			}
-			sleep(retryCtx, delay)
+			_ = syncutil.Sleep(retryCtx, delay, nil)
 			delay = min(2*delay, maxForwardDelay)
 			if err := context.Cause(retryCtx); err != nil {
 				return err
@@ -101,7 +102,7 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *leaderWindow, w ht
 		return ErrNotLeader
 	}
 	if g.isQuiescent.Load() {
-		g.driverSignal.notify() // Starts to watch the leader.
+		g.driverSignal.Notify() // Starts to watch the leader.
 	}
 	g.metrics.forwardedRequests.Inc()
 	return g.forwarder.Forward(route.ctx, w, r, route.url, window.getForRoute(route))
@@ -192,7 +193,7 @@ func (g *Group) watchFormerLeader(route *leaderRoute) {
 	defer silence.Stop()
 	for keepaliveCount := route.keepaliveCount.Load(); route.requestCount.Load() > 0 && route.ctx.Err() == nil; {
 		g.updateRaft(g.broadcastAnnouncement) // A member answers any message with a keepalive.
-		sleep(route.ctx, formerLeaderTimeout/8)
+		_ = syncutil.Sleep(route.ctx, formerLeaderTimeout/8, nil)
 		if count := route.keepaliveCount.Load(); count != keepaliveCount {
 			keepaliveCount = count
 			silence.Reset(formerLeaderTimeout)

@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
 
@@ -119,7 +120,7 @@ func (g *Group) proposeService(ctx context.Context, service serviceState) error 
 
 // waitUntilRegistrable returns once an existing service can bind itself to the archive.
 func (g *Group) waitUntilRegistrable(ctx context.Context) error {
-	for isChecked := false; ctx.Err() == nil; sleep(ctx, g.config.Archive.PollInterval/50) {
+	for isChecked := false; ctx.Err() == nil; syncutil.Sleep(ctx, g.config.Archive.PollInterval/50, nil) {
 		g.mutex.Lock()
 		isReady := g.applied.MigrationCount == int64(len(g.config.Migrations)) && g.Continuity() == StateCurrent
 		for _, member := range g.membership.Members {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"golang.org/x/time/rate"
 
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/replacement"
 )
 
@@ -32,7 +33,7 @@ func (g *Group) waitUntilMember(ctx context.Context) error {
 	if g.config.IsSpare && g.applied.Index > 0 && g.loggedState.membership.GroupID == "" {
 		return errors.New("--spare needs an empty data directory; to form a group from this one, omit --spare and list every --member")
 	}
-	for newest := g.loggedState.membership; g.config.IsSpare && ctx.Err() == nil; sleep(ctx, spareOfferInterval) {
+	for newest := g.loggedState.membership; g.config.IsSpare && ctx.Err() == nil; syncutil.Sleep(ctx, spareOfferInterval, nil) {
 		if _, isMember := newest.findMember(g.id); isMember {
 			break
 		}
@@ -66,7 +67,7 @@ func (g *Group) listSpareURLs() []string {
 func (g *Group) runReplacements(ctx context.Context) error {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	var commitIndex uint64 // As of the previous round.
-	for ; ctx.Err() == nil; sleep(ctx, min(maxReplacementInterval, g.config.DeadMemberTimeout/4)) {
+	for ; ctx.Err() == nil; syncutil.Sleep(ctx, min(maxReplacementInterval, g.config.DeadMemberTimeout/4), nil) {
 		var current *leadership
 		var members []replacement.Member
 		var spareURLs []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"mumble.social/mumble/internal/platform/activetime"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
 
@@ -50,7 +51,7 @@ func (r rollbackRecord) isCheckPending() bool {
 
 // checkUnprovenStart returns once no check is pending, or when ctx, which is that of a leadership, ends.
 func (g *Group) checkUnprovenStart(ctx context.Context) error {
-	for ; ; sleep(ctx, g.config.Archive.PollInterval/10) {
+	for ; ; syncutil.Sleep(ctx, g.config.Archive.PollInterval/10, nil) {
 		var rollbacks rollbackRecord
 		err := g.waitUntil(ctx, func() bool {
 			rollbacks = g.rollbacks

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // A sole voter's lease needs no renewal, so an idle service writes nothing. A process that wants it sets an expiry, which
@@ -49,7 +50,7 @@ func (l *Log) ChallengeLease(ctx context.Context) (archive.Lease, error) {
 		}
 		return nil
 	})
-	if err == nil && !sleep(ctx, l.GetLeaseDuration()) {
+	if err == nil && syncutil.Sleep(ctx, l.GetLeaseDuration(), nil) != nil {
 		err = context.Cause(ctx)
 	}
 	return manifest.Lease, err

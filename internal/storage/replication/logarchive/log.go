@@ -16,6 +16,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
@@ -170,20 +171,11 @@ func (l *Log) retryRequest(ctx context.Context, request func() error) error {
 		if time.Since(start) >= l.options.RequestTimeout {
 			slowCount++
 		}
-		if !errors.Is(err, archive.ErrUnavailable) || delay > 8*l.options.PollInterval || slowCount == maxSlowAttempts || !sleep(ctx, delay) {
+		if !errors.Is(err, archive.ErrUnavailable) || delay > 8*l.options.PollInterval || slowCount == maxSlowAttempts || syncutil.Sleep(ctx, delay, nil) != nil {
 			return err
 		}
 		if l.options.OnRetry != nil {
 			l.options.OnRetry(err)
 		}
 	}
-}
-
-// sleep reports whether delay passed before ctx ended.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

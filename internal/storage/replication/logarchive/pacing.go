@@ -3,6 +3,8 @@ package logarchive
 import (
 	"context"
 	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // At full speed a snapshot takes a processor, and triples the time of a small host's writes. So one that nothing waits for is paced.
@@ -24,7 +26,7 @@ func newSnapshotPacer(ctx context.Context, previousSizeBytes int64) pacer {
 }
 
 func (p pacer) Write(data []byte) (int, error) {
-	if p.bytesPerSecond > 0 && !sleep(p.ctx, time.Duration(len(data))*time.Second/time.Duration(p.bytesPerSecond)) {
+	if p.bytesPerSecond > 0 && syncutil.Sleep(p.ctx, time.Duration(len(data))*time.Second/time.Duration(p.bytesPerSecond), nil) != nil {
 		return 0, context.Cause(p.ctx)
 	}
 	return len(data), nil

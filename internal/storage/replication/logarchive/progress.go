@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // maxMarks bounds the memory of a long outage. Later entries then share the time of the newest.
@@ -16,8 +18,8 @@ const maxMarks = 1 << 18
 // Progress tracks how much of a member's log is archived. It is safe for concurrent use.
 type Progress struct {
 	archivedIndex atomic.Uint64
-	applied       chan struct{} // Wakes the uploader.
-	awaited       chan struct{} // Makes it skip its delay.
+	applied       syncutil.Signal // Wakes the uploader.
+	awaited       syncutil.Signal // Makes it skip its delay.
 
 	mutex   sync.Mutex
 	marks   []mark        // The batches that this member applied as leader, and that are not archived.
@@ -32,14 +34,7 @@ type mark struct {
 
 // NewProgress returns the progress of a log of which nothing is known to be archived.
 func NewProgress() *Progress {
-	return &Progress{applied: make(chan struct{}, 1), awaited: make(chan struct{}, 1)}
-}
-
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	return &Progress{applied: syncutil.NewSignal(), awaited: syncutil.NewSignal()}
 }
 
 // GetArchivedIndex returns an index up to which the archive has the log.
@@ -53,7 +48,7 @@ func (p *Progress) NoteApplied(lastIndex uint64, now time.Time) {
 }
 
 // RequestUpload tells the uploader that there are new entries.
-func (p *Progress) RequestUpload() { notify(p.applied) }
+func (p *Progress) RequestUpload() { p.applied.Notify() }
 
 // SetArchivedIndex also ends a failure.
 func (p *Progress) SetArchivedIndex(index uint64) {
@@ -128,7 +123,7 @@ func (p *Progress) Wait(ctx context.Context, index uint64) error {
 		if failure != nil {
 			return failure
 		}
-		notify(p.awaited)
+		p.awaited.Notify()
 		select {
 		case <-changed:
 		case <-ctx.Done():

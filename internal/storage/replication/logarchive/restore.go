@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
@@ -230,7 +231,7 @@ func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 		return nil
 	})
 	if err == nil && claim.IsByOperator { // The former service, which Runs may not list, stops and archives its last entries.
-		sleep(ctx, r.log.GetLeaseDuration())
+		err = syncutil.Sleep(ctx, r.log.GetLeaseDuration(), nil)
 	}
 	var fence uint64
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -132,7 +133,7 @@ func (u *Uploader) maintainSnapshots(ctx context.Context) error {
 	hasGarbage := true
 	olderSeq := u.source.Describe().NextSeq - 1
 	newerSeq := olderSeq
-	for pollCount, retryPoll, retryDelay := 1, 0, 1; sleep(ctx, u.options.PollInterval); pollCount++ {
+	for pollCount, retryPoll, retryDelay := 1, 0, 1; syncutil.Sleep(ctx, u.options.PollInterval, nil) == nil; pollCount++ {
 		lastSeq := u.source.Describe().NextSeq - 1
 		if pollCount%recentEventPollCount == 0 {
 			olderSeq, newerSeq = newerSeq, lastSeq

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
@@ -97,7 +98,7 @@ func (u *Uploader) Repeat(ctx context.Context, attempt func(context.Context) err
 				u.logger.Error("the log cannot be archived, so changes that need the archive are refused", "error", err)
 			})
 		}
-		sleep(ctx, min(u.options.PollInterval/100+duration/4, u.options.PollInterval/2))
+		_ = syncutil.Sleep(ctx, min(u.options.PollInterval/100+duration/4, u.options.PollInterval/2), nil)
 	}
 }
 
