@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
+	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/startup"
 )
 
@@ -130,7 +131,7 @@ func (g *Group) getArchiveTrimLimit(keptBytes int64) uint64 {
 // restore would find. It requires mutex.
 func (g *Group) isAwaitingArchive() bool {
 	service := g.archiver.service.Load()
-	return service.IsNew || g.rollbacks.isCheckPending() ||
+	return service.IsNew || g.rollbacks.IsCheckPending() ||
 		g.isArchived() && g.Continuity() == StateRestored && g.archiver.progress.GetArchivedIndex() < service.StartIndex
 }
 
@@ -274,10 +275,10 @@ func (s archiveSource) NoteArchived() {
 }
 
 // containsEntry reports whether the history of this disk, whose epochs have boundaries, has a committed entry.
-func (r *replica) containsEntry(id entryID, boundaries []epochBoundary) bool {
+func (r *replica) containsEntry(id entryID, boundaries []rollback.EpochBoundary) bool {
 	term, err := r.log.Term(id.Index)
 	if errors.Is(err, raft.ErrCompacted) {
-		return !areIncompatible(id, r.log.GetBaseID()) && !isAbandoned(id, boundaries)
+		return !rollback.AreIncompatible(id, r.log.GetBaseID()) && !rollback.IsAbandoned(id, boundaries)
 	}
 	return err == nil && term == id.Term
 }

@@ -117,7 +117,7 @@ func (g *Group) startRaft(clock *raftClock) error {
 		return err
 	}
 	g.raft, g.clock = node, clock
-	if !g.isSoleVoter() || g.rollbacks.getContinuity() != StateCurrent || !g.IsDiskCurrent() || g.archiver.run.skipsDiskCheck {
+	if !g.isSoleVoter() || g.rollbacks.GetContinuity() != StateCurrent || !g.IsDiskCurrent() || g.archiver.run.skipsDiskCheck {
 		g.pendingDiskCheck = nil
 	}
 	g.publishContinuity()

@@ -30,6 +30,7 @@ import (
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
+	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/transport"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -85,7 +86,7 @@ type Group struct {
 	continuity      atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
 
 	rollbacksFileMutex sync.Mutex
-	savedRollbacks     rollbackRecord // Protected by rollbacksFileMutex.
+	savedRollbacks     rollback.Record // Protected by rollbacksFileMutex.
 
 	logWriteMutex   sync.Mutex // Held by the writer of the Raft log, once Raft has started.
 	membershipMutex sync.Mutex // Serializes this member's changes of membership.
@@ -112,7 +113,7 @@ type Group struct {
 
 	callerURLs       map[string]bool      // Members that connected before Raft started, and that membership lacks.
 	spareOffers      map[string]time.Time // When each spare last offered itself, by URL.
-	rollbacks        rollbackRecord
+	rollbacks        rollback.Record
 	pendingDiskCheck func(context.Context) bool // See SetDiskCheck. Nil once it has run or is unnecessary.
 	announcements    map[uint64]announcement    // The last one of each other member, by ID.
 

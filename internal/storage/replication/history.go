@@ -4,58 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"mumble.social/mumble/internal/platform/durable"
-)
-
-// A group that has lost a majority of its disks continues from the longest log that remains, and so may abandon
-// committed entries. Raft never compares a follower's committed entries with the leader's, so a disk that still has them
-// must be recognized here. A suspected rollback therefore starts a new epoch, a range of terms that the abandoned history
-// cannot have reached, and the replicated state records where each epoch began.
-
-const (
-	termsPerEpoch = 1 << 20
-	// Epochs are numbered by the wall clock where possible, because old disks do not know those of the abandoned history.
-	epochsPerSecond = 10
-	epochOriginMs   = 1_767_225_600_000 // The start of 2026, in Unix time.
-	// maxClockEpoch keeps a wrong clock from exhausting the terms.
-	maxClockEpoch = 1 << 36
+	"mumble.social/mumble/internal/storage/replication/rollback"
 )
 
 // divergenceFileName is the file in the replica's directory that holds the reason why this disk may not start again.
 const divergenceFileName = "diverged.txt"
-
-// getNextEpochTerm returns the first term of an epoch that is not below term.
-func getNextEpochTerm(term uint64, now time.Time) uint64 {
-	clockEpoch := uint64(min(max(now.UnixMilli()-epochOriginMs, 0)/(1000/epochsPerSecond), maxClockEpoch))
-	if term%termsPerEpoch == 0 && term > 0 && term/termsPerEpoch+10*epochsPerSecond > clockEpoch {
-		return term // Another member has just started this epoch.
-	}
-	return max(term/termsPerEpoch+1, clockEpoch) * termsPerEpoch
-}
-
-// epochBoundary is two consecutive committed entries of different epochs.
-type epochBoundary struct {
-	LastID  entryID `json:"lastId"`
-	FirstID entryID `json:"firstId"`
-}
-
-// areIncompatible reports whether no log can hold both entries, because terms never decrease along a log.
-func areIncompatible(first, second entryID) bool {
-	return first.Index <= second.Index && first.Term > second.Term || second.Index <= first.Index && second.Term > first.Term
-}
-
-// isAbandoned reports whether the history with the given boundaries has continued without a committed entry.
-func isAbandoned(committedID entryID, boundaries []epochBoundary) bool {
-	return slices.ContainsFunc(boundaries, func(boundary epochBoundary) bool {
-		return boundary.FirstID.Term > committedID.Term &&
-			(areIncompatible(committedID, boundary.LastID) || areIncompatible(committedID, boundary.FirstID))
-	})
-}
 
 // committedState is the newest entry that a member knows to be committed, and the membership as of that entry.
 type committedState struct {
@@ -110,8 +67,8 @@ func (g *Group) newDivergenceError(otherURL string) error {
 }
 
 // checkHistory returns an error if this member's disk is not from the history with boundaries. It requires mutex.
-func (g *Group) checkHistory(otherURL string, boundaries []epochBoundary) error {
-	if isAbandoned(g.getCommittedState().id, boundaries) {
+func (g *Group) checkHistory(otherURL string, boundaries []rollback.EpochBoundary) error {
+	if rollback.IsAbandoned(g.getCommittedState().id, boundaries) {
 		return g.newDivergenceError(otherURL)
 	}
 	return nil
@@ -123,9 +80,9 @@ func (g *Group) checkAppend(senderURL string, message *raftpb.Message) error {
 	if message.GetType() != raftpb.MsgApp || message.GetTerm() < g.status.GetTerm() || message.GetTerm() <= committedID.Term {
 		return nil
 	}
-	isDivergent := areIncompatible(committedID, entryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	isDivergent := rollback.AreIncompatible(committedID, entryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	for _, entry := range message.GetEntries() {
-		isDivergent = isDivergent || areIncompatible(committedID, entryID{Term: entry.GetTerm(), Index: entry.GetIndex()})
+		isDivergent = isDivergent || rollback.AreIncompatible(committedID, entryID{Term: entry.GetTerm(), Index: entry.GetIndex()})
 	}
 	if isDivergent {
 		return g.newDivergenceError(senderURL)

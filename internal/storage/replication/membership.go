@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"mumble.social/mumble/internal/storage/replication/raftlog"
+	"mumble.social/mumble/internal/storage/replication/rollback"
 )
 
 // standaloneID is the Raft ID of a member that has no peers, whose URL may change between starts.
@@ -41,8 +42,8 @@ type membership struct {
 	Index   uint64   `json:"index,omitempty"`   // Log index of the last change.
 	Members []Member `json:"members,omitempty"`
 	// Boundaries lacks those that a release without epochs has applied.
-	Boundaries []epochBoundary `json:"boundaries,omitempty"`
-	Service    serviceState    `json:"service,omitzero"`
+	Boundaries []rollback.EpochBoundary `json:"boundaries,omitempty"`
+	Service    serviceState             `json:"service,omitzero"`
 }
 
 // withMembersOf returns the history of m, continued by another group.
@@ -92,8 +93,8 @@ func (m membership) buildConfState() *raftpb.ConfState {
 
 // applyEntry returns the membership after a committed entry, which follows one of previousTerm.
 func (m membership) applyEntry(previousTerm uint64, entry *raftpb.Entry) (_ membership, isChanged bool, _ error) {
-	if entry.GetTerm()/termsPerEpoch != previousTerm/termsPerEpoch {
-		boundary := epochBoundary{LastID: entryID{Term: previousTerm, Index: entry.GetIndex() - 1}, FirstID: raftlog.GetEntryID(entry)}
+	if !rollback.IsSameEpoch(entry.GetTerm(), previousTerm) {
+		boundary := rollback.EpochBoundary{LastID: entryID{Term: previousTerm, Index: entry.GetIndex() - 1}, FirstID: raftlog.GetEntryID(entry)}
 		m.Boundaries, isChanged = append(slices.Clip(m.Boundaries), boundary), true
 	}
 	if entry.GetType() == entryService {

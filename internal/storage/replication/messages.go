@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -162,7 +163,7 @@ func (g *Group) substituteHeartbeat(sender *peer, streamNumber uint64) {
 	}
 	sender.heardAt = time.Now()
 	// Raft would confirm the committed entries without comparing them.
-	if g.applied.Term/termsPerEpoch == g.status.GetTerm()/termsPerEpoch {
+	if rollback.IsSameEpoch(g.applied.Term, g.status.GetTerm()) {
 		g.stepRaft(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.status.Lead), To: &g.id, Term: new(g.status.GetTerm())})
 	}
 }

@@ -10,13 +10,12 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/startup"
 )
 
-// A member cannot tell whether its disk is current, so at every start it learns from its peers what it may have
-// promised: it never votes in a term that one of them has reached, and it votes as if its log were the longest of
-// theirs (the vote floor) until it is. It starts Raft only then. A member whose witness proves that its disk is current
-// needs only a majority to answer, and takes no vote floor: that may be an uncommitted entry of a member that then fails.
+// Before Raft starts, a member reads the archive and polls its peers, until two decisions let it go on: startup.Decide on the
+// data that the archive has, and rollback.Assess on what the member may have promised in Raft.
 
 const (
 	minRecoveryDelay = 20 * time.Millisecond
@@ -111,20 +110,19 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	if err := r.joinOrFormGroup(poll, &current, elapsed); err != nil {
 		return err
 	}
-	if r.id != standaloneID {
-		if err := r.checkPoll(poll, current.listVoterURLs(), knownURLs, elapsed); err != nil {
-			return err
-		}
-		if !r.hasNewGeneration && !r.IsDiskCurrent() { // The next poll stores it, here and on the peers.
-			r.hasNewGeneration = true
-			r.generations.raise(r.config.MemberURL, r.generations.getAll()[r.config.MemberURL]+1)
-			return errDecideAgain
-		}
+	assessment := rollback.Assess(r.buildAssessmentInput(poll, current, knownURLs, elapsed))
+	if assessment.WaitReason != nil {
+		return errors.Join(assessment.WaitReason, poll.joinFailures())
+	}
+	if r.id != standaloneID && !r.hasNewGeneration && !r.IsDiskCurrent() { // The next poll stores it, here and on the peers.
+		r.hasNewGeneration = true
+		r.generations.raise(r.config.MemberURL, r.generations.getAll()[r.config.MemberURL]+1)
+		return errDecideAgain
 	}
 	if err := r.enterRecord(ctx, state); err != nil {
 		return err
 	}
-	r.adoptRecovery(poll, current, decision.Action != startup.StartUnverified)
+	r.adoptAssessment(assessment, poll, current, decision.Action != startup.StartUnverified)
 	return nil
 }
 
@@ -222,7 +220,7 @@ func (g *Group) excludeAbandonedDisks(poll pollResult) error {
 	boundaries := slices.Clone(own.membership.Boundaries)
 	for url, status := range poll.statuses {
 		// A wrong clock can give the abandoned history the later epoch. The one that has a leader then continues.
-		isSuperseded := isAbandoned(own.id, status.Boundaries) || status.IsLeader && isAbandoned(status.CommittedID, own.membership.Boundaries)
+		isSuperseded := rollback.IsAbandoned(own.id, status.Boundaries) || status.IsLeader && rollback.IsAbandoned(status.CommittedID, own.membership.Boundaries)
 		if status.Membership.GroupID == own.membership.GroupID && isSuperseded {
 			return g.newDivergenceError(url)
 		}
@@ -230,7 +228,7 @@ func (g *Group) excludeAbandonedDisks(poll pollResult) error {
 	}
 	for url, status := range poll.statuses {
 		isRelated := own.membership.GroupID == "" || status.Membership.GroupID == own.membership.GroupID
-		if isRelated && isAbandoned(status.CommittedID, boundaries) {
+		if isRelated && rollback.IsAbandoned(status.CommittedID, boundaries) {
 			delete(poll.statuses, url)
 			poll.failures[url] = fmt.Errorf("%s holds entries that the group has abandoned, and needs an empty data directory", url)
 		}
@@ -265,66 +263,6 @@ func (g *Group) formGroup(poll pollResult) error {
 	return nil
 }
 
-// checkPoll returns nil if the answers let this member start Raft. elapsed is the time from its start to the poll.
-func (g *Group) checkPoll(poll pollResult, voterURLs, knownURLs []string, elapsed time.Duration) error {
-	ownURL := g.config.MemberURL
-	switch {
-	case g.config.TrustDisk:
-		return nil
-	case g.IsDiskCurrent():
-		if missing := poll.listMissing(ownURL, voterURLs); 2*len(missing) >= len(voterURLs) {
-			return errors.Join(fmt.Errorf("the group has no leader that this member can reach: too many of %v do not answer", missing), poll.joinFailures())
-		}
-		return nil
-	case !slices.Equal(voterURLs, []string{ownURL}):
-		return poll.checkCoverage(ownURL, voterURLs, elapsed > g.getVoteLifetime())
-	}
-	// The disk may be from before the group grew.
-	if missing := poll.listMissing(ownURL, knownURLs); len(missing) > 0 {
-		return errors.Join(fmt.Errorf("waiting for %v to confirm that this member is still the only voter; "+
-			"if they were removed, omit them from --member", missing), poll.joinFailures())
-	}
-	if g.initial.Membership.GroupID != "" && elapsed < callerTimeout {
-		return errors.New("this member is the only voter on its disk, and waits briefly for members that joined later")
-	}
-	return nil
-}
-
-// listMissing returns those of urls, other than ownURL, that have not answered.
-func (p pollResult) listMissing(ownURL string, urls []string) []string {
-	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool {
-		_, hasAnswered := p.statuses[url]
-		return hasAnswered || url == ownURL
-	})
-}
-
-// checkCoverage returns nil if the answers reveal every promise that this member can have made. All other voters
-// suffice. So do enough recovered voters to meet every majority, if they include the current leader, and if this
-// member's earlier votes can no longer complete an election.
-func (p pollResult) checkCoverage(ownURL string, voterURLs []string, oldVotesExpired bool) error {
-	missing := p.listMissing(ownURL, voterURLs)
-	var highestTerm, leaderTerm uint64
-	recoveredCount := 0
-	for _, url := range voterURLs {
-		status := p.statuses[url]
-		highestTerm = max(highestTerm, status.Term)
-		if status.IsLeader {
-			leaderTerm = max(leaderTerm, status.Term)
-		}
-		if status.IsRecovered {
-			recoveredCount++
-		}
-	}
-	if len(missing) == 0 || oldVotesExpired && meetsEveryMajority(recoveredCount, len(voterURLs)) && leaderTerm == highestTerm {
-		return nil
-	}
-	return errors.Join(fmt.Errorf("waiting for %v to confirm that this member's disk is current", missing), p.joinFailures())
-}
-
-func meetsEveryMajority(count, voterCount int) bool {
-	return count > (voterCount-1)/2
-}
-
 func (p pollResult) getHighestTerm() (term uint64) {
 	for _, status := range p.statuses {
 		term = max(term, status.Term)
@@ -336,29 +274,46 @@ func (p pollResult) joinFailures() error {
 	return errors.Join(slices.Collect(maps.Values(p.failures))...)
 }
 
-func (g *Group) adoptRecovery(poll pollResult, newest membership, isVerifiedByArchive bool) {
+// buildAssessmentInput takes the time from the start of the recovery to poll as elapsed.
+func (g *Group) buildAssessmentInput(poll pollResult, current membership, knownURLs []string, elapsed time.Duration) rollback.Input {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	input := rollback.Input{
+		URL: g.config.MemberURL, LastID: g.lastID, IsDiskCurrent: g.IsDiskCurrent(), TrustDisk: g.config.TrustDisk,
+		VoterURLs: current.listVoterURLs(), KnownURLs: knownURLs, Peers: make(map[string]rollback.Peer),
+		HaveOldVotesExpired: elapsed > g.getVoteLifetime(), AwaitsCallers: g.initial.Membership.GroupID != "" && elapsed < callerTimeout,
+	}
 	if g.id == standaloneID {
-		g.assessContinuity(poll, []string{g.config.MemberURL}, isVerifiedByArchive)
-		return
+		input.VoterURLs, input.KnownURLs = []string{g.config.MemberURL}, nil
 	}
-	g.groupID = newest.GroupID
-	state := &g.log.HardState
 	for url, status := range poll.statuses {
-		g.mergeAnnouncement(url, status.announcement)
-		state.Term = max(state.Term, status.Term)
-	}
-	state.Vote = g.id // Stands for whichever vote this member may have cast in that term.
-	voterURLs, lastSuspected := newest.listVoterURLs(), g.rollbacks.LastSuspected
-	g.assessContinuity(poll, voterURLs, isVerifiedByArchive)
-	// Only a voter can lead, so no log would reach a floor beyond all of theirs. The role recovers such entries from its copies.
-	skipsNonVoters := g.rollbacks.LastSuspected > lastSuspected && len(poll.listMissing(g.config.MemberURL, voterURLs)) == 0
-	for url, status := range poll.statuses {
-		isSkipped := g.IsDiskCurrent() || skipsNonVoters && !slices.Contains(voterURLs, url)
-		if !isSkipped && g.lastID.IsBefore(status.LastID) && g.voteFloor.IsBefore(status.LastID) {
-			g.voteFloor = status.LastID
+		input.Peers[url] = rollback.Peer{
+			Term: status.Term, LastID: status.LastID, IsLeader: status.IsLeader, IsRecovered: status.IsRecovered, IsDiskCurrent: status.IsDiskCurrent,
 		}
 	}
-	g.startTerm, g.witnessFloor = state.Term, g.voteFloor
+	return input
+}
+
+// adoptAssessment prepares the start of Raft. With isVerifiedByArchive, the disks have the archive's end.
+func (g *Group) adoptAssessment(assessment rollback.Assessment, poll pollResult, current membership, isVerifiedByArchive bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for url, status := range poll.statuses {
+		g.mergeAnnouncement(url, status.announcement)
+	}
+	if assessment.SuspectsRollback {
+		g.suspectRollback(isVerifiedByArchive)
+	}
+	if g.id == standaloneID {
+		return
+	}
+	state := &g.log.HardState
+	state.Term, state.Vote = max(state.Term, poll.getHighestTerm()), g.id // The vote stands for any that this member may have cast in that term.
+	if assessment.SuspectsRollback && len(current.listVoterURLs()) > 1 {
+		state.Term = rollback.GetNextEpochTerm(state.Term, g.node.Now())
+	}
+	if g.voteFloor.IsBefore(assessment.VoteFloor) {
+		g.voteFloor = assessment.VoteFloor
+	}
+	g.groupID, g.startTerm, g.witnessFloor = current.GroupID, state.Term, g.voteFloor
 }

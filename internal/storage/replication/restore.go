@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
+	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/startup"
 )
 
@@ -56,7 +57,7 @@ func (t *restoreTarget) InstallSnapshot(ctx context.Context, id entryID, open fu
 		return err
 	}
 	state, own := &source.header.State, t.committed
-	if own.id.Index >= id.Index || own.id.Term > id.Term || own.id.Index > 0 && isAbandoned(own.id, state.Membership.Boundaries) {
+	if own.id.Index >= id.Index || own.id.Term > id.Term || own.id.Index > 0 && rollback.IsAbandoned(own.id, state.Membership.Boundaries) {
 		return errDiverged
 	}
 	if t.keepsMembers {
@@ -160,7 +161,7 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 		return err
 	}
 	claim := logarchive.Claim{Member: archiveSource{g}.Describe(), IsByOperator: input.Disk.IsBackup, SelectTerm: func(highestTerm uint64) uint64 {
-		return getNextEpochTerm(max(highestTerm, g.log.HardState.Term, poll.getHighestTerm())+1, g.node.Now())
+		return rollback.GetNextEpochTerm(max(highestTerm, g.log.HardState.Term, poll.getHighestTerm())+1, g.node.Now())
 	}}
 	grant, err := restore.TakeOver(ctx, claim)
 	if err != nil {
@@ -202,7 +203,7 @@ func (g *Group) recordRestore(poll pollResult) error {
 	for _, status := range poll.statuses {
 		g.mergeRollbacks(status.Rollbacks)
 	}
-	g.mergeRollbacks(rollbackRecord{LastSuspected: g.rollbacks.LastSuspected + 1, LastRestored: g.rollbacks.LastSuspected + 1})
+	g.mergeRollbacks(rollback.Record{LastSuspected: g.rollbacks.LastSuspected + 1, LastRestored: g.rollbacks.LastSuspected + 1})
 	g.mutex.Unlock()
 	return g.saveRollbacks()
 }
@@ -216,7 +217,7 @@ func (g *Group) detachBackup() error {
 		g.logger.Warn("this backup is from a service with an archive, and starts without the later changes and the blobs that are there")
 	}
 	service := serviceState{Incarnation: max(former.Incarnation+1, uint64(max(now.Unix(), 0)))}
-	if err := g.beginIncarnation(service, getNextEpochTerm(g.log.HardState.Term+1, now), g.log.GetLastID().Index, nil); err != nil {
+	if err := g.beginIncarnation(service, rollback.GetNextEpochTerm(g.log.HardState.Term+1, now), g.log.GetLastID().Index, nil); err != nil {
 		return err
 	}
 	return errors.Join(g.reloadDisk(false), g.saveRunFile(runFile{}))
@@ -267,7 +268,7 @@ func RestoreArchive(ctx context.Context, fs vfs.FS, dataDir, role string, log *l
 		}
 		grant, err := restore.TakeOver(ctx, logarchive.Claim{
 			Member: logarchive.Member{RunID: runID}, IsByOperator: true, IsStopped: true,
-			SelectTerm: func(highestTerm uint64) uint64 { return getNextEpochTerm(highestTerm+1, time.Now()) },
+			SelectTerm: func(highestTerm uint64) uint64 { return rollback.GetNextEpochTerm(highestTerm+1, time.Now()) },
 		})
 		if err != nil {
 			return fmt.Errorf("%w; the former service may have stopped, so repeat the restore", err)
@@ -316,7 +317,7 @@ func createReplica(ctx context.Context, fs vfs.FS, dataDir, role string, run run
 		err = errors.Join(fill(ctx, restored), restored.closeFiles())
 	}
 	if err == nil {
-		err = errors.Join(writeRollbacks(fs, temporaryPath, rollbackRecord{LastSuspected: 1, LastRestored: 1}),
+		err = errors.Join(writeRollbacks(fs, temporaryPath, rollback.Record{LastSuspected: 1, LastRestored: 1}),
 			writeJSONFile(fs, fs.PathJoin(temporaryPath, runFileName), run))
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
+	"mumble.social/mumble/internal/storage/replication/rollback"
 )
 
 // Disks that have the archive's end, but no proof of being current, may be copies from the last second before a crash.
@@ -15,7 +16,7 @@ import (
 
 // startCheck is the replicated result of the last such check.
 type startCheck struct {
-	Rollback uint64 `json:"rollback"` // Its number in rollbackRecord.
+	Rollback uint64 `json:"rollback"` // Its number in rollback.Record.
 	IsBehind bool   `json:"behind,omitempty"`
 	// SkippedSeq is the first sequence number that it has skipped.
 	SkippedSeq int64 `json:"skippedSeq"`
@@ -38,26 +39,22 @@ func (g *Group) GetSkippedSeqs() (first, end int64) {
 
 // suspectRollback starts a rollback. With isUnproven, it is one that checkUnprovenStart resolves. It requires mutex.
 func (g *Group) suspectRollback(isUnproven bool) {
-	suspicion := rollbackRecord{LastSuspected: max(g.rollbacks.LastSuspected, g.archiver.service.Load().Check.Rollback) + 1}
+	suspicion := rollback.Record{LastSuspected: max(g.rollbacks.LastSuspected, g.archiver.service.Load().Check.Rollback) + 1}
 	if isUnproven {
 		suspicion.LastUnproven = suspicion.LastSuspected
 	}
 	g.mergeRollbacks(suspicion)
 }
 
-func (r rollbackRecord) isCheckPending() bool {
-	return r.LastUnproven > max(r.LastRecovered, r.LastRestored)
-}
-
 // checkUnprovenStart returns once no check is pending, or when ctx, which is that of a leadership, ends.
 func (g *Group) checkUnprovenStart(ctx context.Context) error {
 	for ; ; syncutil.Sleep(ctx, g.config.Archive.PollInterval/10, nil) {
-		var rollbacks rollbackRecord
+		var rollbacks rollback.Record
 		err := g.waitUntil(ctx, func() bool {
 			rollbacks = g.rollbacks
-			return !rollbacks.isCheckPending() || g.archiver.service.Load().IsRegistered
+			return !rollbacks.IsCheckPending() || g.archiver.service.Load().IsRegistered
 		})
-		if err != nil || ctx.Err() != nil || !rollbacks.isCheckPending() {
+		if err != nil || ctx.Err() != nil || !rollbacks.IsCheckPending() {
 			return nil
 		}
 		isBehind, err := g.skipReservedSeqs(ctx, rollbacks)
@@ -68,10 +65,10 @@ func (g *Group) checkUnprovenStart(ctx context.Context) error {
 			continue // The uploader reports an outage.
 		}
 		g.updateRaft(func() {
-			if isBehind || rollbacks.getContinuity() == StateRestored {
-				g.mergeRollbacks(rollbackRecord{LastRestored: rollbacks.LastUnproven})
+			if isBehind || rollbacks.GetContinuity() == StateRestored {
+				g.mergeRollbacks(rollback.Record{LastRestored: rollbacks.LastUnproven})
 			} else {
-				g.mergeRollbacks(rollbackRecord{LastRecovered: rollbacks.LastUnproven})
+				g.mergeRollbacks(rollback.Record{LastRecovered: rollbacks.LastUnproven})
 			}
 		})
 		return g.saveRollbacks()
@@ -79,7 +76,7 @@ func (g *Group) checkUnprovenStart(ctx context.Context) error {
 }
 
 // skipReservedSeqs returns once the result of the check is archived, and with it a new reservation.
-func (g *Group) skipReservedSeqs(ctx context.Context, rollbacks rollbackRecord) (isBehind bool, _ error) {
+func (g *Group) skipReservedSeqs(ctx context.Context, rollbacks rollback.Record) (isBehind bool, _ error) {
 	service := *g.archiver.service.Load()
 	if service.Check.Rollback < rollbacks.LastUnproven {
 		manifest, err := archiveSource{g}.SyncRecord(ctx)
@@ -87,7 +84,7 @@ func (g *Group) skipReservedSeqs(ctx context.Context, rollbacks rollbackRecord) 
 			return false, err
 		}
 		service.Check, service.FirstSeq = startCheck{Rollback: rollbacks.LastUnproven, SkippedSeq: g.GetNextSeq()}, manifest.ReservedSeq+1
-		if hasLaterCopy := g.archiver.hasLaterCopy; hasLaterCopy != nil && rollbacks.getContinuity() != StateRestored {
+		if hasLaterCopy := g.archiver.hasLaterCopy; hasLaterCopy != nil && rollbacks.GetContinuity() != StateRestored {
 			checkCtx, cancel := activetime.WithTimeout(ctx, diskCheckTimeout)
 			defer cancel()
 			service.Check.IsBehind = hasLaterCopy(checkCtx)
