@@ -136,7 +136,7 @@ func (g *Group) stopRaft() {
 	g.updateLeadership()
 	g.updateBatchInFlight()
 	g.failProposals(ErrOutcomeUnknown)
-	g.reads.setStalled(false)
+	g.reads.SetStalled(false)
 }
 
 // updateRaft runs change under mutex and dispatches the work that Raft produces as a result.
@@ -172,7 +172,7 @@ func (g *Group) advanceLockedRaft(change func()) {
 	change()
 	for g.raft.HasReady() {
 		ready := g.raft.Ready()
-		g.reads.recordIndexes(ready.ReadStates)
+		g.reads.RecordIndexes(ready.ReadStates)
 		for _, message := range deferVoteRequests(ready.Messages) {
 			g.dispatchMessage(message)
 		}
@@ -246,15 +246,15 @@ func (g *Group) refreshStatus() {
 		g.driverSignal.Notify() // An election needs every tick.
 		if g.status.Lead != raft.None {
 			g.metrics.leaderChanges.Inc()
-			g.reads.retryAll()
+			g.reads.RetryAll()
 		}
 	}
 	g.updateLeadership()
-	if g.reads.isStalled {
+	if g.reads.IsStalled() {
 		g.handleStall() // The sync may have ended.
 	}
 	g.updateBatchInFlight()
-	if g.reads.completeRounds(g.applied.Index) {
+	if g.reads.CompleteRounds(g.applied.Index) {
 		g.driverSignal.Notify()
 	}
 	if g.isQuiescent.Load() {

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,7 @@ import (
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
+	"mumble.social/mumble/internal/storage/replication/readindex"
 	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/transport"
 	"mumble.social/mumble/internal/storage/store"
@@ -121,7 +121,7 @@ type Group struct {
 	clock         *raftClock
 	quiescence    quiescence
 	proposals     proposalQueue
-	reads         readQueue
+	reads         readindex.Queue
 	peers         map[uint64]*peer
 	isDraining    bool
 	isDownloading bool // A snapshot offer is queued or in progress.
@@ -151,7 +151,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		pipeline: pipeline{wakeups: syncutil.NewSignal()},
 		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		callerURLs: make(map[string]bool), spareOffers: make(map[string]time.Time),
-		reads: readQueue{lastID: rand.Uint64() >> 1, stalled: make(chan struct{})}, // No response to an earlier process matches a request of this one.
+		reads: readindex.NewQueue(),
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error

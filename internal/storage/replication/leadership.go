@@ -36,7 +36,7 @@ func (g *Group) updateLeadership() {
 		g.proposals.setOpen(true)
 		g.isLeading.Store(true)
 		if g.isSoleVoter() {
-			g.reads.retryAll() // It could confirm none until now, and its clock stops.
+			g.reads.RetryAll() // It could confirm none until now, and its clock stops.
 		}
 		g.notifyWaiters()
 	}

@@ -55,7 +55,7 @@ func (g *Group) quiesceIfIdle() {
 // canQuiesce is false while a read barrier is overdue, because a quiescent member takes any message of its leader as a
 // proof that it is current.
 func (g *Group) canQuiesce() bool {
-	isOverdue := len(g.reads.rounds) > 0 && time.Since(g.reads.rounds[0].startedAt) > g.config.ElectionTimeout
+	isOverdue := g.reads.GetOldestRoundAge() > g.config.ElectionTimeout
 	return !g.isDraining && !isOverdue && g.applied.Index == g.lastID.Index && g.voteFloor == entryID{}
 }
 
@@ -101,7 +101,7 @@ func (g *Group) updateQuiescence(previous raft.BasicStatus) {
 	switch {
 	case g.status.SoftState != previous.SoftState || g.status.LeadTransferee != raft.None || !g.canQuiesce():
 		g.endQuiescence()
-	case len(g.reads.rounds) > 0 || leader != nil && leader.forwardedCount.Load() > 0:
+	case g.reads.HasRounds() || leader != nil && leader.forwardedCount.Load() > 0:
 		g.clock.setStride(ticksPerHeartbeat)
 	case isHeard: // The timer expires only if a heartbeat is missing.
 		g.clock.restart(maxSilentTicks)
@@ -115,13 +115,13 @@ func (g *Group) updateQuiescence(previous raft.BasicStatus) {
 // tickQuiescent replaces advanceClock.
 func (g *Group) tickQuiescent() {
 	switch {
-	case len(g.reads.rounds) > 0:
-		if time.Since(g.reads.rounds[0].startedAt) >= g.config.ElectionTimeout/3 {
+	case g.reads.HasRounds():
+		if g.reads.GetOldestRoundAge() >= g.config.ElectionTimeout/3 {
 			g.endQuiescence()
 		}
 	case g.clock.stride == maxSilentTicks:
 		g.endQuiescence()
 	default:
-		g.reads.joinNextRound()
+		g.reads.JoinNextRound()
 	}
 }

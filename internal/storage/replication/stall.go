@@ -40,12 +40,12 @@ func (g *Group) handleStall() {
 	if isRefusing {
 		g.failProposals(ErrOutcomeUnknown)
 	}
-	g.reads.setStalled(isRefusing)
+	g.reads.SetStalled(isRefusing)
 }
 
 // IsStalled reports whether this member's disk keeps it from applying what its group commits.
 func (g *Group) IsStalled() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.reads.isStalled
+	return g.reads.IsStalled()
 }
