@@ -16,8 +16,8 @@ const maxCachedBytes = maxPendingBytes
 // appendMessages writes a batch of MsgStorageAppend messages as one commit, and then releases the acknowledgements
 // and votes that depended on them.
 func (g *Group) appendMessages(messages []*raftpb.Message) error {
-	g.appendStartedAt.Store(new(time.Now())) // The disk can also block another holder of the mutex.
-	defer g.appendStartedAt.Store(nil)
+	g.pipeline.appendStartedAt.Store(new(time.Now())) // The disk can also block another holder of the mutex.
+	defer g.pipeline.appendStartedAt.Store(nil)
 	g.logWriteMutex.Lock()
 	defer g.logWriteMutex.Unlock()
 	needsSync := false

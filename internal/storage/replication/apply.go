@@ -82,11 +82,11 @@ func (g *Group) ApplyLocally(ctx context.Context, change func(tx *Transaction) e
 		return err
 	}
 	committed := make(chan struct{})
-	g.pipeline.addApply(applyTask{localChange: func(tx *Transaction) error {
+	g.pipeline.AddApply(applyTask{localChange: func(tx *Transaction) error {
 		defer tx.AfterCommit(func() { close(committed) })
 		return change(tx)
 	}})
-	g.pipeline.wakeWorker()
+	g.pipeline.WakeWorker()
 	select {
 	case <-committed:
 		return nil

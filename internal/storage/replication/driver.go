@@ -43,7 +43,7 @@ func (g *Group) suspendRaft(ctx context.Context) error {
 	g.startTerm, g.startupErr = max(g.startTerm, g.status.GetTerm()), errDecideAgain
 	g.mutex.Unlock()
 	g.stopRaft()
-	for ctx.Err() == nil && !g.pipeline.isIdle() {
+	for ctx.Err() == nil && !g.pipeline.IsIdle() {
 		_ = syncutil.Sleep(ctx, time.Millisecond, nil)
 	}
 	g.mutex.Lock()
@@ -143,7 +143,7 @@ func (g *Group) stopRaft() {
 // It does nothing unless Raft is running.
 func (g *Group) updateRaft(change func()) {
 	g.advanceRaft(change)
-	g.pipeline.wakeWorker()
+	g.pipeline.WakeWorker()
 }
 
 // advanceRaft is updateRaft for a stage of the pipeline, whose goroutine continues with that work.
@@ -156,7 +156,7 @@ func (g *Group) advanceRaft(change func()) {
 // recordAppliedState records the state that the store now reflects, and calls updateRaft(change) in the same critical
 // section. It records state even if Raft has stopped: the next batch continues from it, and the final upload ends at it.
 func (g *Group) recordAppliedState(state storedState, change func()) {
-	defer g.pipeline.wakeWorker()
+	defer g.pipeline.WakeWorker()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.setAppliedState(state)
@@ -202,9 +202,9 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 			g.lastID = raftlog.GetEntryID(entries[len(entries)-1])
 		}
 		g.dropRepeatedAcknowledgements(message)
-		g.pipeline.addAppend(message)
+		g.pipeline.AddAppend(message)
 	case raft.LocalApplyThread:
-		g.pipeline.addApply(applyTask{message: message})
+		g.pipeline.AddApply(applyTask{message: message})
 	case g.id:
 		if message.GetType() == raftpb.MsgVoteResp && message.GetTerm() == g.status.GetTerm() {
 			g.campaignAt = time.Now()

@@ -96,7 +96,7 @@ func (w *directWriter) commitQueued() (err error) {
 		return err
 	}
 	applied := &Proposal{done: make(chan struct{})}
-	g.pipeline.addApply(applyTask{localChange: func(tx *Transaction) error {
+	g.pipeline.AddApply(applyTask{localChange: func(tx *Transaction) error {
 		tx.AfterCommit(func() {
 			g.mutex.Lock()
 			g.applied = tx.position

@@ -31,6 +31,7 @@ import (
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/readindex"
 	"mumble.social/mumble/internal/storage/replication/rollback"
+	"mumble.social/mumble/internal/storage/replication/stages"
 	"mumble.social/mumble/internal/storage/replication/transport"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -79,11 +80,10 @@ type Group struct {
 	isDiskFull        atomic.Bool                 // Set by runDiskWatch, as is hasFullPeer.
 	hasFullPeer       atomic.Bool
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
-	isSoleLeader    atomic.Bool
-	appendStartedAt atomic.Pointer[time.Time] // Nil while the appender is idle.
-	advertised      atomic.Pointer[responseHeaders]
-	formatVersion   atomic.Int64 // As of applied.
-	continuity      atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
+	isSoleLeader  atomic.Bool
+	advertised    atomic.Pointer[responseHeaders]
+	formatVersion atomic.Int64 // As of applied.
+	continuity    atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
 
 	rollbacksFileMutex sync.Mutex
 	savedRollbacks     rollback.Record // Protected by rollbacksFileMutex.
@@ -148,7 +148,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
 		driverSignal: syncutil.NewSignal(), eventSignal: syncutil.NewSignal(), drainSignal: syncutil.NewSignal(), maintenanceSignal: syncutil.NewSignal(), rollbacksSignal: syncutil.NewSignal(),
-		pipeline: pipeline{wakeups: syncutil.NewSignal()},
+		pipeline: pipeline{Scheduler: stages.NewScheduler[applyTask]()},
 		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
 		callerURLs: make(map[string]bool), spareOffers: make(map[string]time.Time),
 		reads: readindex.NewQueue(),

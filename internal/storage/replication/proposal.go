@@ -91,7 +91,7 @@ func (g *Group) ProposeDeferred(appendCommand func(buffer []byte) []byte) *Propo
 }
 
 // Submit has the commands of ProposeDeferred appended in the background.
-func (g *Group) Submit() { g.pipeline.wakeWorker() }
+func (g *Group) Submit() { g.pipeline.WakeWorker() }
 
 func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 	proposal.done = make(chan struct{})
@@ -105,7 +105,7 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
 	isQueued := g.proposals.tryEnqueue(proposal)
 	if !isQueued {
-		g.pipeline.wakeWorker()                             // The pending proposals may all be deferred.
+		g.pipeline.WakeWorker()                             // The pending proposals may all be deferred.
 		_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
 			if proposal.isObsolete() {
 				return true
@@ -120,8 +120,8 @@ func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
 	}
 	if !isQueued {
 		proposal.finish(ErrNotLeader)
-	} else if g.pipeline.addProposal(); !proposal.isDeferred {
-		g.pipeline.wakeWorker()
+	} else if g.pipeline.AddProposal(); !proposal.isDeferred {
+		g.pipeline.WakeWorker()
 	}
 	return proposal
 }
@@ -151,7 +151,7 @@ func (g *Group) submitProposals() {
 	g.proposals.submitted = append(g.proposals.submitted, queued...)
 	if inFlight := &g.proposals.inFlight; inFlight.lastIndex == 0 && !g.isSoleLeader.Load() {
 		inFlight.lastIndex = queued[len(queued)-1].id.Index
-		g.pipeline.setAwaitsCommit(!inFlight.isDistant)
+		g.pipeline.SetAwaitsCommit(!inFlight.isDistant)
 	}
 }
 
@@ -167,7 +167,7 @@ type batchInFlight struct {
 func (g *Group) updateBatchInFlight() {
 	if inFlight := &g.proposals.inFlight; inFlight.lastIndex != 0 && (g.status.GetCommit() >= inFlight.lastIndex || g.leadership == nil) {
 		*inFlight = batchInFlight{isDistant: !inFlight.syncedAt.IsZero() && time.Since(inFlight.syncedAt) > maxSharedCommitDelay}
-		g.pipeline.setAwaitsCommit(false)
+		g.pipeline.SetAwaitsCommit(false)
 	}
 }
 

@@ -33,7 +33,7 @@ type snapshotRequest struct {
 func (g *Group) requestSnapshot(sourceURL string, offer *raftpb.Message) {
 	if !g.isDownloading && offer.GetTerm() >= g.status.GetTerm() {
 		g.isDownloading = true
-		g.pipeline.addApply(applyTask{message: offer, snapshotURL: sourceURL})
+		g.pipeline.AddApply(applyTask{message: offer, snapshotURL: sourceURL})
 	}
 }
 

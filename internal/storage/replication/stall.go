@@ -21,7 +21,7 @@ func (stalledError) Unwrap() []error { return []error{errDiskStalled, ErrNoLeade
 
 // getStallDuration requires mutex, as does handleStall.
 func (g *Group) getStallDuration() time.Duration {
-	startedAt := g.appendStartedAt.Load()
+	startedAt := g.pipeline.appendStartedAt.Load()
 	if startedAt == nil || g.status.GetCommit() <= g.log.GetDurableID().Index {
 		return 0
 	}
