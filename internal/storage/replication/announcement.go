@@ -38,12 +38,12 @@ type announcement struct {
 func (g *Group) buildAnnouncement() announcement {
 	committed := g.getCommittedState().membership
 	built := announcement{
-		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks, ReplicatedIndex: g.replicatedIndex, SupportsQuiescence: true,
+		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks.record, ReplicatedIndex: g.peers.replicatedIndex, SupportsQuiescence: true,
 		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
-	built.IsDiskFull, built.IsSpare = g.isDiskFull.Load(), g.config.IsSpare
+	built.IsDiskFull, built.IsSpare = g.diskSpace.isFull.Load(), g.config.IsSpare
 	built.HasArchive, built.ArchivedIndex = g.archiver.log != nil, g.archiver.progress.GetArchivedIndex()
-	if g.isQuiescent.Load() && g.leadership != nil {
+	if g.quiescence.isActive.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term
 	}
 	return built
@@ -51,7 +51,7 @@ func (g *Group) buildAnnouncement() announcement {
 
 func (g *Group) broadcastAnnouncement() {
 	encoded, _ := json.Marshal(g.buildAnnouncement()) // Integers always encode.
-	for id, target := range g.peers {
+	for id, target := range g.peers.byID {
 		target.outbound.push(&raftpb.Message{Type: messageAnnouncement.Enum(), From: &g.id, To: &id, Context: encoded})
 	}
 }
@@ -71,9 +71,9 @@ func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
 		return
 	}
 	received.receivedAt = time.Now()
-	g.announcements[deriveMemberID(senderURL)] = received
+	g.peers.announcements[deriveMemberID(senderURL)] = received
 	if deriveMemberID(senderURL) == g.status.Lead || g.status.Lead == raft.None {
-		g.replicatedIndex = received.ReplicatedIndex
+		g.peers.replicatedIndex = received.ReplicatedIndex
 	}
 	if deriveMemberID(senderURL) == g.status.Lead && received.ArchivedIndex > g.archiver.progress.GetArchivedIndex() {
 		g.archiver.progress.SetArchivedIndex(received.ArchivedIndex)
@@ -88,7 +88,7 @@ func (g *Group) mergeAnnouncement(senderURL string, received announcement) {
 // isRemoved reports whether the newest membership that this member has applied or heard of lacks it.
 func (g *Group) isRemoved() bool {
 	newest := g.membership
-	for _, announced := range g.announcements {
+	for _, announced := range g.peers.announcements {
 		if announced.MembershipIndex > max(newest.Index, g.applied.Index) {
 			newest = membership{Index: announced.MembershipIndex, Members: announced.Members}
 		}

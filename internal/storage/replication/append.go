@@ -59,8 +59,8 @@ func (g *Group) appendMessages(messages []*raftpb.Message) error {
 		if inFlight := &g.proposals.inFlight; inFlight.lastIndex != 0 && inFlight.syncedAt.IsZero() {
 			inFlight.syncedAt = time.Now()
 		}
-		if !g.log.GetDurableID().IsBefore(g.voteFloor) {
-			g.voteFloor = entryID{}
+		if !g.log.GetDurableID().IsBefore(g.election.voteFloor) {
+			g.election.voteFloor = entryID{}
 		}
 		for _, message := range messages {
 			for _, response := range message.GetResponses() {
@@ -84,9 +84,9 @@ func (g *Group) holdsOnlyCopy() bool {
 // commitLog makes the Raft log durable, and tells the witness if the log has every entry that this member may have
 // acknowledged. Only the log's writer calls it.
 func (g *Group) commitLog() error {
-	if err := g.log.Commit(); err != nil || g.log.GetDurableID().IsBefore(g.witnessFloor) {
+	if err := g.log.Commit(); err != nil || g.log.GetDurableID().IsBefore(g.witness.floor) {
 		return err
 	}
-	g.witnessFloor = entryID{}
+	g.witness.floor = entryID{}
 	return g.witness.Record(g.getWitnessPosition())
 }

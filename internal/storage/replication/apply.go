@@ -109,7 +109,7 @@ func (g *Group) applyLocalChange(change func(*Transaction) error) error {
 // reconfigureRaft passes the changes of membership among applied entries to Raft. It requires mutex.
 func (g *Group) reconfigureRaft(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > g.restoredIndex {
+		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > g.snapshots.restoredIndex {
 			change, err := decodeConfChange(entry)
 			if err != nil {
 				panic(raftlog.Failure{Err: err})
@@ -213,9 +213,9 @@ func (b *appliedBatch) updateMembership(tx *Transaction, entry *raftpb.Entry) er
 // publishBatch makes a committed batch known to event readers, read barriers and proposers.
 func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, proposals []*Proposal) {
 	g.events.Publish(batch.state.Position.EmittedSeq)
-	g.maintenanceSignal.Notify()
+	g.signals.maintenance.Notify()
 	if g.events.UnsyncedBytes() >= eventSyncBytes {
-		g.eventSignal.Notify()
+		g.signals.eventWriter.Notify()
 	}
 	g.metrics.appliedEntries.Add(float64(batch.entryCount))
 	g.evictLogCache(batch.state)

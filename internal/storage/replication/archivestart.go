@@ -297,7 +297,7 @@ func (g *Group) leaveArchive(isClean bool) error {
 	if !run.isBegun || !g.archiver.service.Load().IsRegistered {
 		return nil
 	}
-	if isClean = isClean && g.clock != nil && g.witnessFloor == (entryID{}); isClean {
+	if isClean = isClean && g.clock != nil && g.witness.floor == (entryID{}); isClean {
 		if err := g.saveRunFile(runFile{IDs: run.file.IDs, IsStopped: true}); err != nil {
 			return err
 		}

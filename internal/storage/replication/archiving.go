@@ -131,7 +131,7 @@ func (g *Group) getArchiveTrimLimit(keptBytes int64) uint64 {
 // restore would find. It requires mutex.
 func (g *Group) isAwaitingArchive() bool {
 	service := g.archiver.service.Load()
-	return service.IsNew || g.rollbacks.IsCheckPending() ||
+	return service.IsNew || g.rollbacks.record.IsCheckPending() ||
 		g.isArchived() && g.Continuity() == StateRestored && g.archiver.progress.GetArchivedIndex() < service.StartIndex
 }
 
@@ -189,7 +189,7 @@ func (g *Group) watchRecord(ctx context.Context) error {
 			warnings.Do(func() { g.logger.Warn("the service's record in the archive is unavailable", "error", err) })
 		case err == nil && leaderlessCount > 1 && g.isGroupRestoreDue(ctx):
 			g.updateRaft(func() { g.archiver.isRecoveryDue = true })
-			g.driverSignal.Notify()
+			g.signals.driver.Notify()
 		}
 	}
 	return nil
@@ -271,7 +271,7 @@ func (s archiveSource) NoteArchived() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.notifyWaiters()
-	s.maintenanceSignal.Notify()
+	s.signals.maintenance.Notify()
 }
 
 // containsEntry reports whether the history of this disk, whose epochs have boundaries, has a committed entry.

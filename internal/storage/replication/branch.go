@@ -110,7 +110,7 @@ func (g *Group) limitTable(ctx context.Context) error {
 			return err
 		}
 	} else if fill >= 1 {
-		g.drainSignal.Notify()
+		g.signals.drainer.Notify()
 	}
 	return nil
 }
@@ -120,7 +120,7 @@ func (g *Group) runDrainer(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-g.drainSignal:
+		case <-g.signals.drainer:
 		}
 		if g.recent.MeasureFill() >= 1 { // Otherwise the signal was sent during the previous Drain.
 			if err := g.recent.Drain(ctx); err != nil && ctx.Err() == nil {

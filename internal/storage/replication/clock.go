@@ -72,7 +72,7 @@ func (c *raftClock) hasJustResumed() bool {
 
 // advanceClock requires mutex.
 func (g *Group) advanceClock() {
-	if g.isQuiescent.Load() {
+	if g.quiescence.isActive.Load() {
 		g.tickQuiescent()
 		return
 	}
@@ -81,9 +81,9 @@ func (g *Group) advanceClock() {
 	g.expireProposals(time.Duration(tickCount) * clock.interval)
 	if g.status.RaftState == raft.StateLeader {
 		tickCount, stride = clock.stride, ticksPerHeartbeat // Late or not, the heartbeat is due.
-	} else if g.status.RaftState == raft.StateCandidate && g.campaignAt.Before(g.termAt) {
+	} else if g.status.RaftState == raft.StateCandidate && g.election.campaignAt.Before(g.election.termAt) {
 		tickCount = 0 // The voters get the whole timeout for their own fsync.
-	} else if leader := g.peers[g.status.Lead]; leader != nil {
+	} else if leader := g.peers.byID[g.status.Lead]; leader != nil {
 		// Raft has restarted its timeout at the last message, so earlier ticks must not count.
 		quietTicks := int(time.Since(leader.heardAt) / clock.interval)
 		if tickCount = min(tickCount, quietTicks+1); quietTicks < maxQuietTicks {

@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,12 +23,24 @@ const (
 
 const rollbacksFileName = "rollbacks.json"
 
+// rollbackState is this member's copy of the group's rollback.Record.
+type rollbackState struct {
+	continuity atomic.Int32 // A Continuity: that of record, once Raft has started.
+
+	// Protected by Group.mutex.
+	record           rollback.Record
+	pendingDiskCheck func(context.Context) bool // See SetDiskCheck. Nil once it has run or is unnecessary.
+
+	fileMutex sync.Mutex
+	saved     rollback.Record // Protected by fileMutex.
+}
+
 // Continuity returns what this member knows of the group's state, without a lock. Unless it is StateCurrent, a role
 // must not answer from that state, and its Lead function must catch up and call ConfirmCurrent. For a linearizable
 // read, check it before ReadBarrier and again after it, because the members that complete the barrier can bring a new
 // suspicion. That ends the leadership, so the Lead function runs again.
 func (g *Group) Continuity() Continuity {
-	return Continuity(g.continuity.Load())
+	return Continuity(g.rollbacks.continuity.Load())
 }
 
 // WaitUntilCurrent blocks until Continuity is StateCurrent.
@@ -44,7 +58,7 @@ func (g *Group) ConfirmCurrent(leadCtx context.Context) error {
 	g.mutex.Lock()
 	isLeading := g.leadership != nil && leadCtx.Err() == nil
 	if isLeading {
-		g.mergeRollbacks(rollback.Record{LastRecovered: g.rollbacks.LastSuspected})
+		g.mergeRollbacks(rollback.Record{LastRecovered: g.rollbacks.record.LastSuspected})
 	}
 	g.mutex.Unlock()
 	if !isLeading {
@@ -55,26 +69,26 @@ func (g *Group) ConfirmCurrent(leadCtx context.Context) error {
 
 // mergeRollbacks requires mutex.
 func (g *Group) mergeRollbacks(other rollback.Record) {
-	previous := g.rollbacks
-	g.rollbacks = previous.Merge(other)
-	if g.rollbacks == previous || g.raft == nil {
+	previous := g.rollbacks.record
+	g.rollbacks.record = previous.Merge(other)
+	if g.rollbacks.record == previous || g.raft == nil {
 		return
 	}
 	g.publishContinuity()
-	if g.leadership != nil && g.rollbacks.LastSuspected > previous.LastSuspected {
+	if g.leadership != nil && g.rollbacks.record.LastSuspected > previous.LastSuspected {
 		g.endLeadership()
 	}
 	g.broadcastAnnouncement()
-	g.rollbacksSignal.Notify()
+	g.signals.rollbackWriter.Notify()
 }
 
 // publishContinuity requires mutex.
 func (g *Group) publishContinuity() {
-	continuity := g.rollbacks.GetContinuity()
-	if continuity == StateCurrent && g.pendingDiskCheck != nil {
+	continuity := g.rollbacks.record.GetContinuity()
+	if continuity == StateCurrent && g.rollbacks.pendingDiskCheck != nil {
 		continuity = StateUnverified
 	}
-	g.continuity.Store(int32(continuity))
+	g.rollbacks.continuity.Store(int32(continuity))
 	g.notifyWaiters()
 }
 
@@ -83,9 +97,9 @@ func (g *Group) runRollbackWriter(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return errors.Join(g.saveRollbacks(), g.generations.save())
-		case <-g.rollbacksSignal:
-			if err := errors.Join(g.saveRollbacks(), g.generations.save()); err != nil {
+			return errors.Join(g.saveRollbacks(), g.witness.generations.save())
+		case <-g.signals.rollbackWriter:
+			if err := errors.Join(g.saveRollbacks(), g.witness.generations.save()); err != nil {
 				return err
 			}
 			g.mutex.Lock()
@@ -96,18 +110,18 @@ func (g *Group) runRollbackWriter(ctx context.Context) error {
 }
 
 func (g *Group) saveRollbacks() error {
-	g.rollbacksFileMutex.Lock()
-	defer g.rollbacksFileMutex.Unlock()
+	g.rollbacks.fileMutex.Lock()
+	defer g.rollbacks.fileMutex.Unlock()
 	g.mutex.Lock()
-	record := g.rollbacks
+	record := g.rollbacks.record
 	g.mutex.Unlock()
-	if record == g.savedRollbacks {
+	if record == g.rollbacks.saved {
 		return nil
 	}
 	if err := writeRollbacks(g.fs, g.directory, record); err != nil {
 		return err
 	}
-	g.savedRollbacks = record
+	g.rollbacks.saved = record
 	return nil
 }
 

@@ -15,7 +15,7 @@ const diskCheckTimeout = 2 * time.Second
 // SetDiskCheck must precede Run. hasLaterCopy runs on the leader before its Lead function, with the whole log applied, and reports whether another
 // service has state that this member lacks. Continuity is StateUnverified until it has returned false.
 func (g *Group) SetDiskCheck(hasLaterCopy func(context.Context) bool) {
-	g.pendingDiskCheck, g.archiver.hasLaterCopy = hasLaterCopy, hasLaterCopy
+	g.rollbacks.pendingDiskCheck, g.archiver.hasLaterCopy = hasLaterCopy, hasLaterCopy
 }
 
 // GetNextSeq returns a number above those of all events that this member's history has issued or skipped.
@@ -28,7 +28,7 @@ func (g *Group) GetNextSeq() int64 {
 // runDiskCheck ends the leadership of leadCtx if the check fails.
 func (g *Group) runDiskCheck(leadCtx context.Context) error {
 	g.mutex.Lock()
-	hasLaterCopy := g.pendingDiskCheck
+	hasLaterCopy := g.rollbacks.pendingDiskCheck
 	g.mutex.Unlock()
 	if hasLaterCopy == nil {
 		return nil
@@ -40,7 +40,7 @@ func (g *Group) runDiskCheck(leadCtx context.Context) error {
 		return leadCtx.Err()
 	}
 	g.updateRaft(func() {
-		if g.pendingDiskCheck = nil; isOld {
+		if g.rollbacks.pendingDiskCheck = nil; isOld {
 			g.logger.Warn("another service has later state than this disk, so this node catches up before it answers")
 			g.suspectRollback(g.archiver.service.Load().IsRegistered)
 		}

@@ -17,7 +17,7 @@ const handoverDelay = 200 * time.Millisecond
 // Drain hands leadership to another voter before a shutdown, keeps this member from seeking it again, and waits for
 // the requests that other members forwarded to it. Requests to this member keep working.
 func (g *Group) Drain(ctx context.Context) {
-	if g.forwarder == nil {
+	if g.routing.forwarder == nil {
 		return
 	}
 	var waits sync.WaitGroup
@@ -27,15 +27,15 @@ func (g *Group) Drain(ctx context.Context) {
 	}
 	// Only its sender knows of a request that is still in transit, and whose outcome a closed tunnel would make unknown.
 	g.updateRaft(func() {
-		if g.status.RaftState != raft.StateLeader && (wasLeader || g.forwarder.HasInboundTunnel()) {
-			for _, sender := range g.peers {
+		if g.status.RaftState != raft.StateLeader && (wasLeader || g.routing.forwarder.HasInboundTunnel()) {
+			for _, sender := range g.peers.byID {
 				// A member that does not answer has stopped, or outlasts ctx.
 				waits.Go(func() { _, _ = g.fetchStatus(ctx, sender.url, statusRequest{DrainingURL: g.config.MemberURL}) })
 			}
 		}
 	})
 	waits.Wait()
-	_ = g.forwarder.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
+	_ = g.routing.forwarder.Shutdown(ctx) // Requests that outlast ctx are canceled when the member stops.
 }
 
 // handOverLeadership returns once another member leads, or none can. It reports whether this member was the leader.
@@ -43,10 +43,10 @@ func (g *Group) handOverLeadership(ctx context.Context) (wasLeader bool) {
 	for ctx.Err() == nil {
 		isHandingOver := false
 		g.updateRaft(func() {
-			g.isDraining = !g.isSoleVoter()
+			g.election.isDraining = !g.isSoleVoter()
 			if g.status.RaftState != raft.StateLeader {
 				isHandingOver = wasLeader && g.status.Lead == raft.None && g.hasResponsiveVoter() || g.status.RaftState == raft.StateCandidate
-			} else if isHandingOver = g.isDraining; g.status.LeadTransferee == raft.None {
+			} else if isHandingOver = g.election.isDraining; g.status.LeadTransferee == raft.None {
 				g.transferLeadership() // If no voter becomes eligible, this member steps down for lack of a quorum.
 			}
 		})
@@ -73,7 +73,7 @@ func (g *Group) waitForForwardedRequests(ctx context.Context, url string) {
 	for id := deriveMemberID(url); ctx.Err() == nil; syncutil.Sleep(ctx, g.config.ElectionTimeout/ticksPerElection, nil) {
 		isForwarding := false
 		g.updateRaft(func() {
-			isForwarding = g.status.Lead == id || g.peers[id] != nil && g.peers[id].forwardedCount.Load() > 0
+			isForwarding = g.status.Lead == id || g.peers.byID[id] != nil && g.peers.byID[id].forwardedCount.Load() > 0
 		})
 		if !isForwarding {
 			return

@@ -40,16 +40,16 @@ func (g *Group) runDriver(ctx context.Context) error {
 // suspendRaft leaves the member as if its process had just started.
 func (g *Group) suspendRaft(ctx context.Context) error {
 	g.mutex.Lock()
-	g.startTerm, g.startupErr = max(g.startTerm, g.status.GetTerm()), errDecideAgain
+	g.startup.term, g.startup.err = max(g.startup.term, g.status.GetTerm()), errDecideAgain
 	g.mutex.Unlock()
 	g.stopRaft()
 	for ctx.Err() == nil && !g.pipeline.IsIdle() {
 		_ = syncutil.Sleep(ctx, time.Millisecond, nil)
 	}
 	g.mutex.Lock()
-	g.archiver.isRecoveryDue, g.isDownloading = false, false
-	g.continuity.Store(int32(StateUnverified))
-	g.isQuiescent.Store(false)
+	g.archiver.isRecoveryDue, g.snapshots.isDownloading = false, false
+	g.rollbacks.continuity.Store(int32(StateUnverified))
+	g.quiescence.isActive.Store(false)
 	g.updateRoute()
 	g.mutex.Unlock()
 	g.logWriteMutex.Lock()
@@ -73,7 +73,7 @@ func (g *Group) driveRaft(ctx context.Context) error {
 			isRecoveryDue = g.archiver.isRecoveryDue
 			g.submitProposals() // The append stage usually does, but followers must receive them if it is stalled.
 			g.submitReads()
-			if g.leadership != nil && g.countMembers() == 1 && len(g.peers) == 0 {
+			if g.leadership != nil && g.countMembers() == 1 && len(g.peers.byID) == 0 {
 				clock.stop() // Nothing can time out, so an idle member does not wake.
 			} else if g.status.Lead != clock.leaderID || clock.isStopped() {
 				clock.leaderID = g.status.Lead
@@ -86,7 +86,7 @@ func (g *Group) driveRaft(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-g.driverSignal:
+		case <-g.signals.driver:
 		case <-clock.ticker.C:
 			g.updateRaft(g.advanceClock)
 		}
@@ -117,8 +117,8 @@ func (g *Group) startRaft(clock *raftClock) error {
 		return err
 	}
 	g.raft, g.clock = node, clock
-	if !g.isSoleVoter() || g.rollbacks.GetContinuity() != StateCurrent || !g.IsDiskCurrent() || g.archiver.run.skipsDiskCheck {
-		g.pendingDiskCheck = nil
+	if !g.isSoleVoter() || g.rollbacks.record.GetContinuity() != StateCurrent || !g.IsDiskCurrent() || g.archiver.run.skipsDiskCheck {
+		g.rollbacks.pendingDiskCheck = nil
 	}
 	g.publishContinuity()
 	g.broadcastAnnouncement()
@@ -196,7 +196,7 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 	switch message.GetTo() {
 	case raft.LocalAppendThread:
 		if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
-			g.lastID, g.restoredIndex = entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}, metadata.GetIndex()
+			g.lastID, g.snapshots.restoredIndex = entryID{Term: metadata.GetTerm(), Index: metadata.GetIndex()}, metadata.GetIndex()
 		}
 		if entries := message.GetEntries(); len(entries) > 0 {
 			g.lastID = raftlog.GetEntryID(entries[len(entries)-1])
@@ -207,7 +207,7 @@ func (g *Group) dispatchMessage(message *raftpb.Message) {
 		g.pipeline.AddApply(applyTask{message: message})
 	case g.id:
 		if message.GetType() == raftpb.MsgVoteResp && message.GetTerm() == g.status.GetTerm() {
-			g.campaignAt = time.Now()
+			g.election.campaignAt = time.Now()
 		}
 		if !isVoteResponse(message) || g.canCampaign() { // A sole voter needs no other vote.
 			g.stepRaft(message)
@@ -230,11 +230,11 @@ func (g *Group) refreshStatus() {
 	previous := g.status
 	g.status = g.raft.BasicStatus()
 	if g.status.SoftState != previous.SoftState {
-		g.statusAt = time.Now()
+		g.election.statusAt = time.Now()
 		g.notifyWaiters()
 	}
 	if g.status.GetTerm() != previous.GetTerm() {
-		g.termAt = time.Now()
+		g.election.termAt = time.Now()
 	}
 	if g.status.RaftState == raft.StateLeader && g.status.GetCommit() > previous.GetCommit() {
 		g.committedID = entryID{Term: g.status.GetTerm(), Index: g.status.GetCommit()}
@@ -243,7 +243,7 @@ func (g *Group) refreshStatus() {
 		g.advertiseMembers()
 		g.logLeaderChange()
 		g.updateRoute()
-		g.driverSignal.Notify() // An election needs every tick.
+		g.signals.driver.Notify() // An election needs every tick.
 		if g.status.Lead != raft.None {
 			g.metrics.leaderChanges.Inc()
 			g.reads.RetryAll()
@@ -255,9 +255,9 @@ func (g *Group) refreshStatus() {
 	}
 	g.updateBatchInFlight()
 	if g.reads.CompleteRounds(g.applied.Index) {
-		g.driverSignal.Notify()
+		g.signals.driver.Notify()
 	}
-	if g.isQuiescent.Load() {
+	if g.quiescence.isActive.Load() {
 		g.updateQuiescence(previous)
 	}
 }
@@ -265,7 +265,7 @@ func (g *Group) refreshStatus() {
 func (g *Group) advertiseMembers() {
 	leader, _ := g.membership.findMember(g.status.Lead)
 	members := strings.Join(g.membership.listVoterURLs(), ",")
-	g.advertised.Store(&responseHeaders{members: []string{members}, leader: []string{leader.URL}, service: g.formatServiceNames(g.membership.GroupID)})
+	g.routing.advertised.Store(&responseHeaders{members: []string{members}, leader: []string{leader.URL}, service: g.formatServiceNames(g.membership.GroupID)})
 }
 
 func (g *Group) setAppliedState(state storedState) {
@@ -273,8 +273,8 @@ func (g *Group) setAppliedState(state storedState) {
 	hasNewEpoch := len(g.membership.Boundaries) != len(state.Membership.Boundaries)
 	g.applied, g.membership = state.Position, state.Membership
 	g.publishService(state.Membership.Service, state.Position.Index)
-	if g.pendingDiskCheck != nil && !g.isSoleVoter() { // The store was behind the log, and this member may never lead.
-		g.pendingDiskCheck = nil
+	if g.rollbacks.pendingDiskCheck != nil && !g.isSoleVoter() { // The store was behind the log, and this member may never lead.
+		g.rollbacks.pendingDiskCheck = nil
 		g.publishContinuity()
 	}
 	if hasNewEpoch {
@@ -286,7 +286,7 @@ func (g *Group) setAppliedState(state storedState) {
 		g.logMembership()
 		g.connectMembers()
 		g.advertiseMembers()
-		g.driverSignal.Notify() // The clock of a group of one is stopped.
+		g.signals.driver.Notify() // The clock of a group of one is stopped.
 	}
 	g.notifyWaiters()
 }

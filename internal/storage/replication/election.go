@@ -9,6 +9,18 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
+// electionState holds what this member adds to Raft's rules for elections. Group.mutex protects it.
+type electionState struct {
+	statusAt   time.Time // When status.Lead or status.RaftState last changed.
+	termAt     time.Time // When the term last changed.
+	campaignAt time.Time // When the term of the last campaign of this member became durable, and its vote requests left.
+	// voteFloor is the last entry that this member may have acknowledged before it restarted.
+	// It is zero once the member's own log has reached it.
+	voteFloor  entryID
+	isDraining bool // This member is shutting down, and does not campaign.
+	suspicion  suspicion
+}
+
 func isVoteRequest(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 }
@@ -36,7 +48,7 @@ func deferVoteRequests(messages []*raftpb.Message) []*raftpb.Message {
 
 // canCampaign requires mutex, as do the other unexported methods in this file.
 func (g *Group) canCampaign() bool {
-	return !g.isDraining && !g.lastID.IsBefore(g.voteFloor)
+	return !g.election.isDraining && !g.lastID.IsBefore(g.election.voteFloor)
 }
 
 // admitsMessage adds the rules of recovery, draining and flow control to those of Raft.
@@ -44,10 +56,10 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		g.notePreVote(message)
-		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.IsBefore(g.voteFloor)
+		return !entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.IsBefore(g.election.voteFloor)
 	case raftpb.MsgVoteResp:
 		// A candidate that was paused may hold the vote of a member that has since restarted and forgotten it.
-		return time.Since(g.campaignAt) < g.getVoteLifetime()
+		return time.Since(g.election.campaignAt) < g.getVoteLifetime()
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:
@@ -70,7 +82,7 @@ func (g *Group) admitsHeartbeatResponse(followerID uint64) bool {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isProbing = isProbing || id == followerID && progress.State == tracker.StateProbe
 	})
-	follower := g.peers[followerID]
+	follower := g.peers.byID[followerID]
 	if !isProbing || follower == nil {
 		return true
 	}
@@ -94,10 +106,10 @@ func (g *Group) restartTerm() {
 // isResponsive reports whether the member with the given ID is this one or has sent a message recently.
 func (g *Group) isResponsive(id uint64) bool {
 	timeout := 2 * g.config.ElectionTimeout
-	if g.isQuiescent.Load() {
+	if g.quiescence.isActive.Load() {
 		timeout += g.getQuiescentInterval()
 	}
-	return id == g.id || g.peers[id] != nil && time.Since(g.peers[id].heardAt) < timeout
+	return id == g.id || g.peers.byID[id] != nil && time.Since(g.peers.byID[id].heardAt) < timeout
 }
 
 // transferLeadership starts a handover to the responsive voter with the longest log, and reports whether there is one.
@@ -109,8 +121,8 @@ func (g *Group) transferLeadership() bool {
 		if id == g.id || progress.IsLearner || progress.State != tracker.StateReplicate || !g.isResponsive(id) {
 			return
 		}
-		handoverAt := g.peers[id].handoverAt
-		if handoverAt.Before(g.termAt) {
+		handoverAt := g.peers.byID[id].handoverAt
+		if handoverAt.Before(g.election.termAt) {
 			handoverAt = time.Time{}
 		}
 		if successor == raft.None || handoverAt.Before(askedAt) || handoverAt.Equal(askedAt) && progress.Match > successorIndex {
@@ -118,7 +130,7 @@ func (g *Group) transferLeadership() bool {
 		}
 	})
 	if successor != raft.None {
-		g.peers[successor].handoverAt = time.Now()
+		g.peers.byID[successor].handoverAt = time.Now()
 		g.submitProposals()
 		g.raft.TransferLeader(successor)
 	}

@@ -102,7 +102,7 @@ func (w *directWriter) commitQueued() (err error) {
 			g.applied = tx.position
 			g.mutex.Unlock()
 			g.events.Publish(tx.position.EmittedSeq)
-			g.maintenanceSignal.Notify()
+			g.signals.maintenance.Notify()
 			applied.finish(nil)
 		})
 		for _, next := range queued {
@@ -133,13 +133,13 @@ func (g *Group) applyEventCommand(tx *Transaction, command []byte, lastSeq int64
 func (g *Group) recordSyncedEvents(seq int64) error {
 	g.logWriteMutex.Lock()
 	defer g.logWriteMutex.Unlock()
-	g.witnessedSeq = seq
+	g.witness.eventSeq = seq
 	return g.witness.Record(g.getWitnessPosition())
 }
 
 // getWitnessPosition counts the records of both logs that hold commands. It requires logWriteMutex.
 func (g *Group) getWitnessPosition() uint64 {
-	return uint64(g.log.Files.AppendedSeq() + g.witnessedSeq)
+	return uint64(g.log.Files.AppendedSeq() + g.witness.eventSeq)
 }
 
 // HasCommand reports whether event is the last of a standalone member's publication.

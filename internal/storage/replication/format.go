@@ -52,7 +52,7 @@ func (g *Group) canMigrate() bool {
 	count := int64(len(g.config.Migrations))
 	for _, member := range g.membership.Members {
 		if member.URL != g.config.MemberURL {
-			count = min(count, g.announcements[deriveMemberID(member.URL)].SupportedMigrations)
+			count = min(count, g.peers.announcements[deriveMemberID(member.URL)].SupportedMigrations)
 		}
 	}
 	return count > g.applied.MigrationCount

@@ -75,13 +75,13 @@ func (t *generationTable) save() error {
 // recordGeneration stores the generation of another member. It waits only briefly for the disk, because a member whose
 // disk is stalled must still let the other two of three form a majority.
 func (g *Group) recordGeneration(ctx context.Context, url string, generation uint64) {
-	if !g.generations.raise(url, generation) {
+	if !g.witness.generations.raise(url, generation) {
 		return
 	}
-	g.rollbacksSignal.Notify()
+	g.signals.rollbackWriter.Notify()
 	ctx, cancel := context.WithTimeout(ctx, g.getPeerTimeout()/2)
 	defer cancel()
-	_ = g.waitUntil(ctx, g.generations.isSaved)
+	_ = g.waitUntil(ctx, g.witness.generations.isSaved)
 }
 
 // mergeGenerations stores the generations that the polled members know, and withdraws every proof of a current disk
@@ -89,21 +89,21 @@ func (g *Group) recordGeneration(ctx context.Context, url string, generation uin
 func (g *Group) mergeGenerations(poll pollResult) error {
 	for peerURL, status := range poll.statuses {
 		for url, generation := range status.Generations {
-			if url == g.config.MemberURL && generation > g.generations.getAll()[url] && g.IsDiskCurrent() {
+			if url == g.config.MemberURL && generation > g.witness.generations.getAll()[url] && g.IsDiskCurrent() {
 				g.logger.Warn("this member has run with another disk since it last used this one", "reportedBy", peerURL)
 				g.archiver.run.isProven.Store(false)
 				if err := g.witness.Revoke(); err != nil {
 					return err
 				}
 			}
-			g.generations.raise(url, generation)
+			g.witness.generations.raise(url, generation)
 		}
 	}
 	for url, status := range poll.statuses {
-		if status.Generations[url] < g.generations.getAll()[url] {
+		if status.Generations[url] < g.witness.generations.getAll()[url] {
 			status.IsDiskCurrent = false
 			poll.statuses[url] = status
 		}
 	}
-	return g.generations.save()
+	return g.witness.generations.save()
 }

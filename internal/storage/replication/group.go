@@ -25,14 +25,10 @@ import (
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/syncutil"
-	"mumble.social/mumble/internal/platform/witness"
 	"mumble.social/mumble/internal/storage/eventlog"
-	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/readindex"
-	"mumble.social/mumble/internal/storage/replication/rollback"
 	"mumble.social/mumble/internal/storage/replication/stages"
-	"mumble.social/mumble/internal/storage/replication/transport"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -45,48 +41,40 @@ var errStopped = errors.New("the member has stopped")
 // daemon.Drainer. A node has at most one.
 type Group struct {
 	*replica
-	node      *daemon.Node
-	logger    *slog.Logger
-	config    Config
-	machine   StateMachine
-	id        uint64
-	metrics   *metrics
-	tunnels   *transport.Endpoint // Nil for a standalone member, as is forwarder.
-	forwarder *forward.Forwarder
-	witness   *witness.Witness // Of the last durable record of the Raft log.
-	// witnessFloor is the vote floor of a disk that may be old, until the log has reached it. logWriteMutex protects it.
-	witnessFloor entryID
-	witnessedSeq int64  // The last durable event of a standalone publisher, and otherwise zero. logWriteMutex protects it too.
-	groupID      string // Set before Raft starts.
-	generations  generationTable
-	archiver     *archiver
+	node    *daemon.Node
+	logger  *slog.Logger
+	config  Config
+	machine StateMachine
+	id      uint64
+	groupID string // Set before Raft starts.
+	metrics *metrics
 
 	// lifetime ends when the member stops. Its cause is errStopped or the failure.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 	isStuck  bool // Run returned while a goroutine was blocked in the store.
+	signals  taskSignals
 
-	driverSignal      syncutil.Signal
-	maintenanceSignal syncutil.Signal
-	eventSignal       syncutil.Signal
-	drainSignal       syncutil.Signal
-	rollbacksSignal   syncutil.Signal
-	pipeline          pipeline
-	isLeading         atomic.Bool                 // Whether leadership is set.
-	route             atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
-	hasDamagedEvents  atomic.Bool                 // A snapshot has failed for that reason.
-	isQuiescent       atomic.Bool                 // Changed under mutex.
-	isDiskFull        atomic.Bool                 // Set by runDiskWatch, as is hasFullPeer.
-	hasFullPeer       atomic.Bool
+	// Each component is declared in the file with its logic, and says which of its fields need mutex.
+	pipeline   pipeline
+	proposals  proposalQueue
+	peers      peerTable
+	routing    routing
+	election   electionState
+	quiescence quiescence
+	snapshots  snapshotState
+	startup    startupState
+	witness    diskWitness
+	rollbacks  rollbackState
+	diskSpace  diskSpace
+	archiver   *archiver
+
+	// These repeat state that mutex protects, for the paths that take no lock.
+	isLeading atomic.Bool // Whether leadership is set.
 	// isSoleLeader is true while this member leads a group with no other voter, and so can read without a barrier.
 	isSoleLeader  atomic.Bool
-	advertised    atomic.Pointer[responseHeaders]
 	formatVersion atomic.Int64 // As of applied.
-	continuity    atomic.Int32 // A Continuity: that of rollbacks, once Raft has started.
-
-	rollbacksFileMutex sync.Mutex
-	savedRollbacks     rollback.Record // Protected by rollbacksFileMutex.
 
 	logWriteMutex   sync.Mutex // Held by the writer of the Raft log, once Raft has started.
 	membershipMutex sync.Mutex // Serializes this member's changes of membership.
@@ -94,44 +82,23 @@ type Group struct {
 	mutex       sync.Mutex
 	changed     chan struct{} // Closed when the status, applied, leadership or proposals change; nil without waiters.
 	raft        *raft.RawNode // Nil until the member has recovered, and after it stops.
-	startupErr  error         // Why raft is still nil.
-	startTerm   uint64        // The term that Raft starts in.
+	clock       *raftClock
 	status      raft.BasicStatus
-	statusAt    time.Time // When status.Lead or status.RaftState last changed.
-	campaignAt  time.Time // When the term of the last campaign of this member became durable, and its vote requests left.
-	termAt      time.Time // When the term last changed.
-	lastID      entryID   // The last entry of the log, durable or not.
-	committedID entryID   // The last entry that this member committed as leader.
-	// voteFloor is the last entry that this member may have acknowledged before it restarted.
-	// It is zero once the member's own log has reached it.
-	voteFloor       entryID
-	applied         position
-	membership      membership     // As of applied.
-	loggedState     committedState // As of the commit index that the log had at Open.
-	restoredIndex   uint64         // Raft's own configuration includes the changes up to this index, from a snapshot.
-	replicatedIndex uint64         // Every member has the entries up to this index, as a leader last announced.
-
-	callerURLs       map[string]bool      // Members that connected before Raft started, and that membership lacks.
-	spareOffers      map[string]time.Time // When each spare last offered itself, by URL.
-	rollbacks        rollback.Record
-	pendingDiskCheck func(context.Context) bool // See SetDiskCheck. Nil once it has run or is unnecessary.
-	announcements    map[uint64]announcement    // The last one of each other member, by ID.
-
-	leadership    *leadership // Nil unless this member accepts proposals.
-	clock         *raftClock
-	quiescence    quiescence
-	proposals     proposalQueue
-	reads         readindex.Queue
-	peers         map[uint64]*peer
-	isDraining    bool
-	isDownloading bool // A snapshot offer is queued or in progress.
-	suspicion     suspicion
-	silentRoute   *leaderRoute // To a leader that was lost by its silence, until the next one is known.
+	leadership  *leadership // Nil unless this member accepts proposals.
+	reads       readindex.Queue
+	lastID      entryID // The last entry of the log, durable or not.
+	committedID entryID // The last entry that this member committed as leader.
+	applied     position
+	membership  membership // As of applied.
 }
 
-// responseHeaders holds the values of Mumble-Members, Mumble-Leader and Mumble-Service, which responses share.
-type responseHeaders struct {
-	members, leader, service []string
+// taskSignals wake the tasks of Run.
+type taskSignals struct {
+	driver, maintenance, eventWriter, drainer, rollbackWriter syncutil.Signal
+}
+
+func newTaskSignals() taskSignals {
+	return taskSignals{syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal()}
 }
 
 // Open loads the member's state from node.DataDir, calls machine.Reload and registers the group's routes.
@@ -147,11 +114,9 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 	}
 	g := &Group{
 		node: node, logger: node.Logger, config: config, machine: machine, id: standaloneID,
-		driverSignal: syncutil.NewSignal(), eventSignal: syncutil.NewSignal(), drainSignal: syncutil.NewSignal(), maintenanceSignal: syncutil.NewSignal(), rollbacksSignal: syncutil.NewSignal(),
-		pipeline: pipeline{Scheduler: stages.NewScheduler[applyTask]()},
-		peers:    make(map[uint64]*peer), announcements: make(map[uint64]announcement), startupErr: errors.New("this member is starting"),
-		callerURLs: make(map[string]bool), spareOffers: make(map[string]time.Time),
-		reads: readindex.NewQueue(),
+		signals: newTaskSignals(), pipeline: pipeline{Scheduler: stages.NewScheduler[applyTask]()}, reads: readindex.NewQueue(),
+		peers:   peerTable{byID: make(map[uint64]*peer), announcements: make(map[uint64]announcement), spareOffers: make(map[string]time.Time)},
+		startup: startupState{err: errors.New("this member is starting"), callerURLs: make(map[string]bool)},
 	}
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error
@@ -170,10 +135,10 @@ func (g *Group) initialize() error {
 	g.metrics = registerMetrics(g)
 	err := g.checkMigrationCount(g.initial.Position.MigrationCount)
 	if err == nil {
-		err = errors.Join(g.checkDivergenceFile(), g.loadState(g.initial), g.generations.load(g.fs, g.directory),
-			readJSONFile(g.fs, g.fs.PathJoin(g.directory, rollbacksFileName), &g.rollbacks),
+		err = errors.Join(g.checkDivergenceFile(), g.loadState(g.initial), g.witness.generations.load(g.fs, g.directory),
+			readJSONFile(g.fs, g.fs.PathJoin(g.directory, rollbacksFileName), &g.rollbacks.record),
 			readJSONFile(g.fs, g.fs.PathJoin(g.directory, runFileName), &g.archiver.run.file))
-		g.savedRollbacks = g.rollbacks
+		g.rollbacks.saved = g.rollbacks.record
 	}
 	switch {
 	case err != nil:
@@ -197,10 +162,10 @@ func (g *Group) initialize() error {
 		if err := g.replayEventCommands(); err != nil {
 			return fmt.Errorf("replay the logs: %w", err)
 		}
-		g.witnessedSeq = g.events.LastSeq()
+		g.witness.eventSeq = g.events.LastSeq()
 	}
-	if g.witness, err = g.node.OpenWitness(DirectoryName, g.getWitnessPosition()); g.id != standaloneID {
-		g.witnessedSeq = 0
+	if g.witness.Witness, err = g.node.OpenWitness(DirectoryName, g.getWitnessPosition()); g.id != standaloneID {
+		g.witness.eventSeq = 0
 		g.hasEventCommands.Store(false)
 	}
 	return err
@@ -263,8 +228,8 @@ func (g *Group) Run(ctx context.Context) error {
 		g.startTask(g.watchRecord)
 		g.startTask(g.watchPauses)
 	}
-	if g.forwarder != nil {
-		g.startTask(g.forwarder.Run)
+	if g.routing.forwarder != nil {
+		g.startTask(g.routing.forwarder.Run)
 		g.startTask(g.runReplacements)
 	}
 	<-g.lifetime.Done()
@@ -318,11 +283,6 @@ func (g *Group) Close() error {
 		err = errors.Join(err, g.leaveArchive(isClean && err == nil))
 	}
 	return errors.Join(err, g.closeFiles(), g.witness.Close())
-}
-
-// IsDiskCurrent reports whether this member's disk had, at Open, everything that its previous process stored.
-func (g *Group) IsDiskCurrent() bool {
-	return g.witness.IsDiskCurrent() || g.archiver.run.isProven.Load()
 }
 
 // Reader returns this member's store, which must not be closed. Call ReadBarrier first for a linearizable read.

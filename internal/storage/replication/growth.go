@@ -40,7 +40,7 @@ func (g *Group) listLaterVoterURLs(stored membership) []string {
 // mayHaveLostDisk reports whether this member may be in a group that its disk does not name.
 // A restore and TrustDisk both ask for a new group. It requires mutex.
 func (g *Group) mayHaveLostDisk() bool {
-	return g.membership.GroupID == "" && !g.config.TrustDisk && g.rollbacks.GetContinuity() != StateRestored
+	return g.membership.GroupID == "" && !g.config.TrustDisk && g.rollbacks.record.GetContinuity() != StateRestored
 }
 
 // mayHaveLostGroup reports whether the flags name no other member of that group either. It requires mutex.

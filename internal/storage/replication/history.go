@@ -24,7 +24,7 @@ type committedState struct {
 // before Raft starts.
 func (g *Group) loadState(stored storedState) error {
 	g.applied, g.membership, g.lastID = stored.Position, stored.Membership, g.log.GetLastID()
-	g.startTerm = max(g.startTerm, g.log.HardState.Term)
+	g.startup.term = max(g.startup.term, g.log.HardState.Term)
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))
 	committed, logged, serviceIndex := g.membership, g.membership, uint64(0)
 	for _, index := range g.log.ListTransitions(g.applied.Index, raftpb.EntryConfChange, entryService) {
@@ -49,14 +49,14 @@ func (g *Group) loadState(stored storedState) error {
 	g.archiver.serviceIndex = serviceIndex
 	g.publishService(logged.Service, serviceIndex)
 	term, err := g.log.Term(g.log.HardState.Commit)
-	g.loggedState = committedState{id: entryID{Term: term, Index: g.log.HardState.Commit}, membership: committed}
+	g.startup.loggedState = committedState{id: entryID{Term: term, Index: g.log.HardState.Commit}, membership: committed}
 	return errors.Join(err, g.archiver.prepared.load(g.db))
 }
 
 // getCommittedState requires mutex.
 func (g *Group) getCommittedState() committedState {
-	if g.loggedState.id.Index > g.applied.Index {
-		return g.loggedState
+	if g.startup.loggedState.id.Index > g.applied.Index {
+		return g.startup.loggedState
 	}
 	return committedState{id: entryID{Term: g.applied.Term, Index: g.applied.Index}, membership: g.membership}
 }
@@ -98,7 +98,7 @@ func (g *Group) noteCaller(url, groupID string, membershipIndex uint64) error {
 	_, isMember := g.membership.findMember(deriveMemberID(url))
 	isUnknown := !isMember && groupID != "" && groupID == g.membership.GroupID
 	if g.raft == nil && (isUnknown || groupID != "" && g.mayHaveLostDisk()) {
-		g.callerURLs[url] = true
+		g.startup.callerURLs[url] = true
 	}
 	hasDiverged := isUnknown && g.isSoleLeader.Load() && membershipIndex > g.membership.Index
 	g.mutex.Unlock()

@@ -58,7 +58,7 @@ func (g *Group) endLeadership() {
 // it ends at once on a node that lacks connections, whose waiting clients would keep the other members from connecting.
 func (g *Group) withLeaderTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	timeout := g.config.LeaderTimeout
-	if g.node.LacksConnections() && g.route.Load() == nil && !g.IsLeader() {
+	if g.node.LacksConnections() && g.routing.current.Load() == nil && !g.IsLeader() {
 		timeout = 0
 	}
 	return activetime.WithTimeoutCause(ctx, timeout, ErrNoLeader)

@@ -35,7 +35,7 @@ func (g *Group) runEventWriter(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-		case <-g.eventSignal:
+		case <-g.signals.eventWriter:
 			if g.events.UnsyncedBytes() < eventSyncBytes { // The signal was sent during the previous Sync.
 				continue
 			}
@@ -55,7 +55,7 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-		case <-g.maintenanceSignal:
+		case <-g.signals.maintenance:
 		}
 		if syncutil.Sleep(ctx, maintenanceInterval, nil) != nil {
 			return nil
@@ -106,7 +106,7 @@ func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
 		switch {
 		case !isKeptForOthers:
 		case g.status.RaftState != raft.StateLeader:
-			index = min(index, max(g.replicatedIndex, g.log.FindTrimIndex(g.config.CatchUpBytes/catchUpFactor)))
+			index = min(index, max(g.peers.replicatedIndex, g.log.FindTrimIndex(g.config.CatchUpBytes/catchUpFactor)))
 		default:
 			index = min(index, g.findIndexUnneededByFollowers())
 		}
@@ -124,8 +124,8 @@ func (g *Group) findIndexUnneededByFollowers() uint64 {
 		}
 		index, replicatedIndex = min(index, max(progress.Match, g.log.FindTrimIndex(keptBytes))), min(replicatedIndex, progress.Match)
 	})
-	if archivedIndex := g.archiver.progress.GetArchivedIndex(); replicatedIndex != g.replicatedIndex || archivedIndex != g.archiver.announcedIndex {
-		g.replicatedIndex, g.archiver.announcedIndex = replicatedIndex, archivedIndex
+	if archivedIndex := g.archiver.progress.GetArchivedIndex(); replicatedIndex != g.peers.replicatedIndex || archivedIndex != g.archiver.announcedIndex {
+		g.peers.replicatedIndex, g.archiver.announcedIndex = replicatedIndex, archivedIndex
 		g.broadcastAnnouncement()
 	}
 	return index

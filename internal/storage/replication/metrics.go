@@ -33,7 +33,7 @@ func registerMetrics(g *Group) *metrics {
 		return int64(g.lastID.Index - g.applied.Index)
 	})
 	addGauge("quiescent", "1 while the group is idle and sends few heartbeats.", func() (value int64) {
-		if g.isQuiescent.Load() {
+		if g.quiescence.isActive.Load() {
 			value = 1
 		}
 		return value

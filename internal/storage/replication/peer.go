@@ -29,6 +29,16 @@ const (
 	maxRedialDelay    = time.Second
 )
 
+// peerTable is what this member knows of the other nodes. Group.mutex protects the fields after tunnels.
+type peerTable struct {
+	tunnels *transport.Endpoint // Nil for a standalone member.
+
+	byID            map[uint64]*peer
+	announcements   map[uint64]announcement // The last one of each other member, by ID.
+	spareOffers     map[string]time.Time    // When each spare last offered itself, by URL.
+	replicatedIndex uint64                  // Every member has the entries up to this index, as a leader last announced.
+}
+
 // peer is another member. Group.mutex protects the fields after redial.
 type peer struct {
 	url            string
@@ -56,15 +66,15 @@ type streamHello struct {
 }
 
 func (g *Group) registerPeerRoutes() (err error) {
-	if g.tunnels, err = transport.NewEndpoint(g.node.Network, g.config.Secret, g.config.AcceptedSecret); err != nil {
+	if g.peers.tunnels, err = transport.NewEndpoint(g.node.Network, g.config.Secret, g.config.AcceptedSecret); err != nil {
 		return err
 	}
-	g.forwarder = forward.New(g.lifetime, g.node.Router, g.tunnels, g.getPeerTimeout(), g.logger)
+	g.routing.forwarder = forward.New(g.lifetime, g.node.Router, g.peers.tunnels, g.getPeerTimeout(), g.logger)
 	for path, serve := range map[string]func(context.Context, net.Conn) error{
-		messagesPath: g.receiveMessages, statusPath: g.serveStatus, snapshotPath: g.serveSnapshot, forward.Path: g.forwarder.ServeTunnel,
-		forward.SmallWritesPath: g.forwarder.ServeSmallWrites,
+		messagesPath: g.receiveMessages, statusPath: g.serveStatus, snapshotPath: g.serveSnapshot, forward.Path: g.routing.forwarder.ServeTunnel,
+		forward.SmallWritesPath: g.routing.forwarder.ServeSmallWrites,
 	} {
-		g.node.Router.HandleFunc("GET "+path, g.tunnels.NewHandler(func(ctx context.Context, conn net.Conn) {
+		g.node.Router.HandleFunc("GET "+path, g.peers.tunnels.NewHandler(func(ctx context.Context, conn net.Conn) {
 			if err := serve(ctx, conn); err != nil {
 				g.logger.Debug("connection from a member ended", "path", path, "error", err)
 			}
@@ -76,7 +86,7 @@ func (g *Group) registerPeerRoutes() (err error) {
 }
 
 func (g *Group) setResponseHeaders(header http.Header) {
-	if current := g.advertised.Load(); current != nil && current.members[0] != "" {
+	if current := g.routing.advertised.Load(); current != nil && current.members[0] != "" {
 		header[netclient.MembersHeader], header[netclient.ServiceHeader] = current.members, current.service
 		if current.leader[0] != "" {
 			header[netclient.LeaderHeader] = current.leader
@@ -93,7 +103,7 @@ func (g *Group) getPeerTimeout() time.Duration {
 func (g *Group) dialPeer(ctx context.Context, url, path string) (net.Conn, error) {
 	dialCtx, cancel := activetime.WithTimeout(ctx, g.getPeerTimeout())
 	defer cancel()
-	conn, err := g.tunnels.Dial(dialCtx, url, path)
+	conn, err := g.peers.tunnels.Dial(dialCtx, url, path)
 	if err == nil {
 		context.AfterFunc(ctx, func() { conn.Close() })
 	}
@@ -103,13 +113,13 @@ func (g *Group) dialPeer(ctx context.Context, url, path string) (net.Conn, error
 // addPeer returns the peer at url, and starts its sender if it is new. It requires mutex and a running Raft node.
 func (g *Group) addPeer(url string) *peer {
 	id := deriveMemberID(url)
-	if g.peers[id] == nil {
+	if g.peers.byID[id] == nil {
 		ctx, cancel := context.WithCancel(g.lifetime)
 		added := &peer{url: url, addedAt: time.Now(), outbound: newWorkQueue[*raftpb.Message](), redial: syncutil.NewSignal(), cancel: cancel}
-		g.peers[id] = added
+		g.peers.byID[id] = added
 		g.tasks.Go(func() { g.runSender(ctx, added) })
 	}
-	return g.peers[id]
+	return g.peers.byID[id]
 }
 
 // connectMembers makes the members peers, even followers, so that an election does not wait for handshakes.
@@ -128,7 +138,7 @@ func (g *Group) countConnectedVoters() (count int64) {
 		return 1
 	}
 	for _, url := range g.membership.listVoterURLs() {
-		if voter := g.peers[deriveMemberID(url)]; url == g.config.MemberURL || voter != nil && voter.isConnected.Load() {
+		if voter := g.peers.byID[deriveMemberID(url)]; url == g.config.MemberURL || voter != nil && voter.isConnected.Load() {
 			count++
 		}
 	}
@@ -137,11 +147,11 @@ func (g *Group) countConnectedVoters() (count int64) {
 
 // removeFormerPeers forgets the peers that are not members and have been silent. It requires mutex.
 func (g *Group) removeFormerPeers() {
-	for id, former := range g.peers {
+	for id, former := range g.peers.byID {
 		if _, isMember := g.membership.findMember(id); !isMember && time.Since(former.heardAt) > transport.StreamIdleTimeout {
 			former.cancel()
 			former.streamCount++
-			delete(g.peers, id)
+			delete(g.peers.byID, id)
 		}
 	}
 }

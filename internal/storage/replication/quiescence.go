@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,7 +22,8 @@ const (
 
 // quiescence is protected by Group.mutex, which the methods of this file require.
 type quiescence struct {
-	heardAt time.Time // When the leader of the quiescent group was last heard.
+	isActive atomic.Bool // It may be read without that mutex.
+	heardAt  time.Time   // When the leader of the quiescent group was last heard.
 
 	// The leader's present period of quiescentTicks.
 	periodStart time.Time
@@ -47,7 +49,7 @@ func (g *Group) quiesceIfIdle() {
 		isIdle = isIdle && progress.Match == g.lastID.Index
 	})
 	g.startQuiescencePeriod()
-	if isIdle && g.canQuiesce() && !g.isQuiescent.Swap(true) {
+	if isIdle && g.canQuiesce() && !g.quiescence.isActive.Swap(true) {
 		g.broadcastAnnouncement()
 	}
 }
@@ -56,7 +58,7 @@ func (g *Group) quiesceIfIdle() {
 // proof that it is current.
 func (g *Group) canQuiesce() bool {
 	isOverdue := g.reads.GetOldestRoundAge() > g.config.ElectionTimeout
-	return !g.isDraining && !isOverdue && g.applied.Index == g.lastID.Index && g.voteFloor == entryID{}
+	return !g.election.isDraining && !isOverdue && g.applied.Index == g.lastID.Index && g.election.voteFloor == entryID{}
 }
 
 // followQuiescence handles the announcement of a member, which has a quiescentTerm only if it leads a quiescent group.
@@ -65,7 +67,7 @@ func (g *Group) followQuiescence(senderID, quiescentTerm uint64) {
 	case quiescentTerm == 0:
 		g.endQuiescence()
 	case senderID == g.status.Lead && quiescentTerm == g.status.GetTerm() && g.canQuiesce():
-		g.isQuiescent.Store(true)
+		g.quiescence.isActive.Store(true)
 	default:
 		g.endQuiescence()
 		g.broadcastAnnouncement()
@@ -73,7 +75,7 @@ func (g *Group) followQuiescence(senderID, quiescentTerm uint64) {
 }
 
 func (g *Group) endQuiescence() {
-	if g.isQuiescent.Swap(false) {
+	if g.quiescence.isActive.Swap(false) {
 		g.startQuiescencePeriod()
 		g.broadcastAnnouncement()
 		g.clock.setStride(1)
@@ -93,7 +95,7 @@ func (g *Group) countReadRound() {
 
 // updateQuiescence follows each change of a quiescent member. previous is Raft's status before the change.
 func (g *Group) updateQuiescence(previous raft.BasicStatus) {
-	leader := g.peers[g.status.Lead]
+	leader := g.peers.byID[g.status.Lead]
 	isHeard := leader != nil && leader.heardAt.After(g.quiescence.heardAt)
 	if isHeard {
 		g.quiescence.heardAt = leader.heardAt

@@ -44,7 +44,7 @@ func (g *Group) waitForElectorate(ctx context.Context, condition func() bool) (e
 			MemberURL: g.config.MemberURL, VoterURLs: g.membership.listVoterURLs(),
 		}
 		// Until a leader has confirmed a read of this process, its disk may lack entries that it has acknowledged.
-		return !g.reads.GetConfirmedTime().IsZero() && g.voteFloor == entryID{} && !g.isRemoved() && condition()
+		return !g.reads.GetConfirmedTime().IsZero() && g.election.voteFloor == entryID{} && !g.isRemoved() && condition()
 	})
 	return electorate, err
 }

@@ -51,7 +51,7 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 	if done == nil {
 		return err
 	}
-	g.driverSignal.Notify()
+	g.signals.driver.Notify()
 	select {
 	case <-done:
 		return nil
@@ -85,14 +85,14 @@ func (g *Group) Ready() error {
 	case g.lifetime.Err() != nil:
 		return context.Cause(g.lifetime)
 	case g.raft == nil:
-		return g.startupErr
-	case g.voteFloor != entryID{}:
-		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.voteFloor.Index)
+		return g.startup.err
+	case g.election.voteFloor != entryID{}:
+		return fmt.Errorf("this member is catching up, and has log index %d of %d", g.lastID.Index, g.election.voteFloor.Index)
 	case g.reads.IsStalled():
 		return errors.New("this member's disk is stalled")
 	case g.isRemoved():
 		return errors.New("this member has been removed from its group")
-	case g.status.Lead == raft.None && time.Since(g.statusAt) > g.config.ElectionTimeout/2:
+	case g.status.Lead == raft.None && time.Since(g.election.statusAt) > g.config.ElectionTimeout/2:
 		return errors.New("the group has no leader that this member can reach")
 	case min(time.Since(g.reads.GetConfirmedTime()), time.Since(g.quiescence.heardAt)) > 2*g.getProbeInterval()+3*g.config.ElectionTimeout:
 		return fmt.Errorf("this member is catching up, and has applied log index %d", g.applied.Index)

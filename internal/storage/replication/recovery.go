@@ -26,6 +26,14 @@ const (
 	callerTimeout = maxRedialDelay + maxRecoveryDelay
 )
 
+// startupState describes the time before Raft starts. Group.mutex protects it.
+type startupState struct {
+	err         error           // Why Group.raft is still nil.
+	term        uint64          // The term that Raft starts in.
+	loggedState committedState  // As of the commit index that the log had at Open.
+	callerURLs  map[string]bool // Members that connected before Raft started, and that the membership lacks.
+}
+
 // conflictError is a recovery failure that waiting cannot resolve.
 type conflictError struct{ error }
 
@@ -36,7 +44,7 @@ func (g *Group) recoverState(ctx context.Context) error {
 	if err := g.waitUntilMember(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.loggedState.membership}
+	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.startup.loggedState.membership}
 	for delay, warnedAt := minRecoveryDelay, time.Now(); ; delay = min(delay*5/4, maxRecoveryDelay) {
 		err := attempts.attemptStart(ctx)
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
@@ -64,7 +72,7 @@ func (g *Group) recoverState(ctx context.Context) error {
 func (g *Group) setStartupError(err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.startupErr = err
+	g.startup.err = err
 }
 
 // recovery is what a member keeps between its attempts to start.
@@ -116,7 +124,7 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	}
 	if r.id != standaloneID && !r.hasNewGeneration && !r.IsDiskCurrent() { // The next poll stores it, here and on the peers.
 		r.hasNewGeneration = true
-		r.generations.raise(r.config.MemberURL, r.generations.getAll()[r.config.MemberURL]+1)
+		r.witness.generations.raise(r.config.MemberURL, r.witness.generations.getAll()[r.config.MemberURL]+1)
 		return errDecideAgain
 	}
 	if err := r.enterRecord(ctx, state); err != nil {
@@ -160,12 +168,12 @@ type pollResult struct {
 
 func (g *Group) pollMembers(ctx context.Context, urls []string) pollResult {
 	g.mutex.Lock()
-	urls = slices.AppendSeq(urls, maps.Keys(g.callerURLs))
+	urls = slices.AppendSeq(urls, maps.Keys(g.startup.callerURLs))
 	own := g.getCommittedState().membership
 	g.mutex.Unlock()
 	request := statusRequest{
 		RecoveringURL: g.config.MemberURL, LastID: g.log.GetLastID(),
-		GroupID: own.GroupID, MembershipIndex: own.Index, Generation: g.generations.getAll()[g.config.MemberURL],
+		GroupID: own.GroupID, MembershipIndex: own.Index, Generation: g.witness.generations.getAll()[g.config.MemberURL],
 	}
 	return g.fetchStatuses(ctx, urls, request)
 }
@@ -312,8 +320,8 @@ func (g *Group) adoptAssessment(assessment rollback.Assessment, poll pollResult,
 	if assessment.SuspectsRollback && len(current.listVoterURLs()) > 1 {
 		state.Term = rollback.GetNextEpochTerm(state.Term, g.node.Now())
 	}
-	if g.voteFloor.IsBefore(assessment.VoteFloor) {
-		g.voteFloor = assessment.VoteFloor
+	if g.election.voteFloor.IsBefore(assessment.VoteFloor) {
+		g.election.voteFloor = assessment.VoteFloor
 	}
-	g.groupID, g.startTerm, g.witnessFloor = current.GroupID, state.Term, g.voteFloor
+	g.groupID, g.startup.term, g.witness.floor = current.GroupID, state.Term, g.election.voteFloor
 }

@@ -138,7 +138,7 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 	g.logWriteMutex.Lock()
 	defer g.logWriteMutex.Unlock()
 	state, isSoleVoter := input.Archive, len(input.Voters) <= 1 || input.Disk.IsBackup
-	target := &restoreTarget{replica: g.replica, committed: g.loggedState, checkFormat: g.checkMigrationCount}
+	target := &restoreTarget{replica: g.replica, committed: g.startup.loggedState, checkFormat: g.checkMigrationCount}
 	target.keepsMembers = input.Disk.GroupID == "" || input.Disk.GroupID != state.Manifest.GroupID
 	if isSoleVoter { // It acknowledges an entry before it stores the commit index.
 		target.committed.id = g.log.GetLastID()
@@ -203,7 +203,7 @@ func (g *Group) recordRestore(poll pollResult) error {
 	for _, status := range poll.statuses {
 		g.mergeRollbacks(status.Rollbacks)
 	}
-	g.mergeRollbacks(rollback.Record{LastSuspected: g.rollbacks.LastSuspected + 1, LastRestored: g.rollbacks.LastSuspected + 1})
+	g.mergeRollbacks(rollback.Record{LastSuspected: g.rollbacks.record.LastSuspected + 1, LastRestored: g.rollbacks.record.LastSuspected + 1})
 	g.mutex.Unlock()
 	return g.saveRollbacks()
 }

@@ -25,6 +25,20 @@ const (
 	maxStandaloneReplayBytes = 8 << 20
 )
 
+// routing is the state with which requests find the leader.
+type routing struct {
+	forwarder  *forward.Forwarder          // Nil for a standalone member.
+	current    atomic.Pointer[leaderRoute] // Nil unless another member is known to lead.
+	advertised atomic.Pointer[responseHeaders]
+	// silent leads to a leader that was lost by its silence, until the next one is known. Group.mutex protects it.
+	silent *leaderRoute
+}
+
+// responseHeaders holds the values of Mumble-Members, Mumble-Leader and Mumble-Service, which responses share.
+type responseHeaders struct {
+	members, leader, service []string
+}
+
 // ForwardToLeader returns a handler that runs handler on the leader, whichever member received the request. It waits
 // through an election. If handler returns ErrNotLeader, the request runs again on the next leader, so handler must
 // return that error only if it has had no effect and has written no response. A request other than GET is never
@@ -36,7 +50,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		if forward.IsForwarded(r) {
 			return g.serveForwarded(handler, w, r)
 		}
-		if g.forwarder == nil && r.ContentLength > maxStandaloneReplayBytes {
+		if g.routing.forwarder == nil && r.ContentLength > maxStandaloneReplayBytes {
 			return g.runOnLeader(handler, window, w, r, "")
 		}
 		body := forward.RecordBody(r.Body, g.node.FS, g.node.DataDir)
@@ -80,7 +94,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *leaderWindow, w http.ResponseWriter, r *http.Request, ticket string) error {
 	var route *leaderRoute
 	isRoutable := func() bool {
-		route = g.route.Load()
+		route = g.routing.current.Load()
 		return route != nil || g.IsLeader()
 	}
 	if !isRoutable() {
@@ -98,14 +112,14 @@ func (g *Group) runOnLeader(handler xrpc.HandlerFunc, window *leaderWindow, w ht
 	defer route.requestCount.Add(-1)
 	route.forwardedCount.Add(1)
 	defer route.forwardedCount.Add(-1)
-	if g.route.Load() != route { // The former leader may have been told that no request is in progress.
+	if g.routing.current.Load() != route { // The former leader may have been told that no request is in progress.
 		return ErrNotLeader
 	}
-	if g.isQuiescent.Load() {
-		g.driverSignal.Notify() // Starts to watch the leader.
+	if g.quiescence.isActive.Load() {
+		g.signals.driver.Notify() // Starts to watch the leader.
 	}
 	g.metrics.forwardedRequests.Inc()
-	return g.forwarder.Forward(route.ctx, w, r, route.url, window.getForRoute(route))
+	return g.routing.forwarder.Forward(route.ctx, w, r, route.url, window.getForRoute(route))
 }
 
 // leaderWindow starts a forward.Window for each leader. The requests that a failed one has delayed say nothing about its successor.
@@ -164,25 +178,25 @@ type leaderRoute struct {
 
 // updateRoute follows a change of leader. It requires mutex.
 func (g *Group) updateRoute() {
-	if former := g.route.Swap(nil); former != nil {
+	if former := g.routing.current.Swap(nil); former != nil {
 		g.tasks.Go(func() { g.watchFormerLeader(former) })
 		if g.clock.silentTicks >= ticksPerElection/2 { // Unlike the time, the ticks exclude a pause of this process.
-			g.silentRoute = former
+			g.routing.silent = former
 		}
 	}
 	g.clock.silentTicks = 0
 	// The election has waited for that member already, and its clients can now repeat their requests.
-	if former := g.silentRoute; former != nil && g.status.Lead != raft.None {
-		if g.silentRoute = nil; time.Since(former.heardAt) > g.config.LeaderTimeout/20 {
+	if former := g.routing.silent; former != nil && g.status.Lead != raft.None {
+		if g.routing.silent = nil; time.Since(former.heardAt) > g.config.LeaderTimeout/20 {
 			former.cancel()
 		}
 	}
-	leader := g.peers[g.status.Lead]
+	leader := g.peers.byID[g.status.Lead]
 	if leader == nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(g.lifetime)
-	g.route.Store(&leaderRoute{peer: leader, ctx: ctx, cancel: cancel})
+	g.routing.current.Store(&leaderRoute{peer: leader, ctx: ctx, cancel: cancel})
 }
 
 // watchFormerLeader ends a route once its requests are complete, or its member has been silent for formerLeaderTimeout.

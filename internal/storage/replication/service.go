@@ -124,7 +124,7 @@ func (g *Group) waitUntilRegistrable(ctx context.Context) error {
 		g.mutex.Lock()
 		isReady := g.applied.MigrationCount == int64(len(g.config.Migrations)) && g.Continuity() == StateCurrent
 		for _, member := range g.membership.Members {
-			isReady = isReady && (member.URL == g.config.MemberURL || g.announcements[deriveMemberID(member.URL)].HasArchive)
+			isReady = isReady && (member.URL == g.config.MemberURL || g.peers.announcements[deriveMemberID(member.URL)].HasArchive)
 		}
 		g.mutex.Unlock()
 		if isReady = isReady && (g.config.CanArchive == nil || g.config.CanArchive()); isChecked && !isReady {

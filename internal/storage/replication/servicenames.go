@@ -16,7 +16,7 @@ func (g *Group) formatServiceNames(groupID string) []string {
 // checkServiceNames refuses a request for a service of which this node's URL was once a member.
 func (g *Group) checkServiceNames(r *http.Request) error {
 	requested, names := r.Header.Get(netclient.ServiceHeader), g.node.PublicURL
-	if current := g.advertised.Load(); current != nil {
+	if current := g.routing.advertised.Load(); current != nil {
 		names = current.service[0]
 	}
 	if requested == "" || netclient.IsSameService(requested, names) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -23,6 +24,15 @@ import (
 // snapshotRetryDelay is how long a leader waits for a download to start, or for its result, before it offers again.
 const snapshotRetryDelay = 500 * time.Millisecond
 
+// snapshotState is that of the transfers to and from this member.
+type snapshotState struct {
+	hasDamagedEvents atomic.Bool // A snapshot has failed for that reason.
+
+	// Protected by Group.mutex.
+	isDownloading bool   // An offer is queued or in progress.
+	restoredIndex uint64 // Raft's own configuration includes the changes up to this index, from a snapshot.
+}
+
 type snapshotRequest struct {
 	URL                 string `json:"url"`
 	AfterSeq            int64  `json:"afterSeq"` // The requester has the events up to this number.
@@ -31,15 +41,15 @@ type snapshotRequest struct {
 
 // requestSnapshot requires mutex.
 func (g *Group) requestSnapshot(sourceURL string, offer *raftpb.Message) {
-	if !g.isDownloading && offer.GetTerm() >= g.status.GetTerm() {
-		g.isDownloading = true
+	if !g.snapshots.isDownloading && offer.GetTerm() >= g.status.GetTerm() {
+		g.snapshots.isDownloading = true
 		g.pipeline.AddApply(applyTask{message: offer, snapshotURL: sourceURL})
 	}
 }
 
 // installSnapshot runs in the applier. It fails only if local storage does; the leader repeats a failed offer.
 func (g *Group) installSnapshot(ctx context.Context, sourceURL string, offer *raftpb.Message) error {
-	defer g.updateRaft(func() { g.isDownloading = false })
+	defer g.updateRaft(func() { g.snapshots.isDownloading = false })
 	state := storedState{g.applied, g.membership} // Only the applier changes them.
 	if state.Position.Index < offer.GetSnapshot().GetMetadata().GetIndex() {
 		var err error
@@ -124,11 +134,11 @@ func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
 		return errStopped
 	}
 	defer g.updateRaft(func() { requester.downloadCount-- })
-	err := g.Backup(ctx, transport.IdleTimeoutConn{Conn: conn}, BackupOptions{AfterSeq: request.AfterSeq, skipsDamage: g.hasDamagedEvents.Load()})
+	err := g.Backup(ctx, transport.IdleTimeoutConn{Conn: conn}, BackupOptions{AfterSeq: request.AfterSeq, skipsDamage: g.snapshots.hasDamagedEvents.Load()})
 	if errors.Is(err, eventlog.ErrCorrupt) {
 		// Another leader may have every event. If this member is asked again, it sends those after the damage.
 		g.logger.Error("a snapshot failed, because a retained event is damaged", "member", request.URL, "error", err)
-		g.hasDamagedEvents.Store(true)
+		g.snapshots.hasDamagedEvents.Store(true)
 		g.updateRaft(func() {
 			if g.leadership != nil {
 				g.transferLeadership()
@@ -144,7 +154,7 @@ func (g *Group) expireSnapshotOffers() {
 		return
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		switch follower := g.peers[id]; {
+		switch follower := g.peers.byID[id]; {
 		case progress.State != tracker.StateSnapshot || follower == nil:
 		case follower.downloadCount > 0:
 			follower.snapshotAt = time.Now()

@@ -30,10 +30,10 @@ var errSpare = errors.New("this node is a spare, and joins the group when a memb
 
 // waitUntilMember keeps a spare from forming or restoring a group, until its disk, a member or the archive lists it.
 func (g *Group) waitUntilMember(ctx context.Context) error {
-	if g.config.IsSpare && g.applied.Index > 0 && g.loggedState.membership.GroupID == "" {
+	if g.config.IsSpare && g.applied.Index > 0 && g.startup.loggedState.membership.GroupID == "" {
 		return errors.New("--spare needs an empty data directory; to form a group from this one, omit --spare and list every --member")
 	}
-	for newest := g.loggedState.membership; g.config.IsSpare && ctx.Err() == nil; syncutil.Sleep(ctx, spareOfferInterval, nil) {
+	for newest := g.startup.loggedState.membership; g.config.IsSpare && ctx.Err() == nil; syncutil.Sleep(ctx, spareOfferInterval, nil) {
 		if _, isMember := newest.findMember(g.id); isMember {
 			break
 		}
@@ -55,8 +55,8 @@ func (g *Group) waitUntilMember(ctx context.Context) error {
 
 // listSpareURLs returns the spares that are not members, the most recently heard first. It requires mutex.
 func (g *Group) listSpareURLs() []string {
-	maps.DeleteFunc(g.spareOffers, func(_ string, offeredAt time.Time) bool { return time.Since(offeredAt) > spareOfferLifetime })
-	urls := slices.SortedFunc(maps.Keys(g.spareOffers), func(a, b string) int { return g.spareOffers[b].Compare(g.spareOffers[a]) })
+	maps.DeleteFunc(g.peers.spareOffers, func(_ string, offeredAt time.Time) bool { return time.Since(offeredAt) > spareOfferLifetime })
+	urls := slices.SortedFunc(maps.Keys(g.peers.spareOffers), func(a, b string) int { return g.peers.spareOffers[b].Compare(g.peers.spareOffers[a]) })
 	return slices.DeleteFunc(urls, func(url string) bool {
 		_, isMember := g.membership.findMember(deriveMemberID(url))
 		return isMember
@@ -91,9 +91,9 @@ func (g *Group) assessMembers(commitIndex uint64) (members []replacement.Member)
 	for _, member := range g.membership.Members {
 		id := deriveMemberID(member.URL)
 		assessed := replacement.Member{URL: member.URL, IsLearner: member.IsLearner, IsSpare: g.config.IsSpare, IsCaughtUp: true}
-		if other := g.peers[id]; other != nil {
-			assessed.IsSpare = g.announcements[id].IsSpare
-			assessed.IsDead = min(time.Since(other.heardAt), time.Since(other.addedAt), time.Since(g.statusAt)) > g.config.DeadMemberTimeout
+		if other := g.peers.byID[id]; other != nil {
+			assessed.IsSpare = g.peers.announcements[id].IsSpare
+			assessed.IsDead = min(time.Since(other.heardAt), time.Since(other.addedAt), time.Since(g.election.statusAt)) > g.config.DeadMemberTimeout
 			assessed.IsCaughtUp = g.isResponsive(id) && matchIndexes[id] >= commitIndex
 		}
 		members = append(members, assessed)

@@ -74,7 +74,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	g.updateRaft(func() { g.fenceMember(request) })
 	g.mutex.Lock()
 	if request.SpareURL != "" {
-		g.spareOffers[request.SpareURL] = time.Now()
+		g.peers.spareOffers[request.SpareURL] = time.Now()
 	}
 	committed := g.getCommittedState()
 	status := memberStatus{
@@ -83,10 +83,10 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 		IsDiskCurrent: g.IsDiskCurrent(),
 		IsDiskOld:     g.isDiskOld(),
 		Service:       *g.archiver.service.Load(),
-		Generations:   g.generations.getAll(),
+		Generations:   g.witness.generations.getAll(),
 		Membership:    committed.membership,
 		CommittedID:   committed.id,
-		Term:          max(g.startTerm, g.status.GetTerm()),
+		Term:          max(g.startup.term, g.status.GetTerm()),
 		LastID:        g.log.GetDurableID(),
 		IsLeader:      g.status.RaftState == raft.StateLeader,
 		IsRecovered:   g.isRecovered(),
@@ -102,23 +102,18 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 }
 
 // isRecovered requires mutex.
-func (g *Group) isRecovered() bool { return g.raft != nil && g.voteFloor == entryID{} }
-
-// isDiskOld reports whether the witness has refuted the disk, and the member has not caught up since. It requires mutex.
-func (g *Group) isDiskOld() bool {
-	return g.witness.IsDiskOld() && !g.IsDiskCurrent() && !g.isRecovered()
-}
+func (g *Group) isRecovered() bool { return g.raft != nil && g.election.voteFloor == entryID{} }
 
 // fenceMember discards the undelivered messages from and to the previous process of a restarted member. If that
 // process acknowledged entries which the member no longer has, the leader starts a new term, because Raft cannot take
 // back an acknowledgement within one. It requires mutex.
 func (g *Group) fenceMember(request statusRequest) {
 	restartedID := deriveMemberID(request.RecoveringURL)
-	if g.peers[restartedID] == nil {
+	if g.peers.byID[restartedID] == nil {
 		return
 	}
-	g.peers[restartedID].streamCount++
-	g.peers[restartedID].outbound.takeAll() // A queued heartbeat can commit entries that the member no longer has.
+	g.peers.byID[restartedID].streamCount++
+	g.peers.byID[restartedID].outbound.takeAll() // A queued heartbeat can commit entries that the member no longer has.
 	g.suspectMember(restartedID)
 	if g.status.RaftState != raft.StateLeader {
 		return

@@ -37,11 +37,11 @@ func (g *Group) suspectMember(id uint64) {
 
 func (g *Group) suspectLeader() {
 	_ = g.raft.ForgetLeader() // Fails only for message types that need a known sender.
-	previous := g.suspicion
-	g.suspicion = suspicion{term: g.status.GetTerm(), attemptCount: ticksPerElection}
+	previous := g.election.suspicion
+	g.election.suspicion = suspicion{term: g.status.GetTerm(), attemptCount: ticksPerElection}
 	for _, url := range g.membership.listVoterURLs() {
 		if comparePrecedence(url, g.config.MemberURL) < 0 && deriveMemberID(url) != g.status.Lead {
-			g.suspicion.delayTicks += ticksPerRank
+			g.election.suspicion.delayTicks += ticksPerRank
 		}
 	}
 	if message := previous.earlyPreVote; message != nil && time.Since(previous.earlyPreVoteAt) < g.clock.interval && g.admitsMessage(message) {
@@ -55,15 +55,15 @@ func (g *Group) notePreVote(message *raftpb.Message) {
 	switch {
 	case message.GetType() != raftpb.MsgPreVote:
 	case g.raft.BasicStatus().Lead != raft.None:
-		g.suspicion.earlyPreVote, g.suspicion.earlyPreVoteAt = message, time.Now()
-	case g.suspicion.delayTicks > 0 && (entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBefore(g.lastID):
+		g.election.suspicion.earlyPreVote, g.election.suspicion.earlyPreVoteAt = message, time.Now()
+	case g.election.suspicion.delayTicks > 0 && (entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBefore(g.lastID):
 		g.campaignIfDue(ticksPerRank)
 	}
 }
 
 // campaignIfDue repeats the pre-vote at each tick, because a voter ignores it until it suspects the leader too.
 func (g *Group) campaignIfDue(elapsedTicks int) {
-	current := &g.suspicion
+	current := &g.election.suspicion
 	if current.attemptCount == 0 {
 		return
 	}

@@ -39,7 +39,7 @@ func (g *Group) GetSkippedSeqs() (first, end int64) {
 
 // suspectRollback starts a rollback. With isUnproven, it is one that checkUnprovenStart resolves. It requires mutex.
 func (g *Group) suspectRollback(isUnproven bool) {
-	suspicion := rollback.Record{LastSuspected: max(g.rollbacks.LastSuspected, g.archiver.service.Load().Check.Rollback) + 1}
+	suspicion := rollback.Record{LastSuspected: max(g.rollbacks.record.LastSuspected, g.archiver.service.Load().Check.Rollback) + 1}
 	if isUnproven {
 		suspicion.LastUnproven = suspicion.LastSuspected
 	}
@@ -51,7 +51,7 @@ func (g *Group) checkUnprovenStart(ctx context.Context) error {
 	for ; ; syncutil.Sleep(ctx, g.config.Archive.PollInterval/10, nil) {
 		var rollbacks rollback.Record
 		err := g.waitUntil(ctx, func() bool {
-			rollbacks = g.rollbacks
+			rollbacks = g.rollbacks.record
 			return !rollbacks.IsCheckPending() || g.archiver.service.Load().IsRegistered
 		})
 		if err != nil || ctx.Err() != nil || !rollbacks.IsCheckPending() {

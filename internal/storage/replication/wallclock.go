@@ -13,7 +13,7 @@ func (g *Group) ReadMajorityClock() (time.Time, bool) {
 	defer g.mutex.Unlock()
 	times := []time.Time{g.node.Now().Round(0)}
 	for _, url := range g.membership.listVoterURLs() {
-		if announced := g.announcements[deriveMemberID(url)]; announced.WallClockMs != 0 {
+		if announced := g.peers.announcements[deriveMemberID(url)]; announced.WallClockMs != 0 {
 			times = append(times, time.UnixMilli(announced.WallClockMs).Add(time.Since(announced.receivedAt)))
 		}
 	}
