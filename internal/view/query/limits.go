@@ -27,6 +27,8 @@ const (
 	// of the indexers. See journal/decisions/fills-of-many-partitions.md.
 	smallFillsPerFillingRead      = 8
 	baseSmallFills, maxSmallFills = 512, 4096
+	// stragglerShare is the part of those turns that a slow partition can hold. The scheduler leaves another eighth unused.
+	stragglerShare = 5.0 / 8
 	// maxWaitingReads bounds the reads that wait for a revision or an identity barrier.
 	maxWaitingReads = 8192
 	// sendTimeout is how long a slow client can hold a response.
@@ -52,13 +54,21 @@ type limits struct {
 	unsentBytes *atomic.Int64
 }
 
+func countFittingReads(cacheBytes int64) int {
+	return int(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads))
+}
+
+func countSmallFillTurns(cacheBytes int64) int {
+	fittingReads := countFittingReads(cacheBytes)
+	return min(fittingReads*smallFillsPerFillingRead, max(2*fittingReads, baseSmallFills), maxSmallFills)
+}
+
 func newLimits(node *daemon.Node, cacheBytes int64) limits {
-	fittingReads := int(max(cacheBytes/cacheBytesPerFillingRead, minFillingReads))
 	return limits{
 		gate:        readgate.New(node.Scheduler, runtime.GOMAXPROCS(0)),
 		unsentBytes: new(atomic.Int64),
-		smallFills:  scheduler.New(min(fittingReads*smallFillsPerFillingRead, max(fittingReads, baseSmallFills), maxSmallFills)),
-		fills:       scheduler.New(min(fittingReads, maxFillingReads)),
+		smallFills:  scheduler.New(countSmallFillTurns(cacheBytes)),
+		fills:       scheduler.New(min(countFittingReads(cacheBytes), maxFillingReads)),
 		waiting:     semaphore.NewWeighted(maxWaitingReads),
 		responses:   node.Memory.NewShare(),
 	}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/querytest"
@@ -117,4 +118,32 @@ func TestReadinessWaitsForTheFeedIndexWhileItProgresses(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The reads of the slow partition alone would fill the turns several times.
+func TestSlowPartitionLeavesTurnsToOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turnCount, slowDelay = minFillingReads * smallFillsPerFillingRead, 3 * time.Second
+		network := querytest.NewNetwork(t, 2, bsky.Indexes())
+		delayFills(network.Partitions[0], slowDelay)
+		server := startBubbleServer(t, Config{Routing: network.Routing, CacheBytes: coldCacheBytes})
+		handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
+			call.Reader.Actor(ids.DID(call.Params))
+			return nil
+		}})
+		var reads sync.WaitGroup
+		for index := range 8 * turnCount {
+			time.Sleep(5 * time.Millisecond)
+			did := querytest.FormatDID(fmt.Sprint(index))
+			response, start := startRead(t, handler, newRequest(string(did)), nil), time.Now()
+			reads.Go(func() {
+				if <-response.done; network.Partitions[1].Slots().Contains(did.Slot()) {
+					if response.expectResult(t, http.StatusOK, ""); time.Since(start) > slowDelay/100 {
+						t.Errorf("read %d of the fast partition took %v, expected at most %v", index, time.Since(start), slowDelay/100)
+					}
+				}
+			})
+		}
+		reads.Wait()
+	})
 }

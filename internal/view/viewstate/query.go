@@ -65,13 +65,14 @@ type Query struct {
 	Kind       QueryKind
 	Index      IndexID
 	WithValues bool
-	// A partition may ignore these two.
-	AllowsEdges, AllowsOmission bool
-	Limit                       int
-	DID                         ids.DID
-	Path                        string
-	Key                         string
-	After                       Position
+	// A partition may ignore these three. AllowsDeferral, which requires ReadsList, asks it for a result that
+	// IsDeferred in place of one that needs its store.
+	AllowsEdges, AllowsOmission, AllowsDeferral bool
+	Limit                                       int
+	DID                                         ids.DID
+	Path                                        string
+	Key                                         string
+	After                                       Position
 	// Encoding, if set, is shared by the equal queries that are sent to other partitions.
 	Encoding *SharedEncoding
 }
@@ -84,6 +85,9 @@ type SharedEncoding struct {
 
 // RowCount returns the number of rows that q counts toward MaxFillRows.
 func (q *Query) RowCount() int { return max(q.Limit, 1) }
+
+// ReadsList reports whether q is a QueryList, a QueryCount or a QueryCounts.
+func (q *Query) ReadsList() bool { return q.Kind >= QueryList && q.Kind <= QueryCounts }
 
 // Result is the answer to one Query. The fields that its kind does not use are zero.
 type Result struct {
@@ -109,6 +113,9 @@ type Result struct {
 	// OmittedPostKey, if set, means that the result lacks some edges, none of which has a higher PostKey.
 	OmittedPostKey ids.TID
 }
+
+// IsDeferred reports whether the partition has declined a query that AllowsDeferral.
+func (r *Result) IsDeferred() bool { return r.More && len(r.Entries) == 0 }
 
 // PostCollection is that of the post of an Edge.
 const PostCollection = "app.bsky.feed.post"

@@ -32,7 +32,10 @@ const (
 	maxResponseBytes = 16 << 20
 )
 
-var emptyResult = wire.AppendResult(nil, new(viewstate.Query), new(viewstate.Result))
+var (
+	emptyResult    = wire.AppendResult(nil, new(viewstate.Query), new(viewstate.Result))
+	deferredResult = wire.AppendResult(nil, new(viewstate.Query), &viewstate.Result{More: true})
+)
 
 // Cache holds the results of one member.
 type Cache struct {
@@ -93,7 +96,11 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 	f := fill{Cache: c, Request: request, covered: covered, changedOffset: covered.first, spans: make([]span, len(request.Queries))}
 	var missedIndexes []int
 	for index := range request.Queries {
-		if !f.findResult(index) {
+		if query := &request.Queries[index]; f.findResult(index) {
+			continue
+		} else if query.AllowsDeferral && query.ReadsList() {
+			f.addResult(index, deferredResult)
+		} else {
 			missedIndexes = append(missedIndexes, index)
 		}
 	}
@@ -132,8 +139,7 @@ func (f *fill) findResult(index int) bool {
 	if version > f.Position.Offset || len(f.buffer) > maxResponseBytes {
 		return false
 	}
-	f.key = wire.AppendQuery(f.key[:0], query)
-	if f.value = f.results.Get(f.value[:0], f.key); len(f.value) < positionBytes {
+	if f.value = f.results.Get(f.value[:0], f.encodeKey(*query)); len(f.value) < positionBytes {
 		return false
 	}
 	feedID, offset := binary.BigEndian.Uint64(f.value), int64(binary.BigEndian.Uint64(f.value[8:]))
@@ -142,6 +148,13 @@ func (f *fill) findResult(index int) bool {
 	}
 	f.addResult(index, f.value[positionBytes:])
 	return true
+}
+
+// encodeKey returns the key of a query in results, which is valid until the next call.
+func (f *fill) encodeKey(query viewstate.Query) []byte {
+	query.AllowsDeferral = false
+	f.key = wire.AppendQuery(f.key[:0], &query)
+	return f.key
 }
 
 func (f *fill) addResult(index int, encoded []byte) {
@@ -169,8 +182,7 @@ func (f *fill) readResults(indexes []int) error {
 		f.value = wire.AppendResult(f.value[:positionBytes], query, &results[missIndex])
 		f.addResult(index, f.value[positionBytes:])
 		if _, isTracked := getSubject(query); isTracked {
-			f.key = wire.AppendQuery(f.key[:0], query)
-			f.results.Set(f.key, f.value) // It ignores an entry above 64 KiB.
+			f.results.Set(f.encodeKey(*query), f.value) // It ignores an entry above 64 KiB.
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package fillcache
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -155,4 +156,26 @@ func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
 	s.feedID++
 	s.addEntries("b")
 	s.fill(0, 2, "b")
+}
+
+func TestDeferrableQueryNeverReadsTheStore(t *testing.T) {
+	s := newCountStore(t, 64<<20)
+	s.addEntries("cached", "uncached")
+	s.fill(0, 2, "cached")
+	position := viewstate.FeedPosition{FeedID: s.feedID, Offset: 2}
+	request := Request{MinPosition: position, Position: position, Layout: testLayout}
+	for _, key := range []string{"cached", "uncached"} {
+		request.Queries = append(request.Queries, viewstate.Query{Kind: viewstate.QueryCount, Key: key, AllowsDeferral: true})
+	}
+	_, request.Queries, _ = wire.DecodeFillRequest(wire.AppendFillRequest(nil, position, request.Queries))
+	request.Read = func([]viewstate.Query) ([]viewstate.Result, error) { return nil, errors.New("the store was read") }
+	encoded, err := s.cache.Fill(t.Context(), request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, err := wire.DecodeFillResponse(encoded, request.Queries)
+	if results := response.Results; err != nil || results[0].IsDeferred() || results[0].Count != 1 || !results[1].IsDeferred() {
+		t.Errorf("results = %+v, error = %v; expected a count of 1 and a deferral", results, err)
+	}
+	s.fill(2, 2, "uncached")
 }

@@ -69,7 +69,7 @@ func orderQueries(queries []viewstate.Query) []int {
 	order, hashPrefixes := make([]int, len(queries)), make([]uint64, len(queries))
 	for index := range queries {
 		order[index] = index
-		if query := &queries[index]; query.Kind >= viewstate.QueryList && query.Kind <= viewstate.QueryCounts {
+		if query := &queries[index]; query.ReadsList() {
 			hash := hashListKey(query.Key)
 			hashPrefixes[index] = binary.BigEndian.Uint64(hash[:])
 		}

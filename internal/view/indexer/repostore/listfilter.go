@@ -55,7 +55,7 @@ func (f ListFilter) AddStored(reader writeback.Iterable, firstBucket, minEntryCo
 
 // IsEmpty reports whether query reads only lists that were never added.
 func (f ListFilter) IsEmpty(query *viewstate.Query, layout *Layout) bool {
-	if query.Kind != viewstate.QueryList && query.Kind != viewstate.QueryCount && query.Kind != viewstate.QueryCounts {
+	if !query.ReadsList() {
 		return false
 	}
 	hash := hashListKey(query.Key)

@@ -43,7 +43,7 @@ func AppendQuery(dst []byte, query *viewstate.Query) []byte {
 	e := Encoder{Buffer: dst}
 	e.PutByte(byte(query.Kind))
 	e.PutByte(byte(query.Index))
-	e.PutFlags(query.WithValues, !query.After.IsZero(), query.AllowsEdges, query.AllowsOmission)
+	e.PutFlags(query.WithValues, !query.After.IsZero(), query.AllowsEdges, query.AllowsOmission, query.AllowsDeferral)
 	e.PutInt(int64(query.Limit))
 	e.PutDID(query.DID)
 	e.PutString(query.Path)
@@ -67,7 +67,7 @@ func DecodeFillRequest(data []byte) (minPosition viewstate.FeedPosition, queries
 		query := &queries[index]
 		query.Kind, query.Index = viewstate.QueryKind(decoder.ReadUint8()), viewstate.IndexID(decoder.ReadUint8())
 		var hasCursor bool
-		decoder.ReadFlags(&query.WithValues, &hasCursor, &query.AllowsEdges, &query.AllowsOmission)
+		decoder.ReadFlags(&query.WithValues, &hasCursor, &query.AllowsEdges, &query.AllowsOmission, &query.AllowsDeferral)
 		query.Limit = int(decoder.ReadInt())
 		query.DID, query.Path, query.Key = decoder.ReadDID(), decoder.ReadString(), ReadWith(decoder, compact.DecodeKey)
 		if hasCursor {

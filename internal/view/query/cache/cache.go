@@ -34,7 +34,7 @@ var (
 	errReadTimeout   = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
 )
 
-// Config holds the dependencies of a Cache. All fields but OnHandleVerified are required.
+// Config holds the dependencies of a Cache. All fields but the last two are required.
 type Config struct {
 	Routing *viewstate.Routing
 	// Indexes is the view's schema, which starts with bsky.Indexes.
@@ -44,6 +44,8 @@ type Config struct {
 	Metrics       prometheus.Registerer
 	// OnHandleVerified is that of query.Config.
 	OnHandleVerified func(handle string)
+	// While more than MaxReadsForStraggler reads wait for fills, one that needs the store of a straggler is refused.
+	MaxReadsForStraggler int
 }
 
 // Cache is safe for concurrent use.

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// These bound the batches in flight in each lane, for one partition. Misses that arrive while all of its workers are
-	// busy form the next batch, so batches grow with the load.
-	promptWorkers, bulkWorkers = 8, 4
-	// A batch takes as long as its slowest call, so the workers are multiplied by the partition count, up to maxWorkerFactor.
+	// promptCallers bounds the calls in flight of the prompt lane to each partition, and bulkWorkers the batches of the
+	// bulk lane. Misses that arrive while all are busy form the next one, so calls grow with the load.
+	promptCallers, bulkWorkers = 8, 4
+	// Calls to many machines vary more in latency, so those are multiplied by the partition count, up to maxWorkerFactor.
 	// Their responses take memory, so each multiple needs cacheBytesPerWorkerFactor. See journal/decisions/fills-of-many-partitions.md.
 	maxWorkerFactor           = 8
 	cacheBytesPerWorkerFactor = 256 << 20
@@ -33,6 +33,8 @@ const (
 	maxBatchCells = viewstate.MaxFillQueries / 4
 	// maxBatchCellsInAll leaves a quarter of a call to the queries that only one partition receives.
 	maxBatchCellsInAll = 3 * maxBatchCells
+	// maxCallQueries divides a large batch among several callers.
+	maxCallQueries = viewstate.MaxFillQueries / 2
 	// flightsPerWorkerFactor bounds the cells that are queued or being loaded.
 	flightsPerWorkerFactor = 65536
 	// maxLargeFlights bounds the queue of the large fill workers.
@@ -50,16 +52,20 @@ type flightKey struct {
 type flight struct {
 	miss
 	waiters []*waiter // Guarded by filler.mu.
-	err     error     // Owned by the worker that has the flight.
 	// lane is the last one that has queued the flight, or nil once a worker has taken it. It is guarded by filler.mu.
 	lane *lane
 	// isLarge moves the flight to the large fill workers instead of completing it.
 	isLarge bool
 	// isPreload means that no read has missed the cell.
 	isPreload bool
-	// partition is that of validity. hasPartition is set once a query has been planned.
-	partition    int16
-	hasPartition bool
+	// start keeps the events after it in the log, from the first query until the publication.
+	start *snapshot
+
+	// mu guards the cell, err and the fields below while pendingCount partitions have yet to answer.
+	mu           sync.Mutex
+	pendingCount int
+	plan
+	shares []share // One for each partition of the plan.
 	// minVersion is the first for which the log has every change that concerns the cell.
 	minVersion uint64
 	// isUnconfirmed means that one of the cell's results was.
@@ -169,11 +175,13 @@ func (l *lane) signalQueue() {
 
 func (f *filler) run(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range f.workerFactor * promptWorkers {
-		workers.Go(func() { f.runBatchWorker(ctx, &f.prompt) })
-	}
+	workers.Go(func() {
+		loader := f.newLaneLoader(ctx, f.workerFactor*promptCallers)
+		f.serveLane(ctx, &f.prompt, loader.startFlights)
+		loader.callers.Wait()
+	})
 	for range (f.workerFactor + 1) / 2 * bulkWorkers { // Their calls are long, and the indexers queue prompt ones behind them.
-		workers.Go(func() { f.runBatchWorker(ctx, &f.bulk) })
+		workers.Go(func() { f.serveLane(ctx, &f.bulk, f.newLaneLoader(ctx, 1).loadFlights) })
 	}
 	for range largeFillWorkers {
 		workers.Go(func() { f.runLargeWorker(ctx) })
@@ -181,9 +189,17 @@ func (f *filler) run(ctx context.Context) {
 	workers.Wait()
 }
 
-func (f *filler) runBatchWorker(ctx context.Context, own *lane) {
-	loader := newLoader(f.generation)
-	loader.onLoaded = func(loaded []*flight) { f.completeFlights(ctx, loaded) }
+func (f *filler) newLaneLoader(ctx context.Context, maxCallers int) *loader {
+	loader := newLoader(f.generation, maxCallers)
+	loader.onAnswered = func(flights []*flight) {
+		f.generation.publishFlights(flights)
+		f.completeFlights(ctx, flights)
+	}
+	return loader
+}
+
+// serveLane passes the batches of a lane to load, until ctx is canceled.
+func (f *filler) serveLane(ctx context.Context, own *lane, load func(context.Context, []*flight)) {
 	for {
 		select {
 		case <-own.queued:
@@ -196,7 +212,7 @@ func (f *filler) runBatchWorker(ctx context.Context, own *lane) {
 					f.completeFlights(ctx, cached)
 				}
 				if len(missing) > 0 {
-					loader.loadBatch(ctx, missing)
+					load(ctx, missing)
 				}
 			}
 		case <-ctx.Done():
@@ -231,7 +247,7 @@ func (f *filler) isCached(queued *flight) bool {
 }
 
 func (f *filler) runLargeWorker(ctx context.Context) {
-	loader := newLoader(f.generation)
+	loader := newLoader(f.generation, 1)
 	for {
 		select {
 		case large := <-f.largeQueue:

@@ -1,353 +1,305 @@
 package cache
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
-	// fillTimeout bounds one batch, and with it the changes that are retained for its replay.
+	// fillTimeout bounds one call, and with it the changes that are retained for its replay.
 	fillTimeout = 5 * time.Second
 	// largeFillTimeout is the same for a cell of many pages.
 	largeFillTimeout = 30 * time.Second
-	// maxBatchBytes bounds the responses to a batch of several cells, of which each partition gets an equal part and
-	// at least minPartitionBatchBytes. A larger batch is halved.
+	// maxBatchBytes bounds the responses to one call of every partition, of which each gets an equal part and
+	// at least minPartitionBatchBytes. A larger call of several cells is halved.
 	maxBatchBytes          = 16 << 20
 	minPartitionBatchBytes = 2 << 20
-	// provisionalLifetime is how long the snapshots accept a cell that records the lack of an answer.
-	provisionalLifetime = clockTime(125 * time.Millisecond)
-	// stragglerInterval is how long a cell of one partition waits for the other calls of its batch. Publishing after
-	// every call would take the writer's lock once for each partition.
-	stragglerInterval = 10 * time.Millisecond
-	// rowMargin is added to a partition's share of a list.
-	rowMargin = 10
 )
 
-// partitionFill is one partition's share of a batch.
-type partitionFill struct {
-	queries  []viewstate.Query
-	owners   []*flight // Parallel to queries.
-	rowCount int
-
-	response viewstate.FillResponse
-	before   *feedState // Of the feed, before the call.
-	// firstOffset is that of the first response, if a cell is loaded from several.
-	firstOffset int64
-	err         error
+// answer describes the states of one partition from which the results of a cell are.
+type answer struct {
+	before *feedState // Of the feed, before the call.
+	// The offsets differ if a cell is loaded from several responses.
+	firstOffset, lastOffset int64
 }
 
-// planner routes the queries of cells to partitions.
-type planner struct {
-	generation *generation
-	addQuery   func(partitionIndex int, query viewstate.Query)
-	current    *flight
+// share is what one partition has contributed to a flight.
+type share struct {
+	// answer is nil unless the partition has answered.
+	*answer
+	// failedQueries has a bit for each query whose result is an error.
+	failedQueries uint8
 }
 
-// queryOwner sends query to the partition of did.
-func (p *planner) queryOwner(did ids.DID, query viewstate.Query) {
-	table := p.generation.table
-	if index := table.IndexOfSlot(did.Slot()); index >= 0 {
-		p.addQuery(index, query)
-		return
-	}
-	_, p.current.err = table.FindPartition(did)
+// callQueue has the flights that wait for a call to one partition.
+type callQueue struct {
+	partitionIndex int
+	// allowsDeferral is that of the queries.
+	allowsDeferral bool
+
+	mu      sync.Mutex
+	flights []*flight
+	// enqueueTime is when flights ceased to be empty.
+	enqueueTime clockTime
+	// callerCount is the number of goroutines that take from flights. hasIdleCaller means that one is about to.
+	callerCount   int
+	hasIdleCaller bool
+	delay         delayMeter
 }
 
-// queryAll sends query to every partition. Its Limit is for all of them together: each is asked for
-// twice its share and a margin, so a list that is concentrated in one partition is loaded in part.
-func (p *planner) queryAll(query viewstate.Query) {
-	if err := p.generation.tableErr; err != nil {
-		p.current.err = err
-		return
-	}
-	query.Limit = min(query.Limit, 2*query.Limit/len(p.generation.feeds)+rowMargin)
-	if len(p.generation.feeds) > 1 {
-		query.Encoding = new(viewstate.SharedEncoding)
-	}
-	for index := range p.generation.feeds {
-		p.addQuery(index, query)
-	}
-}
-
-// queryKey sends query to the partitions that can hold entries for its key.
-func (p *planner) queryKey(query viewstate.Query) {
-	if !p.generation.cache.config.Indexes[query.Index].Local {
-		p.queryAll(query)
-		return
-	}
-	did, _, _ := strings.Cut(query.Key, "/")
-	p.queryOwner(ids.DID(did), query)
-}
-
-// loader executes batches for one worker, and reuses its buffers between them.
+// loader has a queue for each partition, so that a cell waits only for those that it needs. See
+// journal/decisions/fill-queues.md. One goroutine starts the flights, and waits for callers before it exits.
 type loader struct {
 	planner
-	fills []partitionFill // Parallel to generation.feeds.
+	// storeQueues is parallel to generation.feeds, and so is memoryQueues, which only the queries of a straggler use.
+	storeQueues, memoryQueues []callQueue
+	maxCallers                int // Of each queue.
+	callers                   sync.WaitGroup
+	// onAnswered, if set, takes over the flights that have all their results. Its calls are concurrent.
+	onAnswered func([]*flight)
 	// beforeFeedWait, if set, is called when a response is ahead of its feed.
 	beforeFeedWait func()
-	// onLoaded, if set, takes over each flight of loadBatch once it is published, has failed or has proved large.
-	onLoaded func([]*flight)
 }
 
-func newLoader(generation *generation) *loader {
-	l := &loader{fills: make([]partitionFill, len(generation.feeds))}
-	l.planner = planner{generation: generation, addQuery: l.addToFill}
+func newLoader(generation *generation, maxCallers int) *loader {
+	l := &loader{planner: planner{generation: generation}, maxCallers: maxCallers}
+	l.storeQueues, l.memoryQueues = make([]callQueue, len(generation.feeds)), make([]callQueue, len(generation.feeds))
+	for index := range generation.feeds {
+		l.storeQueues[index].partitionIndex = index
+		l.memoryQueues[index].partitionIndex, l.memoryQueues[index].allowsDeferral = index, true
+	}
 	return l
 }
 
-func (l *loader) addToFill(partitionIndex int, query viewstate.Query) {
-	fill := &l.fills[partitionIndex]
-	fill.queries, fill.owners = append(fill.queries, query), append(fill.owners, l.current)
-	fill.rowCount += query.RowCount()
-	if owner := l.current; !owner.hasPartition {
-		owner.partition, owner.hasPartition = int16(partitionIndex), true
-	} else if int(owner.partition) != partitionIndex {
-		owner.partition = allPartitions
-	}
+// loadFlights returns once flights have all their results, and onAnswered has returned for them.
+func (l *loader) loadFlights(ctx context.Context, flights []*flight) {
+	l.startFlights(ctx, flights)
+	l.callers.Wait()
 }
 
-// holdFillStart keeps the events after its result in the log, until the caller decrements its fillCount.
-func (l *loader) holdFillStart() *snapshot {
-	return holdSnapshot(&l.generation.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
-}
-
-func (l *loader) resetFills() {
-	for index := range l.fills {
-		fill := &l.fills[index]
-		clear(fill.queries)
-		clear(fill.owners)
-		*fill = partitionFill{queries: fill.queries[:0], owners: fill.owners[:0]}
-	}
-}
-
-// loadBatch loads and publishes cells with one call per partition. A partition that fails sets the
-// error of those flights only that need it.
-func (l *loader) loadBatch(ctx context.Context, flights []*flight) {
-	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
-	defer cancel()
-	defer l.resetFills()
-	start := l.holdFillStart()
+// startFlights queues the queries of flights. The caller of generation.publishFlights ends their hold of the log.
+func (l *loader) startFlights(ctx context.Context, flights []*flight) {
+	g := l.generation
+	g.cache.metrics.fillBatches.Inc()
+	start := holdSnapshot(&g.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
 	defer start.fillCount.Add(-1)
-	fillCtx := ctx
-	if len(flights) > 1 {
-		fillCtx = viewstate.WithMaxFillBytes(ctx, int64(max(maxBatchBytes/max(len(l.fills), 1), minPartitionBatchBytes)))
-	}
-	plannedCount := len(flights)
-	finishEarly := func(answered []int) { flights = l.finishAnsweredFlights(flights, answered) }
-	if fits := l.planFills(flights) && l.executeFills(fillCtx, start, finishEarly); !fits && plannedCount > 1 {
-		l.resetFills()
-		for part := range slices.Chunk(flights, max((len(flights)+1)/2, 1)) {
-			l.loadBatch(ctx, part)
+	var failed []*flight
+	byPartition := make([][]*flight, len(g.feeds))
+	for _, started := range flights {
+		if started.start == nil {
+			started.start = start
+			start.fillCount.Add(1)
 		}
+		if started.plan = l.planCell(started.cell); started.err != nil {
+			failed = append(failed, started)
+			continue
+		}
+		first, end := started.getPartitionRange(len(g.feeds))
+		started.pendingCount, started.shares = end-first, make([]share, end-first)
+		for index := first; index < end; index++ {
+			byPartition[index] = append(byPartition[index], started)
+		}
+	}
+	l.reportAnswered(failed)
+	l.markStragglers()
+	for index, queued := range byPartition {
+		if l.storeQueues[index].delay.isStraggler.Load() {
+			queued = l.divertToMemory(ctx, index, queued)
+		}
+		l.enqueueFlights(ctx, &l.storeQueues[index], queued)
+	}
+}
+
+func (l *loader) reportAnswered(flights []*flight) {
+	if len(flights) > 0 && l.onAnswered != nil {
+		l.onAnswered(flights)
+	}
+}
+
+func (l *loader) enqueueFlights(ctx context.Context, queue *callQueue, flights []*flight) {
+	if len(flights) == 0 {
 		return
 	}
-	l.finishFlights(flights)
-}
-
-// finishAnsweredFlights finishes the flights that need only one of the answered partitions, removes them from
-// its fill, and returns the other flights. It does not access the fills of the partitions that are still being called.
-func (l *loader) finishAnsweredFlights(flights []*flight, answered []int) (remaining []*flight) {
-	early := &loader{planner: l.planner, fills: make([]partitionFill, len(l.fills)), onLoaded: l.onLoaded}
-	for _, index := range answered {
-		if fill := &l.fills[index]; fill.err == nil {
-			early.fills[index] = fill.extractLocalQueries()
-		}
+	if l.hasExcessiveBacklog(queue) {
+		err := l.generation.feeds[queue.partitionIndex].wrapError(errStraggler)
+		l.reportAnswered(slices.DeleteFunc(flights, func(refused *flight) bool { return !refused.refuseShare(err) }))
+		return
 	}
-	var finished []*flight
-	for _, planned := range flights {
-		if planned.hasPartition && planned.partition != allPartitions && len(early.fills[planned.partition].owners) > 0 {
-			finished = append(finished, planned)
-		} else {
-			remaining = append(remaining, planned)
-		}
-	}
-	if len(finished) > 0 {
-		early.finishFlights(finished)
-	}
-	return remaining
-}
-
-// extractLocalQueries moves the queries and results of the flights that need no other partition to a copy of fill.
-func (fill *partitionFill) extractLocalQueries() partitionFill {
-	whole := *fill
-	fill.queries, fill.owners, fill.response.Results = nil, nil, nil
-	local := *fill
-	for index, owner := range whole.owners {
-		target := &local
-		if owner.partition == allPartitions {
-			target = fill
-		}
-		target.queries, target.owners = append(target.queries, whole.queries[index]), append(target.owners, owner)
-		target.response.Results = append(target.response.Results, whole.response.Results[index])
-	}
-	return local
-}
-
-// finishFlights requires that flights are the owners of all queries, and that every call has returned.
-func (l *loader) finishFlights(flights []*flight) {
-	l.loadResults()
-	for _, loaded := range flights {
-		if set, isSet := loaded.cell.(*edgeSet); isSet {
-			// Followers can be looked up one by one instead, so they never fill the queue.
-			canQueue := loaded.omissionCause == nil && len(l.generation.filler.largeQueue) < maxLargeFlights/2
-			loaded.isLarge = set.getNextPath() != "" || set.mayFitWhenRepeated() && canQueue
-		}
-		if handle, isHandle := loaded.cell.(*handleCell); isHandle && len(handle.owners) > 1 {
-			l.generation.cache.config.OnHandleVerified(handle.handle)
-		}
-	}
-	if l.publishFlights(flights); l.onLoaded != nil {
-		l.onLoaded(flights)
-	}
-}
-
-// loadLargeSet loads a set again that was too large for a batch.
-func (l *loader) loadLargeSet(ctx context.Context, large *flight) {
-	set := large.cell.(*edgeSet)
-	if set.restartLoad(); set.inbound {
-		l.loadBatch(ctx, []*flight{large})
+	queue.delay.flightCount.Add(int64(len(flights)))
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
+	if len(queue.flights) == 0 {
+		queue.flights, queue.enqueueTime = flights, readClock()
 	} else {
-		l.loadFollowList(ctx, large)
+		queue.flights = append(queue.flights, flights...)
 	}
+	l.addCaller(ctx, queue)
 }
 
-// loadFollowList loads a set of follows page by page. The pages can come from several states;
-// applying every change after the earliest makes the set exact.
-func (l *loader) loadFollowList(ctx context.Context, large *flight) {
-	ctx, cancel := activetime.WithTimeout(ctx, largeFillTimeout)
+// addCaller starts a goroutine for the queued flights, unless one will take them. It requires queue.mu.
+func (l *loader) addCaller(ctx context.Context, queue *callQueue) {
+	if len(queue.flights) == 0 || queue.hasIdleCaller || queue.callerCount == l.maxCallers {
+		return
+	}
+	if queue.callerCount++; queue.callerCount == 1 {
+		queue.delay.recordStart()
+	}
+	queue.hasIdleCaller = true
+	l.callers.Go(func() {
+		growStack(0)
+		for flights, enqueueTime := l.takeFlights(ctx, queue, true); len(flights) > 0; flights, enqueueTime = l.takeFlights(ctx, queue, false) {
+			l.callPartition(ctx, queue, flights)
+			queue.delay.recordCall(enqueueTime, len(flights))
+		}
+	})
+}
+
+// growStack gives a new goroutine the stack of a call at once. Each doubling in the middle of a call would adjust all of its frames.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
+}
+
+// takeFlights returns as many flights as one call can load. The caller exits if there is none.
+func (l *loader) takeFlights(ctx context.Context, queue *callQueue, isNewCaller bool) (_ []*flight, enqueueTime clockTime) {
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
+	queue.hasIdleCaller = queue.hasIdleCaller && !isNewCaller
+	count, queryCount, rowCount := 0, 0, 0
+	for ; count < len(queue.flights); count++ {
+		queries := queue.flights[count].selectQueries(queue.partitionIndex)
+		for index := range queries {
+			rowCount += queries[index].RowCount()
+		}
+		if queryCount += len(queries); count > 0 && (queryCount > maxCallQueries || rowCount > viewstate.MaxFillRows) {
+			break
+		}
+	}
+	taken := queue.flights[:count:count]
+	if queue.flights = queue.flights[count:]; len(queue.flights) == 0 {
+		queue.flights = nil
+	}
+	if count > 0 {
+		l.addCaller(ctx, queue)
+	} else if queue.callerCount--; queue.callerCount == 0 {
+		queue.delay.recordIdle()
+	}
+	return taken, queue.enqueueTime
+}
+
+// callPartition loads the shares of flights. A partition that fails sets the error of those flights only that need it.
+func (l *loader) callPartition(ctx context.Context, queue *callQueue, flights []*flight) {
+	queryCount := 0
+	for _, owner := range flights {
+		queryCount += len(owner.selectQueries(queue.partitionIndex))
+	}
+	queries := make([]viewstate.Query, 0, queryCount)
+	for _, owner := range flights {
+		queries = append(queries, owner.selectQueries(queue.partitionIndex)...)
+	}
+	for index := 0; index < len(queries) && queue.allowsDeferral; index++ {
+		queries[index].AllowsDeferral, queries[index].Encoding = true, nil
+	}
+	fillCtx := ctx
+	if len(flights) > 1 {
+		fillCtx = viewstate.WithMaxFillBytes(ctx, int64(max(maxBatchBytes/len(l.storeQueues), minPartitionBatchBytes)))
+	}
+	results, state, err := l.executeFill(fillCtx, queue, queries)
+	if errors.Is(err, viewstate.ErrResponseTooLarge) && len(flights) > 1 {
+		for part := range slices.Chunk(flights, (len(flights)+1)/2) {
+			l.callPartition(ctx, queue, part)
+		}
+		return
+	} else if err != nil {
+		results = slices.Repeat([]viewstate.Result{{Err: err}}, len(queries))
+	}
+	var answered, deferred []*flight
+	for _, owner := range flights {
+		count := len(owner.selectQueries(queue.partitionIndex))
+		if queue.allowsDeferral && results[0].IsDeferred() {
+			deferred = append(deferred, owner)
+		} else if owner.loadShare(queue.partitionIndex, state, results[:count]) {
+			answered = append(answered, owner)
+		}
+		results = results[count:]
+	}
+	l.enqueueFlights(ctx, &l.storeQueues[queue.partitionIndex], deferred)
+	l.reportAnswered(answered)
+}
+
+// executeFill returns once the feed has reached the position of the response. The answer is nil after an error.
+func (l *loader) executeFill(ctx context.Context, queue *callQueue, queries []viewstate.Query) ([]viewstate.Result, *answer, error) {
+	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
 	defer cancel()
-	defer l.resetFills()
-	start := l.holdFillStart()
-	defer start.fillCount.Add(-1)
-	set, flights := large.cell.(*edgeSet), []*flight{large}
-	fill := &l.fills[l.generation.table.IndexOfSlot(set.owner.Slot())]
-	var first partitionFill
-	var lastOffset int64
-	for large.err == nil && (first.before == nil || set.getNextPath() != "") {
-		l.resetFills()
-		l.planFills(flights)
-		l.executeFills(ctx, start, nil)
-		l.loadResults()
-		if first.before == nil {
-			first = *fill
-		}
-		first.firstOffset, lastOffset = min(first.firstOffset, fill.firstOffset), max(lastOffset, fill.firstOffset)
-	}
-	fill.before, fill.firstOffset, fill.response.Position.Offset = first.before, first.firstOffset, lastOffset
-	l.publishFlights(flights)
-}
-
-// planFills returns false if the queries exceed the limits of one call.
-func (l *loader) planFills(flights []*flight) (fits bool) {
-	for _, l.current = range flights {
-		l.current.cell.planQueries(&l.planner)
-	}
-	l.current = nil
-	for index := range l.fills {
-		if fill := &l.fills[index]; fill.rowCount > viewstate.MaxFillRows || len(fill.queries) > viewstate.MaxFillQueries {
-			return false
-		}
-	}
-	return true
-}
-
-// executeFills calls the partitions in parallel, and returns false if a response was too large. While
-// calls are outstanding, it passes the newly answered partitions to finishEarly after every stragglerInterval.
-func (l *loader) executeFills(ctx context.Context, start *snapshot, finishEarly func(answered []int)) (fits bool) {
-	l.generation.cache.metrics.fillBatches.Inc()
-	var called []int
-	for index := range l.fills {
-		if len(l.fills[index].queries) > 0 {
-			called = append(called, index)
-		}
-	}
-	if len(called) == 1 {
-		l.executeFill(ctx, start, called[0])
-	} else if len(called) > 1 {
-		l.executeParallelFills(ctx, start, called, finishEarly)
-	}
-	for index := range l.fills {
-		if errors.Is(l.fills[index].err, viewstate.ErrResponseTooLarge) {
-			return false
-		}
-	}
-	return true
-}
-
-func (l *loader) executeParallelFills(ctx context.Context, start *snapshot, called []int, finishEarly func(answered []int)) {
-	var calls sync.WaitGroup
-	returned := make(chan int, len(called))
-	for _, index := range called {
-		calls.Go(func() {
-			l.executeFill(ctx, start, index)
-			returned <- index
-		})
-	}
-	defer calls.Wait()
-	ticker := time.NewTicker(stragglerInterval)
-	defer ticker.Stop()
-	var answered []int
-	for pendingCount := len(called); pendingCount > 0; {
-		select {
-		case index := <-returned:
-			answered, pendingCount = append(answered, index), pendingCount-1
-		case <-ticker.C:
-			if len(answered) > 0 {
-				finishEarly(answered)
-				answered = answered[:0]
-			}
-		}
-	}
-}
-
-func (l *loader) executeFill(ctx context.Context, start *snapshot, partitionIndex int) {
-	fill, feed, metrics := &l.fills[partitionIndex], l.generation.feeds[partitionIndex], &l.generation.cache.metrics
-	startTime := time.Now()
-	fill.before, fill.err = feed.callPartition(ctx, func(before *feedState) (_ viewstate.FeedPosition, err error) {
-		minPosition := start.feeds[partitionIndex].position
+	// No flight holds a later snapshot than start, so the log has every event after the response.
+	feed, start, metrics := l.generation.feeds[queue.partitionIndex], l.generation.fillStart.Load(), &l.generation.cache.metrics
+	var response viewstate.FillResponse
+	startTime := readClock()
+	answerTime := startTime
+	before, err := feed.callPartition(ctx, func(before *feedState) (_ viewstate.FeedPosition, err error) {
+		minPosition := start.feeds[feed.index].position
 		if start.version < before.startVersion {
 			minPosition = before.startPosition
 		}
-		fill.response, err = feed.partition.Fill(viewstate.WithEarliestState(ctx), minPosition, fill.queries)
-		metrics.callDuration.Observe(time.Since(startTime).Seconds())
-		startTime, fill.firstOffset = time.Now(), fill.response.Position.Offset
-		if err == nil && len(fill.response.Results) != len(fill.queries) {
-			err = fmt.Errorf("fill returned %d results for %d queries", len(fill.response.Results), len(fill.queries))
+		response, err = feed.partition.Fill(viewstate.WithEarliestState(ctx), minPosition, queries)
+		answerTime = readClock()
+		metrics.callDuration.Observe(time.Duration(answerTime - startTime).Seconds())
+		if err == nil && len(response.Results) != len(queries) {
+			err = fmt.Errorf("fill returned %d results for %d queries", len(response.Results), len(queries))
 		}
-		if l.beforeFeedWait != nil && fill.firstOffset > feed.state.Load().position.Offset {
+		if l.beforeFeedWait != nil && response.Position.Offset > feed.state.Load().position.Offset {
 			l.beforeFeedWait()
 		}
-		return fill.response.Position, err
+		return response.Position, err
 	})
-	metrics.feedWaitDuration.Observe(time.Since(startTime).Seconds())
+	if metrics.feedWaitDuration.Observe(time.Duration(readClock() - answerTime).Seconds()); err != nil {
+		return nil, nil, err
+	}
+	return response.Results, &answer{before, response.Position.Offset, response.Position.Offset}, nil
 }
 
-func (l *loader) loadResults() {
-	for partitionIndex := range l.fills {
-		fill := &l.fills[partitionIndex]
-		failure := viewstate.Result{Err: fill.err}
-		for index, owner := range fill.owners {
-			result := &failure
-			if fill.err == nil {
-				result = &fill.response.Results[index]
-			}
-			if owner.err == nil {
-				owner.loadResult(&fill.queries[index], result)
-			}
+// loadShare merges the results of one partition, and reports whether they were the last.
+func (f *flight) loadShare(partitionIndex int, state *answer, results []viewstate.Result) (isAnswered bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	queries, loaded := f.selectQueries(partitionIndex), f.findShare(partitionIndex)
+	loaded.answer = state
+	for index := 0; index < len(results) && f.err == nil; index++ {
+		if f.loadResult(&queries[index], &results[index]); results[index].Err != nil {
+			loaded.failedQueries |= 1 << index
 		}
 	}
+	f.pendingCount--
+	return f.pendingCount == 0
+}
+
+// refuseShare is loadShare for a partition that is not called. It fails even a cell that could do without the results.
+func (f *flight) refuseShare(err error) (isAnswered bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.err = err
+	f.pendingCount--
+	return f.pendingCount == 0
+}
+
+// findShare returns nil if the plan does not include the partition.
+func (f *flight) findShare(partitionIndex int) *share {
+	if f.hasFanOut {
+		return &f.shares[partitionIndex]
+	} else if partitionIndex == int(f.owner) {
+		return &f.shares[0]
+	}
+	return nil
 }
 
 func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
@@ -361,103 +313,20 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	}
 }
 
-// publishFlights inserts the loaded cells. Every feed has already reached the position of its fill.
-func (l *loader) publishFlights(flights []*flight) {
-	g := l.generation
-	isPublished := func(f *flight) bool { return f.err == nil && !f.isLarge }
-	for _, loaded := range flights {
-		if value, hasWork := loaded.cell.(finishedCell); hasWork && isPublished(loaded) {
-			value.finishLoad(g.accounts)
+// loadLargeSet loads a set again that was too large for a batch. A set of follows is loaded page by page. The pages can
+// come from several states; applying every change after the earliest makes the set exact. It requires a nil onAnswered.
+func (l *loader) loadLargeSet(ctx context.Context, large *flight) {
+	ctx, cancel := activetime.WithTimeout(ctx, largeFillTimeout)
+	defer cancel()
+	set, flights := large.cell.(*edgeSet), []*flight{large}
+	set.restartLoad()
+	l.loadFlights(ctx, flights)
+	for large.err == nil && set.getNextPath() != "" {
+		earlier := large.shares[0].answer
+		if l.loadFlights(ctx, flights); large.err == nil {
+			page := large.shares[0].answer
+			large.shares[0].answer = &answer{earlier.before, min(earlier.firstOffset, page.firstOffset), max(earlier.lastOffset, page.lastOffset)}
 		}
 	}
-	g.writeMu.Lock()
-	defer g.writeMu.Unlock()
-	for index := range l.fills {
-		if fill := &l.fills[index]; fill.before != nil && fill.err == nil {
-			g.feeds[index].limitValidity(fill)
-		}
-	}
-	for _, loaded := range flights {
-		if isPublished(loaded) {
-			l.publishCell(loaded)
-			g.reclaimMemory()
-		}
-	}
-}
-
-// limitValidity keeps the cells of fill from the versions whose changes the feed may not have reported. It requires writeMu.
-func (f *feed) limitValidity(fill *partitionFill) {
-	pins := f.generation.store.pins
-	for index, owner := range fill.owners {
-		query := &fill.queries[index]
-		if owner.minVersion = max(owner.minVersion, f.applied.startVersion); fill.before.startVersion != f.applied.startVersion {
-			owner.err = errSuperseded
-		}
-		if owner.err != nil || query.Kind <= viewstate.QueryRecord || fill.response.Results[index].Err != nil {
-			continue
-		}
-		offset := &f.indexOffsets[query.Index]
-		if query.Kind == viewstate.QueryCounts {
-			offset = &f.indexOffsets[viewstate.MaxIndexes]
-		}
-		*offset = min(cmp.Or(*offset, math.MaxInt64), fill.response.Position.Offset+1)
-		first := slices.IndexFunc(pins, func(pin *snapshot) bool {
-			return pin.version >= owner.minVersion && pin.feeds[f.index].position.Offset+1 >= *offset
-		})
-		owner.minVersion = pins[first].version
-	}
-}
-
-// publishCell requires writeMu.
-func (l *loader) publishCell(loaded *flight) {
-	g, value := l.generation, loaded.cell
-	latest, previous, valid := g.latest.Load(), g.store.findHeader(loaded.key), l.computeValidity(loaded)
-	isCached := previous != nil && !latest.hasDiscarded(&previous.validity)
-	if isTail := !loaded.after.IsZero(); isTail && !isCached || !isTail && isCached && previous.expiry == 0 {
-		return
-	} else if isTail {
-		valid.firstVersion = g.store.pins.findFirstFrom(max(valid.firstVersion, previous.firstVersion))
-	}
-	for _, logged := range g.store.log.listEvents(loaded.key, 0) {
-		if fill := &l.fills[logged.partition]; logged.version <= valid.firstVersion && fill.hasAnswerFor(logged) && logged.change.Offset > fill.firstOffset {
-			value.applyEvent(logged.event)
-		}
-	}
-	if !loaded.after.IsZero() {
-		list := previous.getCell(valid.firstVersion).clone().(*List)
-		list.addTail(value.(*List).head)
-		value = list
-	}
-	if cause := loaded.omissionCause; cause != nil {
-		g.omissionCause.Store(&cause)
-	}
-	references := uint32(allReferences)
-	if g.lastExpiry = max(g.lastExpiry, valid.expiry); loaded.isPreload {
-		references = 0
-	}
-	g.store.putCell(loaded.key, value, valid, references, previous)
-}
-
-// hasAnswerFor reports whether the partition has answered, from the uninterrupted feed that logged belongs to.
-func (fill *partitionFill) hasAnswerFor(logged *loggedEvent) bool {
-	return fill.before != nil && fill.err == nil && logged.version >= fill.before.startVersion
-}
-
-// computeValidity sets firstVersion to the oldest pinned version that has every change that the responses include.
-func (l *loader) computeValidity(loaded *flight) validity {
-	g, latest := l.generation, l.generation.latest.Load()
-	valid := validity{firstVersion: loaded.minVersion, loadedVersion: latest.version, partition: loaded.partition, isPartial: loaded.omissionCause != nil && !loaded.isUnconfirmed}
-	if valid.partition == allPartitions { // Also one that has not answered.
-		valid.firstVersion = max(valid.firstVersion, latest.latestStart)
-	}
-	for _, logged := range g.store.log.listEvents(loaded.key, g.store.pins.getOldest()) {
-		if fill := &l.fills[logged.partition]; fill.hasAnswerFor(logged) && logged.change.Offset <= fill.response.Position.Offset {
-			valid.firstVersion = max(valid.firstVersion, logged.version)
-		}
-	}
-	valid.firstVersion = g.store.pins.findFirstFrom(valid.firstVersion)
-	if loaded.isUnconfirmed || loaded.omissionCause != nil {
-		valid.expiry = readClock() + provisionalLifetime
-	}
-	return valid
+	l.generation.publishFlights(flights)
 }

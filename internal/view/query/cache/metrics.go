@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers, restarts, preloadedCells prometheus.Counter
 	callDuration, feedWaitDuration                                                                               prometheus.Histogram
+	stragglers                                                                                                   prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
@@ -25,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_identity_age_seconds", Help: "Age of the oldest partition's last identity barrier."},
 		func() float64 { return cache.IdentityAge().Seconds() })
 	return metrics{
+		stragglers:       factory.NewGauge(prometheus.GaugeOpts{Name: "query_cache_slow_partitions", Help: "Partitions whose fills were much slower than the median, at the last batch."}),
 		callDuration:     newDuration("fill_call", "Time until a partition answered a fill."),
 		feedWaitDuration: newDuration("fill_feed_wait", "Further time until the feed reached the position of that answer."),
 		changes:          newCounter("changes", "Changes received from the feeds."),

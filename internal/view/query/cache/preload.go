@@ -67,7 +67,7 @@ func (p *preloader) preloadBatch(changes []viewstate.Change) {
 }
 
 func (p *preloader) run(ctx context.Context) error {
-	loader := newLoader(p.generation)
+	loader := newLoader(p.generation, 1)
 	for {
 		select {
 		case <-p.queued:
@@ -86,7 +86,8 @@ func (p *preloader) run(ctx context.Context) error {
 		})
 		loader.beforeFeedWait = finish // The feed must not wait for a fill that waits for the feed.
 		for level, flights := 0, round.flights; level < preloadLevels && len(flights) > 0; level++ {
-			loader.loadBatch(ctx, flights)
+			loader.loadFlights(ctx, flights)
+			p.generation.publishFlights(flights)
 			p.generation.cache.metrics.preloadedCells.Add(float64(len(flights)))
 			flights = p.generation.listLinkedPreloads(flights)
 		}

@@ -27,18 +27,19 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 		start := current.latest.Load()
 		results := make([]viewstate.Result, len(current.feeds))
 		calls, ctx := errgroup.WithContext(ctx)
-		plan := planner{generation: current, current: new(flight), addQuery: func(partitionIndex int, share viewstate.Query) {
+		search := planner{generation: current}
+		if search.queryAll(query); search.current.err != nil {
+			return search.current.err
+		}
+		for index, feed := range current.feeds {
 			calls.Go(func() error {
-				filled, err := current.feeds[partitionIndex].fillUncached(ctx, []viewstate.Query{share})
+				filled, err := feed.fillUncached(ctx, slices.Clone(search.current.queries))
 				if err != nil {
 					return err
 				}
-				results[partitionIndex] = filled[0]
+				results[index] = filled[0]
 				return filled[0].Err
 			})
-		}}
-		if plan.queryAll(query); plan.current.err != nil {
-			return plan.current.err
 		}
 		err := calls.Wait()
 		candidates = mergeCandidates(results, query.Limit)

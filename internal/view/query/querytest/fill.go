@@ -49,6 +49,9 @@ func (p *Partition) readSnapshot(minPosition viewstate.FeedPosition, queries []v
 			return response, nil, err
 		}
 		result := state.answerQuery(query)
+		if query.AllowsDeferral && (len(result.Entries) > 0 || result.Count != 0 || slices.ContainsFunc(result.Counts, func(count int64) bool { return count != 0 })) {
+			result = viewstate.Result{More: true}
+		}
 		result.IsUnconfirmed = p.isUnconfirmed(query, result)
 		response.Results = append(response.Results, result)
 	}

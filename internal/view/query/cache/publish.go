@@ -1,0 +1,140 @@
+package cache
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"mumble.social/mumble/internal/view/viewstate"
+)
+
+// provisionalLifetime is how long the snapshots accept a cell that records the lack of an answer.
+const provisionalLifetime = clockTime(125 * time.Millisecond)
+
+// publishFlights inserts the cells of flights that have all their results, unless they have failed or proved large. Every
+// feed has already reached the position of its fill.
+func (g *generation) publishFlights(flights []*flight) {
+	for _, loaded := range flights {
+		g.finishLoad(loaded)
+	}
+	g.writeMu.Lock()
+	defer g.writeMu.Unlock()
+	for _, loaded := range flights {
+		if loaded.err == nil && !loaded.isLarge {
+			first, end := loaded.getPartitionRange(len(g.feeds))
+			for _, feed := range g.feeds[first:end] {
+				feed.limitValidity(loaded)
+			}
+			if loaded.err == nil {
+				g.publishCell(loaded)
+				g.reclaimMemory()
+			}
+		}
+		loaded.start.fillCount.Add(-1)
+		loaded.start = nil
+	}
+}
+
+// finishLoad does the work on a cell that needs no lock.
+func (g *generation) finishLoad(loaded *flight) {
+	switch value := loaded.cell.(type) {
+	case *edgeSet:
+		// Followers can be looked up one by one instead, so they never fill the queue.
+		canQueue := loaded.omissionCause == nil && len(g.filler.largeQueue) < maxLargeFlights/2
+		loaded.isLarge = value.getNextPath() != "" || value.mayFitWhenRepeated() && canQueue
+	case *handleCell:
+		if len(value.owners) > 1 {
+			g.cache.config.OnHandleVerified(value.handle)
+		}
+	}
+	if value, hasWork := loaded.cell.(finishedCell); hasWork && loaded.err == nil && !loaded.isLarge {
+		value.finishLoad(g.accounts)
+	}
+}
+
+// limitValidity keeps a cell from the versions whose changes the feed may not have reported. It requires writeMu.
+func (f *feed) limitValidity(loaded *flight) {
+	pins, answered := f.generation.store.pins, loaded.findShare(f.index)
+	if answered.answer == nil {
+		return
+	}
+	if loaded.minVersion = max(loaded.minVersion, f.applied.startVersion); answered.before.startVersion != f.applied.startVersion {
+		loaded.err = errSuperseded
+	}
+	queries := loaded.selectQueries(f.index)
+	for index := range queries {
+		query := &queries[index]
+		if loaded.err != nil || query.Kind <= viewstate.QueryRecord || answered.failedQueries&(1<<index) != 0 {
+			continue
+		}
+		offset := &f.indexOffsets[query.Index]
+		if query.Kind == viewstate.QueryCounts {
+			offset = &f.indexOffsets[viewstate.MaxIndexes]
+		}
+		*offset = min(cmp.Or(*offset, math.MaxInt64), answered.lastOffset+1)
+		first := slices.IndexFunc(pins, func(pin *snapshot) bool {
+			return pin.version >= loaded.minVersion && pin.feeds[f.index].position.Offset+1 >= *offset
+		})
+		loaded.minVersion = pins[first].version
+	}
+}
+
+// publishCell requires writeMu.
+func (g *generation) publishCell(loaded *flight) {
+	value := loaded.cell
+	latest, previous, valid := g.latest.Load(), g.store.findHeader(loaded.key), g.computeValidity(loaded)
+	isCached := previous != nil && !latest.hasDiscarded(&previous.validity)
+	if isTail := !loaded.after.IsZero(); isTail && !isCached || !isTail && isCached && previous.expiry == 0 {
+		return
+	} else if isTail {
+		valid.firstVersion = g.store.pins.findFirstFrom(max(valid.firstVersion, previous.firstVersion))
+	}
+	for _, logged := range g.store.log.listEvents(loaded.key, 0) {
+		if state := loaded.findAnswer(logged); state != nil && logged.version <= valid.firstVersion && logged.change.Offset > state.firstOffset {
+			value.applyEvent(logged.event)
+		}
+	}
+	if !loaded.after.IsZero() {
+		list := previous.getCell(valid.firstVersion).clone().(*List)
+		list.addTail(value.(*List).head)
+		value = list
+	}
+	if cause := loaded.omissionCause; cause != nil {
+		g.omissionCause.Store(&cause)
+	}
+	references := uint32(allReferences)
+	if g.lastExpiry = max(g.lastExpiry, valid.expiry); loaded.isPreload {
+		references = 0
+	}
+	g.store.putCell(loaded.key, value, valid, references, previous)
+}
+
+// findAnswer returns nil unless the partition of logged has answered, from the uninterrupted feed that logged belongs to.
+func (f *flight) findAnswer(logged *loggedEvent) *answer {
+	if found := f.findShare(logged.partition); found != nil && found.answer != nil && logged.version >= found.before.startVersion {
+		return found.answer
+	}
+	return nil
+}
+
+// computeValidity sets firstVersion to the oldest pinned version that has every change that the responses include.
+func (g *generation) computeValidity(loaded *flight) validity {
+	latest := g.latest.Load()
+	valid := validity{firstVersion: loaded.minVersion, loadedVersion: latest.version, partition: allPartitions, isPartial: loaded.omissionCause != nil && !loaded.isUnconfirmed}
+	if first, end := loaded.getPartitionRange(len(g.feeds)); end-first == 1 {
+		valid.partition = int16(first)
+	} else { // Also one that has not answered.
+		valid.firstVersion = max(valid.firstVersion, latest.latestStart)
+	}
+	for _, logged := range g.store.log.listEvents(loaded.key, g.store.pins.getOldest()) {
+		if state := loaded.findAnswer(logged); state != nil && logged.change.Offset <= state.lastOffset {
+			valid.firstVersion = max(valid.firstVersion, logged.version)
+		}
+	}
+	valid.firstVersion = g.store.pins.findFirstFrom(valid.firstVersion)
+	if loaded.isUnconfirmed || loaded.omissionCause != nil {
+		valid.expiry = readClock() + provisionalLifetime
+	}
+	return valid
+}

@@ -1,0 +1,119 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// A straggler is a partition whose fills are much slower than those of most others, as when its disk stalls or its machine
+// is overcommitted. Most cells ask every partition about a list that few of them have. A straggler answers those from memory,
+// in calls that do not wait for its store. And the reads that do need its store cannot take all turns from the other reads.
+
+const (
+	// A straggler's delay exceeds both minStragglerDelay and stragglerFactor times the median.
+	minStragglerDelay = clockTime(20 * time.Millisecond)
+	stragglerFactor   = 4
+	// Once the calls of a straggler have exceeded maxStragglerDelay for as long, its flights are limited, so that its reads do
+	// not fill the connection pools of clients. The limit halves in that time while they do, and otherwise doubles.
+	maxStragglerDelay = clockTime(time.Second)
+	minFlightLimit    = 64
+)
+
+var errStraggler = errors.New("too many reads are waiting for it")
+
+// delayMeter estimates how long the next flight of a queue takes. Its atomic fields are for concurrent use, where a lost
+// update is harmless. The others belong to markStragglers.
+type delayMeter struct {
+	meanDuration atomic.Int64
+	// flightCount includes those that are being loaded. flightLimit is zero unless it is limited.
+	flightCount, flightLimit atomic.Int64
+	// progressTime is when a call last ended, or the first began. It is zero while there is none.
+	progressTime atomic.Int64
+	isStraggler  atomic.Bool
+
+	exactLimit float64
+	// promptTime is when the queue last had no excessive delay.
+	updateTime, promptTime clockTime
+}
+
+func (m *delayMeter) recordStart() { m.progressTime.Store(int64(readClock())) }
+
+func (m *delayMeter) recordIdle() { m.progressTime.Store(0) }
+
+func (m *delayMeter) recordCall(start clockTime, flightCount int) {
+	const weightDivisor = 4
+	end := readClock()
+	m.flightCount.Add(-int64(flightCount))
+	m.meanDuration.Add((int64(end-start) - m.meanDuration.Load()) / weightDivisor)
+	m.progressTime.Store(int64(end))
+}
+
+func (m *delayMeter) estimateDelay(now clockTime) clockTime {
+	if progressTime := m.progressTime.Load(); progressTime != 0 {
+		return max(clockTime(m.meanDuration.Load()), now-clockTime(progressTime))
+	}
+	return clockTime(m.meanDuration.Load())
+}
+
+func (m *delayMeter) updateLimit(now clockTime, isStraggler bool) {
+	factor := math.Exp2(float64(min(now-m.updateTime, maxStragglerDelay)) / float64(maxStragglerDelay))
+	m.updateTime = now
+	switch {
+	case !isStraggler:
+		m.exactLimit, m.promptTime = 0, now
+	case clockTime(m.meanDuration.Load()) <= maxStragglerDelay:
+		m.exactLimit, m.promptTime = min(m.exactLimit*factor, math.MaxInt32), now
+	case m.exactLimit > 0 || now-m.promptTime > maxStragglerDelay:
+		m.exactLimit = max(min(cmp.Or(m.exactLimit/factor, math.MaxInt32), float64(m.flightCount.Load())), minFlightLimit)
+	}
+	m.isStraggler.Store(isStraggler)
+	m.flightLimit.Store(int64(m.exactLimit))
+}
+
+// markStragglers does nothing in a loader that waits for whole batches.
+func (l *loader) markStragglers() {
+	if l.maxCallers == 1 || len(l.storeQueues) < 2 {
+		return
+	}
+	now, delays := readClock(), make([]clockTime, len(l.storeQueues))
+	for index := range delays {
+		delays[index] = l.storeQueues[index].delay.estimateDelay(now)
+	}
+	median, stragglerCount := slices.Sorted(slices.Values(delays))[(len(delays)-1)/2], 0
+	for index, delay := range delays {
+		isStraggler := delay > max(minStragglerDelay, stragglerFactor*median)
+		if l.storeQueues[index].delay.updateLimit(now, isStraggler); isStraggler {
+			stragglerCount++
+		}
+	}
+	l.generation.cache.metrics.stragglers.Set(float64(stragglerCount))
+}
+
+// divertToMemory queues the flights that a straggler may be able to load without its store, and returns the others.
+func (l *loader) divertToMemory(ctx context.Context, partitionIndex int, flights []*flight) (others []*flight) {
+	var diverted []*flight
+	for _, queued := range flights {
+		if queries := queued.selectQueries(partitionIndex); int(queued.owner) != partitionIndex && queries[0].ReadsList() {
+			diverted = append(diverted, queued)
+		} else {
+			others = append(others, queued)
+		}
+	}
+	l.enqueueFlights(ctx, &l.memoryQueues[partitionIndex], diverted)
+	return others
+}
+
+// hasExcessiveBacklog reports whether queue must not take more flights.
+func (l *loader) hasExcessiveBacklog(queue *callQueue) bool {
+	if !queue.delay.isStraggler.Load() {
+		return false
+	}
+	c := l.generation.cache
+	readLimit, flightLimit := int64(c.config.MaxReadsForStraggler), queue.delay.flightLimit.Load()
+	return readLimit > 0 && c.fillingReadCount.Load() > readLimit || flightLimit > 0 && queue.delay.flightCount.Load() >= flightLimit
+}
