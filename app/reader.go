@@ -48,12 +48,24 @@ type Reader interface {
 	ListLabels(uri string) []Label
 	// GetBlobURL returns the URL of a blob of record at its author's host, or "" if blob is no blob reference.
 	GetBlobURL(record Record, blob Value) string
+	// GetImageURL is GetBlobURL for a JPEG that the view resizes and caches, and serves while it shows record.
+	GetImageURL(record Record, blob Value, preset ImagePreset) string
 
 	// ResolveActor returns the DID of a DID or a handle. Its error is an *Error: ActorNotFound, or InvalidRequest for other text.
 	ResolveActor(actor string) (did string, err error)
 	// GetProfile returns the profile of an account, also of one without a profile record.
 	GetProfile(did string) (profile Profile, isFound bool)
 }
+
+// ImagePreset selects the size of an image.
+type ImagePreset string
+
+// The longer side of these is at most 400, 1,000 and 2,000 pixels.
+const (
+	ImageAvatar    ImagePreset = "avatar"
+	ImageThumbnail ImagePreset = "feed_thumbnail"
+	ImageFullsize  ImagePreset = "feed_fullsize"
+)
 
 // MaxScanEntries is the largest limit of Reader.Scan and of a PageRequest.
 const MaxScanEntries = 1000

@@ -90,6 +90,7 @@ type replyView struct {
 type eventView struct {
 	replyView
 	Image         string `json:"image,omitempty"`
+	Thumbnail     string `json:"thumbnail,omitempty"`
 	AttendeeCount int    `json:"attendeeCount"`
 	ViewerRSVP    string `json:"viewerRsvp,omitempty"`
 }
@@ -111,6 +112,7 @@ func newEventView(reader app.Reader, uri string) eventView {
 	attendees := app.List{Index: "attendees", Key: uri}
 	return eventView{
 		replyView: newReplyView(reader, uri), Image: reader.GetBlobURL(event, event.Value.Get("image")),
+		Thumbnail:     reader.GetImageURL(event, event.Value.Get("image"), app.ImageThumbnail),
 		AttendeeCount: reader.Count(attendees), ViewerRSVP: reader.Lookup(attendees, reader.Viewer()),
 	}
 }

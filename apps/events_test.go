@@ -148,6 +148,9 @@ func TestEventHasAuthorLabelsRepliesAndAttendees(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
+	if thumbnail := event.Text("thumbnail"); !strings.Contains(thumbnail, "/img/feed_thumbnail/") || !strings.Contains(thumbnail, "?r=social.mumble.event.") {
+		t.Errorf("thumbnail = %q, expected the view's copy of the event's image", thumbnail)
+	}
 	if content, _ := io.ReadAll(response.Body); string(content) != imageContent || event.Text("author.avatar") == "" {
 		t.Errorf("image = %q and avatar = %q, expected the uploaded blob and a URL", content, event.Text("author.avatar"))
 	}

@@ -23,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/labels"
+	"mumble.social/mumble/internal/view/media"
 	"mumble.social/mumble/internal/view/query"
 	"mumble.social/mumble/internal/view/query/apphost"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -50,6 +51,10 @@ type Config struct {
 
 	// Web configures the browser client. Its DirectoryURL defaults to the node's.
 	Web web.Config
+
+	// MediaURL is that of query.Config.
+	MediaURL string
+	Media    media.Config
 
 	// Labels names the labelers that the node follows.
 	Labels labels.Config
@@ -81,13 +86,14 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.New("a view needs either a directory URL or indexer URLs, and not both")
 	}
 	config.Web.DirectoryURL = cmp.Or(config.Web.DirectoryURL, config.DirectoryURL)
+	config.Web.MediaURL = cmp.Or(config.MediaURL, node.PublicURL)
 	config.Web.Labelers, config.Web.DefaultLabelers = config.Labels.Labelers, config.Labels.DefaultLabelers
 	if err := web.Register(node.Router, node.DID, config.Web); err != nil {
 		return nil, err
 	}
 	view := new(View)
 	queryConfig := query.Config{
-		Apps: config.Apps.ContainPanics(node.Logger, node.Metrics), Collections: config.Collections, Compression: config.Compression,
+		Apps: config.Apps.ContainPanics(node.Logger, node.Metrics), Collections: config.Collections, MediaURL: config.MediaURL, Compression: config.Compression,
 		CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes),
 	}
 	var err error
@@ -122,6 +128,11 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services, view.reads = append(view.services, server), server
+	mediaServer, err := media.Open(node, config.Media, server.AuthorizeMedia)
+	if err != nil {
+		return nil, errors.Join(err, view.Close())
+	}
+	view.services = append(view.services, mediaServer)
 	changestream.Register(node, view.routing, func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
 		if position == (viewstate.FeedPosition{}) {
 			return view.labels.WaitUntilForwarded(ctx, partition.Slots())

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict'
 import { after } from 'node:test'
 import { launchChromium } from './chromium.js'
-import { directoryUrl, hostUrls, viewUrl } from './network.js'
+import { directoryUrl, hostUrls, listRecords, viewUrl } from './network.js'
 
 const browser = await launchChromium()
 after(() => browser.close())
@@ -80,6 +80,16 @@ export async function submitDraft(page, text) {
   await page.getByLabel('Text', { exact: true }).fill(text)
   await findButton(page, 'Post').click()
   await page.getByRole('dialog').waitFor({ state: 'detached' })
+}
+
+// Loads the first image of the account's newest post from its host, as an <img> element does, and returns its size.
+export async function loadOriginalImage(page, account) {
+  const [{ embed }] = await listRecords(account, 'app.bsky.feed.post')
+  return page.evaluate(async (src) => {
+    const image = Object.assign(new Image(), { src })
+    await image.decode()
+    return { width: image.naturalWidth, height: image.naturalHeight }
+  }, `${account.hostUrl}/xrpc/com.atproto.sync.getBlob?did=${account.did}&cid=${embed.images[0].image.ref.$link}`)
 }
 
 // Holds the requests that match pattern. Returns a promise of the first one's arrival, and the function that forwards them all.

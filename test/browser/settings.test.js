@@ -4,7 +4,7 @@ import { mkdtempSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
-import { approveAtHost, enterHandle, findButton, findLink, findPost, holdRequests, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
+import { approveAtHost, enterHandle, findButton, findLink, findPost, holdRequests, loadOriginalImage, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
 import { callXrpc, changeHandle, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, viewUrl, waitUntil } from './network.js'
 
 const fetchIdentity = async ({ did }) => (await fetch(`${directoryUrl}/${did}/data`)).json()
@@ -314,11 +314,13 @@ test('a move is refused from a host that lacks commits, or that cannot stop its 
 })
 
 test('a backup has an image that the browser has cached', async (t) => {
-  const page = await openClient(t, { account: await createAccount('cacher') })
+  const account = await createAccount('cacher')
+  const page = await openClient(t, { account })
   await findButton(page, 'New post').click()
   await page.locator('input[type=file]').setInputFiles(await createImageFile(page, 'image.png'))
   await submitDraft(page, 'Cached')
   await page.waitForFunction(() => document.querySelector('main .images img')?.naturalWidth > 0)
+  await loadOriginalImage(page, account)
   await findLink(page, 'Account').click()
   await downloadFile(page, 'Download backup')
   await page.getByText('The backup is ready.', { exact: true }).waitFor()

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
-import { findButton, findLink, findPost, formatThreadRoute, openClient, submitDraft, waitForText } from './client.js'
+import { findButton, findLink, findPost, formatThreadRoute, loadOriginalImage, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createPost, createRecords, hostUrls, listRecords, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
 
 const POSTS = 'app.bsky.feed.post'
@@ -101,7 +101,8 @@ test('posts images, links, mentions and tags, which visitors find in feeds', asy
   const visitor = await openClient(t)
   await findLink(visitor, 'Media').click()
   const post = findPost(visitor, 'Café 📷')
-  await waitUntil(async () => assert.equal(await post.getByAltText('Colored noise').evaluate((image) => image.naturalWidth), 2000))
+  await waitUntil(async () => assert.ok(await post.getByAltText('Colored noise').evaluate((image) => image.naturalWidth > 0)))
+  assert.equal((await loadOriginalImage(visitor, account)).width, 2000)
   assert.equal(await post.locator('.images img').count(), 3)
   assert.deepEqual(await post.locator('.text a').allTextContents(), ['#noise', `@${account.handle}`, 'https://example.test/a'])
   await findLink(post, '#noise').click()

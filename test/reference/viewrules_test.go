@@ -5,6 +5,7 @@ package reference
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -144,8 +145,8 @@ func listFormatRules() []rule {
 				return false
 			}
 			ours, _ := d.ours.(string)
-			_, blobCID, hasCID := strings.Cut(ours, "&cid=")
-			return hasCID && strings.Contains(theirs, blobCID) || d.ours == nil && strings.HasSuffix(theirs, "thumbnail.jpg")
+			blobCID := regexp.MustCompile(`bafk[a-z2-7]{55}`).FindString(ours)
+			return blobCID != "" && strings.Contains(theirs, blobCID)
 		}},
 		{"Times", func(d difference) bool {
 			ours, ourErr := time.Parse(time.RFC3339, fmt.Sprint(d.ours))

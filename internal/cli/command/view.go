@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"os/exec"
 	"runtime/debug"
 	"strings"
 
@@ -35,6 +36,8 @@ func newViewCommand() *cli.Command {
 			&cli.StringSliceFlag{Name: "default-labeler", Usage: "`DID` of a labeler to follow, whose labels and takedowns also apply to requests that name no labelers"},
 			newByteSizeFlag("labeler-bytes", "`SIZE` of the labels that are stored for each labeler", "4GiB"),
 			newURLFlag("service-directory", "`URL` of the directory that resolves labelers and feed generators (default: --directory, or else --web-directory)", false),
+			newByteSizeFlag("media-cache-bytes", "`SIZE` of the resized images and videos that are kept on disk", "2GiB"),
+			newURLFlag("media-url", "`URL` of a CDN in front of this view, for the links to images and videos (default: --public-url)", false),
 			newURLFlag("web-directory", "`URL` of the directory as browsers reach it, for the web client (default: --directory)", false),
 			newURLListFlag("web-host", "`URL` of a host that the web client offers at sign-up (default: those of recently active accounts)", false),
 		)...),
@@ -81,6 +84,10 @@ func runView(ctx context.Context, command *cli.Command) error {
 	}
 	if config.Collections, err = getCollections(command); err != nil {
 		return err
+	}
+	config.MediaURL, config.Media.CacheBytes = getURL(command, "media-url"), getByteSize(command, "media-cache-bytes")
+	if path, err := exec.LookPath("ffmpeg"); err == nil {
+		config.Media.FFmpegPath = path
 	}
 	config.ServiceDirectoryURL, config.Labels.MaxBytes = getURL(command, "service-directory"), getByteSize(command, "labeler-bytes")
 	if config.Labels.Labelers, err = getLabelers(command, "labeler"); err != nil {

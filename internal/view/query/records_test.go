@@ -42,7 +42,13 @@ func TestEveryKindOfMediaHasAView(t *testing.T) {
 	network, client := startNode(t, 1, 0)
 	alice := network.CreateAccount("alice")
 	quoted := object{"record": querytest.NewReference(createPost(alice, "quoted"))}
-	blobURL := alice.Host + "/xrpc/com.atproto.sync.getBlob?did=" + string(alice.DID) + "&cid=" + blobCID.String()
+	formatURL := func(path, postURI string) string {
+		recordKey := postURI[strings.LastIndexByte(postURI, '/')+1:]
+		if path == "playlist" {
+			return client.URL + "/video/" + string(alice.DID) + "/" + recordKey + "/" + blobCID.String() + "/playlist.m3u8"
+		}
+		return client.URL + "/img/feed_thumbnail/plain/" + string(alice.DID) + "/" + blobCID.String() + "@jpeg?r=" + recordKey
+	}
 	for _, blob := range []any{newBlob(), object{"cid": blobCID.String(), "mimeType": "image/png"}} {
 		image := object{"$type": "app.bsky.embed.gallery#image", "image": blob, "alt": ""}
 		for path, media := range map[string]object{
@@ -53,8 +59,8 @@ func TestEveryKindOfMediaHasAView(t *testing.T) {
 		} {
 			alone := alice.Create(bsky.PostCollection, object{"text": "", "embed": media})
 			withQuote := alice.Create(bsky.PostCollection, object{"text": "", "embed": object{"$type": bsky.EmbedRecordWithMedia, "media": media, "record": quoted}})
-			expectEqual(t, path, getPostView(client, alone).Text("embed."+path), blobURL)
-			expectEqual(t, path+" beside a quote", getPostView(client, withQuote).Text("embed.media."+path), blobURL)
+			expectEqual(t, path, getPostView(client, alone).Text("embed."+path), formatURL(path, alone))
+			expectEqual(t, path+" beside a quote", getPostView(client, withQuote).Text("embed.media."+path), formatURL(path, withQuote))
 		}
 	}
 	expectEqual(t, "posts with media", len(client.Get(getAuthorFeed, "actor", alice.Handle, "filter", "posts_with_media").Items("feed")), 12)

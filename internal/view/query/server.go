@@ -43,6 +43,8 @@ type Config struct {
 	Apps *apphost.Set
 	// Collections must be those of the partitions.
 	Collections viewstate.Collections
+	// MediaURL is the normalized origin of the URLs of images and videos. The default is the node's public URL.
+	MediaURL string
 	// Labels is optional. The caller runs it.
 	Labels *labels.Set
 	// Resolver finds feed generators. Without it, none is called.
@@ -104,6 +106,7 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 			Routing:              config.Routing,
 			Indexes:              config.Apps.Indexes(),
 			CapacityBytes:        config.CacheBytes - tokenCacheBytes - segmentCacheBytes,
+			MediaURL:             cmp.Or(config.MediaURL, node.PublicURL),
 			Logger:               node.Logger,
 			Metrics:              node.Metrics,
 			OnHandleVerified:     config.OnHandleVerified,

@@ -7,6 +7,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 )
@@ -27,7 +28,7 @@ func putProfile(account *querytest.Account, profile object) {
 	account.Commit(write)
 }
 
-func TestEmbedsFollowTheirAuthorsHostAndDeletions(t *testing.T) {
+func TestEmbedsSurviveTheirAuthorsMoveAndFollowDeletions(t *testing.T) {
 	t.Parallel()
 	network, client := startNode(t, 2, 0)
 	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
@@ -37,18 +38,18 @@ func TestEmbedsFollowTheirAuthorsHostAndDeletions(t *testing.T) {
 	quote := bob.Create(bsky.PostCollection, object{"text": "quote", "embed": object{
 		"$type": bsky.EmbedRecordWithMedia, "media": link, "record": object{"record": querytest.NewReference(image)},
 	}})
-	expectBlobsAt := func(host string) {
-		blobURL := host + "/xrpc/com.atproto.sync.getBlob?did=" + string(alice.DID) + "&cid=" + blobCID.String()
+	expectImages := func() {
+		suffix := "/plain/" + string(alice.DID) + "/" + blobCID.String() + "@jpeg"
 		expectFields(t, client.Get(getPosts, "uris", quote).At("posts.0.embed"), map[string]string{
-			"media.external.title": "Title", "record.record.value.text": "image", "record.record.author.avatar": blobURL,
-			"record.record.embeds.0.images.0.fullsize": blobURL, "record.record.embeds.0.images.0.alt": `a "cat"`,
+			"media.external.title": "Title", "record.record.value.text": "image", "record.record.author.avatar": client.URL + "/img/avatar" + suffix,
+			"record.record.embeds.0.images.0.fullsize": client.URL + "/img/feed_fullsize" + suffix + "?r=" + image[len(image)-ids.TIDLength:], "record.record.embeds.0.images.0.alt": `a "cat"`,
 		})
 	}
-	expectBlobsAt(alice.Host)
+	expectImages()
 	alice.Host = "https://new-host.test"
 	alice.Publish()
 	client.Synchronize()
-	expectBlobsAt(alice.Host)
+	expectImages()
 	expectEqual(t, "quotes", client.Get("app.bsky.feed.getQuotes", "uri", image).Text("posts.0.uri"), quote)
 
 	alice.Delete(image)

@@ -41,6 +41,8 @@ type Config struct {
 	DirectoryURL string `json:"directoryUrl"`
 	// HostURLs are offered at sign-up. The default is the hosts of recently active accounts.
 	HostURLs []string `json:"hostUrls,omitempty"`
+	// MediaURL is where the view serves images and videos.
+	MediaURL string `json:"mediaUrl,omitempty"`
 	// Labelers and DefaultLabelers are those that the view follows.
 	Labelers        []ids.DID `json:"labelers,omitempty"`
 	DefaultLabelers []ids.DID `json:"defaultLabelers,omitempty"`

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/media/mediaurl"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/endpoint"
 	"mumble.social/mumble/internal/view/query/hydrate"
@@ -183,6 +184,11 @@ func (r *reader) GetBlobURL(record app.Record, blob app.Value) string {
 		return render.FormatBlobURL(&author.Account, blob)
 	}
 	return ""
+}
+
+func (r *reader) GetImageURL(record app.Record, blob app.Value, preset app.ImagePreset) string {
+	did, path := bsky.SplitURI(record.URI)
+	return render.FormatImageURL(r.call.Reader.GetMediaURL(), mediaurl.Preset(preset), did, path, blob)
 }
 
 func (r *reader) ResolveActor(actor string) (string, error) {

@@ -32,6 +32,7 @@ type Actor struct {
 	GateCount, BlockCount, ListBlockCount int32
 
 	Account       viewstate.Account
+	mediaURL      string
 	profileRecord []byte
 	profileTime   int64
 	profileCID    cid.CID
@@ -46,7 +47,7 @@ func (r *Reader) Actor(did ids.DID) *Actor {
 	key := HashDID(did)
 	actor := find[Actor](r, key.derive(roleActor, 0))
 	if actor == nil {
-		r.addMiss(key.derive(roleActor, 0), newActor(key, did))
+		r.addMiss(key.derive(roleActor, 0), newActor(key, did, r.GetMediaURL()))
 	}
 	return actor
 }
@@ -62,8 +63,11 @@ func (r *Reader) GetMark(age time.Duration) Mark {
 // IsCoveredBy reports whether the account's revision is known to have been applied before mark.
 func (a *Actor) IsCoveredBy(mark Mark) bool { return a.Found && a.observedTime < mark.time }
 
-func newActor(didKey Key, did ids.DID) *Actor {
-	return &Actor{Key: didKey, Account: viewstate.Account{DID: did}}
+// GetMediaURL returns Config.MediaURL.
+func (r *Reader) GetMediaURL() string { return r.generation.cache.config.MediaURL }
+
+func newActor(didKey Key, did ids.DID, mediaURL string) *Actor {
+	return &Actor{Key: didKey, mediaURL: mediaURL, Account: viewstate.Account{DID: did}}
 }
 
 // Source returns the account that wrote the record of item, or nil on a miss.
@@ -161,7 +165,7 @@ func (a *Actor) applyEvent(event event) {
 	if event.change.HasSameIdentity {
 		account = new(account.WithIdentityOf(&a.Account))
 	}
-	isStale := account.Handle != a.Account.Handle || account.Host != a.Account.Host || account.Visible() != a.Visible
+	isStale := account.Handle != a.Account.Handle || account.Visible() != a.Visible
 	a.setAccount(account)
 	for index := range event.change.Records {
 		if record := &event.change.Records[index]; record.Path == bsky.ProfilePath {
@@ -218,7 +222,7 @@ func (a *Actor) setProfileRecord(record *viewstate.Record) {
 }
 
 func (a *Actor) renderProfile() {
-	a.Profile = render.NewProfile(&a.Account, &viewstate.Record{DID: a.Account.DID, Path: bsky.ProfilePath, CID: a.profileCID, Value: a.profileRecord, SortTime: a.profileTime})
+	a.Profile = render.NewProfile(&a.Account, &viewstate.Record{DID: a.Account.DID, Path: bsky.ProfilePath, CID: a.profileCID, Value: a.profileRecord, SortTime: a.profileTime}, a.mediaURL)
 	// The block then has the DID once.
 	a.Account.DID = a.Profile.SliceDID(len(a.Account.DID))
 }

@@ -42,6 +42,8 @@ type Config struct {
 	CapacityBytes int64
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
+	// MediaURL is the origin of the URLs of images and videos.
+	MediaURL string
 	// OnHandleVerified is that of query.Config.
 	OnHandleVerified func(handle string)
 	// While more than MaxReadsForStraggler reads wait for fills, one that needs the store of a straggler is refused.

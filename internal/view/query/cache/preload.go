@@ -97,9 +97,10 @@ func (p *preloader) run(ctx context.Context) error {
 
 // preloadSet has at most maxPreloads flights, of distinct cells.
 type preloadSet struct {
-	store   *store
-	flights []*flight
-	keys    map[Key]bool
+	store    *store
+	mediaURL string
+	flights  []*flight
+	keys     map[Key]bool
 }
 
 func (s *preloadSet) addFlight(added *flight) {
@@ -119,7 +120,7 @@ func (s *preloadSet) addPost(uri string) {
 		s.addFlight(&flight{miss: miss{key: key, cell: &Post{URI: uri}}, isPreload: true})
 		did, _ := bsky.SplitURI(uri)
 		if didKey := HashDID(did); !s.isCached(didKey.derive(roleActor, 0)) {
-			s.addFlight(&flight{miss: miss{key: didKey.derive(roleActor, 0), cell: newActor(didKey, did)}, isPreload: true})
+			s.addFlight(&flight{miss: miss{key: didKey.derive(roleActor, 0), cell: newActor(didKey, did, s.mediaURL)}, isPreload: true})
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (g *generation) listPreloads(changes []viewstate.Change) []*flight {
 	if !g.latest.Load().areFeedsHealthy {
 		return nil
 	}
-	set, minSortTime := preloadSet{store: g.store}, time.Now().Add(-maxPreloadAge).UnixMicro()
+	set, minSortTime := preloadSet{store: g.store, mediaURL: g.cache.config.MediaURL}, time.Now().Add(-maxPreloadAge).UnixMicro()
 	for changeIndex := 0; changeIndex < len(changes) && len(set.flights) < maxPreloads; changeIndex++ {
 		entries := changes[changeIndex].Entries
 		if len(entries) == 0 || !set.isCached(HashDID(changes[changeIndex].Account.DID).derive(roleActor, 0)) {
@@ -155,7 +156,7 @@ func (g *generation) listPreloads(changes []viewstate.Change) []*flight {
 
 // listLinkedPreloads returns the missing posts that those of loaded show.
 func (g *generation) listLinkedPreloads(loaded []*flight) []*flight {
-	set := preloadSet{store: g.store}
+	set := preloadSet{store: g.store, mediaURL: g.cache.config.MediaURL}
 	for _, preload := range loaded {
 		if post, isPost := preload.cell.(*Post); isPost && post.Links != nil {
 			set.addPost(post.Links.Parent.URI)

@@ -74,7 +74,7 @@ func (b *Builder) selectProfileFields(actor *cache.Actor, fields string) string 
 	}
 	account := actor.Account
 	account.Active = b.IsShown(actor)
-	return render.NewProfile(&account, &viewstate.Record{}).Fields
+	return render.NewProfile(&account, &viewstate.Record{}, "").Fields
 }
 
 // AppendLabelerView appends a separator and the view of the labeler record at uri, if it has one.

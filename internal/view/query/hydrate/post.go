@@ -176,7 +176,7 @@ func (b *Builder) appendEmbed(prefix string, post *Post, depth int, suffix strin
 			b.Append(`{"$type":"app.bsky.embed.record#view","record":`)
 		} else {
 			b.Append(`{"$type":"app.bsky.embed.recordWithMedia#view","media":`)
-			b.Body, closing = append(content.AppendMedia(b.Body, post.Author.Account.Host), `,"record":{"record":`...), "}}"
+			b.Body, closing = append(content.AppendMedia(b.Body, b.Reader.GetMediaURL()), `,"record":{"record":`...), "}}"
 		}
 		quoteStart := len(b.Body)
 		if b.appendQuote(post, depth); len(b.Body) > quoteStart {
@@ -186,7 +186,7 @@ func (b *Builder) appendEmbed(prefix string, post *Post, depth int, suffix strin
 		b.Body = b.Body[:start]
 	}
 	if content.Media != "" {
-		b.Body = append(content.AppendMedia(append(b.Body, prefix...), post.Author.Account.Host), suffix...)
+		b.Body = append(content.AppendMedia(append(b.Body, prefix...), b.Reader.GetMediaURL()), suffix...)
 	}
 }
 

@@ -75,7 +75,7 @@ func (b *Builder) appendListViewBasic(list *Record) {
 func (b *Builder) appendRecordMembers(record *Record) {
 	b.AppendSeparator()
 	start := len(b.Body)
-	b.Body = render.AppendRecordFields(b.Body, &record.Content.Record, &record.Author.Account)
+	b.Body = render.AppendRecordFields(b.Body, &record.Content.Record, b.Reader.GetMediaURL())
 	b.MergeLabels(start, record.URI)
 	switch record.Content.Collection() {
 	case bsky.StarterPackCollection:

@@ -15,6 +15,7 @@ import (
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/media/mediaurl"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -126,17 +127,23 @@ func getBlobCID(blob dagcbor.Value) cid.CID {
 	return legacy
 }
 
-// appendBlobURL appends the quoted URL of a blob at its repository's host, which is already escaped.
-func appendBlobURL(dst []byte, host string, did ids.DID, blob cid.CID) []byte {
-	dst = append(append(append(dst, '"'), host...), "/xrpc/com.atproto.sync.getBlob?did="...)
-	dst = append(append(dst, strings.ReplaceAll(string(did), "%", "%25")...), "&cid="...)
-	return append(blob.AppendString(dst), '"')
+// appendImageURL appends the quoted URL of an image of record. mediaURL is already escaped.
+func appendImageURL(dst []byte, mediaURL string, preset mediaurl.Preset, record *viewstate.Record, blob cid.CID) []byte {
+	return append(mediaurl.AppendImage(append(dst, '"'), mediaURL, preset, record.DID, record.Path, blob), '"')
+}
+
+// FormatImageURL returns the URL of an image of the record of did at path, or "" if blob is no blob reference.
+func FormatImageURL(mediaURL string, preset mediaurl.Preset, did ids.DID, path string, blob dagcbor.Value) string {
+	if id := getBlobCID(blob); id.Defined() {
+		return string(mediaurl.AppendImage(nil, mediaURL, preset, did, path, id))
+	}
+	return ""
 }
 
 // FormatBlobURL returns the URL of a blob at the host of account, or "" if blob is no blob reference.
 func FormatBlobURL(account *viewstate.Account, blob dagcbor.Value) string {
 	if id := getBlobCID(blob); id.Defined() && account.Host != "" {
-		return strings.Trim(string(appendBlobURL(nil, account.Host, account.DID, id)), `"`)
+		return account.Host + "/xrpc/com.atproto.sync.getBlob?did=" + strings.ReplaceAll(string(account.DID), "%", "%25") + "&cid=" + id.String()
 	}
 	return ""
 }

@@ -4,8 +4,9 @@ import (
 	"strconv"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/media/mediaurl"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // imageLayout describes one of the two embeds of images.
@@ -30,33 +31,33 @@ var imageLayouts = map[string]imageLayout{
 }
 
 // appendMediaView appends nothing if the post has no valid media.
-func appendMediaView(dst []byte, author ids.DID, post *bsky.Post) []byte {
+func appendMediaView(dst []byte, record *viewstate.Record, post *bsky.Post) []byte {
 	switch mediaType := post.MediaType(); mediaType {
 	case bsky.EmbedImages, bsky.EmbedGallery:
-		return appendImages(dst, author, mediaType, post.Media)
+		return appendImages(dst, record, mediaType, post.Media)
 	case bsky.EmbedVideo:
-		return appendVideo(dst, author, post.Media)
+		return appendVideo(dst, record, post.Media)
 	case bsky.EmbedExternal:
-		return appendExternal(dst, author, post.Media.Get("external"))
+		return appendExternal(dst, record, post.Media.Get("external"))
 	}
 	return dst
 }
 
-// appendVideo gives the blob itself as the playlist, because a view does not transcode.
-func appendVideo(dst []byte, author ids.DID, embed dagcbor.Value) []byte {
+func appendVideo(dst []byte, record *viewstate.Record, embed dagcbor.Value) []byte {
 	blob := getBlobCID(embed.Get("video"))
 	if !blob.Defined() {
 		return dst
 	}
 	dst = blob.AppendString(append(dst, `{"$type":"app.bsky.embed.video#view","cid":"`...))
-	dst = appendBlobURL(append(dst, `","playlist":`...), hostPlaceholder, author, blob)
+	dst = mediaurl.AppendVideo(append(dst, `","playlist":"`...), basePlaceholder, record.DID, record.Path, blob, mediaurl.PlaylistFile)
+	dst = append(mediaurl.AppendVideo(append(dst, `","thumbnail":"`...), basePlaceholder, record.DID, record.Path, blob, mediaurl.PosterFile), '"')
 	dst = appendTextMember(dst, "alt", TruncateText(embed.Get("alt").Text(), 10_000, 1000))
 	dst = appendTextMember(dst, "presentation", embed.Get("presentation").Text())
 	return append(appendAspectRatio(dst, embed.Get("aspectRatio"), ""), '}')
 }
 
 // appendImages appends nothing if no image is valid.
-func appendImages(dst []byte, author ids.DID, mediaType string, embed dagcbor.Value) []byte {
+func appendImages(dst []byte, record *viewstate.Record, mediaType string, embed dagcbor.Value) []byte {
 	layout, start, imageCount := imageLayouts[mediaType], len(dst), 0
 	dst = append(append(append(dst, `{"$type":"`...), mediaType...), `#view"`...)
 	dst = append(appendName(dst, layout.field), '[')
@@ -66,8 +67,8 @@ func appendImages(dst []byte, author ids.DID, mediaType string, embed dagcbor.Va
 			continue
 		}
 		imageCount++
-		dst = appendBlobURL(append(dst, layout.opening...), hostPlaceholder, author, blob)
-		dst = appendBlobURL(append(dst, `,"fullsize":`...), hostPlaceholder, author, blob)
+		dst = appendImageURL(append(dst, layout.opening...), basePlaceholder, mediaurl.Thumbnail, record, blob)
+		dst = appendImageURL(append(dst, `,"fullsize":`...), basePlaceholder, mediaurl.Fullsize, record, blob)
 		dst = dagcbor.AppendJSONString(append(dst, `,"alt":`...), image.Get("alt").TextBytes())
 		dst = append(appendAspectRatio(dst, image.Get("aspectRatio"), layout.defaultRatio), "},"...)
 	}
@@ -88,7 +89,7 @@ func appendAspectRatio(dst []byte, ratio dagcbor.Value, defaultMember string) []
 }
 
 // appendExternal appends nothing if the link is not a URI.
-func appendExternal(dst []byte, author ids.DID, external dagcbor.Value) []byte {
+func appendExternal(dst []byte, record *viewstate.Record, external dagcbor.Value) []byte {
 	uri := external.Get("uri").Text()
 	if !isURI(uri) {
 		return dst
@@ -97,7 +98,7 @@ func appendExternal(dst []byte, author ids.DID, external dagcbor.Value) []byte {
 	dst = dagcbor.AppendJSONString(append(dst, `,"title":`...), external.Get("title").TextBytes())
 	dst = dagcbor.AppendJSONString(append(dst, `,"description":`...), external.Get("description").TextBytes())
 	if thumbnail := getBlobCID(external.Get("thumb")); thumbnail.Defined() {
-		dst = appendBlobURL(append(dst, `,"thumb":`...), hostPlaceholder, author, thumbnail)
+		dst = appendImageURL(append(dst, `,"thumb":`...), basePlaceholder, mediaurl.Thumbnail, record, thumbnail)
 	}
 	return append(dst, "}}"...)
 }

@@ -11,9 +11,8 @@ import (
 const (
 	uriPrefix  = `"uri":"`
 	recordName = `,"record":`
-	// hostPlaceholder stands for the author's host in Post.Media. JSON never contains a raw NUL.
-	// The host is inserted on each read, so a migration invalidates no post.
-	hostPlaceholder = "\x00"
+	// basePlaceholder stands for the view's media URL in Post.Media. JSON never contains a raw NUL.
+	basePlaceholder = "\x00"
 )
 
 // Post holds the parts of a post view that depend on the record alone.
@@ -35,7 +34,7 @@ func NewPost(uri string, record *viewstate.Record, parsed *bsky.Post) (Post, boo
 		return Post{}, false
 	}
 	post := Post{Fields: string(fields), recordOffset: int32(recordOffset)}
-	post.Media = string(appendMediaView(buffer[:0], record.DID, parsed))
+	post.Media = string(appendMediaView(buffer[:0], record, parsed))
 	return post, true
 }
 
@@ -48,13 +47,13 @@ func (p *Post) AppendEmbeddedFields(dst []byte) []byte {
 	return append(dst, p.Fields[int(p.recordOffset)+len(recordName):]...)
 }
 
-// AppendMedia appends the media view, with blob URLs at host.
-func (p *Post) AppendMedia(dst []byte, host string) []byte {
+// AppendMedia appends the media view, with URLs at mediaURL.
+func (p *Post) AppendMedia(dst []byte, mediaURL string) []byte {
 	for rest := p.Media; ; {
-		before, after, isFound := strings.Cut(rest, hostPlaceholder)
+		before, after, isFound := strings.Cut(rest, basePlaceholder)
 		if dst = append(dst, before...); !isFound {
 			return dst
 		}
-		dst, rest = appendEscaped(dst, host), after
+		dst, rest = appendEscaped(dst, mediaURL), after
 	}
 }

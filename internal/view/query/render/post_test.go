@@ -36,10 +36,10 @@ func FuzzRenderRecord(f *testing.F) {
 		for _, index := range indexes {
 			index.Extract(viewstate.Record{DID: account.DID, Path: index.Collections[0] + "/self", Value: value}, func(string, []byte) {})
 		}
-		documents := []string{"{" + NewProfile(account, &viewstate.Record{Value: value}).Fields + "}", string(AppendRecordValue(nil, value))}
+		documents := []string{"{" + NewProfile(account, &viewstate.Record{Value: value}, account.Host).Fields + "}", string(AppendRecordValue(nil, value))}
 		for _, collection := range []string{bsky.GeneratorCollection, bsky.ListCollection, bsky.StarterPackCollection, bsky.LabelerCollection} {
 			if record := (viewstate.Record{DID: account.DID, Path: collection + "/self", Value: value}); bsky.HasRecordView(&record) {
-				documents = append(documents, "{"+string(AppendDescription(AppendRecordFields(nil, &record, account), value))+"}")
+				documents = append(documents, "{"+string(AppendDescription(AppendRecordFields(nil, &record, account.Host), value))+"}")
 			}
 		}
 		record := viewstate.Record{DID: account.DID, Path: bsky.PostCollection + "/a", Value: value}

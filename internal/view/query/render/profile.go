@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/media/mediaurl"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -24,7 +25,7 @@ type Profile struct {
 
 // NewProfile renders an account with its profile record, whose Value may be nil. An account that is not
 // visible becomes a placeholder that shows only its DID.
-func NewProfile(account *viewstate.Account, stored *viewstate.Record) Profile {
+func NewProfile(account *viewstate.Account, stored *viewstate.Record, mediaURL string) Profile {
 	record := dagcbor.Value(stored.Value)
 	handle := cmp.Or(account.Handle, string(syntax.HandleInvalid))
 	if !account.Visible() {
@@ -35,7 +36,7 @@ func NewProfile(account *viewstate.Account, stored *viewstate.Record) Profile {
 	fields = appendTextMember(fields, "handle", handle)
 	fields = appendTextMember(fields, "displayName", TruncateText(record.Get("displayName").Text(), 640, 64))
 	fields = appendTextMember(fields, "pronouns", TruncateText(record.Get("pronouns").Text(), 200, 20))
-	fields = appendBlobMember(fields, "avatar", account, record)
+	fields = appendImageMember(fields, mediaURL, mediaurl.Avatar, stored, record)
 	if createdAt := record.Get("createdAt").Text(); createdAt != "" && IsDatetime(createdAt) {
 		fields = appendTextMember(fields, "createdAt", createdAt)
 	}
@@ -50,7 +51,7 @@ func NewProfile(account *viewstate.Account, stored *viewstate.Record) Profile {
 	}
 	viewLength := len(fields)
 
-	fields = appendBlobMember(fields, "banner", account, record)
+	fields = appendImageMember(fields, mediaURL, mediaurl.Banner, stored, record)
 	if website := record.Get("website").Text(); website != "" && isURI(website) {
 		fields = appendTextMember(fields, "website", website)
 	}
@@ -86,10 +87,10 @@ func GetPinnedPost(record dagcbor.Value) (uri string, postCID cid.CID) {
 	return uri, postCID
 }
 
-func appendBlobMember(dst []byte, name string, account *viewstate.Account, record dagcbor.Value) []byte {
-	blob := getBlobCID(record.Get(name))
-	if !blob.Defined() || account.Host == "" {
-		return dst
+// appendImageMember appends the member of value, the content of record, that has the name of preset.
+func appendImageMember(dst []byte, mediaURL string, preset mediaurl.Preset, record *viewstate.Record, value dagcbor.Value) []byte {
+	if blob := getBlobCID(value.Get(string(preset))); blob.Defined() {
+		return appendImageURL(appendName(dst, string(preset)), string(appendEscaped(nil, mediaURL)), preset, record, blob)
 	}
-	return appendBlobURL(appendName(dst, name), string(appendEscaped(nil, account.Host)), account.DID, blob)
+	return dst
 }

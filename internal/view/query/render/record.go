@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/media/mediaurl"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -15,9 +16,9 @@ func getListName(list dagcbor.Value) string {
 	return cmp.Or(TruncateText(list.Get("name").Text(), 64, 64), "…")
 }
 
-// AppendRecordFields appends the members of a record's view that depend only on it and on its
-// author's host. bsky.HasRecordView must accept the record.
-func AppendRecordFields(dst []byte, record *viewstate.Record, author *viewstate.Account) []byte {
+// AppendRecordFields appends the members of a record's view that depend only on it.
+// bsky.HasRecordView must accept the record.
+func AppendRecordFields(dst []byte, record *viewstate.Record, mediaURL string) []byte {
 	value := dagcbor.Value(record.Value)
 	dst = AppendSelfLabels(appendRecordIdentity(dst, bsky.FormatURI(record.DID, record.Path), record), record)
 	switch record.Collection() {
@@ -35,7 +36,7 @@ func AppendRecordFields(dst []byte, record *viewstate.Record, author *viewstate.
 	default:
 		return dst
 	}
-	return appendBlobMember(dst, "avatar", author, value)
+	return appendImageMember(dst, mediaURL, mediaurl.Avatar, record, value)
 }
 
 func appendRecordIdentity(dst []byte, uri string, record *viewstate.Record) []byte {

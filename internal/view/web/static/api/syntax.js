@@ -66,3 +66,22 @@ export function generateTid() {
 export function namesList(uri) {
   return !!uri?.includes('/app.bsky.graph.list/');
 }
+
+/** @param {BlobRef} blob */
+const encodeBlobCid = (blob) => encodeURIComponent(blob.ref?.$link ?? blob.cid ?? '');
+
+/** @param {string} did */
+const encodeDid = (did) => did.replaceAll('%', '%25');
+
+/**
+ * Returns the view's copy of an image of a post.
+ * @param {string} mediaUrl @param {string} did @param {string} rkey @param {BlobRef} blob @param {'feed_thumbnail' | 'feed_fullsize'} preset
+ */
+export function formatImageUrl(mediaUrl, did, rkey, blob, preset) {
+  return `${mediaUrl}/img/${preset}/plain/${encodeDid(did)}/${encodeBlobCid(blob)}@jpeg?r=${rkey}`;
+}
+
+/** Returns the view's copy of the MP4, because not every browser plays HLS. @param {string} mediaUrl @param {string} did @param {string} rkey @param {BlobRef} blob */
+export function formatVideoUrl(mediaUrl, did, rkey, blob) {
+  return `${mediaUrl}/video/${encodeDid(did)}/${rkey}/${encodeBlobCid(blob)}/video.mp4`;
+}

@@ -38,9 +38,10 @@ export function verifyHandle({ author }, { handles }) {
   }
 }
 
-/** @param {Post} post @param {Identity & {formerHostUrls?: string[]}} identity */
-function verifyImageOrigin(post, { hostUrl, formerHostUrls = [] }) {
+/** @param {Post} post @param {Identity & {formerHostUrls?: string[]}} identity @param {string} [mediaUrl] */
+function verifyImageOrigin(post, { hostUrl, formerHostUrls = [] }, mediaUrl) {
   const imageOrigin = getImageOrigin(post) ?? hostUrl;
+  if (imageOrigin === mediaUrl) return;
   if (imageOrigin !== hostUrl && formerHostUrls.includes(imageOrigin)) {
     throw new FormerHostError(`The images are from ${imageOrigin}, which the author has left. Reload the page, and verify the post again.`);
   }
@@ -49,9 +50,9 @@ function verifyImageOrigin(post, { hostUrl, formerHostUrls = [] }) {
 
 /**
  * Throws unless carBytes proves that identity's key signed exactly post.record at post.uri.
- * @param {Post} post @param {Identity} identity @param {Bytes} carBytes
+ * @param {Post} post @param {Identity} identity @param {Bytes} carBytes @param {string} [mediaUrl] Where the view serves its copies of images.
  */
-export async function verifyPost(post, identity, carBytes) {
+export async function verifyPost(post, identity, carBytes, mediaUrl) {
   verifyAuthor(post);
   verifyHandle(post, identity);
   const proof = await readCar(carBytes);
@@ -62,6 +63,6 @@ export async function verifyPost(post, identity, carBytes) {
   if (cid !== post.cid || !matchesJson(decodeCbor(proof.getBlock(cid)), post.record)) {
     throw new Error(`The post that this view shows differs from the record signed at revision ${rev}.`);
   }
-  verifyImageOrigin(post, identity); // It is last, because a FormerHostError must not hide a forgery.
+  verifyImageOrigin(post, identity, mediaUrl); // It is last, because a FormerHostError must not hide a forgery.
   return { rev, curveName, nodeCount, blockCount: proof.blocks.size, commitCid: proof.rootCid };
 }

@@ -1,8 +1,9 @@
 // Renders the images, link and quote of a post. They come from the record, not from the view's
 // rendering of it, so that verifying the record verifies what is displayed.
 
+import { config } from '../api/config.js';
 import { posts, profiles } from '../api/store.js';
-import { formatBlobUrl, getImageOrigin, getQuotedUri } from '../api/syntax.js';
+import { formatBlobUrl, formatImageUrl, formatVideoUrl, getImageOrigin, getQuotedUri, parseAtUri } from '../api/syntax.js';
 import { mergeProfile, renderActorLink } from './actor.js';
 import { createElement, setChildren } from './dom.js';
 import { openDialog, renderButton } from './feedback.js';
@@ -11,11 +12,11 @@ import { applyLabels } from './moderation.js';
 import { renderExternalLink, renderRichText } from './rich-text.js';
 import { formatPostRoute } from './router.js';
 
-/** @param {RecordImage} image @param {string} src */
-function renderImage({ alt, aspectRatio }, src) {
+/** @param {RecordImage} image @param {string} src @param {string} enlargedSrc */
+function renderImage({ alt, aspectRatio }, src, enlargedSrc) {
   const enlargeImage = () => {
     /** @type {HTMLDialogElement} */
-    const dialog = openDialog('Image', createElement('img', { class: 'enlarged', src, alt }), createElement('p', { dir: 'auto' }, alt),
+    const dialog = openDialog('Image', createElement('img', { class: 'enlarged', src: enlargedSrc, alt }), createElement('p', { dir: 'auto' }, alt),
       createElement('div', { class: 'button-row' }, renderButton('Close', () => dialog.close())));
   };
   return createElement('button', { type: 'button', click: enlargeImage },
@@ -27,11 +28,16 @@ function renderMedia(post) {
   if (!post.record.embed) return undefined;
   const { $type, items, images = items, video, alt, external } = post.record.embed.media ?? post.record.embed;
   const origin = getImageOrigin(post);
+  const { did, rkey } = parseAtUri(post.uri);
+  const isAtView = origin === config.mediaUrl; // A query node of an earlier release names the author's host.
   if (video && origin) {
-    return createElement('video', { src: formatBlobUrl(origin, post.author.did, video), controls: true, preload: 'none', 'aria-label': alt || 'Video without a description' });
+    const src = isAtView ? formatVideoUrl(origin, did, rkey, video) : formatBlobUrl(origin, post.author.did, video);
+    return createElement('video', { src, controls: true, preload: 'none', 'aria-label': alt || 'Video without a description' });
   }
   if (images && origin) {
-    return createElement('div', { class: 'images' }, ...images.map((image) => renderImage(image, formatBlobUrl(origin, post.author.did, image.image))));
+    const formatUrl = (/** @type {RecordImage} */ { image }, /** @type {'feed_thumbnail' | 'feed_fullsize'} */ preset) =>
+      (isAtView ? formatImageUrl(origin, did, rkey, image, preset) : formatBlobUrl(origin, post.author.did, image));
+    return createElement('div', { class: 'images' }, ...images.map((image) => renderImage(image, formatUrl(image, 'feed_thumbnail'), formatUrl(image, 'feed_fullsize'))));
   }
   if (external) {
     return createElement('div', { class: 'embed' }, renderExternalLink(external.uri, external.title || external.uri),

@@ -1,5 +1,6 @@
 // Fetches the proof of a post, and reports exactly what was verified.
 
+import { config } from '../api/config.js';
 import { resolveVerifiedDid } from '../api/identity.js';
 import { parseAtUri } from '../api/syntax.js';
 import { sendXrpc } from '../api/xrpc.js';
@@ -45,7 +46,7 @@ async function fetchAndVerify(post) {
   if (!identity.handles.includes(post.author.handle)) identity.handles.push(...identity.formerHandles);
   verifyHandle(post, identity);
   const carBytes = await sendXrpc(identity.hostUrl, 'com.atproto.sync.getRecord', { parameters }).then(readProof).catch(reportMissingEvidence);
-  return { identity, result: await verifyPost(post, identity, carBytes) };
+  return { identity, result: await verifyPost(post, identity, carBytes, config.mediaUrl) };
 }
 
 /** @param {Post} post @param {Identity} identity @param {Awaited<ReturnType<typeof verifyPost>>} result */

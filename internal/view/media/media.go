@@ -1,0 +1,316 @@
+// Package media serves the images and videos of records, so that readers do not fetch originals from each author's host.
+// It fetches a blob once, checks it against its CID, converts it as background work, and keeps the result in a bounded
+// directory. Every request first asks whether its record may still be shown. A Server is safe for concurrent use.
+// See journal/decisions/media-through-the-view.md.
+package media
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/view/media/mediaurl"
+	"mumble.social/mumble/internal/view/media/resize"
+)
+
+const (
+	// DefaultCacheBytes is the default of Config.CacheBytes.
+	DefaultCacheBytes = 2 << 30
+	// DefaultCheckInterval is the default of Config.CheckInterval.
+	DefaultCheckInterval = 30 * time.Second
+
+	// maxPendingJobs bounds the conversions that run or wait. One host's accounts can have half of what the others leave.
+	maxPendingJobs = 4096
+	// A blob that was refused for its content is not fetched again for refusalLifetime.
+	refusalLifetime = time.Minute
+	maxRefusals     = 10_000
+	// cacheControl is as short as a host's, because it delays a deletion or a takedown.
+	cacheControl = "public, max-age=300"
+)
+
+// Config configures a Server.
+type Config struct {
+	// CacheBytes bounds the directory, apart from the files in progress.
+	CacheBytes int64
+	// CheckInterval is how often a request for a cached file asks the blob's host whether it has taken the blob down.
+	CheckInterval time.Duration
+	// FFmpegPath is the program that converts videos to HLS. Without it, a playlist redirects to the original.
+	FFmpegPath string
+}
+
+// Blob is a blob, and the record that is said to refer to it.
+type Blob struct {
+	DID        ids.DID
+	RecordPath string
+	CID        cid.CID
+}
+
+// AuthorizeFunc returns the URL of the blob's host if its record may be shown and refers to it. Its error is the response.
+type AuthorizeFunc func(r *http.Request, blob Blob) (hostURL string, err error)
+
+// hostedBlob is a blob that may be shown.
+type hostedBlob struct {
+	Blob
+	hostURL string
+}
+
+// formatName returns the name of a file in the store. Another account with the same blob has its own files.
+func (b hostedBlob) formatName(variant string) string {
+	owner := sha256.Sum256([]byte(b.DID))
+	return fmt.Sprintf("%x-%s-%s", owner[:12], b.CID, variant)
+}
+
+// recipe says how some files of a blob are made.
+type recipe struct {
+	// variants are the names of those files, in the workspace and as the last part of their names in the store.
+	variants []string
+	produce  func(ctx context.Context, blob hostedBlob, workspace string) error
+}
+
+// job is a recipe in progress.
+type job struct {
+	done chan struct{}
+	err  error // Set before done is closed.
+}
+
+// Server implements daemon.Service.
+type Server struct {
+	node      *daemon.Node
+	config    Config
+	authorize AuthorizeFunc
+	files     *fileStore
+	refusals  *otter.Cache[string, refusal]
+	results   *prometheus.CounterVec
+
+	pendingJobs, imageDownloads, videoDownloads *scheduler.Budget
+	decodedPixels, ffmpegProcesses              *semaphore.Weighted
+
+	// Jobs outlive the requests that start them, and end with lifetime.
+	lifetime context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+	mutex    sync.Mutex
+	jobs     map[string]*job // By the name of the first file.
+}
+
+// Open registers the routes of package mediaurl.
+func Open(node *daemon.Node, config Config, authorize AuthorizeFunc) (*Server, error) {
+	config.CheckInterval = cmp.Or(config.CheckInterval, DefaultCheckInterval)
+	files, err := openFileStore(filepath.Join(node.DataDir, "media"), cmp.Or(config.CacheBytes, DefaultCacheBytes))
+	if err != nil {
+		return nil, fmt.Errorf("open the media cache: %w", err)
+	}
+	metrics := promauto.With(node.Metrics)
+	s := &Server{
+		node: node, config: config, authorize: authorize, files: files, jobs: make(map[string]*job),
+		refusals:    otter.Must(&otter.Options[string, refusal]{MaximumSize: maxRefusals}),
+		results:     metrics.NewCounterVec(prometheus.CounterOpts{Name: "media_requests_total", Help: "Permitted requests for images and videos: hit, miss or failure."}, []string{"result"}),
+		pendingJobs: scheduler.NewBudget(maxPendingJobs), imageDownloads: scheduler.NewBudget(maxImageDownloads), videoDownloads: scheduler.NewBudget(maxVideoDownloads),
+		decodedPixels: semaphore.NewWeighted(resize.MaxPixels), ffmpegProcesses: semaphore.NewWeighted(maxFFmpegProcesses),
+	}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "media_cache_bytes", Help: "Size of the cached images and videos."}, func() float64 { return float64(files.getUsedBytes()) })
+	node.Router.HandleFunc(mediaurl.ImagePattern, s.serveImage)
+	node.Router.HandleFunc(mediaurl.VideoPattern, s.serveVideo)
+	return s, nil
+}
+
+// Run implements daemon.Service.
+func (s *Server) Run(ctx context.Context) error {
+	for {
+		s.files.removeIdleFiles(time.Now().Add(-maxIdleTime))
+		select {
+		case <-time.After(time.Hour):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Ready implements daemon.Service.
+func (s *Server) Ready() error { return nil }
+
+// Close returns once every job has ended.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	s.stop()
+	s.mutex.Unlock()
+	s.workers.Wait()
+	return nil
+}
+
+// NewNotFoundError returns the response for media that does not exist or may not be shown.
+func NewNotFoundError(format string, args ...any) error {
+	return xrpc.NewError(http.StatusNotFound, "NotFound", format, args...)
+}
+
+// authorizeRequest parses the parts of a URL.
+func (s *Server) authorizeRequest(r *http.Request, recordPath, cidText string) (blob hostedBlob, err error) {
+	var didErr, cidErr error
+	blob.DID, didErr = ids.ParseDID(r.PathValue("did"))
+	blob.CID, cidErr = cid.Parse(cidText)
+	if err := cmp.Or(didErr, cidErr, ids.ValidatePath(recordPath)); err != nil {
+		return blob, xrpc.InvalidRequest("the URL does not name a blob: %.300v", err)
+	}
+	blob.RecordPath = recordPath
+	blob.hostURL, err = s.authorize(r, blob.Blob)
+	return blob, err
+}
+
+// serveFile sends one of the files of source.
+func (s *Server) serveFile(w http.ResponseWriter, r *http.Request, blob hostedBlob, source recipe, variant, contentType string) error {
+	file, isHit, err := s.openFile(r.Context(), blob, source, variant)
+	if err != nil {
+		s.results.WithLabelValues("failure").Inc()
+		return err
+	}
+	defer file.Close()
+	if isHit {
+		s.results.WithLabelValues("hit").Inc()
+	} else {
+		s.results.WithLabelValues("miss").Inc()
+		if _, err := s.authorize(r, blob.Blob); err != nil { // The record may have been deleted during the job.
+			return err
+		}
+	}
+	header := w.Header()
+	xrpc.AllowAnyOrigin(header) // A cache may give this response to a script.
+	header.Set("Content-Type", contentType)
+	header.Set("Cache-Control", cacheControl)
+	header.Set("Etag", fmt.Sprintf(`"%s-%s"`, blob.CID, variant))
+	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	header.Set("X-Content-Type-Options", "nosniff")
+	http.ServeContent(w, r, "", time.Time{}, file)
+	return nil
+}
+
+// openFile returns a file from the store, after producing it if necessary.
+func (s *Server) openFile(ctx context.Context, blob hostedBlob, source recipe, variant string) (file *os.File, isHit bool, err error) {
+	name := blob.formatName(variant)
+	file, needsCheck := s.files.openFile(name, s.config.CheckInterval)
+	if file != nil && needsCheck && s.checkWithHost(blob, name) {
+		return nil, false, errors.Join(NewNotFoundError("the account's host no longer serves the blob %s", blob.CID), file.Close())
+	} else if file != nil {
+		return file, true, nil
+	}
+	started, err := s.startJob(blob, source)
+	if err != nil {
+		return nil, false, err
+	}
+	select {
+	case <-started.done:
+	case <-ctx.Done():
+		return nil, false, xrpc.Unavailable("the request was canceled")
+	case <-s.node.Stopping:
+		return nil, false, errStopping
+	}
+	if file, _ = s.files.openFile(name, s.config.CheckInterval); file == nil {
+		return nil, false, cmp.Or(started.err, error(xrpc.Unavailable("the media cache has dropped the file already; --media-cache-bytes is too small")))
+	}
+	return file, false, nil
+}
+
+var errStopping = xrpc.Unavailable("the node is stopping")
+
+// refusal is the failure of a job that would fail again.
+type refusal struct {
+	err       error
+	refusedAt time.Time
+}
+
+// startJob joins the job for the same files, if there is one.
+func (s *Server) startJob(blob hostedBlob, source recipe) (*job, error) {
+	key := blob.formatName(source.variants[0])
+	if refused, isRefused := s.refusals.GetIfPresent(key); isRefused && time.Since(refused.refusedAt) < refusalLifetime {
+		return nil, refused.err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if running := s.jobs[key]; running != nil {
+		return running, nil
+	}
+	started := &job{done: make(chan struct{})}
+	err := s.startWorker(blob, func() {
+		defer close(started.done)
+		if started.err = s.runJob(blob, source); isContentError(started.err) {
+			s.refusals.Set(key, refusal{started.err, time.Now()})
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.jobs, key)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.jobs[key] = started
+	return started, nil
+}
+
+// startWorker requires the mutex. Close waits for work, which counts toward the pending jobs of the blob's host.
+func (s *Server) startWorker(blob hostedBlob, work func()) error {
+	if s.lifetime.Err() != nil {
+		return errStopping
+	}
+	if !s.pendingJobs.TryAcquire(blob.hostURL, 1) {
+		return xrpc.Unavailable("too many images and videos of this account's host wait for their conversion")
+	}
+	s.workers.Go(func() {
+		defer s.pendingJobs.Release(blob.hostURL, 1)
+		work()
+	})
+	return nil
+}
+
+// newContentError returns the response for a blob that cannot be converted, or that is not the one that its CID names.
+func newContentError(name, format string, args ...any) error {
+	return xrpc.NewError(http.StatusUnprocessableEntity, name, format, args...)
+}
+
+func isContentError(err error) bool {
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	return isResponse && response.Status == http.StatusUnprocessableEntity
+}
+
+func (s *Server) runJob(blob hostedBlob, source recipe) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // The decoders read what anyone can publish.
+			s.node.Logger.Error("converting a blob panicked", "did", blob.DID, "cid", blob.CID, "error", cause)
+			err = newContentError("InvalidMedia", "the blob %s cannot be converted", blob.CID)
+		}
+	}()
+	if err := s.node.Disk.CheckGrowth(); err != nil {
+		return err
+	}
+	workspace, err := s.files.createWorkspace()
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(workspace)
+	err = source.produce(s.lifetime, blob, workspace)
+	for _, variant := range source.variants {
+		if err == nil {
+			err = s.files.addFile(blob.formatName(variant), filepath.Join(workspace, variant))
+		}
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return xrpc.Unavailable("the node had no capacity to convert the blob %s in time", blob.CID)
+	}
+	return err
+}

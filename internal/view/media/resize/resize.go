@@ -1,0 +1,165 @@
+// Package resize converts an untrusted image to a JPEG of bounded dimensions and size, without its metadata. Its work
+// is divided into short steps, so that the caller can give way to other work, or give up. It is safe for concurrent use.
+package resize
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"image"
+	"image/draw"
+	_ "image/gif" // A decoder.
+	"image/jpeg"
+	_ "image/png" // A decoder.
+	"io"
+	"math"
+
+	_ "golang.org/x/image/webp" // A decoder.
+)
+
+const (
+	// MaxPixels covers a photo of 24 megapixels. Decoding takes 1.5 bytes for each pixel of a usual JPEG, and at most 16.
+	MaxPixels = 25_000_000
+	// MaxSide keeps the sums of a column within 32 bits.
+	MaxSide = 1 << 16
+
+	// stepBytes is the input between two calls of a StepFunc. One scan of a progressive JPEG can have a dozen bytes.
+	stepBytes = 256
+	// An output that is too large at highQuality is encoded at lowQuality, and then with fewer pixels.
+	highQuality, lowQuality = 82, 65
+)
+
+// The errors of inputs that will never be accepted.
+var (
+	ErrTooLarge = errors.New("the image is too large")
+	ErrInvalid  = errors.New("the blob is not a valid JPEG, PNG, GIF or WebP image")
+)
+
+// Limits bound an output. An image is never enlarged or cropped.
+type Limits struct{ MaxSide, MaxBytes int }
+
+// StepFunc is called between the steps of the work. An error ends it.
+type StepFunc func() error
+
+// CountPixels reads only the header of an image, and fails if it exceeds MaxPixels or MaxSide.
+func CountPixels(encoded []byte) (int, error) {
+	config, _, err := image.DecodeConfig(bytes.NewReader(extractFirstFrame(encoded)))
+	switch {
+	case err != nil || config.Width < 1 || config.Height < 1:
+		return 0, ErrInvalid
+	case max(config.Width, config.Height) > MaxSide || config.Width*config.Height > MaxPixels:
+		return 0, fmt.Errorf("%w: it has %d by %d pixels, expected at most %d in all and %d on a side", ErrTooLarge, config.Width, config.Height, MaxPixels, MaxSide)
+	}
+	return config.Width * config.Height, nil
+}
+
+// Convert returns the first frame of an image, upright and on a white background.
+func Convert(encoded []byte, limits Limits, step StepFunc) ([]byte, error) {
+	if _, err := CountPixels(encoded); err != nil {
+		return nil, err
+	}
+	input := &steppingStream{reader: bytes.NewReader(extractFirstFrame(encoded)), step: step}
+	source, _, err := image.Decode(input)
+	if input.err != nil {
+		return nil, input.err
+	} else if err != nil || source.Bounds().Empty() {
+		return nil, ErrInvalid
+	}
+	scaled, err := scaleDown(source, limits.MaxSide, step)
+	if err != nil {
+		return nil, err
+	}
+	upright := applyOrientation(scaled, findOrientation(encoded))
+	for quality := highQuality; ; quality = lowQuality {
+		output := &steppingStream{step: step}
+		if err := jpeg.Encode(output, upright, &jpeg.Options{Quality: quality}); err != nil {
+			return nil, err
+		}
+		side := max(upright.Rect.Dx(), upright.Rect.Dy())
+		if len(output.written) <= limits.MaxBytes || side == 1 {
+			return output.written, nil
+		}
+		// The lower quality saves about a third.
+		if ratio := float64(limits.MaxBytes) / float64(len(output.written)); quality == lowQuality || ratio < 0.6 {
+			if upright, err = scaleDown(upright, max(1, int(float64(side)*0.95*math.Sqrt(ratio))), step); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// steppingStream calls step before each read or write, because the codecs have no other way to be interrupted.
+type steppingStream struct {
+	reader  io.Reader
+	written []byte
+	step    StepFunc
+	err     error // Of step.
+}
+
+func (s *steppingStream) Read(buffer []byte) (int, error) {
+	if s.err == nil {
+		s.err = s.step()
+	}
+	if s.err != nil {
+		return 0, s.err
+	}
+	return s.reader.Read(buffer[:min(len(buffer), stepBytes)])
+}
+
+func (s *steppingStream) Write(data []byte) (int, error) {
+	s.written = append(s.written, data...)
+	return len(data), s.step()
+}
+
+// scaleDown gives each pixel of the result the mean of the area that it covers. It converts one row of source at a time, whereas the
+// filters of golang.org/x/image/draw hold 32 bytes for each pixel of an intermediate image, and cannot be interrupted.
+func scaleDown(source image.Image, maxSide int, step StepFunc) (*image.RGBA, error) {
+	bounds := source.Bounds()
+	sourceWidth, sourceHeight := bounds.Dx(), bounds.Dy()
+	longSide := max(sourceWidth, sourceHeight, maxSide)
+	width, height := max(1, (sourceWidth*maxSide+longSide/2)/longSide), max(1, (sourceHeight*maxSide+longSide/2)/longSide)
+	result, row := image.NewRGBA(image.Rect(0, 0, width, height)), image.NewRGBA(image.Rect(0, 0, sourceWidth, 1))
+	sums, convertedY := make([]uint32, len(row.Pix)), -1
+	for y := range height {
+		if err := step(); err != nil {
+			return nil, err
+		}
+		clear(sums)
+		for sourceY := y * sourceHeight / height; sourceY*height < (y+1)*sourceHeight; sourceY++ {
+			if sourceY != convertedY {
+				draw.Draw(row, row.Rect, source, bounds.Min.Add(image.Pt(0, sourceY)), draw.Src)
+				convertedY = sourceY
+			}
+			weight := uint32(measureOverlap(sourceY, height, y, sourceHeight))
+			for index, value := range row.Pix[:len(sums)] {
+				sums[index] += weight * uint32(value)
+			}
+		}
+		averageColumns(result.Pix[y*result.Stride:][:4*width], sums, uint64(sourceWidth*sourceHeight))
+	}
+	return result, nil
+}
+
+// measureOverlap returns the common length of the intervals with the given indexes and lengths, of two divisions of one line.
+func measureOverlap(index, length, otherIndex, otherLength int) int {
+	return min((index+1)*length, (otherIndex+1)*otherLength) - max(index*length, otherIndex*otherLength)
+}
+
+// averageColumns writes opaque pixels. sums has premultiplied RGBA values, and the weights of a pixel add up to totalWeight.
+func averageColumns(pixels []byte, sums []uint32, totalWeight uint64) {
+	width, sourceWidth, scale := len(pixels)/4, len(sums)/4, 1/float64(totalWeight)
+	for x := range width {
+		var total [4]uint64
+		for sourceX := x * sourceWidth / width; sourceX*width < (x+1)*sourceWidth; sourceX++ {
+			weight := uint64(measureOverlap(sourceX, width, x, sourceWidth))
+			for channel, sum := range sums[4*sourceX:][:4] {
+				total[channel] += weight * uint64(sum)
+			}
+		}
+		background := 0xff*totalWeight - total[3]
+		for channel := range 3 {
+			pixels[4*x+channel] = byte(min(float64(total[channel]+background)*scale+0.5, 0xff))
+		}
+		pixels[4*x+3] = 0xff
+	}
+}

@@ -1,0 +1,121 @@
+package media
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/media/mediaurl"
+	"mumble.social/mumble/internal/view/media/resize"
+)
+
+const (
+	// MaxVideoBytes is a host's default limit of a blob.
+	MaxVideoBytes      = 300 << 20
+	maxVideoDownloads  = 8
+	videoTimeout       = 5 * time.Minute
+	maxFFmpegProcesses = 2
+	ffmpegTimeout      = time.Minute
+	// ffmpegNiceness gives ffmpeg a third of the weight of a node's thread. At 19, a busy machine would starve it.
+	ffmpegNiceness = 5
+)
+
+func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request) error {
+	blob, err := s.authorizeRequest(r, bsky.PostCollection+"/"+r.PathValue("recordKey"), r.PathValue("cid"))
+	if err != nil {
+		return err
+	}
+	hls := recipe{[]string{mediaurl.StreamFile, mediaurl.PlaylistFile}, s.produceHLS}
+	switch file, hasFFmpeg := r.PathValue("file"), s.config.FFmpegPath != ""; {
+	case file == mediaurl.OriginalFile:
+		return s.serveFile(w, r, blob, s.newOriginalRecipe(), file, "video/mp4")
+	case file == mediaurl.PlaylistFile && !hasFFmpeg:
+		w.Header().Set("Location", mediaurl.OriginalFile)
+		w.WriteHeader(http.StatusTemporaryRedirect)
+		return nil
+	case !hasFFmpeg:
+		return NewNotFoundError("this view has no ffmpeg, and serves only %s", mediaurl.OriginalFile)
+	case file == mediaurl.PlaylistFile:
+		return s.serveFile(w, r, blob, hls, file, "application/vnd.apple.mpegurl")
+	case file == mediaurl.StreamFile:
+		return s.serveFile(w, r, blob, hls, file, "video/mp4")
+	case file == mediaurl.PosterFile:
+		return s.serveFile(w, r, blob, recipe{[]string{file}, s.producePoster}, file, "image/jpeg")
+	default:
+		return NewNotFoundError("a video has no file %.64q", file)
+	}
+}
+
+func (s *Server) newOriginalRecipe() recipe {
+	return recipe{[]string{mediaurl.OriginalFile}, func(ctx context.Context, blob hostedBlob, workspace string) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*videoTimeout)
+		defer cancel()
+		if err := s.videoDownloads.Acquire(ctx, blob.hostURL, 1); err != nil {
+			return err
+		}
+		defer s.videoDownloads.Release(blob.hostURL, 1)
+		return s.downloadBlob(ctx, blob, filepath.Join(workspace, mediaurl.OriginalFile), MaxVideoBytes, videoTimeout)
+	}}
+}
+
+// produceHLS copies the first video and audio streams into one fragmented MP4, without transcoding.
+func (s *Server) produceHLS(ctx context.Context, blob hostedBlob, workspace string) error {
+	return s.runFFmpeg(ctx, blob, workspace, "-map", "0:v:0", "-map", "0:a:0?", "-map_metadata", "-1", "-c", "copy", "-f", "hls",
+		"-hls_playlist_type", "vod", "-hls_time", "4", "-hls_segment_type", "fmp4", "-hls_flags", "single_file", "-hls_segment_filename", mediaurl.StreamFile, mediaurl.PlaylistFile)
+}
+
+func (s *Server) producePoster(ctx context.Context, blob hostedBlob, workspace string) error {
+	if err := s.runFFmpeg(ctx, blob, workspace, "-map", "0:v:0", "-frames:v", "1", "-q:v", "2", "-threads", "1", "-f", "mjpeg", mediaurl.PosterFile); err != nil {
+		return err
+	}
+	return s.convertImage(ctx, blob, filepath.Join(workspace, mediaurl.PosterFile), presets[mediaurl.Thumbnail])
+}
+
+// runFFmpeg reads the original as an MP4 whatever its content, because other formats can name further files and URLs.
+func (s *Server) runFFmpeg(ctx context.Context, blob hostedBlob, workspace string, outputArgs ...string) error {
+	original, _, err := s.openFile(ctx, blob, s.newOriginalRecipe(), mediaurl.OriginalFile)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	if err := s.ffmpegProcesses.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.ffmpegProcesses.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, ffmpegTimeout)
+	defer cancel()
+	inputArgs := []string{"-nostdin", "-loglevel", "quiet", "-protocol_whitelist", "file", "-threads", "1", "-max_pixels", fmt.Sprint(resize.MaxPixels), "-f", "mov", "-i", "/dev/fd/3"}
+	command := exec.CommandContext(ctx, s.config.FFmpegPath, slices.Concat(inputArgs, outputArgs)...)
+	command.Dir, command.ExtraFiles = workspace, []*os.File{original}
+	command.Env = []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")} // The node's environment can have credentials.
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start ffmpeg: %w", err)
+	}
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, command.Process.Pid, ffmpegNiceness) // It fails if ffmpeg has exited.
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
+	for isOversized := false; ; {
+		select {
+		case err := <-exited:
+			if isOversized {
+				return newContentError("MediaTooLarge", "the video %s expands to more than %d bytes", blob.CID, 2*MaxVideoBytes)
+			} else if err != nil && ctx.Err() == nil {
+				return newContentError("InvalidMedia", "ffmpeg cannot read the blob %s as an MP4 video", blob.CID)
+			}
+			return ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+			// The samples of an MP4 can overlap, and the muxer for HLS ignores the option -fs.
+			if info, err := os.Stat(filepath.Join(workspace, mediaurl.StreamFile)); err == nil && info.Size() > 2*MaxVideoBytes {
+				isOversized = true
+				cancel()
+			}
+		}
+	}
+}
