@@ -93,7 +93,7 @@ type Authenticator struct {
 func New(store *state.Store, now func() time.Time) *Authenticator {
 	return &Authenticator{
 		store: store, now: now, tokens: newTokenCodec(func() []byte { return store.GetSecrets().TokenKey }),
-		grants: otter.Must(&otter.Options[string, *Grant]{MaximumSize: maxCachedGrants}),
+		grants: otter.Must(&otter.Options[string, *Grant]{MaximumWeight: maxCachedGrants, Weigher: weighGrant}),
 	}
 }
 

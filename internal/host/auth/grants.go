@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	proofScheme     = "DPoP"
-	maxCachedGrants = 20_000
+	proofScheme = "DPoP"
+	// The cache of grants holds maxCachedGrants with a scope below grantWeightBytes, and proportionally fewer larger ones.
+	maxCachedGrants  = 20_000
+	grantWeightBytes = 4096
 )
 
 // Grant is what the owner of an account has allowed an OAuth client. It never changes, and is in force while its session is.
@@ -36,6 +38,8 @@ type Grant struct {
 
 	permissions permission.Set
 }
+
+func weighGrant(_ string, grant *Grant) uint32 { return uint32(1 + len(grant.Scope)/grantWeightBytes) }
 
 func buildGrantPrefix(did ids.DID) []byte { return append(state.DetailsKey(did), 'g') }
 

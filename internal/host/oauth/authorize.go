@@ -53,7 +53,9 @@ func (p authorizationPage) ClientName() string {
 }
 
 // Permissions are what the owner is asked to grant.
-func (p authorizationPage) Permissions() permission.Set { return permission.ParseSet(p.Scope) }
+func (p authorizationPage) Permissions() permission.Set {
+	return permission.ParseSet(p.Scope).MergeSubjects()
+}
 
 // serveAuthorization sets no cookie. Each approval carries the password, so another site cannot forge one.
 func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err error) {

@@ -246,3 +246,23 @@ func BenchmarkRequests(b *testing.B) {
 		}
 	}
 }
+
+func TestClientWithHundredsOfScopesSignsIn(t *testing.T) {
+	t.Parallel()
+	scopes := []string{"atproto"}
+	for index := range 400 {
+		scopes = append(scopes, fmt.Sprintf("rpc:com.example.feed.getItem%d?aud=*", index), fmt.Sprintf("repo:com.example.item%d", index))
+	}
+	c := newTestClient(t, strings.Join(scopes, " "))
+	pushed := c.expectError(c.pushRequest(rand.Text()+rand.Text(), nil), "")
+	page := c.sendRequest(http.MethodGet, "/oauth/authorize?request_uri="+url.QueryEscape(pushed.RequestURI), nil, "").body
+	if lineCount := strings.Count(page, "<li>"); lineCount != 3 || !strings.Contains(page, "com.example.feed.getItem399") {
+		t.Errorf("the consent page has %d lines, expected 3 that name every method: %s", lineCount, page)
+	}
+	tokens := c.expectError(c.refreshTokens(c.obtainTokens(), nil), "")
+	c.expectError(c.writeRecord(tokens, createRecord, "com.example.item399"), "")
+	c.expectError(c.writeRecord(tokens, createRecord, "com.example.item400"), "ScopeMissingError")
+	if refusal := c.expectError(c.pushRequest(rand.Text()+rand.Text(), url.Values{"scope": {strings.Repeat("atproto ", 4097)}}), "invalid_scope"); !strings.Contains(refusal.body, "32776 bytes") {
+		t.Errorf("the refusal is %s, expected it to name the size", refusal.body)
+	}
+}

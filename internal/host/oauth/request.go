@@ -22,7 +22,8 @@ const (
 	requestURIPrefix = "urn:ietf:params:oauth:request_uri:"
 	// requestLifetime leaves time to sign up, or to reset a password.
 	requestLifetime = 30 * time.Minute
-	maxScopeBytes   = 8192
+	// maxScopeBytes is three times what a client of every app.bsky and chat.bsky method requests.
+	maxScopeBytes = 32 << 10
 	// minCompressedScopeBytes spares a usual request the compressor, which allocates 1 MB.
 	minCompressedScopeBytes = 512
 	// maxRequestURIBytes keeps the authorization URL within the default limits of proxies.
@@ -96,12 +97,14 @@ func (p pushedRequest) validate(caller *client, form url.Values) error {
 		return newError("invalid_request", "response_mode=%.100q is not one of %v", p.ResponseMode, responseModes)
 	case !caller.hasRedirectURI(p.RedirectURI):
 		return newError("invalid_request", "redirect_uri=%.300q is not among the client's redirect_uris", p.RedirectURI)
-	case len(p.Scope) > maxScopeBytes || !slices.Contains(strings.Fields(p.Scope), "atproto"):
-		return newError("invalid_scope", "scope must include atproto, and have at most %d bytes", maxScopeBytes)
+	case len(p.Scope) > maxScopeBytes:
+		return newError("invalid_scope", "scope has %d bytes, and the limit is %d", len(p.Scope), maxScopeBytes)
+	case !slices.Contains(strings.Fields(p.Scope), "atproto"):
+		return newError("invalid_scope", "scope must include atproto")
 	}
-	declared := strings.Fields(caller.Scope)
+	declared := slices.Sorted(strings.FieldsSeq(caller.Scope))
 	for scope := range strings.FieldsSeq(p.Scope) {
-		if !slices.Contains(declared, scope) {
+		if _, isDeclared := slices.BinarySearch(declared, scope); !isDeclared {
 			return newError("invalid_scope", "the client's metadata does not declare the scope %.300q", scope)
 		}
 	}
@@ -124,7 +127,7 @@ func (s *server) sealRequest(request pushedRequest) (requestURI string, err erro
 	}
 	sealed, err := jwt.Encrypted(encrypter).Claims(request).Serialize()
 	if len(sealed) > maxRequestURIBytes {
-		return "", newError("invalid_request", "the parameters take %d bytes when encoded, and the limit is %d", len(sealed), maxRequestURIBytes)
+		return "", newError("invalid_request", "the parameters take %d bytes when compressed and encoded, and the limit is %d", len(sealed), maxRequestURIBytes)
 	}
 	return requestURIPrefix + sealed, err
 }

@@ -40,3 +40,18 @@ func listValues(values []string, wildcardText string) string {
 	}
 	return strings.Join(values, ", ")
 }
+
+// MergeSubjects returns an equivalent set with one permission for all the collections, or methods, that have the same qualifiers.
+func (s Set) MergeSubjects() (merged Set) {
+	indexes := make(map[string]int)
+	for _, granted := range s {
+		key := granted.Resource + " " + strings.Join(granted.Qualifiers, " ")
+		if index, isFound := indexes[key]; isFound && (granted.Resource == ResourceRepo || granted.Resource == ResourceRPC) {
+			merged[index].Subjects = append(merged[index].Subjects, granted.Subjects...)
+			continue
+		}
+		granted.Subjects = slices.Clone(granted.Subjects)
+		indexes[key], merged = len(merged), append(merged, granted)
+	}
+	return merged
+}
