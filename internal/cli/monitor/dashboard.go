@@ -21,6 +21,7 @@ const (
 	// idlePollInterval applies while nobody looks at the page, and bounds the error of an event's time.
 	idlePollInterval = 2 * time.Second
 	chartPointCount  = 90
+	maxEventCount    = 40
 )
 
 //go:embed dashboard.html
@@ -63,18 +64,29 @@ func NewDashboard(poller *Poller) *Dashboard {
 func (d *Dashboard) AddEvent(text string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.logEvent(time.Now(), text)
+	d.logEvent(event{time: time.Now(), text: text})
 }
 
-func (d *Dashboard) logEvent(eventTime time.Time, text string) {
-	const maxEventCount = 40
-	d.events = append(d.events[max(0, len(d.events)+1-maxEventCount):], event{eventTime, text})
+// logEvent makes room by dropping the oldest event of the node that has the most, so that a crash loop displaces only its own.
+func (d *Dashboard) logEvent(added event) {
+	d.events = append(d.events, added)
 	slices.SortStableFunc(d.events, func(first, second event) int { return first.time.Compare(second.time) })
+	if len(d.events) <= maxEventCount {
+		return
+	}
+	eventCounts, maxCount := make(map[string]int), 0
+	for _, logged := range d.events {
+		eventCounts[logged.nodeName]++
+		maxCount = max(maxCount, eventCounts[logged.nodeName])
+	}
+	index := slices.IndexFunc(d.events, func(logged event) bool { return eventCounts[logged.nodeName] == maxCount })
+	d.events = slices.Delete(d.events, index, index+1)
 }
 
 type event struct {
-	time time.Time
-	text string
+	time     time.Time
+	nodeName string // Empty for those of AddEvent.
+	text     string
 }
 
 func (e event) String() string { return e.time.Local().Format(time.TimeOnly) + "  " + e.text }
@@ -108,10 +120,10 @@ func (d *Dashboard) logTransitions(statuses []NodeStatus) {
 			previous = d.previous[index]
 		}
 		if status.RestartCount > previous.RestartCount {
-			d.logEvent(cmp.Or(status.StartTime, d.polledAt), fmt.Sprintf("%s exited and was restarted (%d in all)", status.Name, status.RestartCount))
+			d.logEvent(event{cmp.Or(status.StartTime, d.polledAt), status.Name, fmt.Sprintf("%s exited and was restarted (%d in all)", status.Name, status.RestartCount)})
 		}
 		if status.IsHealthy() != previous.IsHealthy() {
-			d.logEvent(d.polledAt, status.Name+": "+status.FormatState())
+			d.logEvent(event{d.polledAt, status.Name, status.Name + ": " + status.FormatState()})
 		}
 	}
 	d.previous = statuses

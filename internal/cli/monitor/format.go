@@ -31,6 +31,8 @@ func (s NodeStatus) FormatState() string {
 	switch {
 	case !s.Ready || s.Problem != "":
 		return s.Problem
+	case s.exceedsFreshnessBound() && s.StaleHostURL != "":
+		return fmt.Sprintf("stale for %.0f s: it lacks commits of the host %s", s.StalenessMs/1000, s.StaleHostURL)
 	case s.exceedsFreshnessBound():
 		return fmt.Sprintf("stale for %.0f s: %s", s.StalenessMs/1000, cmp.Or(stalenessCauses[s.StalenessCause], s.StalenessCause))
 	case s.wasStale:

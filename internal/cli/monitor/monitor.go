@@ -42,6 +42,8 @@ type NodeStatus struct {
 	// while nothing is applied.
 	StalenessMs    float64 `json:"stalenessMs"`
 	StalenessCause string  `json:"stalenessCause,omitempty"`
+	// StaleHostURL is set if the cause is "hosts".
+	StaleHostURL string `json:"staleHostUrl,omitempty"`
 
 	CommitsPerSecond float64 `json:"commitsPerSecond"`
 	ReadsPerSecond   float64 `json:"readsPerSecond"`
@@ -78,9 +80,9 @@ func (s NodeStatus) exceedsFreshnessBound() bool {
 	return s.StalenessMs > float64(maxHealthyStaleness.Milliseconds())
 }
 
-func (s *NodeStatus) raiseStaleness(milliseconds float64, cause string) {
+func (s *NodeStatus) raiseStaleness(milliseconds float64, cause, hostURL string) {
 	if milliseconds > s.StalenessMs && cause != "none" {
-		s.StalenessMs, s.StalenessCause, s.LagMs = milliseconds, cause, max(s.LagMs, milliseconds)
+		s.StalenessMs, s.StalenessCause, s.StaleHostURL, s.LagMs = milliseconds, cause, hostURL, max(s.LagMs, milliseconds)
 	}
 	if s.isStale() || s.StalenessCause == "streams" {
 		s.FreshnessMs = max(s.FreshnessMs, s.StalenessMs)
@@ -98,12 +100,16 @@ type Poller struct {
 	nodes         []cluster.Node
 	previous      []reading
 	wasStale      []bool
+	unreadyAt     []time.Time // When a poll last found each node not ready.
 	countRestarts func(nodeName string) int // Optional.
 }
 
 // NewPoller returns a poller whose client must not fail over between members.
 func NewPoller(client *http.Client, nodes []cluster.Node) *Poller {
-	return &Poller{client: client, nodes: nodes, previous: make([]reading, len(nodes)), wasStale: make([]bool, len(nodes))}
+	return &Poller{
+		client: client, nodes: nodes,
+		previous: make([]reading, len(nodes)), wasStale: make([]bool, len(nodes)), unreadyAt: make([]time.Time, len(nodes)),
+	}
 }
 
 // Poll returns the state of each node. The first call has no rates.
@@ -113,7 +119,9 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 	requests.SetLimit(pollConcurrency)
 	for index := range p.nodes {
 		requests.Go(func() error {
-			statuses[index] = p.pollNode(ctx, index)
+			if statuses[index] = p.pollNode(ctx, index); !statuses[index].Ready {
+				p.unreadyAt[index] = time.Now()
+			}
 			return nil
 		})
 	}
@@ -125,7 +133,7 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 		}
 		for index, member := range statuses { // Only a partition's leader knows its staleness.
 			if member.Service == leader.Service && member.Partition != nil && *member.Partition == *leader.Partition {
-				statuses[index].raiseStaleness(leader.StalenessMs, leader.StalenessCause)
+				statuses[index].raiseStaleness(leader.StalenessMs, leader.StalenessCause, leader.StaleHostURL)
 			}
 		}
 	}
@@ -178,7 +186,7 @@ func (s *NodeStatus) setLevels(metrics scrape.Metrics) {
 		s.LagMs = max(s.LagMs, 1000*seconds)
 	}
 	for cause, seconds := range metrics.SumByLabel("sync_staleness_seconds", "cause") {
-		s.raiseStaleness(1000*seconds, cause)
+		s.raiseStaleness(1000*seconds, cause, "")
 	}
 	s.hostStaleness = metrics.SumByLabel("sync_host_staleness_seconds", "host")
 	for reason := range omitZeros(metrics.SumByLabel("mumble_identity_directory_alarm", "reason")) {

@@ -70,6 +70,17 @@ func TestDashboardShowsRestartsThatNoPollObserved(t *testing.T) {
 	}
 }
 
+func TestCrashLoopDisplacesOnlyItsOwnEvents(t *testing.T) {
+	dashboard := NewDashboard(nil)
+	dashboard.logTransitions([]NodeStatus{{Node: cluster.Node{Name: "host-0"}, Ready: true}, {Node: cluster.Node{Name: "relay-0"}, Problem: "unreachable"}})
+	for count := range 101 {
+		dashboard.logTransitions([]NodeStatus{{Node: cluster.Node{Name: "host-0", RestartCount: count}, Ready: true}, {Node: cluster.Node{Name: "relay-0"}, Ready: true}})
+	}
+	if log := fmt.Sprint(dashboard.events); len(dashboard.events) != maxEventCount || !strings.Contains(log, "relay-0: unreachable") || !strings.Contains(log, "(100 in all)") {
+		t.Errorf("log = %s, expected %d events with the relay's outage and the last restart", log, maxEventCount)
+	}
+}
+
 func TestViewWithoutStreamsStaysStaleBetweenItsListings(t *testing.T) {
 	samples := make(chan string, 1)
 	mux := http.NewServeMux()
