@@ -204,7 +204,7 @@ These entries explain most of today's design.
 
 ### Web client and Go client
 
-- [Resized images and video from the view: built, and not in use](decisions/media-through-the-view.md)
+- [Resized images and video from the view](decisions/media-through-the-view.md)
 - [The web client: no build step, and where credentials go](decisions/web-client.md)
 - [Verifying a post in the browser](decisions/web-provenance.md)
 
