@@ -100,7 +100,7 @@ type Poller struct {
 	nodes         []cluster.Node
 	previous      []reading
 	wasStale      []bool
-	unreadyAt     []time.Time // When a poll last found each node not ready.
+	unreadyAt     []time.Time               // When a poll last found each node not ready.
 	countRestarts func(nodeName string) int // Optional.
 }
 
