@@ -38,6 +38,7 @@ func buildRunner(t *testing.T, patchPath string) *runner {
 	requireNoError(t, err)
 	r := &runner{t: t, binaryPath: filepath.Join(t.TempDir(), "simulation.test")}
 	build := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", fmt.Sprint("-race=", *detectsRaces), "-overlay", indexPath, "-o", r.binaryPath)
+	build.Args = append(build.Args, "-trimpath", "-buildvcs=false") // The lengths of paths and versions would shift the heap.
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v\n%s", build, err, output)
 	}
@@ -76,8 +77,12 @@ func (r *runner) runSeed(seed uint64) (result Result, cpuTime time.Duration) {
 	defer cancel()
 	child := exec.CommandContext(ctx, r.binaryPath, "-test.run=^TestSeeds$")
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) }
-	child.Env = append(os.Environ(), fmt.Sprint(seedVariable, "=", seed), directoryVariable+"="+directory, "TMPDIR="+getScratchDirectory(),
-		"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GODEBUG=asyncpreemptoff=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	// The child inherits nothing: the size of its environment and arguments shifts heap addresses, which decide the order of some maps.
+	child.Args[0], child.Dir = filepath.Base(r.binaryPath), directory
+	child.Env = []string{
+		fmt.Sprint(seedVariable, "=", seed), directoryVariable + "=" + directory, "TMPDIR=" + getScratchDirectory(), "TZ=UTC",
+		"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GODEBUG=asyncpreemptoff=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
+	}
 	output, err := child.CombinedOutput()
 	if child.ProcessState != nil {
 		cpuTime = child.ProcessState.UserTime() + child.ProcessState.SystemTime()
