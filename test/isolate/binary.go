@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"mumble.social/mumble/test/netns"
 )
 
 // outputTimeout bounds the wait for the output of a test's children, once the test has exited.
@@ -52,6 +54,17 @@ func (b testBinary) runInOneProcess(slots slotPool, slotCount int, output io.Wri
 	return command.Run()
 }
 
+// runTest needs a goroutine of its own. Where the system permits it, the test has its own ports: otherwise another
+// test can take the port of a server that this one has stopped, and receive the requests that should fail.
+func (b testBinary) runTest(name string) (output []byte, err error) {
+	if _, err := netns.EnterNew(); err != nil {
+		return nil, fmt.Errorf("preparing a network namespace: %w", err)
+	}
+	command := exec.Command(b.path, append(slices.Clone(b.flags), "-test.run=^"+name+"$")...)
+	command.WaitDelay = outputTimeout
+	return command.CombinedOutput()
+}
+
 // runInSeparateProcesses runs every test once, and prints the output of those that fail, or of all with -v.
 func (b testBinary) runInSeparateProcesses(slots slotPool, output io.Writer) error {
 	pattern := b.getFlag("run")
@@ -73,9 +86,7 @@ func (b testBinary) runInSeparateProcesses(slots slotPool, output io.Writer) err
 		}
 		tests.Go(func() {
 			defer release()
-			command := exec.Command(b.path, append(slices.Clone(b.flags), "-test.run=^"+name+"$")...)
-			command.WaitDelay = outputTimeout
-			testOutput, err := command.CombinedOutput()
+			testOutput, err := b.runTest(name)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

@@ -17,7 +17,7 @@ import (
 
 // endToEndPackages matches the directories of the packages that start networks of processes, or share a setup among
 // their tests. Each runs as one process, which takes endToEndSlotCount slots.
-var endToEndPackages = regexp.MustCompile(`^(test/.*|internal/cli/demo)$`)
+var endToEndPackages = regexp.MustCompile(`^(test/.*|internal/cli/demo|app/appmain)$`)
 
 const endToEndSlotCount = 3
 

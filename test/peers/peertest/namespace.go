@@ -17,7 +17,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
+
+	"mumble.social/mumble/test/netns"
 )
 
 // nodeVariable is set only in the isolated process.
@@ -112,15 +113,5 @@ func enableLoopback() error {
 			return fmt.Errorf("interface %s is up, so this is not an isolated network namespace; unset %s", device.Name, nodeVariable)
 		}
 	}
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(socket)
-	request, err := unix.NewIfreq("lo")
-	if err != nil {
-		return err
-	}
-	request.SetUint16(unix.IFF_UP | unix.IFF_LOOPBACK | unix.IFF_RUNNING)
-	return unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request)
+	return netns.EnableLoopback()
 }
