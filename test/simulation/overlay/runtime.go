@@ -37,6 +37,8 @@ var runtimeEdits = []struct{ file, oldText, newText string }{
 	{"iface.go", "cheaprand()", "uint32(rand())"},
 	{"proc.go", "\tlockOSThread()\n\n\tif mp != &m0 {", "\tif mp != &m0 {"},
 	{"proc.go", "\tneedUnlock = false\n\tunlockOSThread()\n", "\tneedUnlock = false\n"},
+	// Nor on the path of the binary, which protobuf reads.
+	{"../os/executable_procfs.go", `procfn = "/proc/self/exe"`, `return "", errors.ErrUnsupported`},
 	// Real time neither preempts a goroutine nor takes the processor from a system call.
 	{"proc.go", "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 {\n\tif gomaxprocs == 1 {\n\t\treturn 0\n\t}\n"},
 	// That counter also counts the goroutines outside the bubble.
