@@ -2,11 +2,15 @@ package changestream
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/gobwas/ws/wsutil"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
@@ -66,7 +70,7 @@ func resumeAfterBurst(t *testing.T, eventCount int64) {
 			t.Fatal(err)
 		}
 		if commitIndex%50 == 49 { // The repair of a backlog would omit events.
-			readPostTimes(1, f.createPost())
+			f.waitForNewPost()
 		}
 	}
 	cursorKey, nextKey := f.createPost(), f.createPost()
@@ -82,6 +86,23 @@ func resumeAfterBurst(t *testing.T, eventCount int64) {
 	}
 	if readPostTimes(times[cursorKey], lastKey)[nextKey] == 0 {
 		t.Errorf("cursor=%d in a trimmed feed skips the event with time_us=%d", times[cursorKey], times[nextKey])
+	}
+}
+
+// waitForNewPost creates a post, and returns once a live subscription has received it.
+func (f *fixture) waitForNewPost() {
+	f.t.Helper()
+	c, err := f.dialJetstream(url.Values{"wantedCollections": {"app.bsky.feed.post"}})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	defer c.conn.Close()
+	var event jetstreamEvent
+	for key := f.createPost(); event.Commit.RKey != key; {
+		payload, err := wsutil.ReadServerText(c.reader)
+		if err := errors.Join(err, json.Unmarshal(payload, &event)); err != nil {
+			f.t.Fatalf("waiting for the post %s: %v", key, err)
+		}
 	}
 }
 
