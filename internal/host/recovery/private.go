@@ -39,7 +39,7 @@ func (s *Service) revokeAccess(ctx context.Context) error {
 	var command state.Command
 	auth.RevokeRefreshTokens(&command)
 	command.DeletePrefix(state.ExpiringKey(auth.ApprovalKind, ""))
-	if stored.Cause != CauseArchive {
+	if stored.Cause != CauseArchive || stored.IsPointInTime {
 		ownership.RevokeCodes(&command)
 	}
 	s.Logger.Warn("the state is from an earlier time, so every refresh token is revoked")

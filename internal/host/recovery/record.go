@@ -138,7 +138,7 @@ func (r record) beginTerm(start termStart) record {
 	case r.Phase != PhaseRecovering:
 		r = r.beginComparison(start.now, start.lastSeq)
 	case start.continuity == replication.StateRestored: // Its clock or its seqs may be ahead of the earlier attempt's.
-		r.StartedAt = start.now
+		r.StartedAt, r.RevokedCause = start.now, ""
 	}
 	if r.Phase = PhaseRecovering; !r.Cause.isAtLeast(cause) {
 		r.Cause = cause
