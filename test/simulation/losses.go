@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ import (
 // archiveDelayLimit is the time within which a commit is in the archive (A3).
 const archiveDelayLimit = history.Time(time.Second / time.Microsecond)
 
+// maxDeliveryTime exceeds the time that an event of a process which has ended can still be in transit to a subscriber.
+const maxDeliveryTime = history.Time(100 * time.Millisecond / time.Microsecond)
+
 // lossRecord decides which acknowledged commits a host may have lost. The stated limit is that a host which loses its
 // disks loses the commits that it has not had a second to archive, unless a relay has received them. If it cannot tell
 // its old disks from a reboot, it may lose those too, but must list them (A3a).
@@ -27,8 +31,9 @@ type lossRecord struct {
 	diskLosses []*period
 	// outages are the periods in which a service may be unable to write to the archive.
 	outages                 []*period
-	relayPartitions         []*period // In which a member of a host is separated from a relay.
-	sightings               []sighting
+	relayPartitions         []*period        // In which a member of a host is separated from a relay.
+	sightings               []sighting       // At relays.
+	publications            []sighting       // At hosts, once for each sequence number.
 	emptyCommits            []*history.Write // As a host or a relay has published them.
 	unacknowledgedTakedowns []takedown
 	receipts                []receipt
@@ -57,9 +62,9 @@ func (p *period) overlaps(start, end history.Time) bool {
 	return p.start < end && (p.end == 0 || p.end > start)
 }
 
-// sighting says that a relay has published a revision.
+// sighting says that a service has published a revision.
 type sighting struct {
-	relay    *service
+	source   *service
 	did, rev string
 	at       history.Time
 }
@@ -101,7 +106,7 @@ func (r *lossRecord) isExposed(commit acknowledgedCommit, loss *period) bool {
 // isAtRelay reports whether a relay has received commit before loss ended, and has kept it until end.
 func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end history.Time) bool {
 	return slices.ContainsFunc(r.sightings, func(s sighting) bool {
-		return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.relay, s.at, end)
+		return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.source, s.at, end)
 	}) || slices.ContainsFunc(r.receipts, func(received receipt) bool {
 		return received.rev == commit.Receipt.Rev && received.at < loss.start && (received.relay.diedAt == 0 || received.relay.diedAt > end)
 	})
@@ -267,6 +272,28 @@ func (w *world) applyTakedownLimit() {
 	}
 }
 
+// applyReplayLimit lets a host whose old disks pass for a reboot answer without commit until it has published that again
+// (A3a). A read of the commit's records in that time counts as concurrent with it.
+func (w *world) applyReplayLimit(commit acknowledgedCommit, loss *period) {
+	replayIndex := slices.IndexFunc(w.publications, func(s sighting) bool {
+		return s.source == commit.host && s.did == commit.DID && s.rev >= commit.Receipt.Rev && s.at > loss.start+maxDeliveryTime
+	})
+	for _, event := range w.events {
+		read := event.HostRead
+		if read == nil || read.Received < loss.start || replayIndex >= 0 && read.Sent > w.publications[replayIndex].at {
+			continue
+		}
+		uri, _ := url.Parse(read.URI) // newQuery has built it.
+		isRead := func(operation history.Operation) bool {
+			return operation.Path == uri.Query().Get("collection")+"/"+uri.Query().Get("rkey")
+		}
+		if uri.Query().Get("repo") == commit.DID && slices.ContainsFunc(commit.Operations, isRead) {
+			w.count("host reads that may precede a replay")
+			read.Sent = min(read.Sent, commit.Sent)
+		}
+	}
+}
+
 // applyLossLimit makes the outcome of each commit that may be lost unknown.
 func (w *world) applyLossLimit() {
 	w.applyTakedownLimit()
@@ -278,6 +305,12 @@ func (w *world) applyLossLimit() {
 			w.logf("checker", "revision %s of %s may be lost", commit.Receipt.Rev, commit.DID)
 			w.count("commits that may be lost")
 			commit.Outcome, commit.Receipt = history.Unknown, nil
+			continue
+		}
+		for _, loss := range w.diskLosses {
+			if w.isExposed(commit, loss) && w.mayPassForReboot(loss) {
+				w.applyReplayLimit(commit, loss)
+			}
 		}
 	}
 }

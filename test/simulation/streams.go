@@ -116,6 +116,9 @@ func (w *world) consumeEvents(s *service, cursor int64, lifetime time.Duration) 
 			w.reportViolation("A3a", "%s sent seq=%d, which is above the protocol's limit", m.name, event.Seq)
 		case !isKnown:
 			w.saveEmptyCommit(frame, event)
+			if s.role == "host" {
+				w.publications = append(w.publications, sighting{s, string(event.DID), event.Rev.String(), history.Now()})
+			}
 			w.logf("subscriber", "%s sent seq=%d type=%v did=%s rev=%v", m.name, event.Seq, event.Type, event.DID, event.Rev)
 		}
 		stream.events[event.Seq], stream.lastSeq, cursor = event, max(stream.lastSeq, event.Seq), event.Seq
