@@ -113,6 +113,10 @@ func (s *Service) compareLatePeer(ctx context.Context, status relays.Status, rea
 	if err := read(c); err != nil {
 		return err
 	}
+	// A peer can have a new commit from a follower before this member has applied it.
+	if err := s.Store.Group.ReadBarrier(ctx); err != nil {
+		return err
+	}
 	incomplete, err := c.listIncomplete(ctx)
 	if err != nil {
 		return err
