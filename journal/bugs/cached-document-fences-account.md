@@ -22,6 +22,9 @@ in between, and the former host reports no later revision.
 **Open.** A former host that does not answer may have acknowledged writes, which resuming would lose. The host's input is the same if it has not, so the
 fence stays. It also stays if that host has commits that the move gave up, or if an earlier release activated the account and stored no document.
 
+**Also rejected.** Ignoring a response whose `Age` shows that it precedes the arrival. Nothing makes a cache reset that header when it revalidates, so a document that the owner has really
+published again could look old for good. The host would then acknowledge writes that views reject, which is worse than refusing them.
+
 **Tests.** `TestCurrentDocumentEndsTheFenceOfACachedOne`, `TestUnchangedFormerHostEndsTheFenceOfACachedDocument`,
 `TestCommitOfTheFormerHostKeepsTheFenceOfItsDocument`, `TestCachedDocumentsDoNotEndTheFenceOfAReturn`, `TestReturnToTheFormerDocumentFences`,
 `TestCachedDocumentFromBeforeADepartureLiftsNoFence`. `TestKnownIssueCachedDocumentFencesAnAccountWhoseFormerHostIsDown` is expected to fail.

@@ -41,4 +41,17 @@ the account's history does not contain.
 - If the restored host's clock is behind the lost revision, a later commit can pass that revision unmarked.
 - A view of 68e91c97 ignores the marker.
 
+## Why the first two remain
+
+I looked at both again, by reasoning and without a measurement.
+
+| Case | Option | Result |
+|---|---|---|
+| Old disk | Mark after every start that nothing proves current | It works, in about five lines. Rejected for its cost: a view keeps an account's ranges in the row that each commit rewrites, and sends them with each change to its query nodes. Each reboot of a single host would add 16 bytes to every later commit of every account that writes, up to 512. |
+| Old disk | One range for the whole host, from its disk's last entry to its start | The right design, since it costs a commit nothing. Not built: query nodes have no state by host, and a view needs a signed form of the range. |
+| Clock | Start the marked range at the archive's last time | It is no bound. The lost revisions are those that the archive lacks, and an outage of the archive has no limit. |
+| Clock | Start it a minute ahead, which is a host's largest lead over the directory | Rejected. After every restore, revisions would be in the future for a minute, and a clock that is further behind would still pass. |
+
+The first case needs a copy of a disk from the last second, a commit that no relay or view has received, and a later write. Starting with an empty disk avoids it.
+
 Test: `TestRevisionThatNoPeerHasReceivedIsNotMetAfterARestore`.
