@@ -16,12 +16,12 @@ const messageAnnouncement raftpb.MessageType = 64
 // announcement is what a member tells the others outside the log: in its status, at the start of each stream of
 // messages, and in that stream after a change.
 type announcement struct {
-	SupportedMigrations int64                    `json:"supportedMigrations,omitempty"`
-	Rollbacks           rollback.Record          `json:"rollbacks,omitzero"`
-	ReplicatedIndex     uint64                   `json:"replicatedIndex,omitempty"`
-	SupportsQuiescence  bool                     `json:"supportsQuiescence,omitempty"` // Always true; the previous release reads it.
-	QuiescentTerm       uint64                   `json:"quiescentTerm,omitempty"`
-	Boundaries          []rollback.EpochBoundary `json:"boundaries,omitempty"`
+	SupportedMigrations int64                        `json:"supportedMigrations,omitempty"`
+	Rollbacks           rollback.Record              `json:"rollbacks,omitzero"`
+	ReplicatedIndex     uint64                       `json:"replicatedIndex,omitempty"`
+	SupportsQuiescence  bool                         `json:"supportsQuiescence,omitempty"` // Always true; the previous release reads it.
+	QuiescentTerm       uint64                       `json:"quiescentTerm,omitempty"`
+	Boundaries          []rollback.TermRangeBoundary `json:"boundaries,omitempty"`
 	// Members is the membership as of MembershipIndex. A member that was cut off during its removal learns of it here.
 	Members         []Member `json:"members,omitempty"`
 	MembershipIndex uint64   `json:"membershipIndex,omitempty"`

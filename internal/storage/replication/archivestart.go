@@ -252,7 +252,7 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 			return logarchive.ErrChanged
 		}
 		if !g.witness.IsDiskCurrent() { // A copy of this disk may start elsewhere, and must not write entries with the same IDs.
-			term = rollback.GetNextEpochTerm(max(term, manifest.Term)+1, g.node.Now())
+			term = rollback.GetNextRangeStart(max(term, manifest.Term)+1, g.node.Now())
 		}
 		manifest.Lease, manifest.Term = archive.Lease{Holder: run.id}, max(manifest.Term, term)
 		manifest.SetRun(g.config.MemberURL, logarchive.Run{ID: run.id})

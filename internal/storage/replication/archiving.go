@@ -274,8 +274,8 @@ func (s archiveSource) NoteArchived() {
 	s.signals.maintenance.Notify()
 }
 
-// containsEntry reports whether the history of this disk, whose epochs have boundaries, has a committed entry.
-func (r *replica) containsEntry(id entryID, boundaries []rollback.EpochBoundary) bool {
+// containsEntry reports whether the history of this disk, whose term ranges have boundaries, has a committed entry.
+func (r *replica) containsEntry(id entryID, boundaries []rollback.TermRangeBoundary) bool {
 	term, err := r.log.Term(id.Index)
 	if errors.Is(err, raft.ErrCompacted) {
 		return !rollback.AreIncompatible(id, r.log.GetBaseID()) && !rollback.IsAbandoned(id, boundaries)

@@ -270,14 +270,14 @@ func (g *Group) advertiseMembers() {
 
 func (g *Group) setAppliedState(state storedState) {
 	isChanged := g.membership.Index != state.Membership.Index || g.membership.GroupID == ""
-	hasNewEpoch := len(g.membership.Boundaries) != len(state.Membership.Boundaries)
+	hasNewTermRange := len(g.membership.Boundaries) != len(state.Membership.Boundaries)
 	g.applied, g.membership = state.Position, state.Membership
 	g.publishService(state.Membership.Service, state.Position.Index)
 	if g.rollbacks.pendingDiskCheck != nil && !g.isSoleVoter() { // The store was behind the log, and this member may never lead.
 		g.rollbacks.pendingDiskCheck = nil
 		g.publishContinuity()
 	}
-	if hasNewEpoch {
+	if hasNewTermRange {
 		g.broadcastAnnouncement()
 	}
 	g.formatVersion.Store(int64(g.applied.getFormatVersion()))

@@ -67,7 +67,7 @@ func (g *Group) newDivergenceError(otherURL string) error {
 }
 
 // checkHistory returns an error if this member's disk is not from the history with boundaries. It requires mutex.
-func (g *Group) checkHistory(otherURL string, boundaries []rollback.EpochBoundary) error {
+func (g *Group) checkHistory(otherURL string, boundaries []rollback.TermRangeBoundary) error {
 	if rollback.IsAbandoned(g.getCommittedState().id, boundaries) {
 		return g.newDivergenceError(otherURL)
 	}

@@ -162,7 +162,7 @@ func TestDiskWithAnAbandonedHistoryIsRefused(t *testing.T) {
 	}
 }
 
-func TestRecoveryFromOldDisksReusesNoEpoch(t *testing.T) {
+func TestRecoveryFromOldDisksReusesNoTermRange(t *testing.T) {
 	t.Parallel()
 	cluster := replicationtest.Start(t, "test", 3, openListService)
 	returning := cluster.Members[0]

@@ -41,9 +41,9 @@ type membership struct {
 	GroupID string   `json:"groupId,omitempty"` // Random; tells unrelated histories apart.
 	Index   uint64   `json:"index,omitempty"`   // Log index of the last change.
 	Members []Member `json:"members,omitempty"`
-	// Boundaries lacks those that a release without epochs has applied.
-	Boundaries []rollback.EpochBoundary `json:"boundaries,omitempty"`
-	Service    serviceState             `json:"service,omitzero"`
+	// Boundaries lacks those that a release without term ranges has applied.
+	Boundaries []rollback.TermRangeBoundary `json:"boundaries,omitempty"`
+	Service    serviceState                 `json:"service,omitzero"`
 }
 
 // withMembersOf returns the history of m, continued by another group.
@@ -93,8 +93,8 @@ func (m membership) buildConfState() *raftpb.ConfState {
 
 // applyEntry returns the membership after a committed entry, which follows one of previousTerm.
 func (m membership) applyEntry(previousTerm uint64, entry *raftpb.Entry) (_ membership, isChanged bool, _ error) {
-	if !rollback.IsSameEpoch(entry.GetTerm(), previousTerm) {
-		boundary := rollback.EpochBoundary{LastID: entryID{Term: previousTerm, Index: entry.GetIndex() - 1}, FirstID: raftlog.GetEntryID(entry)}
+	if !rollback.IsSameTermRange(entry.GetTerm(), previousTerm) {
+		boundary := rollback.TermRangeBoundary{LastID: entryID{Term: previousTerm, Index: entry.GetIndex() - 1}, FirstID: raftlog.GetEntryID(entry)}
 		m.Boundaries, isChanged = append(slices.Clip(m.Boundaries), boundary), true
 	}
 	if entry.GetType() == entryService {

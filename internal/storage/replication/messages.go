@@ -163,7 +163,7 @@ func (g *Group) substituteHeartbeat(sender *peer, streamNumber uint64) {
 	}
 	sender.heardAt = time.Now()
 	// Raft would confirm the committed entries without comparing them.
-	if rollback.IsSameEpoch(g.applied.Term, g.status.GetTerm()) {
+	if rollback.IsSameTermRange(g.applied.Term, g.status.GetTerm()) {
 		g.stepRaft(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.status.Lead), To: &g.id, Term: new(g.status.GetTerm())})
 	}
 }

@@ -227,7 +227,7 @@ func (g *Group) excludeAbandonedDisks(poll pollResult) error {
 	g.mutex.Unlock()
 	boundaries := slices.Clone(own.membership.Boundaries)
 	for url, status := range poll.statuses {
-		// A wrong clock can give the abandoned history the later epoch. The one that has a leader then continues.
+		// A wrong clock can give the abandoned history the later term range. The one that has a leader then continues.
 		isSuperseded := rollback.IsAbandoned(own.id, status.Boundaries) || status.IsLeader && rollback.IsAbandoned(status.CommittedID, own.membership.Boundaries)
 		if status.Membership.GroupID == own.membership.GroupID && isSuperseded {
 			return g.newDivergenceError(url)
@@ -318,7 +318,7 @@ func (g *Group) adoptAssessment(assessment rollback.Assessment, poll pollResult,
 	state := &g.log.HardState
 	state.Term, state.Vote = max(state.Term, poll.getHighestTerm()), g.id // The vote stands for any that this member may have cast in that term.
 	if assessment.SuspectsRollback && len(current.listVoterURLs()) > 1 {
-		state.Term = rollback.GetNextEpochTerm(state.Term, g.node.Now())
+		state.Term = rollback.GetNextRangeStart(state.Term, g.node.Now())
 	}
 	if g.election.voteFloor.IsBefore(assessment.VoteFloor) {
 		g.election.voteFloor = assessment.VoteFloor

@@ -26,7 +26,7 @@ import (
 )
 
 // Every restore ends in the same way, before Raft starts: the disk has a snapshot and committed entries up to the chosen
-// point, followed by an entryService of a new epoch. The member then applies that log as after any restart.
+// point, followed by an entryService of a new term range. The member then applies that log as after any restart.
 
 // restoreSyncBytes bounds the memory of the entries that a restore has appended.
 const restoreSyncBytes = 16 << 20
@@ -104,7 +104,7 @@ func (r *replica) syncLog() error {
 	return r.log.Commit()
 }
 
-// beginIncarnation durably appends the entries of a new epoch after index lastIndex: the service, the commands of
+// beginIncarnation durably appends the entries of a new term range after index lastIndex: the service, the commands of
 // tail, and the release of what was prepared. The events of tail thus get new numbers.
 func (r *replica) beginIncarnation(service serviceState, term, lastIndex uint64, tail []*raftpb.Entry) error {
 	service.StartIndex = lastIndex + 1
@@ -161,7 +161,7 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 		return err
 	}
 	claim := logarchive.Claim{Member: archiveSource{g}.Describe(), IsByOperator: input.Disk.IsBackup, SelectTerm: func(highestTerm uint64) uint64 {
-		return rollback.GetNextEpochTerm(max(highestTerm, g.log.HardState.Term, poll.getHighestTerm())+1, g.node.Now())
+		return rollback.GetNextRangeStart(max(highestTerm, g.log.HardState.Term, poll.getHighestTerm())+1, g.node.Now())
 	}}
 	grant, err := restore.TakeOver(ctx, claim)
 	if err != nil {
@@ -217,7 +217,7 @@ func (g *Group) detachBackup() error {
 		g.logger.Warn("this backup is from a service with an archive, and starts without the later changes and the blobs that are there")
 	}
 	service := serviceState{Incarnation: max(former.Incarnation+1, uint64(max(now.Unix(), 0)))}
-	if err := g.beginIncarnation(service, rollback.GetNextEpochTerm(g.log.HardState.Term+1, now), g.log.GetLastID().Index, nil); err != nil {
+	if err := g.beginIncarnation(service, rollback.GetNextRangeStart(g.log.HardState.Term+1, now), g.log.GetLastID().Index, nil); err != nil {
 		return err
 	}
 	return errors.Join(g.reloadDisk(false), g.saveRunFile(runFile{}))
@@ -268,7 +268,7 @@ func RestoreArchive(ctx context.Context, fs vfs.FS, dataDir, role string, log *l
 		}
 		grant, err := restore.TakeOver(ctx, logarchive.Claim{
 			Member: logarchive.Member{RunID: runID}, IsByOperator: true, IsStopped: true,
-			SelectTerm: func(highestTerm uint64) uint64 { return rollback.GetNextEpochTerm(highestTerm+1, time.Now()) },
+			SelectTerm: func(highestTerm uint64) uint64 { return rollback.GetNextRangeStart(highestTerm+1, time.Now()) },
 		})
 		if err != nil {
 			return fmt.Errorf("%w; the former service may have stopped, so repeat the restore", err)
