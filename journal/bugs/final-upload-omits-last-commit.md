@@ -19,5 +19,8 @@ the final upload of an earlier leader. It now finds the end again.
 
 `finalupload_test.go` forces both schedules, and each of its cases fails without the change.
 
+**The first guess was a second way to fail**, though not the observed one. After a pause of the whole machine, the restore's timer expired before the former service
+could read the record. The wait for a lease now excludes pauses of its own process, as [other timeouts](../decisions/timeouts-and-pauses.md) do.
+
 **What remains.** A restore waits one lease for the former service, and cannot tell a stalled one from a dead one. If that service stalls for longer, its last
 second of commits is recovered only from relays and views, as after the loss of its disks.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
-	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // A sole voter's lease needs no renewal, so an idle service writes nothing. A process that wants it sets an expiry, which
@@ -32,6 +32,14 @@ var (
 // GetLeaseDuration returns how long a process that reaches the archive can take to notice a change of the record.
 func (l *Log) GetLeaseDuration() time.Duration { return leasePollCount * l.options.PollInterval }
 
+// waitForLeaseDuration excludes pauses of this process, which may also have paused the holder on the same machine.
+func (l *Log) waitForLeaseDuration(ctx context.Context) error {
+	leaseCtx, cancel := activetime.WithTimeout(ctx, l.GetLeaseDuration())
+	defer cancel()
+	<-leaseCtx.Done()
+	return context.Cause(ctx)
+}
+
 // IsLeaseReleased reports whether the last holder has shut down cleanly.
 func (m *Manifest) IsLeaseReleased() bool {
 	return slices.Contains(slices.Collect(maps.Values(m.Runs)), Run{ID: m.Lease.Holder, IsStopped: true})
@@ -50,8 +58,8 @@ func (l *Log) ChallengeLease(ctx context.Context) (archive.Lease, error) {
 		}
 		return nil
 	})
-	if err == nil && syncutil.Sleep(ctx, l.GetLeaseDuration(), nil) != nil {
-		err = context.Cause(ctx)
+	if err == nil {
+		err = l.waitForLeaseDuration(ctx)
 	}
 	return manifest.Lease, err
 }

@@ -14,7 +14,6 @@ import (
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
-	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
@@ -231,7 +230,7 @@ func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 		return nil
 	})
 	if err == nil && claim.IsByOperator { // The former service, which Runs may not list, stops and archives its last entries.
-		err = syncutil.Sleep(ctx, r.log.GetLeaseDuration(), nil)
+		err = r.log.waitForLeaseDuration(ctx)
 	}
 	var fence uint64
 	if err == nil {
