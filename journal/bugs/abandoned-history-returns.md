@@ -31,7 +31,7 @@ appends deadlocks a follower whose acknowledgement was lost. Replacing the disk 
 abandoned writes.
 
 An independent, model-run check broke the first version twice. It numbered epochs consecutively, so a rollback of all disks to before a
-reboot reused one (`TestRecoveryFromOldDisksReusesNoEpoch`). And only an idle member stored its commit index, so a disk could keep the
+reboot reused one (`TestRecoveryFromOldDisksReusesNoTermRange`). And only an idle member stored its commit index, so a disk could keep the
 event of one abandoned entry (`TestDiskWithOnlyAnAbandonedEventIsRefused`).
 
 ## Cost
