@@ -233,6 +233,12 @@ func TestRaftLogIsKeptForTheArchiveUpToALimit(t *testing.T) {
 				expected += formatCommand(2 * number)[2:]
 			}
 			time.Sleep(4 * testPollInterval) // Maintenance trims twice a second.
+			daemontest.WaitUntil(t, "a log beyond the limit is trimmed", func() error {
+				if _, err := service.members[0].disk.Stat("/data/replica/raft/0000000000000000000.segment"); err == nil && name == "beyond" {
+					return errors.New("the first segment exists")
+				}
+				return nil
+			})
 			service.setFault(objectstoretest.Fault{})
 			service.waitUntilArchived()
 			if hasGap := len(service.readManifest().Timelines) > 1; hasGap != (name == "beyond") {
