@@ -106,7 +106,12 @@ func Parse(text string) (*Token, error) {
 
 // VerifySignature checks the token against the issuer's current signing key.
 func (t *Token) VerifySignature(key signing.PublicKey) error {
-	if t.algorithm != getAlgorithm(key.Curve()) || key.Verify(t.digest, normalizeSignature(t.signature, key.Curve())) != nil {
+	return t.VerifySignatureWith(key, signing.PublicKey.Verify)
+}
+
+// VerifySignatureWith is VerifySignature with an equivalent of signing.PublicKey.Verify.
+func (t *Token) VerifySignatureWith(key signing.PublicKey, verify func(signing.PublicKey, [32]byte, []byte) error) error {
+	if t.algorithm != getAlgorithm(key.Curve()) || verify(key, t.digest, normalizeSignature(t.signature, key.Curve())) != nil {
 		return newError("BadJwtSignature", "token is not signed by the current signing key of %s", t.Issuer)
 	}
 	return nil

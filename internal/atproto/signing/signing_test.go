@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
@@ -180,5 +181,27 @@ func BenchmarkVerifyBatch(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/signature")
 		})
+	}
+}
+
+func TestBatcherGivesEachCallerItsOwnResult(t *testing.T) {
+	var batcher Batcher
+	for _, callerCount := range []int{1, 7, 8, 9, 200} {
+		var callers sync.WaitGroup
+		started := make(chan struct{})
+		for index := range callerCount {
+			item, isValid := generateItem([]Curve{K256, K256, K256, K256, P256}[index%5], index), index%3 != 1
+			if !isValid {
+				item.Digest[0] ^= 1
+			}
+			callers.Go(func() {
+				<-started
+				if err := batcher.Verify(item.Key, item.Digest, item.Signature); (err == nil) != isValid {
+					t.Errorf("caller %d of %d: error = %v, expected a valid signature: %t", index, callerCount, err, isValid)
+				}
+			})
+		}
+		close(started)
+		callers.Wait()
 	}
 }

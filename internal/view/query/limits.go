@@ -152,6 +152,13 @@ func (p *permits) endTurn() {
 	}
 }
 
+// endTurnWithCost also charges the work that follows without a turn.
+func (p *permits) endTurnWithCost(laterCost time.Duration) {
+	p.beginLaterTurn()
+	p.turnStart -= laterCost
+	p.endTurn()
+}
+
 // getFillKey has a background class, because only such a turn keeps counting while its holder is blocked.
 func (p *permits) getFillKey() scheduler.Key {
 	return scheduler.Key{Class: scheduler.Bulk, Tenant: p.key.Tenant, Account: p.key.Account}
@@ -207,9 +214,7 @@ func (p *permits) beginWaiting() error {
 }
 
 func (p *permits) beginSending(body []byte) error {
-	p.beginLaterTurn()
-	p.turnStart -= sendCost + time.Duration(len(body))*sendCostPerByte
-	p.endTurn()
+	p.endTurnWithCost(sendCost + time.Duration(len(body))*sendCostPerByte)
 	if p.unsentBytes = int64(cap(body)); p.limits.unsentBytes.Add(p.unsentBytes) <= unchargedBytes {
 		return nil
 	}

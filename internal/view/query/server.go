@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/view/feedgen"
@@ -70,6 +71,7 @@ type Server struct {
 	hostStatuses *hostStatuses
 	cache        *cache.Cache
 	tokens       tokenCache
+	signatures   signing.Batcher
 	metrics      *metrics
 	limits       limits
 

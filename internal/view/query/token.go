@@ -24,6 +24,8 @@ import (
 const (
 	// tokenCacheDivisor is the fraction of Config.CacheBytes that holds verified tokens.
 	tokenCacheDivisor = 64
+	// signatureCost is about what one signature takes by itself.
+	signatureCost = 70 * time.Microsecond
 	// identityTimeout bounds the wait for the identity of a token's issuer to be confirmed.
 	identityTimeout = 2 * time.Second
 )
@@ -192,7 +194,9 @@ func (x *exchange) verifyWithCachedKey(ctx context.Context, token *servicetoken.
 	if !lookup.key.Defined() {
 		return signing.PublicKey{}, newAuthenticationError("this view knows no signing key of the token's issuer %s", token.Issuer)
 	}
-	return lookup.key, token.VerifySignature(lookup.key)
+	x.endTurnWithCost(signatureCost) // The batch's duration includes the work of other reads.
+	defer x.beginLaterTurn()
+	return lookup.key, token.VerifySignatureWith(lookup.key, x.server.signatures.Verify)
 }
 
 // keyLookup reads an account's signing key, so that a signature can be verified outside the
