@@ -16,8 +16,9 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// maxFeedHeadStreams bounds the snapshots of feed heads that an indexer sends at once. A refused query node retries.
-const maxFeedHeadStreams = 8
+// maxFeedHeadStreams bounds the snapshots of feed heads that an indexer sends at once. All query nodes of a view ask together
+// after a backfill or a reset. One that is refused retries, but meanwhile serves timelines at a hundred times their cost.
+const maxFeedHeadStreams = 32
 
 // ReadFeedHeads implements feedhead.Source.
 func (x *Indexer) ReadFeedHeads(ctx context.Context, minPosition viewstate.FeedPosition, visit func(chunk []byte) error) (viewstate.FeedPosition, error) {
