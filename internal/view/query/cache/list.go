@@ -265,18 +265,27 @@ func (l *List) loadResult(query *viewstate.Query, result *viewstate.Result) {
 			w.items = w.items[:length]
 		}
 	}
-	previousLength := len(w.items)
-	w.items = slices.Grow(w.items, len(result.Entries))
-	for index := range result.Entries {
-		if entry := &result.Entries[index]; w.contains(l.getPosition(entry)) {
-			w.items = append(w.items, l.newItem(entry))
-		}
-	}
-	if previousLength > 0 && len(w.items) > previousLength {
-		slices.SortFunc(w.items, func(a, b Item) int { return a.Position().Compare(b.Position()) })
+	if len(result.Entries) > 0 {
+		w.items = l.mergeEntries(w, result.Entries)
 	}
 	w.limitLength(l.getLoadLength(w))
 	l.updateNewestTime()
+}
+
+// mergeEntries returns the first items of w and of entries, which are in list order: up to one more than the window keeps.
+func (l *List) mergeEntries(w *window, entries []viewstate.Entry) []Item {
+	maxLength, rest := l.getLoadLength(w)+1, w.items
+	merged := make([]Item, 0, min(len(rest)+len(entries), maxLength))
+	for index := 0; index < len(entries) && len(merged) < maxLength; index++ {
+		if position := l.getPosition(&entries[index]); w.contains(position) {
+			earlierCount, _ := (&window{items: rest}).search(position)
+			earlierCount = min(earlierCount, maxLength-len(merged))
+			if merged, rest = append(merged, rest[:earlierCount]...), rest[earlierCount:]; len(merged) < maxLength {
+				merged = append(merged, l.newItem(&entries[index]))
+			}
+		}
+	}
+	return append(merged, rest[:min(len(rest), maxLength-len(merged))]...)
 }
 
 func (l *List) applyEvent(event event) {
