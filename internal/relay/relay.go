@@ -74,7 +74,8 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	r.group = r.storage.group
 	// Most of the memory caches rows, which are ten times cheaper to read than the stores' blocks.
 	r.identities, err = identity.OpenMirror(node, identity.Config{
-		DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, KeepsLog: true, Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2,
+		DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, KeepsLog: true, BatchesReads: true,
+		Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.group.Close())

@@ -26,12 +26,13 @@ const (
 // starts. A completed read satisfies the tickets of every lower number too,
 // because it started later than the reads that they asked for.
 type barrierState struct {
-	requested chan struct{} // Holds a value while some ticket needs a read that has not started.
+	requested    chan struct{} // Holds a value while some ticket needs a read that has not started.
+	batchesReads bool
 
 	mutex   sync.Mutex
-	started uint64        // Number of the last read that started.
-	latency time.Duration // A moving average.
-	onStart func()        // May be nil.
+	started uint64                            // Number of the last read that started.
+	latency time.Duration                     // A moving average.
+	onStart func(batchInterval time.Duration) // May be nil.
 	status  barrierStatus
 }
 
@@ -44,8 +45,8 @@ type barrierStatus struct {
 	advanced       chan struct{} // Closed when completed increases.
 }
 
-func newBarrierState() *barrierState {
-	return &barrierState{requested: make(chan struct{}, 1), status: barrierStatus{advanced: make(chan struct{})}}
+func newBarrierState(batchesReads bool) *barrierState {
+	return &barrierState{requested: make(chan struct{}, 1), batchesReads: batchesReads, status: barrierStatus{advanced: make(chan struct{})}}
 }
 
 func (b *barrierState) getStatus() barrierStatus {
@@ -74,7 +75,7 @@ func (b *barrierState) beginRead() uint64 {
 	default:
 	}
 	if b.started++; b.onStart != nil {
-		b.onStart()
+		b.onStart(b.computeBatchInterval())
 	}
 	return b.started
 }
@@ -97,8 +98,16 @@ func averageLatency(average, sample time.Duration) time.Duration {
 
 // getReadInterval returns the time between the starts of two reads.
 func (b *barrierState) getReadInterval() time.Duration {
+	if b.batchesReads {
+		return maxReadInterval
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	return b.computeBatchInterval()
+}
+
+// computeBatchInterval returns the time for which inputs should accumulate at the present load. It requires mutex.
+func (b *barrierState) computeBatchInterval() time.Duration {
 	if b.status.lastError != nil || b.started > b.status.completed+1 { // No latency is measured while reads hang.
 		return maxReadInterval
 	}
@@ -189,7 +198,8 @@ func (m *Mirror) LastBarrierStart() time.Time {
 }
 
 // SetReadObserver makes each read call onStart, which must not block or call the mirror, in place of an earlier observer.
-func (m *Mirror) SetReadObserver(onStart func()) {
+// batchInterval is the time between two reads without Config.BatchesReads.
+func (m *Mirror) SetReadObserver(onStart func(batchInterval time.Duration)) {
 	m.barrier.mutex.Lock()
 	defer m.barrier.mutex.Unlock()
 	m.barrier.onStart = onStart

@@ -62,6 +62,8 @@ type Config struct {
 	KeepsLog bool
 	// RelayURLs are the normalized URLs of the relays with which checkpoints are compared.
 	RelayURLs []string
+	// BatchesReads starts reads maxReadInterval apart at any latency, for a node whose urgent output does not wait for a barrier.
+	BatchesReads bool
 }
 
 // Mirror is a validated, persistent copy of the directory's identities.
@@ -112,7 +114,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		recoveries:  make(chan int64),
 		logger:      node.Logger,
 		resolver:    NewResolver(node.Network, config.DirectoryURL),
-		barrier:     newBarrierState(),
+		barrier:     newBarrierState(config.BatchesReads),
 		coverage:    relayCoverage{currentAt: time.Now()},
 		warnings:    rate.Sometimes{Interval: warningInterval},
 		fatalErrors: make(chan error, 1),

@@ -8,7 +8,7 @@ import (
 
 func TestReadIntervalFollowsTheLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		state := newBarrierState()
+		state := newBarrierState(false)
 		expectInterval := func(description string, expected time.Duration) {
 			t.Helper()
 			if actual := state.getReadInterval(); (actual - expected).Abs() > expected/100 {
@@ -27,4 +27,14 @@ func TestReadIntervalFollowsTheLatency(t *testing.T) {
 		state.beginRead()
 		expectInterval("while reads hang", maxReadInterval)
 	})
+}
+
+func TestBatchedReadsReportTheIntervalOfTheirLatency(t *testing.T) {
+	state := newBarrierState(true)
+	var batchInterval time.Duration
+	state.onStart = func(interval time.Duration) { batchInterval = interval }
+	state.beginRead()
+	if readInterval := state.getReadInterval(); readInterval != maxReadInterval || batchInterval != minReadInterval {
+		t.Errorf("read interval = %s, batch interval = %s, expected %s and %s", readInterval, batchInterval, maxReadInterval, minReadInterval)
+	}
 }

@@ -181,7 +181,7 @@ func (d *virtualDirectory) StartBarrier() env.Barrier {
 	return virtualTicket(syncutil.SelectLatest(time.Now(), d.downUntil).Add(virtualRoundTrip))
 }
 
-func (d *virtualDirectory) SetReadObserver(func()) {}
+func (d *virtualDirectory) SetReadObserver(func(time.Duration)) {}
 
 func (d *virtualDirectory) stopFor(duration time.Duration) {
 	d.mu.Lock()

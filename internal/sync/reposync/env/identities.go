@@ -30,7 +30,7 @@ type identitySource interface {
 	LastBarrierStart() time.Time
 	CountAccountsByHost() map[string]int64
 	StartBarrier() Barrier
-	SetReadObserver(onStart func())
+	SetReadObserver(onStart func(batchInterval time.Duration))
 }
 
 // Barrier is an identity.Ticket.

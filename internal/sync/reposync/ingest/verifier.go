@@ -31,6 +31,11 @@ type verifyQueue struct {
 	// isFlushing is set from when a barrier has started or passed until the queue is empty. It needs no lock.
 	isFlushing atomic.Bool
 	hasInputs  atomic.Bool // It says that count is positive.
+
+	// A relay's commits are forwarded without a barrier, so flushTimer ends their wait batchInterval after the last batch.
+	flushTimer    *time.Timer  // Nil in a view.
+	batchInterval atomic.Int64 // A time.Duration.
+	emptiedAt     time.Time
 }
 
 func (g *Pipeline) queueVerification(in *repotable.Input) {
@@ -42,6 +47,7 @@ func (g *Pipeline) queueVerification(in *repotable.Input) {
 	src.unverified.Push(in)
 	if waiting.count++; waiting.count == 1 {
 		waiting.hasInputs.Store(true)
+		waiting.scheduleFlush()
 	}
 	if in.HasPassedBarrier {
 		waiting.isFlushing.Store(true)
@@ -57,8 +63,24 @@ func (q *verifyQueue) isDue() bool {
 	return q.count > 0 && q.isFlushing.Load() || q.count >= maxVerifyBatchSize
 }
 
-// observeReadStart is called without the engine's mutex.
-func (g *Pipeline) observeReadStart() {
+func (q *verifyQueue) scheduleFlush() {
+	if q.flushTimer == nil {
+		return
+	}
+	if delay := time.Duration(q.batchInterval.Load()) - time.Since(q.emptiedAt); delay > 0 {
+		q.flushTimer.Reset(delay)
+	} else {
+		q.isFlushing.Store(true)
+	}
+}
+
+// observeReadStart is called without the engine's mutex, like flushVerifyQueue.
+func (g *Pipeline) observeReadStart(batchInterval time.Duration) {
+	g.verifyQueue.batchInterval.Store(int64(batchInterval))
+	g.flushVerifyQueue()
+}
+
+func (g *Pipeline) flushVerifyQueue() {
 	if g.verifyQueue.hasInputs.Load() {
 		g.verifyQueue.isFlushing.Store(true)
 		g.verifierWake.Notify()
@@ -122,7 +144,8 @@ func (v *verifier) exchangeTasks() bool {
 	g, waiting := v.pipeline, &v.pipeline.verifyQueue
 	g.env.Lock()
 	defer g.env.Unlock()
-	if v.Deliver(time.Now()); !waiting.isDue() {
+	now := time.Now()
+	if v.Deliver(now); !waiting.isDue() {
 		return false
 	}
 	v.batchFactor = min(1+waiting.count/(g.env.ProcessorCount*maxVerifyBatchSize), g.getMaxBatchFactor())
@@ -135,6 +158,7 @@ func (v *verifier) exchangeTasks() bool {
 		if waiting.count--; waiting.count == 0 {
 			waiting.hasInputs.Store(false)
 			waiting.isFlushing.Store(false)
+			waiting.emptiedAt = now
 		}
 		v.Add(in, len(in.Frame))
 		g.resumeIfDrained(src)
