@@ -83,13 +83,7 @@ func (s *session) readMessages(ctx context.Context, limit int, isQueued bool) er
 	}
 	events, err := s.cursor.PollThrough(s.releasedSeq, limit-measureMessages(s.messages))
 	defer clear(events)
-	var wallTime time.Time
-	if s.isAnnouncing {
-		wallTime = s.server.node.Now()
-	}
-	for _, event := range events {
-		s.selectEvent(event, wallTime)
-	}
+	s.selectEvents(events)
 	s.messages = s.filter.appendProgress(s.messages)
 	s.isCaughtUp = s.cursor.Seq() >= s.releasedSeq || s.isCaughtUp && s.unsentProgress.Seq == s.cursor.Seq() // A provisional commit is no backlog.
 	return err

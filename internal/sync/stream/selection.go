@@ -64,6 +64,12 @@ func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
 	shouldSkip := !s.isCaughtUp || !s.blocks.IsOn() || s.cursor.Seq() == 0 || maxBytes < MaxLiveFrameBytes
 	s.commits, hasMore = s.provisional.read(s.commits[:0], maxBytes, shouldSkip)
 	defer clear(s.commits)
+	if len(s.commits) == 0 {
+		return hasMore
+	}
+	cache := s.selectCache()
+	cache.lock()
+	defer cache.unlock()
 	seq := s.cursor.Seq()
 	if s.acceptsEarlyCopies {
 		seq = unloggedSeq
@@ -73,15 +79,39 @@ func (s *session) selectProvisional(maxBytes int) (hasMore bool) {
 			if s.acceptsEarlyCopies {
 				s.unlogged.addCommit(commit)
 			}
-			frame := s.packIfAccepted(frameID{commit: commit.CID}, commit.Frame)
+			frame := s.packIfAccepted(cache, frameID{commit: commit.CID}, commit.Frame)
 			s.messages, s.unsentProgress = append(s.messages, message{frame: frame, seq: seq}), firehose.Summary{}
 		}
 	}
 	return hasMore
 }
 
+// selectCache returns nil for a session that would only delay the others, and evict their frames.
+func (s *session) selectCache() *frameCache {
+	if !s.isAnnouncing || s.server.config.Log.LastSeq()-s.cursor.Seq() > summaryCacheSize {
+		return nil
+	}
+	return &s.server.frames
+}
+
+// selectEvents adds the messages of the events that the cursor has just returned.
+func (s *session) selectEvents(events []eventlog.Event) {
+	if len(events) == 0 {
+		return
+	}
+	cache, wallTime := s.selectCache(), time.Time{}
+	if s.isAnnouncing {
+		wallTime = s.server.node.Now()
+	}
+	cache.lock()
+	defer cache.unlock()
+	for _, event := range events {
+		s.selectEvent(cache, event, wallTime)
+	}
+}
+
 // selectEvent adds the message of an event, unless the subscriber does not need it. No message is larger than its event.
-func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
+func (s *session) selectEvent(cache *frameCache, event eventlog.Event, wallTime time.Time) {
 	frame := s.server.config.ExtractFrame(event.Payload)
 	// No subscriber accepts an oversized frame, and some would reconnect before it without end.
 	if s.filter.omitsEvent(frame, event.Seq) || !s.slots.Contains(int(event.Tag)) || len(frame) > firehose.MaxFrameSize {
@@ -89,7 +119,7 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 	}
 	loggedBytes := len(frame)
 	if s.isAnnouncing {
-		summary, isCommit := peekAnnounceable(frame)
+		summary, isCommit := cache.peekEvent(event.Seq, frame)
 		switch {
 		case isCommit && s.provisional.hasRead(summary.Commit):
 			s.unsentProgress, s.unsentProgressBytes = summary, len(frame)
@@ -99,7 +129,7 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 		case isCommit && mustAnnounce(summary, len(frame), wallTime):
 			frame = AppendAnnouncement(nil, summary, len(frame))
 		case isCommit:
-			frame = s.packIfAccepted(frameID{summary.Commit, event.Seq}, frame)
+			frame = s.packIfAccepted(cache, frameID{summary.Commit, event.Seq}, frame)
 		}
 	} else if s.acceptsEarlyCopies {
 		frame = s.announceIfCopied(frame)
@@ -107,9 +137,9 @@ func (s *session) selectEvent(event eventlog.Event, wallTime time.Time) {
 	s.messages, s.unsentProgress = append(s.messages, message{frame: frame, loggedBytes: loggedBytes}), firehose.Summary{}
 }
 
-func (s *session) packIfAccepted(id frameID, frame []byte) []byte {
+func (s *session) packIfAccepted(cache *frameCache, id frameID, frame []byte) []byte {
 	if s.acceptsPackedProofs {
-		return s.server.packed.packFrame(id, frame)
+		return cache.packFrame(id, frame)
 	}
 	return frame
 }

@@ -74,7 +74,7 @@ type Server struct {
 	memory      *scheduler.Budget   // For the batches that exceed a session's own buffer.
 	diskReads   *semaphore.Weighted // Of the sessions that are behind and have none of memory.
 	provisional provisionalQueue
-	packed      packedCache
+	frames      frameCache
 	sentFrames  prometheus.Counter
 	sentBytes   prometheus.Counter
 
