@@ -83,7 +83,7 @@ func (r *Relay) openSession(ctx context.Context) (*session, error) {
 	}
 	s.engine, err = reposync.NewEngine(r.node, reposync.Config{
 		Role: repostate.RoleRelay, Mirror: r.identities, Metrics: r.engineMetrics, Slots: ids.AllSlots, CacheBytes: r.config.CacheBytes / 8 * 3,
-		IsSinkCurrent: isCurrent, Forward: r.stream.Forward, CheckGrowth: r.group.CheckGrowth,
+		IsSinkCurrent: isCurrent, Forward: r.stream.Forward, IsForwarding: r.stream.IsForwarding, CheckGrowth: r.group.CheckGrowth,
 	}, s.sink)
 	if err != nil {
 		return nil, err

@@ -71,6 +71,8 @@ type Config struct {
 	IsSinkUnread func() bool
 	// Forward, if set, is offered the commits that a relay expects to apply, before their barrier. It must not block.
 	Forward func([]stream.ProvisionalCommit)
+	// IsForwarding, if set, reports that a view waits for those commits. They are then verified sooner, in smaller batches.
+	IsForwarding func() bool
 	// CheckGrowth fails while a disk of the sink is full. No change is submitted then. Default: that of the node's disk.
 	CheckGrowth func() error
 	// RetainsSpool leaves the spool's files for the node's next engine. If none will follow, the caller calls RemoveSpool.
@@ -129,7 +131,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	e := &Engine{config: config, monitor: env.NewMonitor()}
 	e.env = &env.Env{
 		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Selection: config.Selection, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
-		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, Forward: config.Forward,
+		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, Forward: config.Forward, IsForwarding: config.IsForwarding,
 		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
 		WallClock: node.Now, StartedAt: time.Now(),

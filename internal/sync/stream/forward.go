@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/platform/syncutil"
@@ -35,6 +36,7 @@ type provisionalQueue struct {
 	numbers     [2]map[cid.CID]int64 // The current generation, and the previous one.
 	added       chan struct{}        // Closed by the next commit; nil without waiters.
 	readerCount int
+	activeCount atomic.Int32 // Of the readers whose subscriber wants blocks.
 }
 
 // Forward offers commits to the subscribers that accept provisional ones. It does not block, or retain the slice.
@@ -61,10 +63,14 @@ func (s *Server) Forward(commits []ProvisionalCommit) {
 	}
 }
 
+// IsForwarding reports whether a subscriber is being sent the commits of Forward.
+func (s *Server) IsForwarding() bool { return s.provisional.activeCount.Load() > 0 }
+
 // provisionalReader is a session's position. It has sent the commits of its slots from firstNumber up to nextNumber.
 type provisionalReader struct {
 	queue                   *provisionalQueue
 	firstNumber, nextNumber int64
+	isActive                bool
 }
 
 func (q *provisionalQueue) openReader() *provisionalReader {
@@ -74,7 +80,20 @@ func (q *provisionalQueue) openReader() *provisionalReader {
 	return &provisionalReader{queue: q, firstNumber: q.nextNumber, nextNumber: q.nextNumber}
 }
 
+// setActive accepts a nil reader.
+func (r *provisionalReader) setActive(isActive bool) {
+	if r == nil || r.isActive == isActive {
+		return
+	}
+	if r.isActive = isActive; isActive {
+		r.queue.activeCount.Add(1)
+	} else {
+		r.queue.activeCount.Add(-1)
+	}
+}
+
 func (r *provisionalReader) close() {
+	r.setActive(false)
 	r.queue.mutex.Lock()
 	defer r.queue.mutex.Unlock()
 	r.queue.readerCount--

@@ -79,6 +79,26 @@ func TestProvisionalCommitsReplaceTheirEventsOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestServerIsForwardingOnlyWhileAViewTakesBlocks(t *testing.T) {
+	p, blocks := startCommitPublisher(t), stream.NewBlockSwitch()
+	waitForForwarding := func(expected bool) {
+		t.Helper()
+		daemontest.WaitUntil(t, fmt.Sprintf("IsForwarding() = %t", expected), func() error {
+			if p.server.IsForwarding() != expected {
+				return errors.New("it is unchanged")
+			}
+			return nil
+		})
+	}
+	subscribe(t, stream.Request{URL: p.url})
+	subscribe(t, stream.Request{URL: p.url, AcceptsAnnouncements: true, AcceptsProvisional: true, Blocks: blocks})
+	waitForForwarding(true)
+	for _, isOn := range []bool{false, true} {
+		blocks.Set(isOn)
+		waitForForwarding(isOn)
+	}
+}
+
 // Whatever the timing, a subscriber that resumes at any seq that it has received has every earlier commit.
 func TestEverySeqCoversTheCommitsBeforeIt(t *testing.T) {
 	const commitCount = 3000

@@ -13,6 +13,7 @@ import (
 
 // waitForWork returns once there may be something to send, and sets releasedSeq.
 func (s *session) waitForWork(ctx context.Context) error {
+	s.provisional.setActive(s.blocks.IsOn())
 	if s.cursor.Seq() < s.releasedSeq {
 		return ctx.Err()
 	}

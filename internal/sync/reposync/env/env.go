@@ -40,6 +40,7 @@ type Env struct {
 	Scheduler      *scheduler.Scheduler
 	Memory         *scheduler.Budget
 	Forward        func([]stream.ProvisionalCommit) // May be nil.
+	IsForwarding   func() bool                      // May be nil.
 	CheckGrowth    func() error                     // Fails while the sink's disk is full.
 	ProcessorCount int
 	DataDirectory  string

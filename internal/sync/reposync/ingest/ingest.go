@@ -82,9 +82,6 @@ func New(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer
 		subscriptions: make(map[*peer.Source]*subscription), firstCopies: make(map[cid.CID]*repotable.Input),
 		verifierWake: syncutil.NewSignal(), barriers: barrierQueue{wake: syncutil.NewSignal()}, WebBarriers: scheduler.NewBudget(maxWebBarriers),
 	}
-	if environment.Forward != nil {
-		g.verifyQueue.flushTimer = time.AfterFunc(0, g.flushVerifyQueue)
-	}
 	return g, g.loadInitialSeqs()
 }
 

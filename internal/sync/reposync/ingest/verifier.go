@@ -32,8 +32,8 @@ type verifyQueue struct {
 	isFlushing atomic.Bool
 	hasInputs  atomic.Bool // It says that count is positive.
 
-	// A relay's commits are forwarded without a barrier, so flushTimer ends their wait batchInterval after the last batch.
-	flushTimer    *time.Timer  // Nil in a view.
+	// A relay forwards commits without a barrier, so flushTimer ends their wait batchInterval after the last batch.
+	flushTimer    *time.Timer  // Nil until it is needed.
 	batchInterval atomic.Int64 // A time.Duration.
 	emptiedAt     time.Time
 }
@@ -47,7 +47,7 @@ func (g *Pipeline) queueVerification(in *repotable.Input) {
 	src.unverified.Push(in)
 	if waiting.count++; waiting.count == 1 {
 		waiting.hasInputs.Store(true)
-		waiting.scheduleFlush()
+		g.scheduleFlush()
 	}
 	if in.HasPassedBarrier {
 		waiting.isFlushing.Store(true)
@@ -63,14 +63,19 @@ func (q *verifyQueue) isDue() bool {
 	return q.count > 0 && q.isFlushing.Load() || q.count >= maxVerifyBatchSize
 }
 
-func (q *verifyQueue) scheduleFlush() {
-	if q.flushTimer == nil {
+// scheduleFlush is called for the first input of a batch.
+func (g *Pipeline) scheduleFlush() {
+	if g.env.IsForwarding == nil || !g.env.IsForwarding() {
 		return
 	}
-	if delay := time.Duration(q.batchInterval.Load()) - time.Since(q.emptiedAt); delay > 0 {
-		q.flushTimer.Reset(delay)
-	} else {
-		q.isFlushing.Store(true)
+	waiting := &g.verifyQueue
+	switch delay := time.Duration(waiting.batchInterval.Load()) - time.Since(waiting.emptiedAt); {
+	case delay <= 0:
+		waiting.isFlushing.Store(true)
+	case waiting.flushTimer == nil:
+		waiting.flushTimer = time.AfterFunc(delay, g.flushVerifyQueue)
+	default:
+		waiting.flushTimer.Reset(delay)
 	}
 }
 
