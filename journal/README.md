@@ -124,6 +124,7 @@ These entries explain most of today's design.
 - [A purge without proofs](decisions/purges-without-proofs.md)
 - [A relay on the Raft layer, without writing its stream twice](decisions/replicated-relay.md)
 - [A relay used half of eight processors](decisions/relay-saturation.md)
+- [A relay's cost per commit below saturation](decisions/relay-cost-at-peak.md)
 - [A relay's cost per commit, with and without AVX-512](decisions/relay-cost-per-commit.md)
 - [A view receives each frame once](decisions/one-copy-of-each-frame.md)
 - [CPU per commit in the sync pipeline](decisions/sync-pipeline-cost.md)
