@@ -95,6 +95,7 @@ These entries explain most of today's design.
 - [How a client finds the members of a replicated service](decisions/finding-members.md)
 - [One fsync for each commit of a single host, with two copies](decisions/one-fsync-with-two-copies.md)
 - [Spare nodes](decisions/spare-nodes.md)
+- [Splitting replication.Group](decisions/splitting-the-replicated-group.md)
 - [The cost of an idle group](decisions/idle-groups.md)
 - [The event log's files](decisions/event-log-format.md)
 - [The replicated write path](decisions/replicated-write-path.md)
@@ -149,6 +150,7 @@ These entries explain most of today's design.
 
 - [A count is exact, absent or marked](decisions/exact-counts.md)
 - [A feed loads new posts before it applies them](decisions/preloading-new-posts.md)
+- [A queue of fills for each partition](decisions/fill-queues.md)
 - [A read keeps the snapshot at which it began](decisions/pinned-reads.md)
 - [A reader's follows and likes, without packed rows](decisions/first-read.md)
 - [A timeline waits for memory](decisions/read-memory-latency.md) (**partly superseded** by [Cells live in segments that the collector does not scan](decisions/cache-segments.md))
@@ -172,6 +174,7 @@ These entries explain most of today's design.
 - [Overload of a query node](decisions/read-overload.md) (**superseded** by [Admitting reads without a queue](decisions/admission-without-a-queue.md))
 - [Reading a viral post](decisions/hot-objects.md)
 - [Reads while a partition is down or slow](decisions/partial-responses.md)
+- [Resized images and video from the view](decisions/media-through-the-view.md)
 - [Restarting a view under reads](decisions/warm-start.md)
 - [Scheduling a view's storage, and one memory budget](decisions/scheduling-storage.md)
 - [Search in segments](decisions/search-segments.md)
@@ -205,7 +208,6 @@ These entries explain most of today's design.
 
 ### Web client and Go client
 
-- [Resized images and video from the view](decisions/media-through-the-view.md)
 - [The web client: no build step, and where credentials go](decisions/web-client.md)
 - [Verifying a post in the browser](decisions/web-provenance.md)
 
@@ -235,6 +237,7 @@ These entries explain most of today's design.
 - [The peak load after the overload redesign](measurements/peak-after-the-overload-redesign.md)
 - [The purges at a smaller scale](measurements/purges-at-a-smaller-scale.md)
 - [The redesigned read and write paths at full size](measurements/redesigned-paths-at-full-size.md)
+- [The runs on many machines after the spreading of leaders](measurements/final-runs-on-many-machines.md)
 - [The whole network on 1,000 machines](measurements/whole-network-run.md)
 - [The workloads at full size](measurements/full-size-runs.md)
 - [What limits a view's ingestion](measurements/view-ingestion-limits.md)
@@ -325,7 +328,6 @@ These entries explain most of today's design.
 - [`QueryView` got 501 for an app's query](bugs/app-query-through-the-host.md)
 - [Saving settings erased newer private state while an account was deactivated](bugs/preferences-erase-private-state.md)
 - [The fifth attempt of an overtaken request undid a later write](bugs/fifth-attempt-undoes-later-write.md)
-- [The final upload omitted the last commit](bugs/final-upload-omits-last-commit.md)
 - [The host's own retries used up an account's rate limit](bugs/attempts-consume-rate-limit.md)
 - [The host's pages accepted a password of one character](bugs/short-password-at-reset.md)
 - [The host's proxy followed redirects](bugs/proxy-follows-redirects.md)
@@ -457,6 +459,7 @@ These entries explain most of today's design.
 
 - [A host on an old disk started without the relay that had its last commit](bugs/old-disk-skips-silent-relay.md)
 - [A host that restarts on an empty disk denies its accounts](bugs/empty-host-denies-accounts.md)
+- [A key rotation on an old disk took a view back](bugs/rotation-on-an-old-disk.md)
 - [A late relay fenced new accounts repeatedly](bugs/late-relay-fences-repeatedly.md)
 - [A late relay's cursor counted as a loss](bugs/late-relay-cursor-counts-as-a-loss.md)
 - [A lying relay fenced accounts, or returned an old seal](bugs/lying-relay-in-recovery.md)
@@ -489,6 +492,7 @@ These entries explain most of today's design.
 - [An old disk from a group of one elects itself](bugs/old-disk-of-sole-voter.md)
 - [FutureCursor lowered the seq that a relay had stored for a host](bugs/future-cursor-lowers-stored-seq.md)
 - [The backup of an empty node replaced a complete backup](bugs/backup-of-empty-node-replaces-backup.md)
+- [The final upload omitted the last commit](bugs/final-upload-omits-last-commit.md)
 - [The first commit after a restore declares the revisions that it skips](bugs/first-commit-after-a-restore.md)
 - [The former group served beside a restored host](bugs/former-group-after-restore.md)
 - [The import of a restored head leaves `RepoBehind`](bugs/import-of-the-restored-head.md)
@@ -532,6 +536,7 @@ These entries explain most of today's design.
 - [A view never erased an account that a standard host had deleted](bugs/standard-deletion-is-not-erased.md)
 - [A view that lagged in a purge lost its backlog, and fetched the repositories](bugs/purge-outlasts-the-relays-retention.md)
 - [A view that was paused during a catch-up fetched undamaged repositories](bugs/paused-view-drops-its-backlog.md)
+- [A view waited for a commit from before its first subscription](bugs/late-first-subscription.md)
 - [A view without relays alternated between stale and ready](bugs/staleness-flaps-without-relays.md)
 - [A view's restart discarded its spooled backlog](bugs/restart-discards-spooled-backlog.md)
 - [Accounts that moved in bypassed a relay's limit](bugs/moved-accounts-bypass-limit.md)
