@@ -90,7 +90,7 @@ func (g *Group) WaitUntilArchived(ctx context.Context) error {
 	g.mutex.Lock()
 	index := g.applied.Index
 	g.mutex.Unlock()
-	if g.waitForArchive(ctx, index, 0) != nil {
+	if g.waitForArchive(ctx, index, archiveWaitPolls*g.config.Archive.PollInterval) != nil {
 		return ErrNotArchived
 	}
 	return nil
@@ -101,10 +101,8 @@ func (g *Group) isArchived() bool {
 	return g.archiver.log != nil && g.archiver.service.Load().ID != ""
 }
 
-// waitForArchive allows more time for byteCount bytes.
-func (g *Group) waitForArchive(ctx context.Context, index uint64, byteCount int) error {
-	timeout := time.Duration(archiveWaitPolls+byteCount>>20) * g.config.Archive.PollInterval
-	ctx, cancel := activetime.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: no upload was confirmed within %v", archive.ErrUnavailable, timeout))
+func (g *Group) waitForArchive(ctx context.Context, index uint64, timeout time.Duration) error {
+	ctx, cancel := activetime.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: no upload was confirmed within %v", archive.ErrUnavailable, timeout.Round(time.Millisecond)))
 	defer cancel()
 	return g.archiver.progress.Wait(ctx, index)
 }

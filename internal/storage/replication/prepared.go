@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,12 +43,21 @@ type preparedQueue struct {
 type preparedCommand struct {
 	index     uint64
 	sizeBytes int
+	addedAt   time.Time
+}
+
+// computeTimeout returns how long the command may still wait for its upload. The time that it has waited behind an earlier
+// upload counts, because its proposer may be delaying other requests.
+func (c preparedCommand) computeTimeout(now time.Time, pollInterval time.Duration) time.Duration {
+	const minPolls = 2
+	remaining := max(archiveWaitPolls*pollInterval-now.Sub(c.addedAt), minPolls*pollInterval)
+	return remaining + time.Duration(c.sizeBytes>>20)*pollInterval
 }
 
 func (q *preparedQueue) load(reader pebble.Reader) error {
 	q.commands = nil
 	return store.Scan(reader, store.PrefixBounds(preparedPrefix), func(key, command []byte) error {
-		q.commands = append(q.commands, preparedCommand{binary.BigEndian.Uint64(key[len(preparedPrefix):]), len(command)})
+		q.commands = append(q.commands, preparedCommand{binary.BigEndian.Uint64(key[len(preparedPrefix):]), len(command), time.Now()})
 		return nil
 	})
 }
@@ -84,7 +94,7 @@ func (g *Group) applyPrepare(tx *Transaction, entry *raftpb.Entry, proposal *Pro
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	queue := &g.archiver.prepared
-	queue.commands = append(queue.commands, preparedCommand{entry.GetIndex(), len(entry.GetData())})
+	queue.commands = append(queue.commands, preparedCommand{entry.GetIndex(), len(entry.GetData()), time.Now()})
 	if proposal != nil {
 		queue.proposals[entry.GetIndex()] = proposal
 	}
@@ -151,7 +161,7 @@ func (g *Group) releasePrepared(ctx context.Context) error {
 			continue
 		}
 		decision, lastIndex := entryRelease, commands[len(commands)-1].index
-		if err := g.waitForArchive(ctx, commands[0].index, commands[0].sizeBytes); err == nil {
+		if err := g.waitForArchive(ctx, commands[0].index, commands[0].computeTimeout(time.Now(), g.config.Archive.PollInterval)); err == nil {
 			lastIndex = progress.GetArchivedIndex()
 		} else if decision = entryCancel; ctx.Err() == nil {
 			progress.SetFailure(err)
