@@ -64,7 +64,7 @@ func (r *Reader) GetMark(age time.Duration) Mark {
 func (a *Actor) IsCoveredBy(mark Mark) bool { return a.Found && a.observedTime < mark.time }
 
 // GetMediaURL returns Config.MediaURL.
-func (r *Reader) GetMediaURL() string { return r.generation.cache.config.MediaURL }
+func (r *Reader) GetMediaURL() string { return r.instance.cache.config.MediaURL }
 
 func newActor(didKey Key, did ids.DID, mediaURL string) *Actor {
 	return &Actor{Key: didKey, mediaURL: mediaURL, Account: viewstate.Account{DID: did}}

@@ -78,14 +78,14 @@ func (f *feed) runBarrierWorker(ctx context.Context) error {
 		callCtx, cancel := activetime.WithTimeout(ctx, barrierTimeout)
 		round.err = f.callBarrier(callCtx, round.awaited)
 		cancel()
-		if ctx.Err() == nil { // Otherwise the waiters learn from generation.ended whether to retry.
+		if ctx.Err() == nil { // Otherwise the waiters learn from instance.ended whether to retry.
 			close(round.done)
 		}
 	}
 }
 
 func (f *feed) callBarrier(ctx context.Context, dids []ids.DID) error {
-	f.generation.cache.metrics.barriers.Inc()
+	f.instance.cache.metrics.barriers.Inc()
 	_, err := f.callPartition(ctx, func(*feedState) (viewstate.FeedPosition, error) {
 		return f.partition.Barrier(ctx, dids)
 	})
@@ -99,8 +99,8 @@ func (f *feed) passBarrier(ctx context.Context, dids []ids.DID) error {
 	}
 	select {
 	case <-round.done:
-	case <-f.generation.ended.Done():
-		return context.Cause(f.generation.ended)
+	case <-f.instance.ended.Done():
+		return context.Cause(f.instance.ended)
 	case <-ctx.Done():
 		return f.wrapError(context.Cause(ctx))
 	}
@@ -110,10 +110,10 @@ func (f *feed) passBarrier(ctx context.Context, dids []ids.DID) error {
 	return round.err
 }
 
-func (g *generation) groupByFeed(dids []ids.DID) (map[*feed][]ids.DID, error) {
+func (x *instance) groupByFeed(dids []ids.DID) (map[*feed][]ids.DID, error) {
 	groups := make(map[*feed][]ids.DID)
 	for _, did := range dids {
-		owner, err := g.findFeed(did)
+		owner, err := x.findFeed(did)
 		if err != nil {
 			return nil, err
 		}
@@ -125,7 +125,7 @@ func (g *generation) groupByFeed(dids []ids.DID) (map[*feed][]ids.DID, error) {
 // Barrier returns once the cache reflects every change to the identities of dids that the directory
 // acknowledged before the call. Those repositories that need repair are repaired before others.
 func (c *Cache) Barrier(ctx context.Context, dids ...ids.DID) error {
-	return c.retryIfSuperseded(func(current *generation) error {
+	return c.retryIfSuperseded(func(current *instance) error {
 		groups, err := current.groupByFeed(dids)
 		if err != nil {
 			return err

@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	// errSuperseded means that the generation ended or a feed was reset. The operation is repeated.
+	// errSuperseded means that the instance ended or a feed was reset. The operation is repeated.
 	errSuperseded    = errors.New("the cache was reset")
 	errCacheTooSmall = fmt.Errorf("%w: this read needs more data than the node's cache can hold", viewstate.ErrUnavailable)
 	errReadTimeout   = fmt.Errorf("%w: the indexers did not supply the data within %s", viewstate.ErrUnavailable, ReadTimeout)
@@ -53,7 +53,7 @@ type Config struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	config   Config
-	current  atomic.Pointer[generation]
+	current  atomic.Pointer[instance]
 	watchers watchers
 	// fillingReadCount is the number of clients' reads that have missed and not ended.
 	fillingReadCount atomic.Int64
@@ -67,7 +67,7 @@ func New(config Config) *Cache {
 		config.OnHandleVerified = func(string) {}
 	}
 	c := &Cache{config: config}
-	c.current.Store(newGeneration(c))
+	c.current.Store(newInstance(c))
 	c.metrics = newMetrics(config.Metrics, c)
 	return c
 }
@@ -84,7 +84,7 @@ func (c *Cache) Run(ctx context.Context) {
 		}
 		c.config.Logger.Info("discarding the query cache", "reason", reason)
 		c.metrics.resets.Inc()
-		c.current.Store(newGeneration(c))
+		c.current.Store(newInstance(c))
 		ended.end(errSuperseded)
 		c.watchers.wakeAll()
 	}
@@ -108,7 +108,7 @@ func (c *Cache) ReadUncached(ctx context.Context, did ids.DID, queries []viewsta
 	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 	defer cancel()
 	var results []viewstate.Result
-	err := c.retryIfSuperseded(func(current *generation) error {
+	err := c.retryIfSuperseded(func(current *instance) error {
 		owner, err := current.findFeed(did)
 		if err == nil {
 			results, err = owner.fillUncached(ctx, queries)
@@ -127,7 +127,7 @@ func (f *feed) fillUncached(ctx context.Context, queries []viewstate.Query) ([]v
 	return response.Results, err
 }
 
-func (c *Cache) retryIfSuperseded(operation func(*generation) error) error {
+func (c *Cache) retryIfSuperseded(operation func(*instance) error) error {
 	for {
 		if err := operation(c.current.Load()); !errors.Is(err, errSuperseded) {
 			return err

@@ -18,7 +18,7 @@ const (
 // word: 28 bits of the key, and the location. A lookup therefore waits for memory once, and can be
 // prefetched, where a Go map waits three or four times.
 //
-// Only the holder of generation.writeMu modifies it. Readers take no lock: one that races with a
+// Only the holder of instance.writeMu modifies it. Readers take no lock: one that races with a
 // removal or a growth can overlook an entry, which is only a cache miss.
 type directory [directoryShards]struct {
 	// The length is a power of two, and is stored after first, so a reader never exceeds the array. Zero is a free entry.

@@ -87,7 +87,7 @@ func (r *Reader) Inbound(index viewstate.IndexID, did ids.DID, didKey Key) Relat
 func (r *Reader) getRelation(key Key, index viewstate.IndexID, did ids.DID, inbound bool) Relation {
 	set := find[edgeSet](r, key)
 	if set == nil {
-		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound, load: &edgeLoad{accounts: r.generation.accounts}})
+		r.addMiss(key, &edgeSet{index: index, owner: did, inbound: inbound, load: &edgeLoad{accounts: r.instance.accounts}})
 		return Relation{}
 	}
 	if set.others != nil {
@@ -121,7 +121,7 @@ func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relat
 		}
 		return parseRecordKey(r.Lookup(set.index, other, set.owner))
 	case set.follows != nil:
-		return set.findFollow(r.generation.accounts.Find(ids.DID(other)))
+		return set.findFollow(r.instance.accounts.Find(ids.DID(other)))
 	case set.overflowed && set.inbound:
 		// An account that writes much usually reads too, so its own entries are often cached.
 		if opposite := find[edgeSet](r, otherKey.derive(roleOutbound, set.index)); opposite != nil && !opposite.overflowed {

@@ -23,17 +23,17 @@ const (
 
 // feed follows the changes of one partition.
 type feed struct {
-	generation *generation
-	index      int
-	partition  viewstate.Partition
-	barriers   barrierQueue
+	instance  *instance
+	index     int
+	partition viewstate.Partition
+	barriers  barrierQueue
 	// overdueTimer sets isOverdue once reconnectTimeout has passed without a batch.
 	overdueTimer *activetime.Timer
 	isOverdue    atomic.Bool
 	// state is replaced by the goroutine that follows the feed, after the snapshot that has its position.
 	state atomic.Pointer[feedState]
 
-	// These are guarded by generation.writeMu.
+	// These are guarded by instance.writeMu.
 	applied       feedSnapshot
 	startPosition viewstate.FeedPosition
 	barrierStart  clockTime
@@ -53,8 +53,8 @@ type feedState struct {
 	replaced chan struct{}
 }
 
-func newFeed(generation *generation, index int, partition viewstate.Partition) *feed {
-	f := &feed{generation: generation, index: index, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
+func newFeed(instance *instance, index int, partition viewstate.Partition) *feed {
+	f := &feed{instance: instance, index: index, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
 	f.overdueTimer = activetime.NewTimer(func() { f.isOverdue.Store(true) })
 	f.state.Store(&feedState{updatedAt: time.Now(), replaced: make(chan struct{})})
 	return f
@@ -78,7 +78,7 @@ func (f *feed) follow(ctx context.Context) error {
 				return viewstate.ErrFeedReset
 			}
 			f.restartOverdueTimer()
-			f.generation.applyBatch(f, batch)
+			f.instance.applyBatch(f, batch)
 			return nil
 		})
 		if ctx.Err() != nil {
@@ -91,7 +91,7 @@ func (f *feed) follow(ctx context.Context) error {
 			continue
 		}
 		if state.err == nil && !state.position.IsZero() {
-			f.generation.cache.config.Logger.Warn("change feed is disconnected", "slots", f.partition.Slots(), "error", err)
+			f.instance.cache.config.Logger.Warn("change feed is disconnected", "slots", f.partition.Slots(), "error", err)
 		}
 		state.err = err
 		f.publishState(state)
@@ -110,17 +110,17 @@ func (f *feed) restartOverdueTimer() {
 
 // reset publishes a snapshot that treats every cell to which the partition has contributed as absent.
 func (f *feed) reset() {
-	g := f.generation
-	g.cache.config.Logger.Info("discarding the cached cells of a partition whose feed was reset", "slots", f.partition.Slots())
-	g.cache.metrics.resets.Inc()
-	g.writeMu.Lock()
+	x := f.instance
+	x.cache.config.Logger.Info("discarding the cached cells of a partition whose feed was reset", "slots", f.partition.Slots())
+	x.cache.metrics.resets.Inc()
+	x.writeMu.Lock()
 	clear(f.indexOffsets[:])
-	f.applied = feedSnapshot{startVersion: g.latest.Load().version + 1}
-	g.feedIndex.Reset(f.index)
-	g.publishSnapshot(nil)
+	f.applied = feedSnapshot{startVersion: x.latest.Load().version + 1}
+	x.feedIndex.Reset(f.index)
+	x.publishSnapshot(nil)
 	f.publishState(feedState{feedSnapshot: f.applied, updatedAt: time.Now()})
-	g.writeMu.Unlock()
-	g.cache.watchers.wakeAll()
+	x.writeMu.Unlock()
+	x.cache.watchers.wakeAll()
 }
 
 func (f *feed) publishState(state feedState) {
@@ -157,7 +157,7 @@ func (f *feed) checkHealth(state *feedState) error {
 // not nil, it returns errSuperseded once the feed has been reset since that state.
 func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosition, before *feedState) (*feedState, error) {
 	for {
-		if err := context.Cause(f.generation.ended); err != nil {
+		if err := context.Cause(f.instance.ended); err != nil {
 			return nil, err
 		}
 		state := f.state.Load()
@@ -173,7 +173,7 @@ func (f *feed) waitForPosition(ctx context.Context, position viewstate.FeedPosit
 		}
 		select {
 		case <-state.replaced:
-		case <-f.generation.ended.Done():
+		case <-f.instance.ended.Done():
 		case <-ctx.Done():
 			return nil, f.wrapError(context.Cause(ctx))
 		}

@@ -92,7 +92,7 @@ type lane struct {
 // filler loads missing cells in batches, with one flight per cell. A read that needs a few cells never waits behind
 // those that need thousands, such as a first unread count or a ranking.
 type filler struct {
-	generation   *generation
+	instance     *instance
 	prompt, bulk lane
 	largeQueue   chan *flight
 	batchCells   int // Of a full batch.
@@ -102,17 +102,17 @@ type filler struct {
 	flights map[flightKey]*flight
 }
 
-func newFiller(generation *generation) *filler {
-	scale := math.Sqrt(float64(max(len(generation.feeds), 1)))
+func newFiller(instance *instance) *filler {
+	scale := math.Sqrt(float64(max(len(instance.feeds), 1)))
 	newLane := func() lane {
 		return lane{queued: make(chan struct{}, 1), pacer: rate.NewLimiter(rate.Limit(maxBatchesPerSecond/scale), batchBurst)}
 	}
 	return &filler{
-		workerFactor: max(min(len(generation.feeds), int(generation.cache.config.CapacityBytes/cacheBytesPerWorkerFactor), maxWorkerFactor), 1),
+		workerFactor: max(min(len(instance.feeds), int(instance.cache.config.CapacityBytes/cacheBytesPerWorkerFactor), maxWorkerFactor), 1),
 		prompt:       newLane(),
 		bulk:         newLane(),
 		batchCells:   min(int(maxBatchCells*scale), maxBatchCellsInAll),
-		generation:   generation,
+		instance:     instance,
 		largeQueue:   make(chan *flight, maxLargeFlights),
 		flights:      make(map[flightKey]*flight),
 	}
@@ -131,8 +131,8 @@ func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64)
 	select {
 	case <-round.done:
 		return round.err
-	case <-f.generation.ended.Done():
-		return context.Cause(f.generation.ended)
+	case <-f.instance.ended.Done():
+		return context.Cause(f.instance.ended)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -190,9 +190,9 @@ func (f *filler) run(ctx context.Context) {
 }
 
 func (f *filler) newLaneLoader(ctx context.Context, maxCallers int) *loader {
-	loader := newLoader(f.generation, maxCallers)
+	loader := newLoader(f.instance, maxCallers)
 	loader.onAnswered = func(flights []*flight) {
-		f.generation.publishFlights(flights)
+		f.instance.publishFlights(flights)
 		f.completeFlights(ctx, flights)
 	}
 	return loader
@@ -224,8 +224,8 @@ func (f *filler) serveLane(ctx context.Context, own *lane, load func(context.Con
 // separateMissing returns as cached the cells that an earlier flight published after a read had missed them. That
 // flight ended before the present one began, so its cell is visible here.
 func (f *filler) separateMissing(flights []*flight) (missing, cached []*flight) {
-	f.generation.writeMu.Lock()
-	defer f.generation.writeMu.Unlock()
+	f.instance.writeMu.Lock()
+	defer f.instance.writeMu.Unlock()
 	for _, queued := range flights {
 		if f.isCached(queued) {
 			cached = append(cached, queued)
@@ -236,9 +236,9 @@ func (f *filler) separateMissing(flights []*flight) (missing, cached []*flight) 
 	return missing, cached
 }
 
-// isCached requires generation.writeMu.
+// isCached requires instance.writeMu.
 func (f *filler) isCached(queued *flight) bool {
-	stored := f.generation.store.findHeader(queued.key)
+	stored := f.instance.store.findHeader(queued.key)
 	if isCached := stored != nil && !queued.pin.hasDiscarded(&stored.validity); !isCached || queued.after.IsZero() {
 		return isCached
 	}
@@ -247,7 +247,7 @@ func (f *filler) isCached(queued *flight) bool {
 }
 
 func (f *filler) runLargeWorker(ctx context.Context) {
-	loader := newLoader(f.generation, 1)
+	loader := newLoader(f.instance, 1)
 	for {
 		select {
 		case large := <-f.largeQueue:
@@ -282,7 +282,7 @@ func (f *filler) takeFlights(own *lane) []*flight {
 
 func (f *filler) completeFlights(ctx context.Context, flights []*flight) {
 	if ctx.Err() != nil {
-		return // The waiters learn from generation.ended whether to retry.
+		return // The waiters learn from instance.ended whether to retry.
 	}
 	failedCount := 0
 	f.mu.Lock()
@@ -305,7 +305,7 @@ func (f *filler) completeFlights(ctx context.Context, flights []*flight) {
 			round.recordResult(completed.err)
 		}
 	}
-	metrics := &f.generation.cache.metrics
+	metrics := &f.instance.cache.metrics
 	metrics.failedCells.Add(float64(failedCount))
 	metrics.filledCells.Add(float64(len(flights) - failedCount))
 }

@@ -22,7 +22,7 @@ func (m *Merger) AddFollowedLists(index viewstate.IndexID, follows Relation) err
 	var keys [batchLength]Key
 	var lists [batchLength]*List
 	var text []byte
-	followed, accounts := set.follows.ListSubjects(), r.generation.accounts
+	followed, accounts := set.follows.ListSubjects(), r.instance.accounts
 	m.heap = slices.Grow(m.heap, len(followed))
 	for batch := range slices.Chunk(followed, batchLength) {
 		for position, account := range batch {

@@ -53,15 +53,15 @@ func selectRole(isBySource bool, bySource, byKey role) role {
 }
 
 // visitCells calls visit under writeMu, for one segment at a time, in random order.
-func (g *generation) visitCells(visit func(*header)) {
-	g.writeMu.Lock()
-	segments := slices.Clone(g.store.arena.queue)
-	g.writeMu.Unlock()
+func (x *instance) visitCells(visit func(*header)) {
+	x.writeMu.Lock()
+	segments := slices.Clone(x.store.arena.queue)
+	x.writeMu.Unlock()
 	rand.Shuffle(len(segments), func(a, b int) { segments[a], segments[b] = segments[b], segments[a] })
 	for _, visited := range segments {
-		g.writeMu.Lock()
+		x.writeMu.Lock()
 		visited.visitCells(func(stored *header, _ location) { visit(stored) })
-		g.writeMu.Unlock()
+		x.writeMu.Unlock()
 		runtime.Gosched()
 	}
 }

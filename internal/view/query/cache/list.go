@@ -119,7 +119,7 @@ type List struct {
 // List returns the list of key in index, or nil on a miss. A list is never partial: the read fails if a
 // partition that can hold its entries does not answer.
 func (r *Reader) List(index viewstate.IndexID, key string) *List {
-	if !r.generation.cache.config.Indexes[index].Local {
+	if !r.instance.cache.config.Indexes[index].Local {
 		r.NoteUseOfList(index, key)
 	}
 	if int(index) < bsky.EngagementIndexCount { // Most posts have no such entries, which their counts show.

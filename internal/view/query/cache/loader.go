@@ -59,7 +59,7 @@ type callQueue struct {
 // journal/decisions/fill-queues.md. One goroutine starts the flights, and waits for callers before it exits.
 type loader struct {
 	planner
-	// storeQueues is parallel to generation.feeds, and so is memoryQueues, which only the queries of a straggler use.
+	// storeQueues is parallel to instance.feeds, and so is memoryQueues, which only the queries of a straggler use.
 	storeQueues, memoryQueues []callQueue
 	maxCallers                int // Of each queue.
 	callers                   sync.WaitGroup
@@ -69,10 +69,10 @@ type loader struct {
 	beforeFeedWait func()
 }
 
-func newLoader(generation *generation, maxCallers int) *loader {
-	l := &loader{planner: planner{generation: generation}, maxCallers: maxCallers}
-	l.storeQueues, l.memoryQueues = make([]callQueue, len(generation.feeds)), make([]callQueue, len(generation.feeds))
-	for index := range generation.feeds {
+func newLoader(instance *instance, maxCallers int) *loader {
+	l := &loader{planner: planner{instance: instance}, maxCallers: maxCallers}
+	l.storeQueues, l.memoryQueues = make([]callQueue, len(instance.feeds)), make([]callQueue, len(instance.feeds))
+	for index := range instance.feeds {
 		l.storeQueues[index].partitionIndex = index
 		l.memoryQueues[index].partitionIndex, l.memoryQueues[index].allowsDeferral = index, true
 	}
@@ -85,14 +85,14 @@ func (l *loader) loadFlights(ctx context.Context, flights []*flight) {
 	l.callers.Wait()
 }
 
-// startFlights queues the queries of flights. The caller of generation.publishFlights ends their hold of the log.
+// startFlights queues the queries of flights. The caller of instance.publishFlights ends their hold of the log.
 func (l *loader) startFlights(ctx context.Context, flights []*flight) {
-	g := l.generation
-	g.cache.metrics.fillBatches.Inc()
-	start := holdSnapshot(&g.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
+	x := l.instance
+	x.cache.metrics.fillBatches.Inc()
+	start := holdSnapshot(&x.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
 	defer start.fillCount.Add(-1)
 	var failed []*flight
-	byPartition := make([][]*flight, len(g.feeds))
+	byPartition := make([][]*flight, len(x.feeds))
 	for _, started := range flights {
 		if started.start == nil {
 			started.start = start
@@ -102,7 +102,7 @@ func (l *loader) startFlights(ctx context.Context, flights []*flight) {
 			failed = append(failed, started)
 			continue
 		}
-		first, end := started.getPartitionRange(len(g.feeds))
+		first, end := started.getPartitionRange(len(x.feeds))
 		started.pendingCount, started.shares = end-first, make([]share, end-first)
 		for index := first; index < end; index++ {
 			byPartition[index] = append(byPartition[index], started)
@@ -129,7 +129,7 @@ func (l *loader) enqueueFlights(ctx context.Context, queue *callQueue, flights [
 		return
 	}
 	if l.hasExcessiveBacklog(queue) {
-		err := l.generation.feeds[queue.partitionIndex].wrapError(errStraggler)
+		err := l.instance.feeds[queue.partitionIndex].wrapError(errStraggler)
 		l.reportAnswered(slices.DeleteFunc(flights, func(refused *flight) bool { return !refused.refuseShare(err) }))
 		return
 	}
@@ -242,7 +242,7 @@ func (l *loader) executeFill(ctx context.Context, queue *callQueue, queries []vi
 	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	// No flight holds a later snapshot than start, so the log has every event after the response.
-	feed, start, metrics := l.generation.feeds[queue.partitionIndex], l.generation.fillStart.Load(), &l.generation.cache.metrics
+	feed, start, metrics := l.instance.feeds[queue.partitionIndex], l.instance.fillStart.Load(), &l.instance.cache.metrics
 	var response viewstate.FillResponse
 	startTime := readClock()
 	answerTime := startTime
@@ -328,5 +328,5 @@ func (l *loader) loadLargeSet(ctx context.Context, large *flight) {
 			large.shares[0].answer = &answer{earlier.before, min(earlier.firstOffset, page.firstOffset), max(earlier.lastOffset, page.lastOffset)}
 		}
 	}
-	l.generation.publishFlights(flights)
+	l.instance.publishFlights(flights)
 }

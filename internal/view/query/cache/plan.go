@@ -38,8 +38,8 @@ func (p *plan) getPartitionRange(partitionCount int) (first, end int) {
 
 // planner routes the queries of cells to partitions.
 type planner struct {
-	generation *generation
-	current    plan
+	instance *instance
+	current  plan
 }
 
 // planCell returns the plan of value.
@@ -57,7 +57,7 @@ func (p *planner) planCell(value cell) plan {
 
 // queryOwner sends query to the partition of did, which must be the same for all queries of a cell.
 func (p *planner) queryOwner(did ids.DID, query viewstate.Query) {
-	if table := p.generation.table; p.current.owner == allPartitions {
+	if table := p.instance.table; p.current.owner == allPartitions {
 		if p.current.owner = int16(table.IndexOfSlot(did.Slot())); p.current.owner < 0 {
 			_, p.current.err = table.FindPartition(did)
 		}
@@ -68,12 +68,12 @@ func (p *planner) queryOwner(did ids.DID, query viewstate.Query) {
 // queryAll sends query, which must be the last of its cell, to every partition. Its Limit is for all of them together: each is
 // asked for twice its share and a margin, so a list that is concentrated in one partition is loaded in part.
 func (p *planner) queryAll(query viewstate.Query) {
-	if err := p.generation.tableErr; err != nil {
+	if err := p.instance.tableErr; err != nil {
 		p.current.err = err
 		return
 	}
-	query.Limit = min(query.Limit, 2*query.Limit/len(p.generation.feeds)+rowMargin)
-	if len(p.generation.feeds) > 1 {
+	query.Limit = min(query.Limit, 2*query.Limit/len(p.instance.feeds)+rowMargin)
+	if len(p.instance.feeds) > 1 {
 		query.Encoding = new(viewstate.SharedEncoding)
 	}
 	p.current.queries, p.current.hasFanOut = append(p.current.queries, query), true
@@ -81,7 +81,7 @@ func (p *planner) queryAll(query viewstate.Query) {
 
 // queryKey sends query to the partitions that can hold entries for its key.
 func (p *planner) queryKey(query viewstate.Query) {
-	if !p.generation.cache.config.Indexes[query.Index].Local {
+	if !p.instance.cache.config.Indexes[query.Index].Local {
 		p.queryAll(query)
 		return
 	}

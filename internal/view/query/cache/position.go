@@ -45,9 +45,9 @@ func (f *feed) getFeedTag(position viewstate.FeedPosition) uint32 {
 	return uint32(position.FeedID*oddMultiplier>>32) + uint32(slots.First*ids.SlotCount+slots.Last)
 }
 
-func (g *generation) formatToken(state *snapshot) string {
-	position := make([]byte, 0, len(g.feeds)*elementBytes)
-	for index, feed := range g.feeds {
+func (x *instance) formatToken(state *snapshot) string {
+	position := make([]byte, 0, len(x.feeds)*elementBytes)
+	for index, feed := range x.feeds {
 		position = binary.BigEndian.AppendUint32(position, feed.getFeedTag(state.feeds[index].position))
 		position = binary.BigEndian.AppendUint64(position, uint64(state.feeds[index].position.Offset))
 	}
@@ -56,8 +56,8 @@ func (g *generation) formatToken(state *snapshot) string {
 
 // findTarget returns what the feed at index has to reach for position. The target is zero if position
 // is from another feed, and so cannot be compared.
-func (g *generation) findTarget(index int, position Position) (target viewstate.FeedPosition, state *feedState, isReached bool) {
-	feed, element := g.feeds[index], position[min(index*elementBytes, len(position)):]
+func (x *instance) findTarget(index int, position Position) (target viewstate.FeedPosition, state *feedState, isReached bool) {
+	feed, element := x.feeds[index], position[min(index*elementBytes, len(position)):]
 	state = feed.state.Load()
 	if state.position.IsZero() {
 		// The feed will start at the partition's current state.
@@ -83,7 +83,7 @@ func (c *Cache) HasReached(position Position) bool {
 
 // WaitForPosition returns nil once every later read sees position or a later state.
 func (c *Cache) WaitForPosition(ctx context.Context, position Position) error {
-	return c.retryIfSuperseded(func(current *generation) (err error) {
+	return c.retryIfSuperseded(func(current *instance) (err error) {
 		for index, feed := range current.feeds {
 			switch target, state, isReached := current.findTarget(index, position); {
 			case isReached:

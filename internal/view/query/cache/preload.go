@@ -26,7 +26,7 @@ const (
 
 // preloader has a worker of its own, so that no read waits for a partition that only a preload needs.
 type preloader struct {
-	generation *generation
+	instance *instance
 	// queued has a value whenever next is set and the worker is not about to take it.
 	queued chan struct{}
 
@@ -44,7 +44,7 @@ type preloadRound struct {
 
 // preloadBatch must be called before changes are applied.
 func (p *preloader) preloadBatch(changes []viewstate.Change) {
-	flights := p.generation.listPreloads(changes)
+	flights := p.instance.listPreloads(changes)
 	if len(flights) == 0 {
 		return
 	}
@@ -67,7 +67,7 @@ func (p *preloader) preloadBatch(changes []viewstate.Change) {
 }
 
 func (p *preloader) run(ctx context.Context) error {
-	loader := newLoader(p.generation, 1)
+	loader := newLoader(p.instance, 1)
 	for {
 		select {
 		case <-p.queued:
@@ -87,9 +87,9 @@ func (p *preloader) run(ctx context.Context) error {
 		loader.beforeFeedWait = finish // The feed must not wait for a fill that waits for the feed.
 		for level, flights := 0, round.flights; level < preloadLevels && len(flights) > 0; level++ {
 			loader.loadFlights(ctx, flights)
-			p.generation.publishFlights(flights)
-			p.generation.cache.metrics.preloadedCells.Add(float64(len(flights)))
-			flights = p.generation.listLinkedPreloads(flights)
+			p.instance.publishFlights(flights)
+			p.instance.cache.metrics.preloadedCells.Add(float64(len(flights)))
+			flights = p.instance.listLinkedPreloads(flights)
 		}
 		finish()
 	}
@@ -126,11 +126,11 @@ func (s *preloadSet) addPost(uri string) {
 }
 
 // listPreloads returns the missing cells that changes make worth loading.
-func (g *generation) listPreloads(changes []viewstate.Change) []*flight {
-	if !g.latest.Load().areFeedsHealthy {
+func (x *instance) listPreloads(changes []viewstate.Change) []*flight {
+	if !x.latest.Load().areFeedsHealthy {
 		return nil
 	}
-	set, minSortTime := preloadSet{store: g.store, mediaURL: g.cache.config.MediaURL}, time.Now().Add(-maxPreloadAge).UnixMicro()
+	set, minSortTime := preloadSet{store: x.store, mediaURL: x.cache.config.MediaURL}, time.Now().Add(-maxPreloadAge).UnixMicro()
 	for changeIndex := 0; changeIndex < len(changes) && len(set.flights) < maxPreloads; changeIndex++ {
 		entries := changes[changeIndex].Entries
 		if len(entries) == 0 || !set.isCached(HashDID(changes[changeIndex].Account.DID).derive(roleActor, 0)) {
@@ -155,8 +155,8 @@ func (g *generation) listPreloads(changes []viewstate.Change) []*flight {
 }
 
 // listLinkedPreloads returns the missing posts that those of loaded show.
-func (g *generation) listLinkedPreloads(loaded []*flight) []*flight {
-	set := preloadSet{store: g.store, mediaURL: g.cache.config.MediaURL}
+func (x *instance) listLinkedPreloads(loaded []*flight) []*flight {
+	set := preloadSet{store: x.store, mediaURL: x.cache.config.MediaURL}
 	for _, preload := range loaded {
 		if post, isPost := preload.cell.(*Post); isPost && post.Links != nil {
 			set.addPost(post.Links.Parent.URI)

@@ -14,21 +14,21 @@ const provisionalLifetime = clockTime(125 * time.Millisecond)
 
 // publishFlights inserts the cells of flights that have all their results, unless they have failed or proved large. Every
 // feed has already reached the position of its fill.
-func (g *generation) publishFlights(flights []*flight) {
+func (x *instance) publishFlights(flights []*flight) {
 	for _, loaded := range flights {
-		g.finishLoad(loaded)
+		x.finishLoad(loaded)
 	}
-	g.writeMu.Lock()
-	defer g.writeMu.Unlock()
+	x.writeMu.Lock()
+	defer x.writeMu.Unlock()
 	for _, loaded := range flights {
 		if loaded.err == nil && !loaded.isLarge {
-			first, end := loaded.getPartitionRange(len(g.feeds))
-			for _, feed := range g.feeds[first:end] {
+			first, end := loaded.getPartitionRange(len(x.feeds))
+			for _, feed := range x.feeds[first:end] {
 				feed.limitValidity(loaded)
 			}
 			if loaded.err == nil {
-				g.publishCell(loaded)
-				g.reclaimMemory()
+				x.publishCell(loaded)
+				x.reclaimMemory()
 			}
 		}
 		loaded.start.fillCount.Add(-1)
@@ -37,25 +37,25 @@ func (g *generation) publishFlights(flights []*flight) {
 }
 
 // finishLoad does the work on a cell that needs no lock.
-func (g *generation) finishLoad(loaded *flight) {
+func (x *instance) finishLoad(loaded *flight) {
 	switch value := loaded.cell.(type) {
 	case *edgeSet:
 		// Followers can be looked up one by one instead, so they never fill the queue.
-		canQueue := loaded.omissionCause == nil && len(g.filler.largeQueue) < maxLargeFlights/2
+		canQueue := loaded.omissionCause == nil && len(x.filler.largeQueue) < maxLargeFlights/2
 		loaded.isLarge = value.getNextPath() != "" || value.mayFitWhenRepeated() && canQueue
 	case *handleCell:
 		if len(value.owners) > 1 {
-			g.cache.config.OnHandleVerified(value.handle)
+			x.cache.config.OnHandleVerified(value.handle)
 		}
 	}
 	if value, hasWork := loaded.cell.(finishedCell); hasWork && loaded.err == nil && !loaded.isLarge {
-		value.finishLoad(g.accounts)
+		value.finishLoad(x.accounts)
 	}
 }
 
 // limitValidity keeps a cell from the versions whose changes the feed may not have reported. It requires writeMu.
 func (f *feed) limitValidity(loaded *flight) {
-	pins, answered := f.generation.store.pins, loaded.findShare(f.index)
+	pins, answered := f.instance.store.pins, loaded.findShare(f.index)
 	if answered.answer == nil {
 		return
 	}
@@ -81,16 +81,16 @@ func (f *feed) limitValidity(loaded *flight) {
 }
 
 // publishCell requires writeMu.
-func (g *generation) publishCell(loaded *flight) {
+func (x *instance) publishCell(loaded *flight) {
 	value := loaded.cell
-	latest, previous, valid := g.latest.Load(), g.store.findHeader(loaded.key), g.computeValidity(loaded)
+	latest, previous, valid := x.latest.Load(), x.store.findHeader(loaded.key), x.computeValidity(loaded)
 	isCached := previous != nil && !latest.hasDiscarded(&previous.validity)
 	if isTail := !loaded.after.IsZero(); isTail && !isCached || !isTail && isCached && previous.expiry == 0 {
 		return
 	} else if isTail {
-		valid.firstVersion = g.store.pins.findFirstFrom(max(valid.firstVersion, previous.firstVersion))
+		valid.firstVersion = x.store.pins.findFirstFrom(max(valid.firstVersion, previous.firstVersion))
 	}
-	for _, logged := range g.store.log.listEvents(loaded.key, 0) {
+	for _, logged := range x.store.log.listEvents(loaded.key, 0) {
 		if state := loaded.findAnswer(logged); state != nil && logged.version <= valid.firstVersion && logged.change.Offset > state.firstOffset {
 			value.applyEvent(logged.event)
 		}
@@ -101,13 +101,13 @@ func (g *generation) publishCell(loaded *flight) {
 		value = list
 	}
 	if cause := loaded.omissionCause; cause != nil {
-		g.omissionCause.Store(&cause)
+		x.omissionCause.Store(&cause)
 	}
 	references := uint32(allReferences)
-	if g.lastExpiry = max(g.lastExpiry, valid.expiry); loaded.isPreload {
+	if x.lastExpiry = max(x.lastExpiry, valid.expiry); loaded.isPreload {
 		references = 0
 	}
-	g.store.putCell(loaded.key, value, valid, references, previous)
+	x.store.putCell(loaded.key, value, valid, references, previous)
 }
 
 // findAnswer returns nil unless the partition of logged has answered, from the uninterrupted feed that logged belongs to.
@@ -119,20 +119,20 @@ func (f *flight) findAnswer(logged *loggedEvent) *answer {
 }
 
 // computeValidity sets firstVersion to the oldest pinned version that has every change that the responses include.
-func (g *generation) computeValidity(loaded *flight) validity {
-	latest := g.latest.Load()
+func (x *instance) computeValidity(loaded *flight) validity {
+	latest := x.latest.Load()
 	valid := validity{firstVersion: loaded.minVersion, loadedVersion: latest.version, partition: allPartitions, isPartial: loaded.omissionCause != nil && !loaded.isUnconfirmed}
-	if first, end := loaded.getPartitionRange(len(g.feeds)); end-first == 1 {
+	if first, end := loaded.getPartitionRange(len(x.feeds)); end-first == 1 {
 		valid.partition = int16(first)
 	} else { // Also one that has not answered.
 		valid.firstVersion = max(valid.firstVersion, latest.latestStart)
 	}
-	for _, logged := range g.store.log.listEvents(loaded.key, g.store.pins.getOldest()) {
+	for _, logged := range x.store.log.listEvents(loaded.key, x.store.pins.getOldest()) {
 		if state := loaded.findAnswer(logged); state != nil && logged.change.Offset <= state.lastOffset {
 			valid.firstVersion = max(valid.firstVersion, logged.version)
 		}
 	}
-	valid.firstVersion = g.store.pins.findFirstFrom(valid.firstVersion)
+	valid.firstVersion = x.store.pins.findFirstFrom(valid.firstVersion)
 	if loaded.isUnconfirmed || loaded.omissionCause != nil {
 		valid.expiry = readClock() + provisionalLifetime
 	}

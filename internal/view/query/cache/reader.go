@@ -36,8 +36,8 @@ type miss struct {
 //
 // The zero value is ready for Cache.Read, and can be reused. It is not safe for concurrent use.
 type Reader struct {
-	generation *generation
-	store      *store
+	instance *instance
+	store    *store
 	// firstPin is held too after pin has advanced, so that fills keep using the states that they have found.
 	pin, firstPin *snapshot
 	needsLaterPin bool
@@ -59,7 +59,7 @@ func (r *Reader) HasMissed() bool {
 func (r *Reader) CountMisses() int64 { return r.missCount }
 
 // FailForPartialCell fails a read that needs what one of its cells lacks, because a partition did not answer.
-func (r *Reader) FailForPartialCell() { r.err = *r.generation.omissionCause.Load() }
+func (r *Reader) FailForPartialCell() { r.err = *r.instance.omissionCause.Load() }
 
 // Version returns the number of the read's snapshot.
 func (r *Reader) Version() uint64 { return r.pin.version }
@@ -143,7 +143,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			}
 		}
 		c.metrics.waits.Inc()
-		if err := reader.generation.filler.fillMisses(ctx, reader.misses, reader.missCount); err != nil && !errors.Is(err, errSuperseded) {
+		if err := reader.instance.filler.fillMisses(ctx, reader.misses, reader.missCount); err != nil && !errors.Is(err, errSuperseded) {
 			return err
 		}
 		if err := assembler.FinishWait(ctx); err != nil {
@@ -161,7 +161,7 @@ func (r *Reader) assemble(assembler Assembler) error {
 
 // isSuperseded reports whether the routing table was replaced, or a feed was reset, after the pin.
 func (r *Reader) isSuperseded(c *Cache) bool {
-	return r.generation != c.current.Load() || r.generation.latest.Load().latestStart > r.pin.version
+	return r.instance != c.current.Load() || r.instance.latest.Load().latestStart > r.pin.version
 }
 
 func (r *Reader) pinCurrent(c *Cache) {
@@ -170,8 +170,8 @@ func (r *Reader) pinCurrent(c *Cache) {
 	} else {
 		r.pin.readCount.Add(-1)
 	}
-	r.generation = c.current.Load()
-	r.store, r.pin = r.generation.store, holdSnapshot(&r.generation.latest, func(s *snapshot) *atomic.Int32 { return &s.readCount })
+	r.instance = c.current.Load()
+	r.store, r.pin = r.instance.store, holdSnapshot(&r.instance.latest, func(s *snapshot) *atomic.Int32 { return &s.readCount })
 }
 
 func (r *Reader) release() {
@@ -179,5 +179,5 @@ func (r *Reader) release() {
 		r.firstPin.readCount.Add(-1)
 	}
 	clear(r.misses)
-	r.generation, r.store, r.pin, r.firstPin, r.misses = nil, nil, nil, nil, r.misses[:0]
+	r.instance, r.store, r.pin, r.firstPin, r.misses = nil, nil, nil, nil, r.misses[:0]
 }

@@ -23,11 +23,11 @@ type Candidates struct {
 func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates Candidates, err error) {
 	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
 	defer cancel()
-	err = c.retryIfSuperseded(func(current *generation) error {
+	err = c.retryIfSuperseded(func(current *instance) error {
 		start := current.latest.Load()
 		results := make([]viewstate.Result, len(current.feeds))
 		calls, ctx := errgroup.WithContext(ctx)
-		search := planner{generation: current}
+		search := planner{instance: current}
 		if search.queryAll(query); search.current.err != nil {
 			return search.current.err
 		}
@@ -54,7 +54,7 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 func (c *Candidates) TakeLaterRecords(reader *Reader) (records []*viewstate.Record) {
 	for c.covered != nil && c.covered != reader.pin {
 		if c.covered = c.covered.next.Load(); c.covered == nil {
-			break // The search was of an earlier generation.
+			break // The search was of an earlier instance.
 		}
 		for _, change := range c.covered.changes {
 			for index := range change.Records {

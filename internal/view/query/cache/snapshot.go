@@ -25,7 +25,7 @@ func readClock() clockTime { return clockTime(time.Since(clockOrigin)) }
 type snapshot struct {
 	version uint64
 	time    clockTime
-	feeds   []feedSnapshot // Parallel to generation.feeds.
+	feeds   []feedSnapshot // Parallel to instance.feeds.
 	// latestStart is the highest startVersion of the feeds.
 	latestStart uint64
 	// barrierStart is the earliest of the connected feeds, or zero.
@@ -98,13 +98,13 @@ func (p pinnedSnapshots) containsAny(first, end uint64) bool { return p.findFirs
 
 // publishSnapshot makes the next version current, with the state of the feeds and the events that were applied for it,
 // and discards what no read or fill needs any more. It requires writeMu.
-func (g *generation) publishSnapshot(changes []viewstate.Change) {
-	previous := g.latest.Load()
+func (x *instance) publishSnapshot(changes []viewstate.Change) {
+	previous := x.latest.Load()
 	next := &snapshot{
-		version: previous.version + 1, time: readClock(), feeds: make([]feedSnapshot, len(g.feeds)), changes: changes,
-		areFeedsHealthy: g.tableErr == nil, unknown: g.unknown,
+		version: previous.version + 1, time: readClock(), feeds: make([]feedSnapshot, len(x.feeds)), changes: changes,
+		areFeedsHealthy: x.tableErr == nil, unknown: x.unknown,
 	}
-	for index, feed := range g.feeds {
+	for index, feed := range x.feeds {
 		next.feeds[index], next.latestStart = feed.applied, max(next.latestStart, feed.applied.startVersion)
 		isConnected := !feed.applied.position.IsZero()
 		if isConnected && (next.barrierStart == 0 || feed.barrierStart < next.barrierStart) {
@@ -113,18 +113,18 @@ func (g *generation) publishSnapshot(changes []viewstate.Change) {
 		next.areFeedsHealthy = next.areFeedsHealthy && isConnected && !feed.isOverdue.Load()
 	}
 	previous.next.Store(next)
-	g.latest.Store(next)
+	x.latest.Store(next)
 
-	store, fillStart := g.store, g.fillStart.Load()
+	store, fillStart := x.store, x.fillStart.Load()
 	store.pins.advance(next)
 	for fillStart != next && fillStart.next.Load().time <= store.pins[0].time-logMargin {
 		fillStart = fillStart.next.Load()
 	}
-	g.fillStart.Store(fillStart)
-	for g.logStart != fillStart && g.logStart.fillCount.Load() == 0 {
-		g.logStart = g.logStart.next.Load()
+	x.fillStart.Store(fillStart)
+	for x.logStart != fillStart && x.logStart.fillCount.Load() == 0 {
+		x.logStart = x.logStart.next.Load()
 	}
-	store.log.trim(g.logStart.version)
+	store.log.trim(x.logStart.version)
 	store.mergeRevisions(fillStart.version)
-	g.reclaimMemory()
+	x.reclaimMemory()
 }

@@ -116,7 +116,7 @@ func (h *header) getCell(version uint64) cell {
 }
 
 // store holds the cells, with a value for each pinned version. Readers call findHeader without a lock. All
-// else requires generation.writeMu.
+// else requires instance.writeMu.
 //
 // A change never modifies a value that a reader can see: it adds a revision on the Go heap. Once no snapshot
 // needs an older one, that becomes the base value. So the garbage collector scans only the recent changes.

@@ -91,7 +91,7 @@ func (l *loader) markStragglers() {
 			stragglerCount++
 		}
 	}
-	l.generation.cache.metrics.stragglers.Set(float64(stragglerCount))
+	l.instance.cache.metrics.stragglers.Set(float64(stragglerCount))
 }
 
 // divertToMemory queues the flights that a straggler may be able to load without its store, and returns the others.
@@ -113,7 +113,7 @@ func (l *loader) hasExcessiveBacklog(queue *callQueue) bool {
 	if !queue.delay.isStraggler.Load() {
 		return false
 	}
-	c := l.generation.cache
+	c := l.instance.cache
 	readLimit, flightLimit := int64(c.config.MaxReadsForStraggler), queue.delay.flightLimit.Load()
 	return readLimit > 0 && c.fillingReadCount.Load() > readLimit || flightLimit > 0 && queue.delay.flightCount.Load() >= flightLimit
 }

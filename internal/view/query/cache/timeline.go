@@ -47,7 +47,7 @@ func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed
 		_, recordKeys := set.follows.GetArrays()
 		defer prefetchSlice(recordKeys) // The views of the items need these next.
 	}
-	index, isComplete := r.generation.feedIndex.GetSnapshot(r.pin.version)
+	index, isComplete := r.instance.feedIndex.GetSnapshot(r.pin.version)
 	m.indexed.Start(index, followed, r.getViewerID(viewer), m.after)
 	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || isComplete && !r.HasUnknownAccounts() {
 		return m.indexed.HasUnknownEmptyFeed, nil
@@ -66,7 +66,7 @@ func (r *Reader) getViewerID(did ids.DID) accountid.ID {
 	if actor := find[Actor](r, HashDID(did).derive(roleActor, 0)); actor != nil && actor.id != 0 {
 		return actor.id
 	}
-	return r.generation.accounts.Intern(did)
+	return r.instance.accounts.Intern(did)
 }
 
 // getAuthorFeed returns nil on a miss.
@@ -74,7 +74,7 @@ func (r *Reader) getAuthorFeed(account accountid.ID) *List {
 	if len(r.misses) >= maxMissesPerRound {
 		return nil
 	}
-	return r.List(bsky.IndexAuthorFeed, string(r.generation.accounts.GetDID(account)))
+	return r.List(bsky.IndexAuthorFeed, string(r.instance.accounts.GetDID(account)))
 }
 
 // hasUnknownEmptyFeed reports whether one of the accounts that isEmpty accepts IsUnknown.
@@ -88,7 +88,7 @@ func (r *Reader) hasUnknownEmptyFeed(accounts []accountid.ID, isEmpty func(accou
 			r.NoteUseOfAllAccounts()
 			break
 		}
-		if actor := r.Actor(r.generation.accounts.GetDID(account)); actor != nil && actor.IsUnknown() {
+		if actor := r.Actor(r.instance.accounts.GetDID(account)); actor != nil && actor.IsUnknown() {
 			return true
 		}
 	}
@@ -97,11 +97,11 @@ func (r *Reader) hasUnknownEmptyFeed(accounts []accountid.ID, isEmpty func(accou
 
 // AddAuthorFeeds adds the feeds of distinct DIDs. It must not be called after Next, or with AddTimeline.
 func (m *Merger) AddAuthorFeeds(dids iter.Seq[string]) {
-	g := m.reader.generation
-	index, isComplete := g.feedIndex.GetSnapshot(m.reader.pin.version)
-	getID := g.accounts.Find // Every account with an item has one, once the index is loaded.
+	x := m.reader.instance
+	index, isComplete := x.feedIndex.GetSnapshot(m.reader.pin.version)
+	getID := x.accounts.Find // Every account with an item has one, once the index is loaded.
 	if !isComplete {
-		getID = g.accounts.Intern
+		getID = x.accounts.Intern
 	}
 	var accounts []accountid.ID
 	for did := range dids {
@@ -159,7 +159,7 @@ func (r *Reader) newIndexedItem(feed *feedindex.Feed) *Item {
 		b.text = make([]byte, 0, textChunkBytes)
 	}
 	start := len(b.text)
-	text := r.generation.accounts.AppendDID(append(b.text, "at://"...), feed.Account)
+	text := r.instance.accounts.AppendDID(append(b.text, "at://"...), feed.Account)
 	didLength := len(text) - start - len("at://")
 	text = feed.Items.AppendPath(append(text, '/'))
 	uriLength := len(text) - start

@@ -25,7 +25,7 @@ type readerUnknowns struct{ mayOmitItems, mayOmitCounts bool }
 
 func (r *Reader) lacksEntries(index viewstate.IndexID, key string) bool {
 	return r.pin.unknown.affectsAllLists || slices.ContainsFunc(r.pin.unknown.withheldKeys, func(keys *viewstate.KeySet) bool {
-		return keys.ContainsList(r.generation.cache.config.Indexes[index].Name, key)
+		return keys.ContainsList(r.instance.cache.config.Indexes[index].Name, key)
 	})
 }
 
@@ -55,7 +55,7 @@ func (r *Reader) HasPartialCounts() bool {
 	return r.unknown.mayOmitCounts || r.pin.unknown.affectsAllLists || r.pin.unknown.hasPartialCounts
 }
 
-// updateUnknowns requires generation.writeMu.
+// updateUnknowns requires instance.writeMu.
 func (f *feed) updateUnknowns(batch viewstate.ChangeBatch) {
 	next := feedUnknowns{batch.HasUnknownAccounts, batch.HasPartialCounts, cmp.Or(batch.WithheldKeys, f.unknown.withheldKeys)}
 	if next == f.unknown {
@@ -63,11 +63,11 @@ func (f *feed) updateUnknowns(batch viewstate.ChangeBatch) {
 	}
 	f.unknown = next
 	var all unknownAccounts
-	for _, other := range f.generation.feeds {
+	for _, other := range f.instance.feeds {
 		all.affectsAllLists, all.hasPartialCounts = all.affectsAllLists || other.unknown.hasUnknownAccounts, all.hasPartialCounts || other.unknown.hasPartialCounts
 		if !other.unknown.withheldKeys.IsEmpty() {
 			all.withheldKeys = append(all.withheldKeys, other.unknown.withheldKeys)
 		}
 	}
-	f.generation.unknown = all
+	f.instance.unknown = all
 }

@@ -19,9 +19,9 @@ import (
 // maxRoutedEvents is the number of events whose cache misses overlap.
 const maxRoutedEvents = 64
 
-// generation is the cache's state under one routing table and one set of feeds. An ended
-// generation no longer changes, so the readers that still use it see a consistent state.
-type generation struct {
+// instance is the cache's state under one routing table and one set of feeds. An ended
+// instance no longer changes, so the readers that still use it see a consistent state.
+type instance struct {
 	cache *Cache
 	table *viewstate.Table
 	// tableErr is the result of table.CheckComplete.
@@ -37,7 +37,7 @@ type generation struct {
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
 
-	// ended is canceled when the generation stops, with the error for those that wait on it.
+	// ended is canceled when the instance stops, with the error for those that wait on it.
 	ended context.Context
 	end   context.CancelCauseFunc
 
@@ -53,44 +53,44 @@ type generation struct {
 	lastExpiry, lastWakeTime clockTime
 }
 
-func newGeneration(cache *Cache) *generation {
-	g := &generation{cache: cache, table: cache.config.Routing.Table()}
-	g.accounts = accountid.NewTable()
-	g.feedIndex = feedindex.New(g.accounts, g.table.Partitions(), cache.config.Logger)
-	g.tableErr = g.table.CheckComplete()
-	g.ended, g.end = context.WithCancelCause(context.Background())
-	for index, partition := range g.table.Partitions() {
-		g.feeds = append(g.feeds, newFeed(g, index, partition))
+func newInstance(cache *Cache) *instance {
+	x := &instance{cache: cache, table: cache.config.Routing.Table()}
+	x.accounts = accountid.NewTable()
+	x.feedIndex = feedindex.New(x.accounts, x.table.Partitions(), cache.config.Logger)
+	x.tableErr = x.table.CheckComplete()
+	x.ended, x.end = context.WithCancelCause(context.Background())
+	for index, partition := range x.table.Partitions() {
+		x.feeds = append(x.feeds, newFeed(x, index, partition))
 	}
-	g.logStart = &snapshot{time: readClock(), feeds: make([]feedSnapshot, len(g.feeds))}
-	g.latest.Store(g.logStart)
-	g.fillStart.Store(g.logStart)
-	g.store = &store{arena: newArena(cache.config.CapacityBytes), pins: pinnedSnapshots{g.logStart}, capacityBytes: cache.config.CapacityBytes}
-	g.filler, g.preloader = newFiller(g), preloader{generation: g, queued: make(chan struct{}, 1)}
-	return g
+	x.logStart = &snapshot{time: readClock(), feeds: make([]feedSnapshot, len(x.feeds))}
+	x.latest.Store(x.logStart)
+	x.fillStart.Store(x.logStart)
+	x.store = &store{arena: newArena(cache.config.CapacityBytes), pins: pinnedSnapshots{x.logStart}, capacityBytes: cache.config.CapacityBytes}
+	x.filler, x.preloader = newFiller(x), preloader{instance: x, queued: make(chan struct{}, 1)}
+	return x
 }
 
-// run returns the reason why the generation must end, after its goroutines have exited.
-func (g *generation) run(ctx context.Context) error {
+// run returns the reason why the instance must end, after its goroutines have exited.
+func (x *instance) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, feed := range g.feeds {
+	for _, feed := range x.feeds {
 		group.Go(func() error { return feed.follow(ctx) })
 		for range barrierWorkers {
 			group.Go(func() error { return feed.runBarrierWorker(ctx) })
 		}
 	}
-	group.Go(func() error { return g.preloader.run(ctx) })
+	group.Go(func() error { return x.preloader.run(ctx) })
 	group.Go(func() error {
-		g.feedIndex.Run(ctx)
+		x.feedIndex.Run(ctx)
 		return nil
 	})
 	group.Go(func() error {
-		g.filler.run(ctx)
+		x.filler.run(ctx)
 		return nil
 	})
 	group.Go(func() error {
 		select {
-		case <-g.table.Replaced():
+		case <-x.table.Replaced():
 			return errors.New("the routing table was replaced")
 		case <-ctx.Done():
 			return ctx.Err()
@@ -99,88 +99,88 @@ func (g *generation) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (g *generation) findFeed(did ids.DID) (*feed, error) {
-	if index := g.table.IndexOfSlot(did.Slot()); index >= 0 {
-		return g.feeds[index], nil
+func (x *instance) findFeed(did ids.DID) (*feed, error) {
+	if index := x.table.IndexOfSlot(did.Slot()); index >= 0 {
+		return x.feeds[index], nil
 	}
-	_, err := g.table.FindPartition(did)
+	_, err := x.table.FindPartition(did)
 	return nil, err
 }
 
 // applyBatch publishes the snapshot that ends with batch.
-func (g *generation) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
+func (x *instance) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 	barrierStart := readClock() - clockTime(batch.IdentityAge)
-	g.preloader.preloadBatch(batch.Changes)
+	x.preloader.preloadBatch(batch.Changes)
 
-	g.writeMu.Lock()
-	store, version := g.store, g.latest.Load().version+1
+	x.writeMu.Lock()
+	store, version := x.store, x.latest.Load().version+1
 	routeEvent := func(key Key, event event) {
 		store.directory.prefetchEntry(key)
-		store.log.prefetchEvent(key, len(g.routed))
-		event.accounts = g.accounts
-		if g.routed = append(g.routed, loggedEvent{event: event, key: key, version: version, partition: feed.index}); len(g.routed) == maxRoutedEvents {
-			g.applyRoutedEvents()
+		store.log.prefetchEvent(key, len(x.routed))
+		event.accounts = x.accounts
+		if x.routed = append(x.routed, loggedEvent{event: event, key: key, version: version, partition: feed.index}); len(x.routed) == maxRoutedEvents {
+			x.applyRoutedEvents()
 		}
 	}
 	for index := range batch.Changes {
-		routeChange(&batch.Changes[index], g.cache.config.Indexes, routeEvent)
+		routeChange(&batch.Changes[index], x.cache.config.Indexes, routeEvent)
 	}
-	g.applyRoutedEvents()
-	g.feedIndex.Apply(feed.index, &batch, version, store.pins.getOldest())
+	x.applyRoutedEvents()
+	x.feedIndex.Apply(feed.index, &batch, version, store.pins.getOldest())
 	if feed.applied.position.IsZero() {
 		feed.applied.startVersion, feed.startPosition = version, batch.Position
 	}
 	feed.applied.position, feed.barrierStart = batch.Position, barrierStart
 	feed.updateUnknowns(batch)
-	g.publishSnapshot(batch.Changes)
+	x.publishSnapshot(batch.Changes)
 	feed.publishState(feedState{feedSnapshot: feed.applied, startPosition: feed.startPosition, updatedAt: time.Now()})
-	now := g.latest.Load().time
-	hasExpiredCells := g.lastWakeTime <= g.lastExpiry && now-g.lastWakeTime > provisionalLifetime
+	now := x.latest.Load().time
+	hasExpiredCells := x.lastWakeTime <= x.lastExpiry && now-x.lastWakeTime > provisionalLifetime
 	if hasExpiredCells {
-		g.lastWakeTime = now
+		x.lastWakeTime = now
 	}
-	g.writeMu.Unlock()
+	x.writeMu.Unlock()
 
-	g.cache.metrics.changes.Add(float64(len(batch.Changes)))
-	if g.cache.watchers.wakeChanged(batch.Changes); hasExpiredCells {
-		g.cache.watchers.wakeAll()
+	x.cache.metrics.changes.Add(float64(len(batch.Changes)))
+	if x.cache.watchers.wakeChanged(batch.Changes); hasExpiredCells {
+		x.cache.watchers.wakeAll()
 	}
 	for index := range batch.Changes {
 		if change := &batch.Changes[index]; !change.HasSameIdentity && change.Account.Handle != "" {
-			g.cache.config.OnHandleVerified(change.Account.Handle)
+			x.cache.config.OnHandleVerified(change.Account.Handle)
 		}
 	}
 }
 
 // applyRoutedEvents waits for memory once for all events, instead of three times for each. It requires writeMu.
-func (g *generation) applyRoutedEvents() {
-	store := g.store
-	for index := range g.routed {
-		store.prefetchBlock(g.routed[index].key, headerBytes)
-		store.log.addEvent(g.routed[index])
+func (x *instance) applyRoutedEvents() {
+	store := x.store
+	for index := range x.routed {
+		store.prefetchBlock(x.routed[index].key, headerBytes)
+		store.log.addEvent(x.routed[index])
 	}
-	for index := range g.routed {
-		if stored := store.findHeader(g.routed[index].key); stored != nil {
-			store.applyEvent(stored, g.routed[index].event, g.routed[index].version)
+	for index := range x.routed {
+		if stored := store.findHeader(x.routed[index].key); stored != nil {
+			store.applyEvent(stored, x.routed[index].event, x.routed[index].version)
 		}
 	}
-	clear(g.routed)
-	g.routed = g.routed[:0]
+	clear(x.routed)
+	x.routed = x.routed[:0]
 }
 
 // reclaimMemory requires writeMu.
-func (g *generation) reclaimMemory() {
-	if evictedCount := g.store.reclaimMemory(); evictedCount > 0 {
-		g.cache.metrics.evictions.Add(float64(evictedCount))
+func (x *instance) reclaimMemory() {
+	if evictedCount := x.store.reclaimMemory(); evictedCount > 0 {
+		x.cache.metrics.evictions.Add(float64(evictedCount))
 	}
 }
 
 // checkFeeds returns nil if every slot has a partition whose feed is being followed.
-func (g *generation) checkFeeds() error {
-	if err := g.table.CheckComplete(); err != nil {
+func (x *instance) checkFeeds() error {
+	if err := x.table.CheckComplete(); err != nil {
 		return err
 	}
-	for _, feed := range g.feeds {
+	for _, feed := range x.feeds {
 		state := feed.state.Load()
 		if err := feed.checkHealth(state); err != nil {
 			return err
