@@ -83,8 +83,13 @@ func (m *Machine) divideUpdates(updates []Update) (parts [][]int) {
 // applyUpdates applies the updates with the given indexes, and returns the first rejection among them.
 func (w *repoWriter) applyUpdates(updates []Update, indexes []int) (rejection, err error) {
 	budget := max(1, w.budget/min(max(1, len(updates)), minBudgetDivisor))
+	defersHiding := w.hasFormat7 && countInactiveAccounts(updates) > minBudgetDivisor
 	for _, index := range indexes {
 		w.budget, w.events.updateIndex = budget, index
+		if defersHiding && !updates[index].Head.Active() {
+			// The status alone hides the account. So many jobs would exceed the command's budget, and delay the next statuses.
+			w.budget = 0
+		}
 		if err := w.applyUpdate(&updates[index]); errors.Is(err, ErrRejected) {
 			rejection = cmp.Or(rejection, err)
 		} else if err != nil {
@@ -92,6 +97,15 @@ func (w *repoWriter) applyUpdates(updates []Update, indexes []int) (rejection, e
 		}
 	}
 	return rejection, nil
+}
+
+func countInactiveAccounts(updates []Update) (count int) {
+	for index := range updates {
+		if !updates[index].Head.Active() {
+			count++
+		}
+	}
+	return count
 }
 
 // eventBuffer holds the feed events of one writer until all writers have finished.

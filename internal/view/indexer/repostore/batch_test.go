@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -64,5 +65,39 @@ func TestRejectedUpdateLeavesTheOthersApplied(t *testing.T) {
 		if !errors.Is(rejection, ErrRejected) || h.readRecord(alice, notePath) != nil || h.readRecord(bob, notePath) == nil {
 			t.Errorf("%d writers: rejection = %v, expected one that affects only the stale update", workerCount, rejection)
 		}
+	}
+}
+
+func TestBatchOfManyTakedownsLeavesTheirEntriesToJobs(t *testing.T) {
+	for _, test := range []struct{ formatVersion, accountCount, expectedJobCount int }{
+		{7, minBudgetDivisor + 1, minBudgetDivisor + 1},
+		{7, minBudgetDivisor, 0},
+		{6, minBudgetDivisor + 1, 0}, // A member of that format removes them at once.
+	} {
+		run := newModelRun(t, 2)
+		run.formatVersion, run.machine.limits.budget = test.formatVersion, commandBudget
+		var takedowns []Update
+		for index := range test.accountCount {
+			repository := run.model.AddRepository(ids.DID(fmt.Sprintf("did:web:spammer%d.test", index)))
+			run.submit(run.newUpdate(repository.DID, run.mutate(repository, 8)...))
+			update := run.newUpdate(repository.DID)
+			repository.IsActive, update.Head.Status = false, repostate.StatusTakendown
+			takedowns = append(takedowns, update)
+		}
+		hiddenCount, checkChange := 0, run.onChange
+		run.onChange = func(change viewstate.Change) {
+			if checkChange(change); !change.Account.Visible() {
+				hiddenCount++
+			}
+		}
+		run.submit(takedowns...)
+		if jobCount := run.countRows(tableJob); hiddenCount != test.accountCount || jobCount != test.expectedJobCount {
+			t.Errorf("%+v: the batch hides %d accounts and leaves %d jobs", test, hiddenCount, jobCount)
+		}
+		if hasPartialCounts := run.machine.HasPartialCounts(run.lastSeq); hasPartialCounts != (test.expectedJobCount > 0) {
+			t.Errorf("%+v: HasPartialCounts() = %t after the batch", test, hasPartialCounts)
+		}
+		run.finishJobs()
+		run.check(run.model.Check(run.random, run.fill))
 	}
 }
