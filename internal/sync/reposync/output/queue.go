@@ -69,9 +69,11 @@ func (out *Writer) QueueTransition(entry *repotable.Entry, step *repostate.Trans
 		item.change.Snapshot = snapshot.Result
 		item.weight, isBulk = 1+min(snapshot.RecordCount, maxBulkBatchWeight), true
 	case repostate.CauseMetadata:
-		// A change of status touches all of an account's index entries.
+		// A change of status touches all of an account's index entries. A view removes those of many accounts later.
 		if isBulk = step.Previous.Status != step.Head.Status; isBulk && out.env.Role.StoresRecords() {
-			item.weight = statusChangeWeight
+			if item.weight = statusChangeWeight; !step.Head.Active() {
+				item.weight = deactivationWeight
+			}
 		}
 	}
 	if item.change.Block = step.Block; step.Commit != nil {

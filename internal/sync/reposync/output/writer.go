@@ -33,6 +33,7 @@ const (
 	// maxQueuedRepairWeight is where repair requests pause. Streams are bounded by their own budgets.
 	maxQueuedRepairWeight = 32 << 10
 	statusChangeWeight    = 64
+	deactivationWeight    = 4
 	MaxUrgentWeight       = 128
 	// cursorInterval is how often cursors are added to batches, and idleCursorInterval how often
 	// they are written by themselves.
