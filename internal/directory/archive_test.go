@@ -50,7 +50,7 @@ func TestArchiveRestoresEveryAcknowledgedOperation(t *testing.T) {
 			account := group.CreateAccount("alice.test", hostURL)
 			before := *account
 			requireNoError(t, group.startCopy().Stop())
-			view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL})
+			view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL})
 			group.RotateKey(account)
 			requireEpoch(t, account, view)
 			requireNoError(t, view.Stop())

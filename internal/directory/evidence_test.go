@@ -16,14 +16,14 @@ import (
 // startClone runs a second directory with the same key and log.
 func (g *testGroup) startClone() *testGroup {
 	clone := startGroup(g.t, 1)
-	clone.config.RelayURLs = []string{identitytest.StartMirror(g.t, identity.Config{DirectoryURL: clone.URL, KeepsLog: true}).URL}
+	clone.config.RelayURLs = []string{identitytest.StartReplica(g.t, identity.Config{DirectoryURL: clone.URL, KeepsLog: true}).URL}
 	clone.restoreBackup(g.saveBackup())
 	clone.waitUntilReady()
 	return clone
 }
 
 // fetchMisbehavior returns what the node's evidence proves.
-func fetchMisbehavior(instance *mirrorInstance) (string, error) {
+func fetchMisbehavior(instance *replicaInstance) (string, error) {
 	response, err := http.Get(instance.URL + "/" + identity.EvidenceFileName)
 	if err != nil {
 		return "", err
@@ -36,7 +36,7 @@ func fetchMisbehavior(instance *mirrorInstance) (string, error) {
 	return evidence.Verify()
 }
 
-func waitForEvidence(t *testing.T, expected string, instances ...*mirrorInstance) {
+func waitForEvidence(t *testing.T, expected string, instances ...*replicaInstance) {
 	t.Helper()
 	for _, instance := range instances {
 		daemontest.WaitUntil(t, "evidence of a "+expected, func() error {
@@ -51,7 +51,7 @@ func waitForEvidence(t *testing.T, expected string, instances ...*mirrorInstance
 func TestViewAndRelayWithDifferentHistoriesObtainEvidence(t *testing.T) {
 	for name, test := range map[string]struct {
 		relayEntryCount, viewEntryCount int
-		restartsMirrors                 bool // They then need the directory's proof.
+		restartsReplicas                bool // They then need the directory's proof.
 		expected                        string
 	}{
 		"equal lengths":      {2, 2, false, plc.MisbehaviorFork},
@@ -72,8 +72,8 @@ func TestViewAndRelayWithDifferentHistoriesObtainEvidence(t *testing.T) {
 			}
 			relay := group.startCopy()
 			slots := ids.SlotRange{First: account.DID.Slot(), Last: account.DID.Slot()}
-			view := identitytest.StartMirror(t, identity.Config{DirectoryURL: clone.URL, RelayURLs: []string{relay.URL}, Slots: slots})
-			if test.restartsMirrors {
+			view := identitytest.StartReplica(t, identity.Config{DirectoryURL: clone.URL, RelayURLs: []string{relay.URL}, Slots: slots})
+			if test.restartsReplicas {
 				relay.Restart()
 				view.Restart()
 			}
@@ -92,13 +92,13 @@ func TestViewAndRelayWithDifferentHistoriesObtainEvidence(t *testing.T) {
 	}
 }
 
-func TestMirrorWithoutPeersObtainsEvidenceOfRewrittenLog(t *testing.T) {
+func TestReplicaWithoutPeersObtainsEvidenceOfRewrittenLog(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 1)
 	account := group.CreateAccount("alice.test", hostURL)
 	backup := group.saveBackup()
 	group.RotateKey(account)
-	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL})
+	view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL})
 	requireNoError(t, view.Stop())
 	group.restoreBackup(backup)
 	group.waitUntilReady()

@@ -29,7 +29,7 @@ func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 
 func (d *Directory) readExport(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
 	if request.Signed || request.AcceptsVote {
-		if err := d.waitUntilCurrent(ctx, maxMirrorRecoveryWait); err != nil {
+		if err := d.waitUntilCurrent(ctx, maxReplicaRecoveryWait); err != nil {
 			return plc.ExportPage{}, err
 		}
 	}

@@ -25,13 +25,13 @@ func (g *testGroup) waitForCheckpoint(expected plc.Checkpoint) {
 	})
 }
 
-func TestMirrorReturnsEveryEntryThatItsRelayLacks(t *testing.T) {
+func TestReplicaReturnsEveryEntryThatItsRelayLacks(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 1)
 	account := group.CreateAccount("alice.test", hostURL)
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, KeepsLog: true})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL, KeepsLog: true})
 	group.waitUntilListed(relay, relay.URL)
-	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, RelayURLs: []string{relay.URL}})
+	view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL, RelayURLs: []string{relay.URL}})
 	backup := group.saveBackup()
 	requireNoError(t, relay.Stop())
 	identitytest.CreatePopulation(t, group.URL, hostURL, 2500)
@@ -44,59 +44,59 @@ func TestMirrorReturnsEveryEntryThatItsRelayLacks(t *testing.T) {
 	requireEpoch(t, account, relay, view)
 }
 
-// startFork leaves two stopped mirrors with the operations of lose, which a restored directory lacks.
-func startFork(t *testing.T, lose func(*testGroup, *identitytest.Account)) (_ *testGroup, before, after *identitytest.Account, mirrors []*mirrorInstance) {
+// startFork leaves two stopped replicas with the operations of lose, which a restored directory lacks.
+func startFork(t *testing.T, lose func(*testGroup, *identitytest.Account)) (_ *testGroup, before, after *identitytest.Account, replicas []*replicaInstance) {
 	group := startGroup(t, 1)
 	after = group.CreateAccount("alice.test", hostURL)
 	before = new(*after)
 	backup := group.saveBackup()
-	mirrors = []*mirrorInstance{group.startCopy(), identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL})}
+	replicas = []*replicaInstance{group.startCopy(), identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL})}
 	lose(group, after)
-	requireEpoch(t, after, mirrors...)
-	for _, mirror := range mirrors {
-		requireNoError(t, mirror.Stop())
+	requireEpoch(t, after, replicas...)
+	for _, replica := range replicas {
+		requireNoError(t, replica.Stop())
 	}
 	group.restoreBackup(backup)
 	group.waitUntilReady()
-	return group, before, after, mirrors
+	return group, before, after, replicas
 }
 
-func TestMirrorsSubmitLostOperationsAndContinueAfterAFork(t *testing.T) {
+func TestReplicasSubmitLostOperationsAndContinueAfterAFork(t *testing.T) {
 	for _, newEntryCount := range []int{1, 10} {
 		t.Run(fmt.Sprintf("%d new entries", newEntryCount), func(t *testing.T) {
 			t.Parallel()
 			var lost *identitytest.Account
-			group, _, rotated, mirrors := startFork(t, func(group *testGroup, account *identitytest.Account) {
+			group, _, rotated, replicas := startFork(t, func(group *testGroup, account *identitytest.Account) {
 				lost = group.CreateAccount("bob.test", hostURL)
 				group.RotateKey(lost)
 				group.RotateKey(account)
 			})
-			formerSeq := mirrors[0].Service.Seq()
+			formerSeq := replicas[0].Service.Seq()
 			accounts := []*identitytest.Account{rotated, lost}
 			for index := range newEntryCount {
 				accounts = append(accounts, group.CreateAccount(fmt.Sprintf("carol%d.test", index), hostURL))
 			}
-			for _, mirror := range mirrors {
-				mirror.Start()
+			for _, replica := range replicas {
+				replica.Start()
 			}
 			for _, account := range accounts {
-				requireEpoch(t, account, mirrors...)
+				requireEpoch(t, account, replicas...)
 				if head, err := group.PLC.FetchHead(t.Context(), account.DID); err != nil || head.CID != account.Head {
 					t.Fatalf("the directory's head of %s = %v, error %v, expected %s", account.DID, head, err, account.Head)
 				}
 			}
-			for _, mirror := range mirrors {
-				if changed, _, err := mirror.Service.ChangesSince(formerSeq, 100); err != nil || len(changed) != newEntryCount {
+			for _, replica := range replicas {
+				if changed, _, err := replica.Service.ChangesSince(formerSeq, 100); err != nil || len(changed) != newEntryCount {
 					t.Fatalf("%d identities changed after the former position, error %v, expected %d", len(changed), err, newEntryCount)
 				}
 			}
 
 			// The relay's copy is now the directory's log.
 			group.RotateKey(lost)
-			requireEpoch(t, lost, mirrors...)
+			requireEpoch(t, lost, replicas...)
 			expected := group.fetchCheckpoint()
-			requireNoError(t, mirrors[1].Stop())
-			group.config.RebuildKey, group.config.RelayURLs = group.readKeyFile(), []string{mirrors[0].URL}
+			requireNoError(t, replicas[1].Stop())
+			group.config.RebuildKey, group.config.RelayURLs = group.readKeyFile(), []string{replicas[0].URL}
 			group.eraseDisks()
 			group.startMembers()
 			group.waitForCheckpoint(expected)
@@ -104,15 +104,15 @@ func TestMirrorsSubmitLostOperationsAndContinueAfterAFork(t *testing.T) {
 	}
 }
 
-func TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation(t *testing.T) {
+func TestReplicaStaysStoppedWhileTheDirectoryRefusesAMergedOperation(t *testing.T) {
 	t.Parallel()
 	var lost *identitytest.Account
-	group, before, rotated, mirrors := startFork(t, func(group *testGroup, account *identitytest.Account) {
+	group, before, rotated, replicas := startFork(t, func(group *testGroup, account *identitytest.Account) {
 		group.RotateKey(account)
 		lost = group.CreateAccount("bob.test", hostURL)
 	})
 	group.Migrate(before, "https://other.example")
-	view := mirrors[1]
+	view := replicas[1]
 	view.Start()
 	daemontest.WaitUntil(t, "the other lost operation is submitted", func() error {
 		_, err := group.PLC.FetchHead(t.Context(), lost.DID)
@@ -136,7 +136,7 @@ func TestPartitionContinuesAfterAForkWhoseEntriesOnlyItsRelayHad(t *testing.T) {
 	identitytest.CreatePopulation(t, group.URL, hostURL, 2500) // The partition's catch-up is filtered after the first page.
 	group.RotateKey(account)
 	slots := ids.SlotRange{First: account.DID.Slot(), Last: account.DID.Slot()}
-	partition := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, Slots: slots})
+	partition := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL, Slots: slots})
 	requireEpoch(t, account, relay, partition)
 	requireNoError(t, errors.Join(relay.Stop(), partition.Stop()))
 	group.restoreBackup(backup)

@@ -27,15 +27,15 @@ const (
 	statePollInterval = 20 * time.Millisecond
 	copyRetryDelay    = 250 * time.Millisecond
 	// recoveryQuietPeriod is how long the log must not have grown before a recovery ends. In that time, the running
-	// mirrors that are ahead of every copy return their newest entries, and unknown relays register.
+	// replicas that are ahead of every copy return their newest entries, and unknown relays register.
 	recoveryQuietPeriod          = 2 * time.Second
 	recoveryWarningInterval      = 10 * time.Second
 	defaultRegisteredCopyTimeout = 30 * time.Second
 	// maxRegisteredCopyReads bounds the memory of the pages from self-registered copies.
 	maxRegisteredCopyReads = 64
 	maxReportedCopies      = 16
-	// A mirror waits only briefly for a recovery, because the refusal tells it to contribute.
-	maxRecoveryWait, maxMirrorRecoveryWait = 5 * time.Second, 50 * time.Millisecond
+	// A replica waits only briefly for a recovery, because the refusal tells it to contribute.
+	maxRecoveryWait, maxReplicaRecoveryWait = 5 * time.Second, 50 * time.Millisecond
 )
 
 // recoveryProgress is the leader's record of the copies that it reads.

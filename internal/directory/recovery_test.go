@@ -28,7 +28,7 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
-type mirrorInstance = daemontest.Instance[*identity.Mirror]
+type replicaInstance = daemontest.Instance[*identity.Replica]
 
 // testGroup is a directory of one or more members, whose config may change while they are stopped.
 type testGroup struct {
@@ -87,15 +87,15 @@ func (g *testGroup) restoreBackup(backup []byte) {
 	g.startMembers()
 }
 
-// startCopy runs a mirror that keeps the log, and waits until it is registered.
-func (g *testGroup) startCopy() *mirrorInstance {
-	instance := identitytest.StartMirror(g.t, identity.Config{DirectoryURL: g.URL, KeepsLog: true})
+// startCopy runs a replica that keeps the log, and waits until it is registered.
+func (g *testGroup) startCopy() *replicaInstance {
+	instance := identitytest.StartReplica(g.t, identity.Config{DirectoryURL: g.URL, KeepsLog: true})
 	g.waitUntilListed(instance, instance.URL)
 	return instance
 }
 
 // waitUntilListed waits until holder has stored a list of copies that includes url.
-func (g *testGroup) waitUntilListed(holder *mirrorInstance, url string) {
+func (g *testGroup) waitUntilListed(holder *replicaInstance, url string) {
 	daemontest.WaitUntil(g.t, "the registration", func() error {
 		list, err := plc.Client{HTTP: g.PLC.HTTP, BaseURL: holder.URL + plc.CopyPathPrefix}.FetchCopyList(g.t.Context())
 		if !slices.Contains(strings.Fields(list.Note), url) {
@@ -151,20 +151,20 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// requireEpoch checks that each mirror has the account's last operation after a barrier.
-func requireEpoch(t *testing.T, account *identitytest.Account, mirrors ...*mirrorInstance) {
+// requireEpoch checks that each replica has the account's last operation after a barrier.
+func requireEpoch(t *testing.T, account *identitytest.Account, replicas ...*replicaInstance) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
 	defer cancel()
-	for _, mirror := range mirrors {
-		requireNoError(t, mirror.Service.StartBarrier().Wait(ctx))
-		if current, _ := mirror.Service.Lookup(account.DID); current.Epoch != account.Head {
+	for _, replica := range replicas {
+		requireNoError(t, replica.Service.StartBarrier().Wait(ctx))
+		if current, _ := replica.Service.Lookup(account.DID); current.Epoch != account.Head {
 			t.Fatalf("epoch = %s, expected %s", current.Epoch, account.Head)
 		}
 	}
 }
 
-func TestOldStateCatchesUpFromCopiesAndMirrorsResume(t *testing.T) {
+func TestOldStateCatchesUpFromCopiesAndReplicasResume(t *testing.T) {
 	for name, prepareLoss := range map[string]func(*testGroup) (loseState func(copyURL string)){
 		"backup": func(group *testGroup) func(string) {
 			backup := group.saveBackup()
@@ -210,7 +210,7 @@ func TestOldStateCatchesUpFromCopiesAndMirrorsResume(t *testing.T) {
 				beforeRotation := *account
 				group.RotateKey(account)
 				identitytest.CreatePopulation(t, group.URL, hostURL, 1100) // More than one command restores.
-				view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL})
+				view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL})
 				requireEpoch(t, account, relay, view)
 				expected := group.fetchCheckpoint()
 				_, expectedAuditLog := sendRequest(t, group.Directory, http.MethodGet, "/"+string(account.DID)+"/log/audit", "")
@@ -289,12 +289,12 @@ func TestConfiguredRelaysReplaceTheRegisteredOnes(t *testing.T) {
 	}
 }
 
-func TestMirrorAheadOfEveryCopyReturnsItsEntries(t *testing.T) {
+func TestReplicaAheadOfEveryCopyReturnsItsEntries(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 1)
 	backup := group.saveBackup()
 	account := group.CreateAccount("alice.test", hostURL)
-	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, Slots: ids.SlotRange{First: account.DID.Slot(), Last: account.DID.Slot()}})
+	view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL, Slots: ids.SlotRange{First: account.DID.Slot(), Last: account.DID.Slot()}})
 	group.CreateAccount("bob.test", hostURL)
 	group.RotateKey(account)
 	requireEpoch(t, account, view)
@@ -343,7 +343,7 @@ func TestOnlyEntriesUnderOwnCheckpointAreRestored(t *testing.T) {
 	}
 }
 
-func TestUnsignedLogAndItsRunningMirrorsMigrate(t *testing.T) {
+func TestUnsignedLogAndItsRunningReplicasMigrate(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 1)
 	group.eraseDisks()
@@ -352,7 +352,7 @@ func TestUnsignedLogAndItsRunningMirrorsMigrate(t *testing.T) {
 	group.startMembers()
 	account := group.CreateAccount("alice.test", hostURL)
 	identitytest.CreatePopulation(t, group.URL, hostURL, plc.MaxSlotExportCount) // Several steps and pages.
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL, KeepsLog: true})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL, KeepsLog: true})
 	unsignedBackup := group.saveBackup()
 	group.RotateKey(account)
 	requireEpoch(t, account, relay)

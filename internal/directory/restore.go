@@ -102,7 +102,7 @@ func (d *Directory) verifyMissingEntries(entries plc.SignedEntries) (missing [][
 	return missing, err
 }
 
-// serveReturnedEntries takes the newest entries from a mirror that is ahead of every copy.
+// serveReturnedEntries takes the newest entries from a replica that is ahead of every copy.
 func (d *Directory) serveReturnedEntries(_ http.ResponseWriter, r *http.Request) error {
 	if err := d.submissionLimiter.Take(ratelimit.GetClientKey(r), 1); err != nil {
 		return err

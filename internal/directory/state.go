@@ -165,7 +165,7 @@ const (
 
 // readPage returns up to request.Count entries, and the sequence
 // number of the last. The slot filter spares the first and the last entry,
-// because a mirror anchors consecutive pages on them.
+// because a replica anchors consecutive pages on them.
 func (s state) readPage(request plc.ExportRequest, head logHead) (page plc.ExportPage, lastSeq int64, err error) {
 	lastSeq = request.After
 	var scannedBytes, pageBytes int

@@ -19,7 +19,7 @@ import (
 const (
 	witnessTimeout      = 3 * time.Second
 	witnessPollInterval = time.Second
-	// signUpWitnessTimeout only spares mirrors a commit of an account that they do not know yet.
+	// signUpWitnessTimeout only spares replicas a commit of an account that they do not know yet.
 	signUpWitnessTimeout = time.Second
 )
 
@@ -33,12 +33,12 @@ const (
 
 // witnessState is replicated. Only the leader's runWitnesses changes it.
 type witnessState struct {
-	Generation int64 // The number of changes of the mode.
-	Seq        int64 // Every voter in witnessesOn has the entries up to here.
+	ModeVersion int64 `json:"Generation"` // The number of changes of the mode.
+	Seq         int64 // Every voter in witnessesOn has the entries up to here.
 }
 
 func (w witnessState) getMode() int64 {
-	return w.Generation % witnessModeCount
+	return w.ModeVersion % witnessModeCount
 }
 
 func (s state) getWitnessState() (witnessed witnessState, err error) {
@@ -116,22 +116,22 @@ func (d *Directory) runWitnesses(ctx context.Context) error {
 func (d *Directory) advanceWitnessState(ctx context.Context, current witnessState, headSeq int64) witnessState {
 	switch mode := current.getMode(); {
 	case mode == witnessesOff:
-		return witnessState{Generation: current.Generation + 1, Seq: headSeq}
+		return witnessState{ModeVersion: current.ModeVersion + 1, Seq: headSeq}
 	case mode == witnessesOn && !d.config.LocalWitnesses:
-		return witnessState{Generation: current.Generation + 1, Seq: current.Seq}
+		return witnessState{ModeVersion: current.ModeVersion + 1, Seq: current.Seq}
 	}
-	seq, err := d.pollWitnesses(ctx, current.Generation)
+	seq, err := d.pollWitnesses(ctx, current.ModeVersion)
 	if d.witnessError.Store(&err); err != nil {
 		return current
 	}
 	if current.getMode() == witnessesEnding {
-		current.Generation++
+		current.ModeVersion++
 	}
-	return witnessState{Generation: current.Generation, Seq: max(current.Seq, seq)}
+	return witnessState{ModeVersion: current.ModeVersion, Seq: max(current.Seq, seq)}
 }
 
-// pollWitnesses returns the last entry that all voters have, if they all have reached generation.
-func (d *Directory) pollWitnesses(ctx context.Context, generation int64) (int64, error) {
+// pollWitnesses returns the last entry that all voters have, if they all have reached modeVersion.
+func (d *Directory) pollWitnesses(ctx context.Context, modeVersion int64) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	if seq, err := d.getHeadSeq(); err != nil || d.CountMembers() == 1 {
@@ -150,7 +150,7 @@ func (d *Directory) pollWitnesses(ctx context.Context, generation int64) (int64,
 			if err != nil {
 				return err
 			}
-			if vote := page.Vote; vote == nil || vote.MemberURL != url || vote.ElectorateID != electorate.ID || vote.WitnessGeneration != generation {
+			if vote := page.Vote; vote == nil || vote.MemberURL != url || vote.ElectorateID != electorate.ID || vote.WitnessModeVersion != modeVersion {
 				return fmt.Errorf("%s has not applied the current membership and mode", url)
 			}
 			seqs[index] = page.Vote.HeadSeq

@@ -18,11 +18,11 @@ func (g *testGroup) setLocalWitnesses(isEnabled bool) {
 	for _, member := range g.members {
 		member.Restart()
 	}
-	expectedGeneration := map[bool]int64{true: 1, false: 3}[isEnabled]
+	expectedModeVersion := map[bool]int64{true: 1, false: 3}[isEnabled]
 	for _, member := range g.members {
 		daemontest.WaitUntil(g.t, "the mode changes", func() error {
 			page, err := plc.Client{HTTP: g.PLC.HTTP, BaseURL: member.URL}.Export(g.t.Context(), plc.ExportRequest{Count: 1, AcceptsVote: true})
-			if err == nil && (page.Vote.IsSufficient != isEnabled || page.Vote.WitnessGeneration != expectedGeneration) {
+			if err == nil && (page.Vote.IsSufficient != isEnabled || page.Vote.WitnessModeVersion != expectedModeVersion) {
 				err = fmt.Errorf("vote = %+v", page.Vote)
 			}
 			return err
@@ -35,7 +35,7 @@ func TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange(t *testing.T) {
 	group := startGroup(t, 3)
 	account, other := group.CreateAccount("alice.test", hostURL), group.CreateAccount("bob.test", hostURL)
 	group.setLocalWitnesses(true)
-	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: group.URL}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
+	view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
 	for range 20 {
 		group.RotateKey(account)
 		requireEpoch(t, account, view)

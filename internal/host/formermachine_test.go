@@ -140,7 +140,7 @@ func (f *restoreFixture) updateRelayStore(update func(*pebble.DB) error) {
 // writeRelayCursor stores seq as the cursor of the stopped relay.
 func (f *restoreFixture) writeRelayCursor(seq int64) {
 	f.updateRelayStore(func(db *pebble.DB) error {
-		cursors, err := repostate.ReadCheckpoint(db, nil, "cs/", "cs0", 2)
+		cursors, err := repostate.ReadResumeState(db, nil, "cs/", "cs0", 2)
 		if err != nil || len(cursors) != 1 {
 			f.Fatalf("%d stored cursors, error = %v; expected 1", len(cursors), err)
 		}

@@ -20,7 +20,7 @@ import (
 func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	s := openTestStorage(t, filesystem, time.Now())
-	if _, err := s.Submit(t.Context(), &repostate.Batch{Checkpoint: repostate.Checkpoint{{Key: "marker", Value: []byte{1}}}}); err != nil {
+	if _, err := s.Submit(t.Context(), &repostate.Batch{ResumeState: repostate.ResumeState{{Key: "marker", Value: []byte{1}}}}); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -32,7 +32,7 @@ func TestLogHoldsNoBatchThatFollowsOneWhichACrashCanLose(t *testing.T) {
 
 	s = openTestStorage(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), time.Now())
 	head, _ := s.LoadHead(testDID)
-	if markers, _ := s.ScanCheckpoint("", "z", 1); head.Exists() && len(markers) == 0 {
+	if markers, _ := s.ScanResumeState("", "z", 1); head.Exists() && len(markers) == 0 {
 		t.Error("the crash kept the second batch and lost the first")
 	}
 }

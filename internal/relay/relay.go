@@ -50,7 +50,7 @@ type Relay struct {
 	config        Config
 	storage       storage
 	group         *replication.Group
-	identities    *identity.Mirror
+	identities    *identity.Replica
 	engineMetrics *reposync.Metrics
 	stream        *stream.Server
 	session       atomic.Pointer[session] // Nil unless this member leads.
@@ -73,7 +73,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.group = r.storage.group
 	// Most of the memory caches rows, which are ten times cheaper to read than the stores' blocks.
-	r.identities, err = identity.OpenMirror(node, identity.Config{
+	r.identities, err = identity.OpenReplica(node, identity.Config{
 		DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, KeepsLog: true, BatchesReads: true,
 		Slots: ids.AllSlots, CacheBytes: config.CacheBytes / 2,
 	})

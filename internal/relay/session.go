@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	readinessPollInterval  = 10 * time.Millisecond
-	finalCheckpointTimeout = 2 * time.Second
+	readinessPollInterval   = 10 * time.Millisecond
+	finalResumeStateTimeout = 2 * time.Second
 )
 
 // session crawls the hosts for one leadership of this member. Its handlers are safe for concurrent use.
@@ -82,7 +82,7 @@ func (r *Relay) openSession(ctx context.Context) (*session, error) {
 		return nil, err
 	}
 	s.engine, err = reposync.NewEngine(r.node, reposync.Config{
-		Role: repostate.RoleRelay, Mirror: r.identities, Metrics: r.engineMetrics, Slots: ids.AllSlots, CacheBytes: r.config.CacheBytes / 8 * 3,
+		Role: repostate.RoleRelay, Replica: r.identities, Metrics: r.engineMetrics, Slots: ids.AllSlots, CacheBytes: r.config.CacheBytes / 8 * 3,
 		IsSinkCurrent: isCurrent, Forward: r.stream.Forward, IsForwarding: r.stream.IsForwarding, CheckGrowth: r.group.CheckGrowth,
 	}, s.sink)
 	if err != nil {
@@ -134,9 +134,9 @@ func (s *session) runEngine(ctx context.Context) error {
 	if err := s.engine.Run(ctx); err != nil || !s.group.IsLeader() {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCheckpointTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalResumeStateTimeout)
 	defer cancel()
-	return s.sink.storeCheckpoint(ctx, s.engine.BuildFinalCheckpoint())
+	return s.sink.storeResumeState(ctx, s.engine.BuildFinalResumeState())
 }
 
 // confirmWhenCaughtUp ends the suspicion that the disks are old, once the engine has compared them with the hosts.

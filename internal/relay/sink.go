@@ -59,7 +59,7 @@ func (s *sink) appendFrame(buffer []byte, index int, seq int64) (_ []byte, tag u
 
 func buildUpdate(batch *repostate.Batch) (*pebble.Batch, error) {
 	const changeBytes = 440 // Two keys, a head and a signed commit.
-	update := newUpdate(changeBytes*len(batch.Changes) + 80*len(batch.Checkpoint))
+	update := newUpdate(changeBytes*len(batch.Changes) + 80*len(batch.ResumeState))
 	var key, value []byte
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
@@ -74,7 +74,7 @@ func buildUpdate(batch *repostate.Batch) (*pebble.Batch, error) {
 			return nil, err
 		}
 	}
-	return update, batch.Checkpoint.Store([]byte(checkpointPrefix),
+	return update, batch.ResumeState.Store([]byte(resumeStatePrefix),
 		func(key, value []byte) error { return update.Set(key, value, nil) },
 		func(key []byte) error { return update.Delete(key, nil) })
 }
@@ -87,7 +87,7 @@ func newUpdate(sizeBytes int) *pebble.Batch {
 	return update
 }
 
-// write durably applies the rows that fill adds, none of which may be a head or a part of the checkpoint.
+// write durably applies the rows that fill adds, none of which may be a head or a part of the resume state.
 // It is safe for concurrent use, and fails only when the session ends.
 func (s *sink) write(fill func(update *pebble.Batch) error) error {
 	update := newUpdate(0)
@@ -103,9 +103,9 @@ func (s *sink) writeRow(key string, value []byte) error {
 	return s.write(func(update *pebble.Batch) error { return update.Set([]byte(key), value, nil) })
 }
 
-// storeCheckpoint makes entries durable while no engine runs.
-func (s *sink) storeCheckpoint(ctx context.Context, entries repostate.Checkpoint) error {
-	wait, err := s.Submit(ctx, &repostate.Batch{Checkpoint: entries})
+// storeResumeState makes entries durable while no engine runs.
+func (s *sink) storeResumeState(ctx context.Context, entries repostate.ResumeState) error {
+	wait, err := s.Submit(ctx, &repostate.Batch{ResumeState: entries})
 	if err != nil {
 		return err
 	}
@@ -122,5 +122,5 @@ func (s *sink) startAt(ctx context.Context, seq int64) error {
 		return nil
 	}
 	s.publisher.AdvanceSeq(seq)
-	return s.storeCheckpoint(ctx, nil)
+	return s.storeResumeState(ctx, nil)
 }

@@ -21,11 +21,11 @@ import (
 
 // Keys of the relay's store.
 const (
-	checkpointPrefix = "c"
-	createdAtKey     = "d" // The Unix time of the start with an empty disk.
-	headPrefix       = "h" // Followed by the DID.
-	commitPrefix     = "k" // Followed by the DID. The value is the signed commit of its head.
-	hostPrefix       = "s" // Followed by the host's URL.
+	resumeStatePrefix = "c"
+	createdAtKey      = "d" // The Unix time of the start with an empty disk.
+	headPrefix        = "h" // Followed by the DID.
+	commitPrefix      = "k" // Followed by the DID. The value is the signed commit of its head.
+	hostPrefix        = "s" // Followed by the host's URL.
 	// copiedCommitPrefix is commitPrefix for the heads of e71e2c6, whose commits 68e91c97 has copied from their hosts.
 	copiedCommitPrefix = "K"
 	reservedSeqKey     = "R" // recordKeeper.reservedSeq.
@@ -160,18 +160,18 @@ func (s storage) loadSignedHead(did ids.DID) (head repostate.Head, block []byte,
 	return head, nil, nil
 }
 
-// ScanCheckpoint implements repostate.Sink.
-func (s storage) ScanCheckpoint(start, end string, limit int) (repostate.Checkpoint, error) {
+// ScanResumeState implements repostate.Sink.
+func (s storage) ScanResumeState(start, end string, limit int) (repostate.ResumeState, error) {
 	snapshot, err := s.group.NewSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
-	return repostate.ReadCheckpoint(snapshot, []byte(checkpointPrefix), start, end, limit)
+	return repostate.ReadResumeState(snapshot, []byte(resumeStatePrefix), start, end, limit)
 }
 
 // hasCaughtUp reports whether some engine has become ready with this state, and no disk has gone back since.
 func (s storage) hasCaughtUp() bool {
-	wasReady, _ := s.group.View([]byte(checkpointPrefix+repostate.ReadyKey), func([]byte) error { return nil }) // Damage stops the member.
+	wasReady, _ := s.group.View([]byte(resumeStatePrefix+repostate.ReadyKey), func([]byte) error { return nil }) // Damage stops the member.
 	return wasReady && s.isCurrent()
 }

@@ -73,7 +73,7 @@ func openTestStorageWith(t *testing.T, filesystem vfs.FS, now time.Time, config 
 	}, func(config *daemon.Config) { config.WitnessDir = "" }).Service.sink
 }
 
-// storeRevision stores a batch whose head, checkpoint and frames all name rev.
+// storeRevision stores a batch whose head, resume state and frames all name rev.
 func storeRevision(t *testing.T, s *sink, rev ids.TID, frameCount int) {
 	t.Helper()
 	change := repostate.Change{DID: testDID, Head: repostate.Head{Rev: rev, Epoch: cid.SumCBOR(nil)}}
@@ -81,7 +81,7 @@ func storeRevision(t *testing.T, s *sink, rev ids.TID, frameCount int) {
 		change.Frames = append(change.Frames, (&firehose.Sync{Seq: 1, DID: testDID, Rev: rev, Time: time.Unix(0, 0)}).Append(nil))
 	}
 	wait, err := s.Submit(t.Context(), &repostate.Batch{
-		Changes: []repostate.Change{change}, Checkpoint: repostate.Checkpoint{{Key: "cursor", Value: fmt.Append(nil, uint64(rev))}},
+		Changes: []repostate.Change{change}, ResumeState: repostate.ResumeState{{Key: "cursor", Value: fmt.Append(nil, uint64(rev))}},
 	})
 	if err == nil {
 		err = wait(t.Context())
@@ -101,9 +101,9 @@ func TestPowerLossKeepsFramesHeadsAndCursorsTogether(t *testing.T) {
 		now = now.Add(time.Duration(random.IntN(20)-10) * time.Second) // The clock steps in both directions.
 		s := openTestStorage(t, filesystem, now)
 		head, err := s.LoadHead(testDID)
-		checkpoint, _ := s.ScanCheckpoint("", "z", 10)
-		if err != nil || head.Rev != rev || rev > 0 && string(checkpoint[0].Value) != strconv.FormatUint(uint64(rev), 10) {
-			t.Fatalf("after power loss: head rev=%d, checkpoint=%q, error=%v; expected rev=%d in both", head.Rev, checkpoint, err, rev)
+		resumeState, _ := s.ScanResumeState("", "z", 10)
+		if err != nil || head.Rev != rev || rev > 0 && string(resumeState[0].Value) != strconv.FormatUint(uint64(rev), 10) {
+			t.Fatalf("after power loss: head rev=%d, checkpoint=%q, error=%v; expected rev=%d in both", head.Rev, resumeState, err, rev)
 		}
 		frameCount := 0
 		err = s.scanLog(t.Context(), s.log.TrimmedSeq(), func(event eventlog.Event) error {

@@ -46,8 +46,8 @@ No change of format.
 
 ## Tests
 
-`TestMirrorReturnsEveryEntryThatItsRelayLacks`, `TestPartitionStoresEverySlotWhileItsRelayIsDown`,
-`TestMirrorsSubmitLostOperationsAndContinueAfterAFork`, `TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`
+`TestReplicaReturnsEveryEntryThatItsRelayLacks`, `TestPartitionStoresEverySlotWhileItsRelayIsDown`,
+`TestReplicasSubmitLostOperationsAndContinueAfterAFork`, `TestReplicaStaysStoppedWhileTheDirectoryRefusesAMergedOperation`
 
 ## What remains
 
@@ -58,5 +58,5 @@ No change of format.
   passed, so `ChangesSince` never reported it.
 
 No chain holds both operations, so no barrier of the whole node can be true. The node also gets the same input from a directory that
-helps the holder of a replaced key (`TestMirrorStaysStoppedWhileTheDirectoryRefusesAMergedOperation`, which both attempts failed).
+helps the holder of a replaced key (`TestReplicaStaysStoppedWhileTheDirectoryRefusesAMergedOperation`, which both attempts failed).
 Failing only that identity's barriers was not built: a ready node would show that account without its later deletions, indefinitely.

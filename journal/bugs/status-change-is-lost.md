@@ -22,4 +22,4 @@ A download is repeated if its account is reactivated. While a document is unavai
 
 ## Test
 
-`TestDeactivationDuringADownloadIsNotLost` and `TestEngineWithAnotherMirrorAuditsStoredWebAccounts` in `internal/sync/reposync`.
+`TestDeactivationDuringADownloadIsNotLost` and `TestEngineWithAnotherReplicaAuditsStoredWebAccounts` in `internal/sync/reposync`.

@@ -23,4 +23,4 @@ One request per `did:web` account every 30 s from each relay and partition, and 
 
 ## Test
 
-`TestEmptyViewFetchesAHostThatOnlyARelayNames`, `TestEngineWithAnotherMirrorAuditsStoredWebAccounts` and `TestMoveOfAWebAccountIsNoticedWithoutAnEvent` in `internal/sync/reposync`.
+`TestEmptyViewFetchesAHostThatOnlyARelayNames`, `TestEngineWithAnotherReplicaAuditsStoredWebAccounts` and `TestMoveOfAWebAccountIsNoticedWithoutAnEvent` in `internal/sync/reposync`.

@@ -24,7 +24,7 @@ Each failure was seen in one run.
 | Fault | Test | Failure |
 |---|---|---|
 | An empty view with a host's first member down | `TestEmptyViewReadsAHostWhoseFirstMemberIsDown` | Release: "Profile not found" |
-| The same for the directory | `TestEmptyMirrorUsesConfiguredMembersWhileTheFirstIsDown` | Overlay, members ignored: not ready in 60 s |
+| The same for the directory | `TestEmptyReplicaUsesConfiguredMembersWhileTheFirstIsDown` | Overlay, members ignored: not ready in 60 s |
 | An unfetched account is absent | `TestAccountsOfAnUnreachableHostAreUnconfirmedAfterALostDisk` | Overlay, nothing unconfirmed: not found |
 | A member list needs the host's key | `TestKeyOfAnotherIdentityThatNamesTheHostIsRefused` | Overlay, key unchecked: the forged list is used |
 | A float or nested record blocks an account | `TestDeleteAfterARecordOutsideTheDataModelIsApplied` | Release: neither converges in 60 s |

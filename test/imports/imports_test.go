@@ -93,7 +93,7 @@ func TestTiersOfAViewDoNotImportEachOther(t *testing.T) {
 
 // syncParts are in ascending order: each imports only those before it.
 var syncParts = []string{
-	"auditgateway", "verify", "delivery", "blocksource", "selection", "env", "hostclient", "checkpoint", "peer", "repotable", "output", "accountlimit",
+	"auditgateway", "verify", "delivery", "blocksource", "selection", "env", "hostclient", "resumestate", "peer", "repotable", "output", "accountlimit",
 	"identitysync", "purgetree", "backlog", "ingest", "audit", "namedviews", "repair", "readiness",
 }
 

@@ -27,7 +27,7 @@ func TestBarriersIncludeEveryAcknowledgedRotationUnderFaults(t *testing.T) {
 			directory := &service{Network: network, t: t, members: network.Manifest().SelectRole(cluster.RoleDirectory), client: newNetworkClient(t)}
 			writer := plc.Client{HTTP: directory.client.HTTP(), BaseURL: directory.members[0].URL}
 			config := identity.Config{DirectoryURL: writer.BaseURL, RelayURLs: []string{network.Manifest().SelectRole(cluster.RoleRelay)[0].URL}}
-			mirror := identitytest.StartMirror(t, config, func(config *daemon.Config) { config.AllowPrivateNetwork = true }).Service
+			replica := identitytest.StartReplica(t, config, func(config *daemon.Config) { config.AllowPrivateNetwork = true }).Service
 
 			var rotationCount atomic.Int64
 			var writers errgroup.Group
@@ -35,7 +35,7 @@ func TestBarriersIncludeEveryAcknowledgedRotationUnderFaults(t *testing.T) {
 			defer cancel()
 			for index := range clientCount {
 				writers.Go(func() error {
-					return identitytest.CheckRotations(ctx, writer, mirror, fmt.Sprintf("user%d.test", index), &rotationCount)
+					return identitytest.CheckRotations(ctx, writer, replica, fmt.Sprintf("user%d.test", index), &rotationCount)
 				})
 			}
 			for range *faultRounds {

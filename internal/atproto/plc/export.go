@@ -37,8 +37,8 @@ type Vote struct {
 	HeadSeq      int64    `json:"seq"`
 	// IsSufficient means that this page alone, if it is a voter's, has every acknowledged operation other than a genesis.
 	IsSufficient bool `json:"sufficient,omitempty"`
-	// WitnessGeneration counts the changes of the directory's mode that the member has applied.
-	WitnessGeneration int64 `json:"witnessGeneration,omitempty"`
+	// WitnessModeVersion counts the changes of the directory's mode that the member has applied.
+	WitnessModeVersion int64 `json:"witnessGeneration,omitempty"`
 }
 
 // Largest pages of /export: the standard one, and one that ExportRequest.Slots allows.

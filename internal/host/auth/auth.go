@@ -131,8 +131,8 @@ func (a *Authenticator) RefreshSession(account *state.Account, claims *Claims) (
 		return state.Session{}, err
 	}
 	session := account.Sessions[index]
-	if claims.Generation >= session.Generation {
-		session.Generation = claims.Generation + 1
+	if claims.RefreshCount >= session.RefreshCount {
+		session.RefreshCount = claims.RefreshCount + 1
 		session.RefreshedAt = a.now().Unix()
 	}
 	account.Sessions = append(slices.Delete(account.Sessions, index, index+1), session)
@@ -150,7 +150,7 @@ func (a *Authenticator) IssueTokens(did ids.DID, session state.Session, scope Sc
 	}
 	access, accessError := a.signToken(did, Claims{Scope: scope, SessionID: session.ID}, lifetime)
 	restoreID, readError := a.readRestoreID()
-	refresh, refreshError := a.signToken(did, Claims{Scope: refreshScope, SessionID: session.ID, Generation: session.Generation, RestoreID: restoreID}, RefreshTokenLifetime)
+	refresh, refreshError := a.signToken(did, Claims{Scope: refreshScope, SessionID: session.ID, RefreshCount: session.RefreshCount, RestoreID: restoreID}, RefreshTokenLifetime)
 	return Tokens{Access: access, Refresh: refresh}, errors.Join(accessError, readError, refreshError)
 }
 
@@ -274,10 +274,10 @@ func (a *Authenticator) findSession(account *state.Account, claims *Claims) (int
 	if err := a.checkIssuedSinceRestore(account, claims); err != nil {
 		return 0, err
 	}
-	if claims.Generation >= session.Generation { // It is higher only after a restore.
+	if claims.RefreshCount >= session.RefreshCount { // It is higher only after a restore.
 		return index, nil
 	}
-	if claims.Generation == session.Generation-1 && a.now().Sub(time.Unix(session.RefreshedAt, 0)) <= RefreshGracePeriod {
+	if claims.RefreshCount == session.RefreshCount-1 && a.now().Sub(time.Unix(session.RefreshedAt, 0)) <= RefreshGracePeriod {
 		return index, nil
 	}
 	return 0, newTokenError("ExpiredToken", "the refresh token has been replaced by a newer one")

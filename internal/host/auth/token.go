@@ -18,12 +18,12 @@ var tokenHeader = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"HS256","t
 
 // Claims are the contents of a token.
 type Claims struct {
-	Subject    ids.DID `json:"sub"`
-	ExpiresAt  int64   `json:"exp"`
-	Scope      Scope   `json:"scope"`
-	SessionID  int64   `json:"sid"`
-	Generation int64   `json:"gen,omitempty"`
-	RestoreID  int64   `json:"rst,omitempty"` // Only in a refresh token; see restoreIDKey.
+	Subject      ids.DID `json:"sub"`
+	ExpiresAt    int64   `json:"exp"`
+	Scope        Scope   `json:"scope"`
+	SessionID    int64   `json:"sid"`
+	RefreshCount int64   `json:"gen,omitempty"`
+	RestoreID    int64   `json:"rst,omitempty"` // Only in a refresh token; see restoreIDKey.
 }
 
 // tokenCodec signs and checks tokens under one key. It is safe for concurrent use.
@@ -94,7 +94,7 @@ func parseClaims(payload string) *Claims {
 		case `"rst"`:
 			claims.RestoreID, _ = strconv.ParseInt(value, 10, 64)
 		case `"gen"`:
-			claims.Generation, _ = strconv.ParseInt(value, 10, 64)
+			claims.RefreshCount, _ = strconv.ParseInt(value, 10, 64)
 		}
 	}
 	return claims

@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzDecodeToken(f *testing.F) {
-	key, claims := []byte("key"), Claims{Subject: "did:web:example.test", ExpiresAt: 1 << 40, Scope: ScopeRefresh, SessionID: 1<<53 - 1, Generation: 2}
+	key, claims := []byte("key"), Claims{Subject: "did:web:example.test", ExpiresAt: 1 << 40, Scope: ScopeRefresh, SessionID: 1<<53 - 1, RefreshCount: 2}
 	codec := newTokenCodec(func() []byte { return key })
 	issued, err := codec.encode(claims)
 	if err != nil {

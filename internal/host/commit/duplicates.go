@@ -167,15 +167,15 @@ func markReplayedRequests(command *state.Command, frame []byte) {
 	}
 }
 
-// maxChangedPaths is the size of one generation of changedPaths: half a minute of a host's peak rate, in 7 MB.
+// maxChangedPaths is the size of one period of changedPaths: half a minute of a host's peak rate, in 7 MB.
 const maxChangedPaths = 200_000
 
 // changedPaths remembers a changeStamp for each recently changed record. The zero value is
 // ready for concurrent use.
 type changedPaths struct {
 	mutex             sync.Mutex
-	current, previous pathGeneration
-	forgotten         changeStamp // The maximum of the discarded generations.
+	current, previous pathPeriod
+	forgotten         changeStamp // The maximum of the discarded periods.
 	logicalTime       int64
 }
 
@@ -189,7 +189,7 @@ func mergeStamps(a, b changeStamp) changeStamp {
 	return changeStamp{max(a.seq, b.seq), max(a.logicalTime, b.logicalTime)}
 }
 
-type pathGeneration struct {
+type pathPeriod struct {
 	stamps map[uint64]changeStamp
 	latest changeStamp
 }
@@ -213,7 +213,7 @@ func (c *changedPaths) add(did ids.DID, writes []repo.Write, seq, firstTime int6
 	defer c.mutex.Unlock()
 	if c.current.stamps == nil || len(c.current.stamps) >= maxChangedPaths {
 		c.forgotten = mergeStamps(c.forgotten, c.previous.latest)
-		c.previous, c.current = c.current, pathGeneration{stamps: make(map[uint64]changeStamp)}
+		c.previous, c.current = c.current, pathPeriod{stamps: make(map[uint64]changeStamp)}
 	}
 	c.logicalTime++
 	stamp := changeStamp{seq, min(firstTime, c.logicalTime)}

@@ -23,7 +23,7 @@ const (
 // Ticket holds the readings of the leader's logical clock at which a request was refused as overtaken. Unlike a seq, that
 // clock also orders writes that change nothing. The zero value belongs to a first attempt.
 type Ticket struct {
-	epoch int64 // Identifies the process and its term.
+	issuerID int64 // Identifies the process and its term.
 	// firstTime follows the sending of the request, and latestTime precedes the last check of its client.
 	firstTime, latestTime int64
 	refusalCount          int
@@ -35,26 +35,26 @@ func ParseTicket(text string) Ticket {
 		return Ticket{}
 	}
 	var t Ticket
-	if _, err := fmt.Sscanf(text, ticketFormat, &t.epoch, &t.firstTime, &t.latestTime, &t.refusalCount); err != nil {
+	if _, err := fmt.Sscanf(text, ticketFormat, &t.issuerID, &t.firstTime, &t.latestTime, &t.refusalCount); err != nil {
 		return Ticket{}
 	}
 	return t
 }
 
 func (t Ticket) String() string {
-	return fmt.Sprintf(ticketFormat, t.epoch, t.firstTime, t.latestTime, t.refusalCount)
+	return fmt.Sprintf(ticketFormat, t.issuerID, t.firstTime, t.latestTime, t.refusalCount)
 }
 
 // IssueTicket returns the Ticket for the next attempt of a request whose attempt with previous was overtaken.
 func (c *Committer) IssueTicket(previous Ticket) Ticket {
-	epoch, now := c.getEpoch(), c.changedPaths.advanceClock()
-	return Ticket{epoch: epoch, firstTime: min(now, c.getFirstTime(previous)), latestTime: now, refusalCount: previous.refusalCount + 1}
+	issuerID, now := c.getIssuerID(), c.changedPaths.advanceClock()
+	return Ticket{issuerID: issuerID, firstTime: min(now, c.getFirstTime(previous)), latestTime: now, refusalCount: previous.refusalCount + 1}
 }
 
-func (c *Committer) getEpoch() int64 { return c.instanceID ^ c.store.GetTermID() }
+func (c *Committer) getIssuerID() int64 { return c.instanceID ^ c.store.GetTermID() }
 
 func (c *Committer) isTicketValid(t Ticket) bool {
-	return t.refusalCount > 0 && t.epoch == c.getEpoch()
+	return t.refusalCount > 0 && t.issuerID == c.getIssuerID()
 }
 
 // getFirstTime returns math.MaxInt64 for a request that this leader has not refused.

@@ -119,7 +119,7 @@ func (s *Service) hasExpired(account *state.Repo, wasHosted bool, now time.Time)
 	}
 	// A return starts with a sign-in. A refresh says nothing, since apps keep their old sessions.
 	return !slices.ContainsFunc(account.Sessions, func(session state.Session) bool {
-		return session.Generation == 0 && session.RefreshedAt > changedAt.Time().Unix() && now.Sub(time.Unix(session.RefreshedAt, 0)) <= returnTimeout
+		return session.RefreshCount == 0 && session.RefreshedAt > changedAt.Time().Unix() && now.Sub(time.Unix(session.RefreshedAt, 0)) <= returnTimeout
 	}), nil
 }
 

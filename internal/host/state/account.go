@@ -43,9 +43,9 @@ type Account struct {
 // Session is one sign-in. Its tokens are valid only while it is in Account.Sessions.
 type Session struct {
 	ID int64
-	// Generation counts refreshes, and RefreshedAt is the Unix time of the latest one.
-	Generation  int64
-	RefreshedAt int64
+	// RefreshCount counts refreshes, and RefreshedAt is the Unix time of the latest one.
+	RefreshCount int64 `json:"Generation"`
+	RefreshedAt  int64
 }
 
 // Head is the latest commit of a repository. It is zero, except for ChangeSeq, if the account is deleted.
@@ -200,7 +200,7 @@ func (a *Account) encode(dst []byte) []byte {
 	}
 	dst = dagcbor.AppendArrayHeader(dst, len(a.Sessions))
 	for _, session := range a.Sessions {
-		dst = appendIntegers(dst, session.ID, session.Generation, session.RefreshedAt)
+		dst = appendIntegers(dst, session.ID, session.RefreshCount, session.RefreshedAt)
 	}
 	return dst
 }
@@ -219,7 +219,7 @@ func DecodeAccount(reader *dagcbor.Reader) *Account {
 	flags.Fenced, flags.HasSignedMove, flags.IsDesynchronized = reader.ReadBool(), reader.ReadBool(), reader.ReadNull()
 	account.State = handover.NewState(flags)
 	for range reader.ReadArrayHeader() {
-		account.Sessions = append(account.Sessions, Session{ID: reader.ReadInt(), Generation: reader.ReadInt(), RefreshedAt: reader.ReadInt()})
+		account.Sessions = append(account.Sessions, Session{ID: reader.ReadInt(), RefreshCount: reader.ReadInt(), RefreshedAt: reader.ReadInt()})
 	}
 	return account
 }

@@ -65,7 +65,7 @@ type term struct {
 }
 
 // findTermID returns the ID of the term that assigned seq, or 0 if there is none.
-func (m *mirror) findTermID(seq int64) int64 {
+func (m *accountTable) findTermID(seq int64) int64 {
 	index := sort.Search(len(m.terms), func(index int) bool { return m.terms[index].firstSeq > seq })
 	if index == 0 || seq > m.changeList.getLastSeq() {
 		return 0
@@ -118,7 +118,7 @@ func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (host
 }
 
 // selectChanges returns a page without its heads, and their rows. It takes the mutex.
-func (m *mirror) selectChanges(incarnation ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []changedRepo) {
+func (m *accountTable) selectChanges(incarnation ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []changedRepo) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	if termID := m.findTermID(seq); seq != 0 && (termID == 0 || cursorID != computeCursorID(termID, incarnation)) {

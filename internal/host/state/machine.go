@@ -16,7 +16,7 @@ import (
 
 // machine applies commands. Its own fields belong to the goroutine that calls Apply.
 type machine struct {
-	mirror
+	accountTable
 	// uncommitted holds the accounts that the open batch has changed, which readers must not see yet.
 	uncommitted map[ids.DID]encodedRepo
 	// updates holds the same changes in order, to be published when the batch is committed.

@@ -18,7 +18,7 @@ import (
 // rangeBounds divide all DIDs into ranges that are loaded concurrently. Those of did:plc are uniform in base 32.
 var rangeBounds = []string{"", "did:plc:6", "did:plc:c", "did:plc:g", "did:plc:k", "did:plc:o", "did:plc:s", "did:plc:w", "\xff"}
 
-// loadedRepo is an account's part of each structure of the mirror.
+// loadedRepo is an account's part of each structure of the account table.
 type loadedRepo struct {
 	key    didHash
 	rows   encodedRepo
@@ -26,7 +26,7 @@ type loadedRepo struct {
 }
 
 // Reload implements replication.StateMachine.
-func (m *mirror) Reload(reader pebble.Reader) error {
+func (m *accountTable) Reload(reader pebble.Reader) error {
 	m.requests.Store(newRequestFilter())
 	ranges := make([][]loadedRepo, len(rangeBounds)-1)
 	err := parallel.Run(len(ranges), func(index int) (err error) {

@@ -1,5 +1,5 @@
 // Package state is the host's replicated state machine: its key layout, its one kind of command,
-// and an in-memory mirror of every account and head.
+// and an in-memory table of every account and head.
 //
 // Commands are applied by one goroutine of the replication group. Everything exported here is safe
 // for concurrent use. Reads see this member's state, which is current after WaitUntilCurrent.

@@ -26,7 +26,7 @@ func (s *Store) IsSuperseded() bool {
 }
 
 // noteRow keeps supersedingPeer equal to its row. It takes effect before the row is visible, so no read follows it.
-func (m *mirror) noteRow(row Row) {
+func (m *accountTable) noteRow(row Row) {
 	if bytes.Equal(row.Key, supersededKey) {
 		m.supersedingPeer.Store(new(string(row.Value)))
 	}

@@ -19,7 +19,7 @@ type usageSketch [2][slotCount]atomic.Uint64
 
 // usage is the content of a slot.
 type usage struct {
-	epoch    uint16 // In units of usageHalfLife.
+	period   uint16 // In units of usageHalfLife.
 	meanCost uint16 // Of the recent reads, in costUnit.
 	total    uint32 // In costUnit.
 }
@@ -28,12 +28,12 @@ type usage struct {
 func (s *usageSketch) loadUsage(row int, tenant uint64, now time.Duration) (*atomic.Uint64, usage) {
 	index := tenant >> (32 * row) % slotCount
 	slot := &s[row][index]
-	bits, epoch := slot.Load(), uint16((now+time.Duration(index)*(usageHalfLife/slotCount))/usageHalfLife)
-	age := epoch - uint16(bits>>48)
+	bits, period := slot.Load(), uint16((now+time.Duration(index)*(usageHalfLife/slotCount))/usageHalfLife)
+	age := period - uint16(bits>>48)
 	if age == 1<<16-1 { // A caller with a later time has charged the slot.
-		age, epoch = 0, epoch+1
+		age, period = 0, period+1
 	}
-	return slot, usage{epoch, uint16(bits >> 32), uint32(bits) >> age}
+	return slot, usage{period, uint16(bits >> 32), uint32(bits) >> age}
 }
 
 func (s *usageSketch) estimateUsage(tenant uint64, now time.Duration) usage {
@@ -49,6 +49,6 @@ func (s *usageSketch) charge(tenant uint64, now, cost time.Duration) {
 	units := uint64(min(cost, maxChargedCost)/costUnit) + 1
 	for row := range s {
 		slot, current := s.loadUsage(row, tenant, now)
-		slot.Store(uint64(current.epoch)<<48 | (3*uint64(current.meanCost)+units)/4<<32 | (uint64(current.total) + units))
+		slot.Store(uint64(current.period)<<48 | (3*uint64(current.meanCost)+units)/4<<32 | (uint64(current.total) + units))
 	}
 }

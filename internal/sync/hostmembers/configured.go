@@ -16,8 +16,8 @@ const maxRelaysPerAttempt = 4
 
 // DiscoverConfiguredHosts is Discover for a relay, which knows the others from the directory's list of copies, and a host's
 // members from its announcement. It returns once isAwaited is false for all hostURLs, or they have answered, or ctx is canceled.
-func DiscoverConfiguredHosts(ctx context.Context, node *daemon.Node, mirror *identity.Mirror, directoryURL string, hostURLs []string, isAwaited func(hostURL string) bool) error {
-	d := &discovery{node: node, mirror: mirror}
+func DiscoverConfiguredHosts(ctx context.Context, node *daemon.Node, replica *identity.Replica, directoryURL string, hostURLs []string, isAwaited func(hostURL string) bool) error {
+	d := &discovery{node: node, replica: replica}
 	var tasks sync.WaitGroup
 	for _, hostURL := range hostURLs {
 		tasks.Go(func() {
@@ -40,10 +40,10 @@ func DiscoverConfiguredHosts(ctx context.Context, node *daemon.Node, mirror *ide
 
 // useListOfAnySource reports whether useListOfRelay has succeeded for one of a few registered relays, or of the announced members.
 func (d *discovery) useListOfAnySource(ctx context.Context, directoryURL, hostURL string) bool {
-	if d.mirror.StartBarrier().Wait(ctx) != nil { // The key must be checked against every identity.
+	if d.replica.StartBarrier().Wait(ctx) != nil { // The key must be checked against every identity.
 		return false
 	}
-	relayURLs := slices.DeleteFunc(d.mirror.ListCopyURLs(), func(url string) bool { return url == d.node.PublicURL })
+	relayURLs := slices.DeleteFunc(d.replica.ListCopyURLs(), func(url string) bool { return url == d.node.PublicURL })
 	rand.Shuffle(len(relayURLs), func(i, j int) { relayURLs[i], relayURLs[j] = relayURLs[j], relayURLs[i] })
 	memberURLs := slices.DeleteFunc(d.listAnnouncedMembers(ctx, directoryURL, hostURL), func(url string) bool { return url == hostURL })
 	for _, relayURL := range slices.Concat(relayURLs[:min(len(relayURLs), maxRelaysPerAttempt)], memberURLs[:min(len(memberURLs), maxRelaysPerAttempt)]) {

@@ -20,14 +20,14 @@ const (
 
 type discovery struct {
 	node      *daemon.Node
-	mirror    *identity.Mirror
+	replica   *identity.Replica
 	relayURLs []string
-	scanMutex sync.Mutex // Limits the scans of the mirror, which a relay can cause, to one processor.
+	scanMutex sync.Mutex // Limits the scans of the replica, which a relay can cause, to one processor.
 }
 
 // Discover asks the relays for the members of each host that node.Network cannot reach, until ctx is canceled.
-func Discover(ctx context.Context, node *daemon.Node, mirror *identity.Mirror, relayURLs []string) error {
-	d := &discovery{node: node, mirror: mirror, relayURLs: relayURLs}
+func Discover(ctx context.Context, node *daemon.Node, replica *identity.Replica, relayURLs []string) error {
+	d := &discovery{node: node, replica: replica, relayURLs: relayURLs}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var activeHosts sync.Map
@@ -76,7 +76,7 @@ func (d *discovery) useListOfRelay(ctx context.Context, relayURL, hostURL string
 		return err
 	}
 	d.scanMutex.Lock()
-	checkedSeq, err := d.mirror.CheckHostKey(ctx, hostURL, key, 0)
+	checkedSeq, err := d.replica.CheckHostKey(ctx, hostURL, key, 0)
 	d.scanMutex.Unlock()
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (d *discovery) useListOfRelay(ctx context.Context, relayURL, hostURL string
 		if d.node.Network.ConfirmMembers(ctx, hostURL) == nil {
 			return nil
 		}
-		checkedSeq, err = d.mirror.CheckHostKey(ctx, hostURL, key, checkedSeq)
+		checkedSeq, err = d.replica.CheckHostKey(ctx, hostURL, key, checkedSeq)
 	}
 	return err
 }

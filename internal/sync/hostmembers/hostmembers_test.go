@@ -57,9 +57,9 @@ func (s *scenario) startView(signedHostURL string, key signing.PrivateKey) {
 		})
 	})
 	relay.Start()
-	mirror := identitytest.StartMirror(s.t, identity.Config{DirectoryURL: s.directory.URL}).Service
+	replica := identitytest.StartReplica(s.t, identity.Config{DirectoryURL: s.directory.URL}).Service
 	s.view = daemontest.Start(s.t, "test", func(node *daemon.Node) (testService, error) {
-		return func(ctx context.Context) error { return hostmembers.Discover(ctx, node, mirror, []string{relay.URL}) }, nil
+		return func(ctx context.Context) error { return hostmembers.Discover(ctx, node, replica, []string{relay.URL}) }, nil
 	})
 }
 

@@ -130,7 +130,7 @@ func (b *barrierState) failRead(number uint64, err error) bool {
 // scheduleReads starts a read whenever a ticket needs one, without waiting for
 // earlier reads, so that a ticket waits for one round trip and not for two.
 // During the first catch-up and while the directory is busy they do wait, because each would download the same entries.
-func (m *Mirror) scheduleReads(ctx context.Context) {
+func (m *Replica) scheduleReads(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	slots := make(chan struct{}, maxReadsInFlight)
@@ -161,7 +161,7 @@ func (m *Mirror) scheduleReads(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
+func (m *Replica) runRead(ctx context.Context, number uint64, start time.Time) {
 	isLinearizable, err := m.readToHead(ctx)
 	if err == nil {
 		m.barrier.completeRead(number, start, isLinearizable)
@@ -174,7 +174,7 @@ func (m *Mirror) runRead(ctx context.Context, number uint64, start time.Time) {
 }
 
 // recordFailedRead reports whether the read must be retried.
-func (m *Mirror) recordFailedRead(ctx context.Context, number uint64, err error) bool {
+func (m *Replica) recordFailedRead(ctx context.Context, number uint64, err error) bool {
 	if ctx.Err() != nil {
 		return false
 	}
@@ -193,13 +193,13 @@ func (m *Mirror) recordFailedRead(ctx context.Context, number uint64, err error)
 
 // LastBarrierStart returns the start of the last completed barrier, on the
 // monotonic clock, or the zero time before the first one.
-func (m *Mirror) LastBarrierStart() time.Time {
+func (m *Replica) LastBarrierStart() time.Time {
 	return m.barrier.getStatus().completedStart
 }
 
-// SetReadObserver makes each read call onStart, which must not block or call the mirror, in place of an earlier observer.
+// SetReadObserver makes each read call onStart, which must not block or call the replica, in place of an earlier observer.
 // batchInterval is the time between two reads without Config.BatchesReads.
-func (m *Mirror) SetReadObserver(onStart func(batchInterval time.Duration)) {
+func (m *Replica) SetReadObserver(onStart func(batchInterval time.Duration)) {
 	m.barrier.mutex.Lock()
 	defer m.barrier.mutex.Unlock()
 	m.barrier.onStart = onStart
@@ -208,7 +208,7 @@ func (m *Mirror) SetReadObserver(onStart func(batchInterval time.Duration)) {
 // Ticket is a pending identity barrier. It is a small value that several
 // goroutines may wait for, and it needs no release.
 type Ticket struct {
-	mirror     *Mirror
+	replica    *Replica
 	readNumber uint64
 	issuedAt   time.Time
 }
@@ -216,8 +216,8 @@ type Ticket struct {
 // StartBarrier requests a read of the directory that starts after this call.
 // Call it once an input has been received in full. It does not block, and
 // concurrent calls share a read.
-func (m *Mirror) StartBarrier() Ticket {
-	return Ticket{mirror: m, issuedAt: time.Now(), readNumber: m.barrier.requestRead()}
+func (m *Replica) StartBarrier() Ticket {
+	return Ticket{replica: m, issuedAt: time.Now(), readNumber: m.barrier.requestRead()}
 }
 
 // IssuedAt returns the time of StartBarrier, on the monotonic clock.
@@ -227,13 +227,13 @@ func (t Ticket) IssuedAt() time.Time {
 
 // HasPassed reports whether Wait would return nil at once, for any did:plc.
 func (t Ticket) HasPassed() bool {
-	status := t.mirror.barrier.getStatus()
-	return t.mirror.standard == nil && status.completed >= t.readNumber && status.isLinearizable
+	status := t.replica.barrier.getStatus()
+	return t.replica.standard == nil && status.completed >= t.readNumber && status.isLinearizable
 }
 
-// Wait blocks until the mirror has merged every operation that the directory
+// Wait blocks until the replica has merged every operation that the directory
 // acknowledged before StartBarrier. While the directory is unreachable or
-// contradicts the mirror, it waits until ctx ends.
+// contradicts the replica, it waits until ctx ends.
 //
 // A did:web, and any DID of a directory whose export is not linearizable, is
 // covered only if it is in dids, and costs a request of its own. If some of
@@ -243,7 +243,7 @@ func (t Ticket) HasPassed() bool {
 // With Options.Standard, a did:plc is covered only up to the lag, and costs no request.
 func (t Ticket) Wait(ctx context.Context, dids ...ids.DID) (err error) {
 	coversPLC := true
-	if follower := t.mirror.standard; follower != nil {
+	if follower := t.replica.standard; follower != nil {
 		err = follower.waitWithinLag(ctx, t, dids)
 	} else {
 		coversPLC, err = t.waitForRead(ctx)
@@ -255,7 +255,7 @@ func (t Ticket) Wait(ctx context.Context, dids ...ids.DID) (err error) {
 }
 
 func (t Ticket) waitForRead(ctx context.Context) (isLinearizable bool, err error) {
-	status, err := t.mirror.barrier.waitUntil(ctx, func(status barrierStatus) bool { return status.completed >= t.readNumber })
+	status, err := t.replica.barrier.waitUntil(ctx, func(status barrierStatus) bool { return status.completed >= t.readNumber })
 	return status.isLinearizable, err
 }
 

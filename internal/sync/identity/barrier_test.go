@@ -31,7 +31,7 @@ func pollBarrier(ticket identity.Ticket, dids ...ids.DID) error {
 func TestBarrierIgnoresReadThatStartedEarlier(t *testing.T) {
 	directory := identitytest.Start(t)
 	proxy := startProxy(t, directory.URL)
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL}).Service
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL}).Service
 	account := directory.CreateAccount("alice.test", firstHost)
 
 	// One response is computed before the migration and delivered after it. Later ones fail.
@@ -47,7 +47,7 @@ func TestBarrierIgnoresReadThatStartedEarlier(t *testing.T) {
 	})
 	<-computed
 	directory.Migrate(account, secondHost)
-	ticket := mirror.StartBarrier()
+	ticket := replica.StartBarrier()
 	close(release)
 	daemontest.WaitUntil(t, "failed reads", func() error {
 		if responseCount.Load() < 4 {
@@ -61,14 +61,14 @@ func TestBarrierIgnoresReadThatStartedEarlier(t *testing.T) {
 
 	proxy.setInterceptor(func(*http.Request, *httptest.ResponseRecorder) {})
 	daemontest.WaitUntil(t, "the barrier", func() error { return pollBarrier(ticket) })
-	if current, _ := mirror.Lookup(account.DID); current.Host != secondHost {
+	if current, _ := replica.Lookup(account.DID); current.Host != secondHost {
 		t.Fatalf("host after the barrier = %s, expected %s", current.Host, secondHost)
 	}
 }
 
 func TestBarriersShareReads(t *testing.T) {
 	directory := identitytest.Start(t)
-	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL})
+	instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL})
 	start := time.Now()
 	for time.Since(start) < 200*time.Millisecond {
 		instance.Service.StartBarrier()
@@ -83,7 +83,7 @@ func TestBarriersShareReads(t *testing.T) {
 func TestBarriersOfADistantDirectoryShareAHundredReadsPerSecond(t *testing.T) {
 	proxy := startProxy(t, identitytest.Start(t).URL)
 	proxy.setInterceptor(func(*http.Request, *httptest.ResponseRecorder) { time.Sleep(3 * time.Millisecond) })
-	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL})
+	instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL})
 	for range 50 { // The average latency converges.
 		waitForBarrier(t, instance.Service)
 	}
@@ -100,14 +100,14 @@ func TestBarriersOfADistantDirectoryShareAHundredReadsPerSecond(t *testing.T) {
 func TestBarrierOutlastsHungRead(t *testing.T) {
 	directory := identitytest.Start(t)
 	proxy := startProxy(t, directory.URL)
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL}).Service
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL}).Service
 	var responseCount atomic.Int64
 	proxy.setInterceptor(func(r *http.Request, _ *httptest.ResponseRecorder) {
 		if responseCount.Add(1) == 1 {
 			<-r.Context().Done()
 		}
 	})
-	waitForBarrier(t, mirror)
+	waitForBarrier(t, replica)
 	if responseCount.Load() < 2 {
 		t.Fatal("barrier passed without a second read")
 	}
@@ -116,7 +116,7 @@ func TestBarrierOutlastsHungRead(t *testing.T) {
 func TestBarrierFailsClosedAgainstRestoredDirectory(t *testing.T) {
 	directory, restored := identitytest.Start(t), identitytest.Start(t)
 	proxy := startProxy(t, directory.URL)
-	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL})
+	instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL})
 	account := directory.CreateAccount("alice.test", firstHost)
 	directory.Migrate(account, secondHost)
 	waitForBarrier(t, instance.Service)
@@ -127,7 +127,7 @@ func TestBarrierFailsClosedAgainstRestoredDirectory(t *testing.T) {
 	}
 	instance.Start()
 	ticket := instance.Service.StartBarrier()
-	for index := range 4 { // The restored log is shorter than the mirror's, then as long, then longer.
+	for index := range 4 { // The restored log is shorter than the replica's, then as long, then longer.
 		before := sumCounter(t, instance.Node, "mumble_identity_divergent_reads_total")
 		daemontest.WaitUntil(t, "divergent reads", func() error {
 			if sumCounter(t, instance.Node, "mumble_identity_divergent_reads_total") < before+2 {
@@ -149,7 +149,7 @@ func TestBarrierFailsClosedAgainstRestoredDirectory(t *testing.T) {
 	}
 }
 
-func TestMirrorSkipsInvalidOperations(t *testing.T) {
+func TestReplicaSkipsInvalidOperations(t *testing.T) {
 	directory := identitytest.Start(t)
 	victim := directory.CreateAccount("alice.test", firstHost)
 	directory.Migrate(victim, secondHost)
@@ -161,7 +161,7 @@ func TestMirrorSkipsInvalidOperations(t *testing.T) {
 		response.Header().Del(plc.CheckpointHeader)
 		response.Body = bytes.NewBufferString(replacer.Replace(response.Body.String()))
 	})
-	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL})
+	instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL})
 	for _, did := range []ids.DID{victim.DID, bystander.DID} {
 		if current := lookupAfterBarrier(t, instance.Service, did); current.Host != firstHost {
 			t.Errorf("host of %s = %s, expected %s", did, current.Host, firstHost)
@@ -185,24 +185,24 @@ func TestBarrierChecksEachDIDWhenExportLags(t *testing.T) {
 			response.Body = bytes.NewBufferString(firstLine)
 		}
 	})
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL}).Service
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL}).Service
 	isLagging.Store(true)
 	directory.Migrate(moved, secondHost)
-	waitForBarrier(t, mirror, idle.DID)
-	ticket := mirror.StartBarrier()
-	waitForBarrier(t, mirror)
+	waitForBarrier(t, replica, idle.DID)
+	ticket := replica.StartBarrier()
+	waitForBarrier(t, replica)
 	if pollBarrier(ticket, moved.DID) == nil {
 		t.Fatal("barrier passed before the export delivered the migration")
 	}
 	isLagging.Store(false)
-	if current := lookupAfterBarrier(t, mirror, moved.DID); current.Host != secondHost {
+	if current := lookupAfterBarrier(t, replica, moved.DID); current.Host != secondHost {
 		t.Fatalf("host = %s, expected %s", current.Host, secondHost)
 	}
 }
 
 func TestBarrierFetchesWebDocument(t *testing.T) {
 	directory := identitytest.Start(t)
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL}, func(config *daemon.Config) {
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL}, func(config *daemon.Config) {
 		config.AllowPrivateNetwork = true
 	}).Service
 	var document atomic.Pointer[plc.Document]
@@ -214,15 +214,15 @@ func TestBarrierFetchesWebDocument(t *testing.T) {
 	data := plc.NewData(directory.NewKey().Public(), "alice.test", firstHost)
 
 	document.Store(new(data.FormatDocument(did)))
-	first := lookupAfterBarrier(t, mirror, did)
+	first := lookupAfterBarrier(t, replica, did)
 	document.Store(new(data.WithHost(secondHost).FormatDocument(did)))
-	second := lookupAfterBarrier(t, mirror, did)
+	second := lookupAfterBarrier(t, replica, did)
 	if first.SigningKey.DIDKey() != data.SigningKey() || second.Host != secondHost || second.Epoch == first.Epoch || !second.KeyReused {
 		t.Fatalf("identity before the move = %+v, and after = %+v", first, second)
 	}
 
 	document.Store(new(data.FormatDocument("did:web:other.example")))
-	err := mirror.StartBarrier().Wait(t.Context(), did, "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa")
+	err := replica.StartBarrier().Wait(t.Context(), did, "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa")
 	if failure, ok := errors.AsType[*identity.UnconfirmedError](err); !ok || len(failure.Causes) != 1 || failure.Causes[did] == nil {
 		t.Fatalf("document of another DID: error = %v, expected only %s to be unconfirmed", err, did)
 	}
@@ -233,17 +233,17 @@ func TestGatewayServesBarriersUntilItStops(t *testing.T) {
 	account := directory.CreateAccount("alice.test", firstHost)
 	slot := account.DID.Slot()
 	otherSlot := 1 + slot%(ids.SlotCount-1)
-	gateway := daemontest.Start(t, "gateway", func(node *daemon.Node) (*identity.Mirror, error) {
-		mirror, err := identity.OpenMirror(node, identity.Config{DirectoryURL: directory.URL, Slots: ids.SlotRange{First: otherSlot, Last: otherSlot}})
+	gateway := daemontest.Start(t, "gateway", func(node *daemon.Node) (*identity.Replica, error) {
+		replica, err := identity.OpenReplica(node, identity.Config{DirectoryURL: directory.URL, Slots: ids.SlotRange{First: otherSlot, Last: otherSlot}})
 		if err == nil {
-			mirror.ServeGateway(node.Router)
+			replica.ServeGateway(node.Router)
 		}
-		return mirror, err
+		return replica, err
 	})
 	proxy := startProxy(t, directory.URL)
 	proxy.setInterceptor(func(_ *http.Request, response *httptest.ResponseRecorder) { response.Code = http.StatusForbidden })
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, GatewayURL: gateway.URL}).Service
-	checkRotations := func() { requireRotationsBehindBarriers(t, directory, account, mirror) }
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL, GatewayURL: gateway.URL}).Service
+	checkRotations := func() { requireRotationsBehindBarriers(t, directory, account, replica) }
 	checkRotations()
 	gateway.Restart()
 	checkRotations()

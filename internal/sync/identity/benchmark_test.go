@@ -18,7 +18,7 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
-func BenchmarkMirror(b *testing.B) {
+func BenchmarkReplica(b *testing.B) {
 	const accountCount = 100_000
 	directory := identitytest.Start(b)
 	start := time.Now()
@@ -31,7 +31,7 @@ func BenchmarkMirror(b *testing.B) {
 	}
 	for name, cacheBytes := range map[string]int64{"cached": 64 << 20, "uncached": 1} {
 		start := time.Now()
-		instance := identitytest.StartMirror(b, identity.Config{DirectoryURL: directory.URL, CacheBytes: cacheBytes})
+		instance := identitytest.StartReplica(b, identity.Config{DirectoryURL: directory.URL, CacheBytes: cacheBytes})
 		b.Logf("%s: caught up at %.0f operations/s", name, accountCount/time.Since(start).Seconds())
 		start = time.Now()
 		instance.Restart() // Also writes the memtable to a table.
@@ -69,7 +69,7 @@ func sumTableBytes(b *testing.B, directory string) (total int64) {
 func BenchmarkBarrierLatency(b *testing.B) {
 	proxy := startProxy(b, identitytest.Start(b).URL)
 	proxy.setInterceptor(func(*http.Request, *httptest.ResponseRecorder) { time.Sleep(150 * time.Millisecond) })
-	instance := identitytest.StartMirror(b, identity.Config{DirectoryURL: proxy.URL})
+	instance := identitytest.StartReplica(b, identity.Config{DirectoryURL: proxy.URL})
 	latencies := make([]time.Duration, b.N)
 	var waiters sync.WaitGroup
 	b.ResetTimer()

@@ -14,7 +14,7 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 )
 
-// A block is a stored run of export lines, with the checkpoint at its end. A mirror that keeps the log stores all of
+// A block is a stored run of export lines, with the checkpoint at its end. A replica that keeps the log stores all of
 // them, and any other the newest, which it returns to a directory that has lost them. An entry that a filtered page
 // omitted is stored as omittedLinePrefix and its leaf in hexadecimal.
 

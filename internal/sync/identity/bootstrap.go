@@ -16,7 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
-// A mirror can read another copy of the log before the directory. Each operation is validated as usual, and each page
+// A replica can read another copy of the log before the directory. Each operation is validated as usual, and each page
 // against its checkpoint. A directory without checkpoints cannot prove that nothing is omitted, so its pages are sampled.
 // See journal/decisions/directory-copy-from-a-relay.md.
 
@@ -31,8 +31,8 @@ var (
 	errUnsignedCopy = errors.New("a copy without the directory's checkpoints can only be trusted, which needs --standard-directory")
 )
 
-// bootstrapFrom merges what it can of Options.Bootstrap. It returns false if the mirror must not be used any further.
-func (m *Mirror) bootstrapFrom(ctx context.Context, location string) bool {
+// bootstrapFrom merges what it can of Options.Bootstrap. It returns false if the replica must not be used any further.
+func (m *Replica) bootstrapFrom(ctx context.Context, location string) bool {
 	var err error
 	switch {
 	case location == "":
@@ -53,7 +53,7 @@ func (m *Mirror) bootstrapFrom(ctx context.Context, location string) bool {
 	return true
 }
 
-// checkRejectedCopy fails if the mirror has merged pages of a copy that was later found to differ from the directory.
+// checkRejectedCopy fails if the replica has merged pages of a copy that was later found to differ from the directory.
 func (d *database) checkRejectedCopy() error {
 	var reason string
 	if err := d.readJSON(prefixRejectedCopy, &reason); err != nil || reason == "" {
@@ -62,7 +62,7 @@ func (d *database) checkRejectedCopy() error {
 	return fmt.Errorf("%s; start this node with an empty data directory and another copy", reason)
 }
 
-func (m *Mirror) readBootstrapServer(ctx context.Context, url string) error {
+func (m *Replica) readBootstrapServer(ctx context.Context, url string) error {
 	if m.standard == nil {
 		if hasBacklog, err := m.mergeFirstPage(ctx); !hasBacklog {
 			return err
@@ -92,7 +92,7 @@ func (m *Mirror) readBootstrapServer(ctx context.Context, url string) error {
 }
 
 // mergeFirstPage reads the directory, which alone can name the key of its checkpoints. It reports whether a copy is of use.
-func (m *Mirror) mergeFirstPage(ctx context.Context) (hasBacklog bool, _ error) {
+func (m *Replica) mergeFirstPage(ctx context.Context) (hasBacklog bool, _ error) {
 	for {
 		page, err := m.mergeNextPage(ctx, m.upstream.backlog)
 		switch {
@@ -108,7 +108,7 @@ func (m *Mirror) mergeFirstPage(ctx context.Context) (hasBacklog bool, _ error) 
 }
 
 // selectCopyPageCount allows for the pages of a signed copy, which end only at a checkpoint.
-func (m *Mirror) selectCopyPageCount() int {
+func (m *Replica) selectCopyPageCount() int {
 	if m.database.getTree().Checkpoint.Defined() {
 		return plc.MaxSlotExportCount
 	}
@@ -116,8 +116,8 @@ func (m *Mirror) selectCopyPageCount() int {
 }
 
 // newPageSampler returns a function that compares a copy's page after from with the directory's, at times that the copy
-// cannot predict and with about a third of the request budget. It does nothing for a mirror that requires checkpoints.
-func (m *Mirror) newPageSampler() func(ctx context.Context, from anchor, page logPage) error {
+// cannot predict and with about a third of the request budget. It does nothing for a replica that requires checkpoints.
+func (m *Replica) newPageSampler() func(ctx context.Context, from anchor, page logPage) error {
 	if m.standard == nil {
 		return func(context.Context, anchor, logPage) error { return nil }
 	}
@@ -138,7 +138,7 @@ func (m *Mirror) newPageSampler() func(ctx context.Context, from anchor, page lo
 	}
 }
 
-func (m *Mirror) readBootstrapFile(ctx context.Context, path string) error {
+func (m *Replica) readBootstrapFile(ctx context.Context, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -26,10 +26,10 @@ func newBootstrapOptions(location string, requestsPerMinute int) identity.Option
 	return identity.Options{Bootstrap: location, Standard: &identity.StandardOptions{RequestsPerMinute: requestsPerMinute, MaxLag: time.Hour}}
 }
 
-func requireIdentities(t *testing.T, mirror *identity.Mirror, dids []ids.DID) {
+func requireIdentities(t *testing.T, replica *identity.Replica, dids []ids.DID) {
 	t.Helper()
 	for _, did := range dids {
-		if _, found := mirror.Lookup(did); !found {
+		if _, found := replica.Lookup(did); !found {
 			t.Fatalf("the mirror lacks %s", did)
 		}
 	}
@@ -49,13 +49,13 @@ func startOmittingCopy(t *testing.T, url string) string {
 	return server.URL
 }
 
-func TestMirrorTakesASignedLogFromARelayUnlessThatOmitsAnEntry(t *testing.T) {
+func TestReplicaTakesASignedLogFromARelayUnlessThatOmitsAnEntry(t *testing.T) {
 	t.Parallel()
 	directory := identitytest.Start(t)
 	dids := identitytest.CreatePopulation(t, directory.URL, firstHost, bootstrapAccountCount)
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true})
 	for url, isHonest := range map[string]bool{relay.URL: true, startOmittingCopy(t, relay.URL): false} {
-		instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, Options: identity.Options{Bootstrap: url}})
+		instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, Options: identity.Options{Bootstrap: url}})
 		requireIdentities(t, instance.Service, dids)
 		copyCount := sumCounter(t, instance.Node, "mumble_identity_reads_total", "bootstrap", "success")
 		if directoryCount := sumCounter(t, instance.Node, "mumble_identity_reads_total", "backlog", "success"); isHonest != (copyCount > 0 && directoryCount == 1) {
@@ -64,11 +64,11 @@ func TestMirrorTakesASignedLogFromARelayUnlessThatOmitsAnEntry(t *testing.T) {
 	}
 }
 
-func TestMirrorTakesAStandardLogFromARelay(t *testing.T) {
+func TestReplicaTakesAStandardLogFromARelay(t *testing.T) {
 	t.Parallel()
 	directory := identitytest.Start(t)
 	dids := identitytest.CreatePopulation(t, directory.URL, firstHost, bootstrapAccountCount)
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: identitytest.StartStandardProxy(t, directory.URL).URL, KeepsLog: true, Options: newBootstrapOptions("", 240)})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: identitytest.StartStandardProxy(t, directory.URL).URL, KeepsLog: true, Options: newBootstrapOptions("", 240)})
 	request := plc.ExportRequest{After: 995, Count: 10}
 	copied, copyErr := plc.Client{HTTP: http.DefaultClient, BaseURL: relay.URL}.Export(t.Context(), request)
 	original, err := directory.PLC.Export(t.Context(), request)
@@ -76,20 +76,20 @@ func TestMirrorTakesAStandardLogFromARelay(t *testing.T) {
 		t.Errorf("the copy's page is %q, error = %v; expected %q", copied.Lines, err, original.Lines)
 	}
 	proxy := identitytest.StartStandardProxy(t, directory.URL)
-	requireIdentities(t, identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, Options: newBootstrapOptions(relay.URL, 1)}).Service, dids)
+	requireIdentities(t, identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL, Options: newBootstrapOptions(relay.URL, 1)}).Service, dids)
 	if count := proxy.RequestCount.Load(); count != 1 {
 		t.Errorf("the directory got %d requests, expected 1", count)
 	}
 }
 
-func TestMirrorStopsForGoodAfterASampledPageDiffers(t *testing.T) {
+func TestReplicaStopsForGoodAfterASampledPageDiffers(t *testing.T) {
 	t.Parallel()
 	directory := identitytest.Start(t)
 	identitytest.CreatePopulation(t, directory.URL, firstHost, 10)
 	proxy := identitytest.StartStandardProxy(t, directory.URL)
 	options := newBootstrapOptions(startOmittingCopy(t, proxy.URL), 1e10) // Every page is sampled.
-	instance := daemontest.New(t, "identity-mirror", func(node *daemon.Node) (*identity.Mirror, error) {
-		return identity.OpenMirror(node, identity.Config{DirectoryURL: proxy.URL, Options: options})
+	instance := daemontest.New(t, "identity-mirror", func(node *daemon.Node) (*identity.Replica, error) {
+		return identity.OpenReplica(node, identity.Config{DirectoryURL: proxy.URL, Options: options})
 	})
 	err := instance.TryStart()
 	select {

@@ -30,10 +30,10 @@ func TestBurstIsDownloadedAboutOnceAndOnlyForOwnSlots(t *testing.T) {
 	const accountCount = 10_000
 	directory := identitytest.Start(t)
 	directoryProxy := startProxy(t, directory.URL)
-	gateway := identitytest.StartMirror(t, identity.Config{DirectoryURL: directoryProxy.URL, Slots: ids.SlotRange{First: 0, Last: 511}})
+	gateway := identitytest.StartReplica(t, identity.Config{DirectoryURL: directoryProxy.URL, Slots: ids.SlotRange{First: 0, Last: 511}})
 	gateway.Service.ServeGateway(gateway.Node.Router)
 	gatewayProxy, slots := startProxy(t, gateway.URL), ids.SlotRange{First: 512, Last: 639}
-	partition := identitytest.StartMirror(t, identity.Config{DirectoryURL: directoryProxy.URL, GatewayURL: gatewayProxy.URL, Slots: slots})
+	partition := identitytest.StartReplica(t, identity.Config{DirectoryURL: directoryProxy.URL, GatewayURL: gatewayProxy.URL, Slots: slots})
 	directoryLines, gatewayLines := countLines(directoryProxy, 100*time.Millisecond), countLines(gatewayProxy, 0)
 
 	ctx, cancel := context.WithCancel(t.Context())

@@ -21,14 +21,14 @@ const (
 )
 
 // isBusy reports whether the directory has recently had many new entries, or has been overloaded.
-func (m *Mirror) isBusy() bool {
+func (m *Replica) isBusy() bool {
 	busyAt := m.busyAt.Load()
 	return busyAt != nil && time.Since(*busyAt) < busyPeriod
 }
 
 // selectSlots returns the slots to read in a large page. A gateway needs those of its callers too, and so does
-// a mirror that has entries which no relay has.
-func (m *Mirror) selectSlots() *ids.SlotRange {
+// a replica that has entries which no relay has.
+func (m *Replica) selectSlots() *ids.SlotRange {
 	if m.tail.hasReaders() || m.replacesRelays() {
 		return new(ids.AllSlots)
 	}
@@ -36,7 +36,7 @@ func (m *Mirror) selectSlots() *ids.SlotRange {
 }
 
 // readToHead merges every entry that the directory's export had when the call began.
-func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error) {
+func (m *Replica) readToHead(ctx context.Context) (isLinearizable bool, err error) {
 	from, request := m.database.getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}
 	// Overlapping reads must not be filtered, because each is compared with what the others merged.
 	if m.isBusy() && m.barrier.getStatus().isLinearizable {
@@ -61,13 +61,13 @@ func (m *Mirror) readToHead(ctx context.Context) (isLinearizable bool, err error
 }
 
 // waitForCatchUp keeps new barrier reads from fetching a backlog that catchUp is already fetching.
-func (m *Mirror) waitForCatchUp() {
+func (m *Replica) waitForCatchUp() {
 	m.catchUpMutex.Lock()
 	defer m.catchUpMutex.Unlock()
 }
 
 // catchUp merges the backlog behind firstPage.
-func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
+func (m *Replica) catchUp(ctx context.Context, firstPage logPage) error {
 	m.catchUpMutex.Lock()
 	defer m.catchUpMutex.Unlock()
 	request := plc.ExportRequest{Count: plc.MaxExportCount}
@@ -86,7 +86,7 @@ func (m *Mirror) catchUp(ctx context.Context, firstPage logPage) error {
 }
 
 // mergePages continues until a page reaches the head. Successive pages are fetched, prepared and merged at the same time.
-func (m *Mirror) mergePages(ctx context.Context, readPage func(ctx context.Context, from anchor) (logPage, error)) error {
+func (m *Replica) mergePages(ctx context.Context, readPage func(ctx context.Context, from anchor) (logPage, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pages, preparedPages := make(chan logPage), make(chan logPage)
 	group.Go(func() error {

@@ -29,20 +29,20 @@ func TestBarriersUseAChannelIfTheProxyPassesIt(t *testing.T) {
 			forwarder.ServeHTTP(w, r)
 		}))
 		t.Cleanup(proxy.Close)
-		mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL}).Service
+		replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL}).Service
 		for range 2 {
 			daemontest.WaitUntil(t, "barriers take the expected route", func() error {
 				const barrierCount = 20
 				initialCount := requestCount.Load()
 				for range barrierCount {
-					waitForBarrier(t, mirror)
+					waitForBarrier(t, replica)
 				}
 				if count := requestCount.Load() - initialCount; count < barrierCount/2 != passesChannels {
 					return fmt.Errorf("passesChannels=%t: %d barriers took %d requests", passesChannels, barrierCount, count)
 				}
 				return nil
 			})
-			requireRotationsBehindBarriers(t, directory, account, mirror)
+			requireRotationsBehindBarriers(t, directory, account, replica)
 			directory.Restart()
 		}
 	}

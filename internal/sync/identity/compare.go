@@ -24,7 +24,7 @@ const (
 var errUnproven = errors.New("a peer's checkpoint does not fit this node's")
 
 // compareWithRelay exchanges checkpoints with one relay until ctx is canceled.
-func (m *Mirror) compareWithRelay(ctx context.Context, relay plc.Client) {
+func (m *Replica) compareWithRelay(ctx context.Context, relay plc.Client) {
 	unprovenCount := m.alarm.gauge.WithLabelValues(reasonUnproven)
 	var previousSeq int64
 	for wasUnproven := false; m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, comparisonInterval, nil) == nil; {
@@ -43,7 +43,7 @@ func (m *Mirror) compareWithRelay(ctx context.Context, relay plc.Client) {
 }
 
 // exchangeCheckpoints sends own. previousSeq is the size of the checkpoint that the previous exchange sent.
-func (m *Mirror) exchangeCheckpoints(ctx context.Context, relay plc.Client, own plc.Checkpoint, previousSeq int64) error {
+func (m *Replica) exchangeCheckpoints(ctx context.Context, relay plc.Client, own plc.Checkpoint, previousSeq int64) error {
 	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
 	peer, err := relay.ExchangeCheckpoints(ctx, own)
@@ -56,7 +56,7 @@ func (m *Mirror) exchangeCheckpoints(ctx context.Context, relay plc.Client, own 
 	return m.compareCheckpoint(ctx, peer)
 }
 
-func (m *Mirror) serveCheckpointExchange(w http.ResponseWriter, r *http.Request) error {
+func (m *Replica) serveCheckpointExchange(w http.ResponseWriter, r *http.Request) error {
 	var peer plc.Checkpoint
 	if err := xrpc.ReadJSON(r, maxCheckpointBytes, &peer); err != nil {
 		return err
@@ -74,9 +74,9 @@ func (m *Mirror) serveCheckpointExchange(w http.ResponseWriter, r *http.Request)
 	return xrpc.WriteJSON(w, own)
 }
 
-// compareCheckpoint raises the alarm if peer and this mirror's checkpoint are evidence. It returns errUnproven for a
+// compareCheckpoint raises the alarm if peer and this replica's checkpoint are evidence. It returns errUnproven for a
 // contradiction without evidence, and another error if it could not decide.
-func (m *Mirror) compareCheckpoint(ctx context.Context, peer plc.Checkpoint) error {
+func (m *Replica) compareCheckpoint(ctx context.Context, peer plc.Checkpoint) error {
 	own := m.database.getTree()
 	if peer.N == 0 || peer.Tree == own.Checkpoint.Tree && peer.Key == own.Checkpoint.Key {
 		return nil
@@ -105,7 +105,7 @@ func (m *Mirror) compareCheckpoint(ctx context.Context, peer plc.Checkpoint) err
 }
 
 // requestProof makes the directory prove that the log of longer extends that of shorter.
-func (m *Mirror) requestProof(ctx context.Context, shorter, longer plc.Checkpoint) (err error) {
+func (m *Replica) requestProof(ctx context.Context, shorter, longer plc.Checkpoint) (err error) {
 	prefix := plc.PrefixProof{Hash: longer.Hash}
 	if shorter.N < longer.N {
 		prefix, err = m.upstream.client.FetchPrefixProof(ctx, shorter.N, longer.N)
@@ -119,7 +119,7 @@ func (m *Mirror) requestProof(ctx context.Context, shorter, longer plc.Checkpoin
 	return m.checkPrefix(plc.Evidence{First: shorter, Second: longer, Prefix: prefix})
 }
 
-func (m *Mirror) checkPrefix(candidate plc.Evidence) error {
+func (m *Replica) checkPrefix(candidate plc.Evidence) error {
 	if err := candidate.Prefix.Verify(candidate.First.N, candidate.Second.Tree); err != nil {
 		return fmt.Errorf("%w: %w", errUnproven, err)
 	}
@@ -130,7 +130,7 @@ func (m *Mirror) checkPrefix(candidate plc.Evidence) error {
 }
 
 // challengeDirectory makes the directory sign where its log ends now, and raises the alarm unless that extends known.
-func (m *Mirror) challengeDirectory(ctx context.Context, known plc.Checkpoint) error {
+func (m *Replica) challengeDirectory(ctx context.Context, known plc.Checkpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
 	latest, err := m.upstream.client.FetchCheckpoint(ctx, known.DeriveChallenge())
@@ -143,8 +143,8 @@ func (m *Mirror) challengeDirectory(ctx context.Context, known plc.Checkpoint) e
 	return m.requestProof(ctx, known, latest)
 }
 
-// resolveContradictions challenges the directory while it contradicts this mirror, and then tries to end that.
-func (m *Mirror) resolveContradictions(ctx context.Context) {
+// resolveContradictions challenges the directory while it contradicts this replica, and then tries to end that.
+func (m *Replica) resolveContradictions(ctx context.Context) {
 	var rebaseAt time.Time
 	for rebaseDelay := comparisonInterval; m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, comparisonInterval, nil) == nil; {
 		if m.CheckDirectory() == nil {

@@ -67,18 +67,18 @@ func (t Ticket) confirmIndividually(ctx context.Context, dids []ids.DID, coversP
 // At most one check per DID is in flight. A check outlives a canceled caller
 // by at most confirmationTimeout, because other callers may share it.
 func (t Ticket) confirm(ctx context.Context, did ids.DID) error {
-	if !t.mirror.slots.Contains(did.Slot()) {
-		return fmt.Errorf("slot %d is outside this mirror's slots %s", did.Slot(), t.mirror.slots)
+	if !t.replica.slots.Contains(did.Slot()) {
+		return fmt.Errorf("slot %d is outside this mirror's slots %s", did.Slot(), t.replica.slots)
 	}
 	for ctx.Err() == nil {
-		results := t.mirror.checks.DoChan(string(did), func() (any, error) {
+		results := t.replica.checks.DoChan(string(did), func() (any, error) {
 			start := time.Now()
 			checkCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmationTimeout)
 			defer cancel()
 			if did.IsPLC() {
-				return start, t.mirror.waitForLastOperation(checkCtx, did)
+				return start, t.replica.waitForLastOperation(checkCtx, did)
 			}
-			return start, t.mirror.refreshWebIdentity(checkCtx, did)
+			return start, t.replica.refreshWebIdentity(checkCtx, did)
 		})
 		select {
 		case result := <-results:
@@ -91,9 +91,9 @@ func (t Ticket) confirm(ctx context.Context, did ids.DID) error {
 	return ctx.Err()
 }
 
-// waitForLastOperation returns once the mirror's latest operation of did is
+// waitForLastOperation returns once the replica's latest operation of did is
 // the one that the directory reports, which its export delivers with a delay.
-func (m *Mirror) waitForLastOperation(ctx context.Context, did ids.DID) error {
+func (m *Replica) waitForLastOperation(ctx context.Context, did ids.DID) error {
 	for {
 		last, err := m.upstream.client.FetchLastOperation(ctx, did)
 		if err != nil {
@@ -112,7 +112,7 @@ func (m *Mirror) waitForLastOperation(ctx context.Context, did ids.DID) error {
 }
 
 // refreshWebIdentity fetches the document of a did:web and stores its state.
-func (m *Mirror) refreshWebIdentity(ctx context.Context, did ids.DID) error {
+func (m *Replica) refreshWebIdentity(ctx context.Context, did ids.DID) error {
 	resolved, err := m.resolver.Resolve(ctx, did)
 	if err != nil {
 		return err

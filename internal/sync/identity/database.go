@@ -27,7 +27,7 @@ type anchor struct {
 	CreatedAt string
 }
 
-// logPosition says how much of the directory's log a mirror has merged.
+// logPosition says how much of the directory's log a replica has merged.
 type logPosition struct {
 	anchor anchor
 	tree   signedTree
@@ -44,7 +44,7 @@ type logAdvance struct {
 	branch     *logBranch // If set, its blocks replace those that end within or after it.
 }
 
-// database stores the records of a mirror, behind a coherent cache. Writers
+// database stores the records of a replica, behind a coherent cache. Writers
 // must be serialized by the caller.
 type database struct {
 	pebble *pebble.DB
@@ -105,7 +105,7 @@ func setJSON(writer pebble.Writer, key byte, value any) error {
 }
 
 // resetUnlessCovering empties a database that lacks some of slots, so that the
-// mirror reads them from the start of the directory's log.
+// replica reads them from the start of the directory's log.
 func (d *database) resetUnlessCovering(slots ids.SlotRange) error {
 	var stored ids.SlotRange
 	found, err := store.View(d.pebble, []byte{prefixSlots}, stored.UnmarshalText)

@@ -25,7 +25,7 @@ const maxStreamDelay = 5 * time.Second
 // followStream keeps a subscription whenever the polls have caught up. A signed log has none, because the stream has
 // no checkpoints.
 func (f *standardFollower) followStream(ctx context.Context) {
-	m := f.mirror
+	m := f.replica
 	for {
 		if _, err := m.StartBarrier().waitForRead(ctx); err != nil || m.database.getTree().Checkpoint.Defined() || f.limiter.Wait(ctx) != nil {
 			return
@@ -40,7 +40,7 @@ func (f *standardFollower) followStream(ctx context.Context) {
 }
 
 func (f *standardFollower) subscribe(ctx context.Context) error {
-	m, directoryURL := f.mirror, f.mirror.upstream.client.BaseURL
+	m, directoryURL := f.replica, f.replica.upstream.client.BaseURL
 	dial, err := f.network.SelectDialer(directoryURL)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (f *standardFollower) subscribe(ctx context.Context) error {
 		}
 	}}
 	var streamedSeq atomic.Int64
-	streamedSeq.Store(max(0, m.Seq()-1)) // The first message repeats the mirror's last entry.
+	streamedSeq.Store(max(0, m.Seq()-1)) // The first message repeats the replica's last entry.
 	conn, buffered, _, err := dialer.Dial(ctx, fmt.Sprintf("ws%s/export/stream?cursor=%d", strings.TrimPrefix(directoryURL, "http"), streamedSeq.Load()))
 	if err != nil {
 		return cmp.Or(refusal, err)
@@ -77,7 +77,7 @@ func (f *standardFollower) subscribe(ctx context.Context) error {
 }
 
 func (f *standardFollower) mergeMessages(ctx context.Context, reader *wsutil.Reader, streamedSeq *atomic.Int64) error {
-	merged := f.mirror.metrics.reads.WithLabelValues("stream", "success")
+	merged := f.replica.metrics.reads.WithLabelValues("stream", "success")
 	var lines [][]byte // The previous message and the new one.
 	for {
 		header, err := reader.NextFrame()
@@ -94,7 +94,7 @@ func (f *standardFollower) mergeMessages(ctx context.Context, reader *wsutil.Rea
 			return err
 		}
 		lines = append(lines[max(0, len(lines)-1):], line)
-		lastSeq, err := f.mirror.mergeLines(ctx, lines)
+		lastSeq, err := f.replica.mergeLines(ctx, lines)
 		if err != nil {
 			return err
 		}

@@ -23,20 +23,20 @@ func startDirectoryGroup(t *testing.T) *replicationtest.Cluster[*directory.Direc
 	})
 }
 
-func TestEmptyMirrorUsesConfiguredMembersWhileTheFirstIsDown(t *testing.T) {
+func TestEmptyReplicaUsesConfiguredMembersWhileTheFirstIsDown(t *testing.T) {
 	cluster := startDirectoryGroup(t)
 	account := identitytest.Attach(t, cluster.Members[0]).CreateAccount("alice.test", firstHost)
 	if err := cluster.Members[0].Stop(); err != nil {
 		t.Fatal(err)
 	}
 	options := identity.Options{MemberURLs: []string{cluster.Members[1].URL, cluster.Members[2].URL}}
-	lookupAfterBarrier(t, identitytest.StartMirror(t, identity.Config{DirectoryURL: cluster.URL, Options: options}).Service, account.DID)
+	lookupAfterBarrier(t, identitytest.StartReplica(t, identity.Config{DirectoryURL: cluster.URL, Options: options}).Service, account.DID)
 }
 
 // A writer rotates a key and expects each rotation behind the next barrier, while every leader in turn is stopped.
 func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
 	cluster := startDirectoryGroup(t)
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: cluster.URL}).Service
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: cluster.URL}).Service
 	network := netclient.NewUnguarded()
 	defer network.Close()
 	writer := plc.Client{HTTP: network.HTTP(), BaseURL: cluster.URL}
@@ -45,7 +45,7 @@ func TestBarrierHoldsThroughDirectoryFailover(t *testing.T) {
 	var group errgroup.Group
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	group.Go(func() error { return identitytest.CheckRotations(ctx, writer, mirror, "alice.test", &rotationCount) })
+	group.Go(func() error { return identitytest.CheckRotations(ctx, writer, replica, "alice.test", &rotationCount) })
 	waitForRotations := func() { identitytest.WaitForRotations(t, &rotationCount) }
 	for range 3 {
 		waitForRotations()

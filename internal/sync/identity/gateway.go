@@ -66,7 +66,7 @@ func (t *logTail) extend(page logPage) {
 	}
 }
 
-// hasReaders reports whether another mirror has used this one as its gateway recently.
+// hasReaders reports whether another replica has used this one as its gateway recently.
 func (t *logTail) hasReaders() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -119,17 +119,17 @@ func (t *logTail) findLastIndex(start int, request plc.ExportRequest) int {
 	return last
 }
 
-// ServeGateway lets the mirrors that name this node as their GatewayURL share
-// this mirror's reads of the directory. Each request waits for a barrier of
-// this mirror, so it is as fresh as a read of the directory, and the caller
-// still validates every entry. This mirror must have no GatewayURL itself.
-func (m *Mirror) ServeGateway(router *xrpc.Router) {
+// ServeGateway lets the replicas that name this node as their GatewayURL share
+// this replica's reads of the directory. Each request waits for a barrier of
+// this replica, so it is as fresh as a read of the directory, and the caller
+// still validates every entry. This replica must have no GatewayURL itself.
+func (m *Replica) ServeGateway(router *xrpc.Router) {
 	router.HandleFunc("GET "+gatewayPathPrefix+"/export", func(w http.ResponseWriter, r *http.Request) error {
 		return plc.ServeExport(w, r, m.readGatewayPage)
 	})
 }
 
-func (m *Mirror) readGatewayPage(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
+func (m *Replica) readGatewayPage(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
 	if err := m.Ready(); err != nil {
 		return plc.ExportPage{}, xrpc.Unavailable("%v", err)
 	}

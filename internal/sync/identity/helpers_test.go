@@ -41,7 +41,7 @@ func sumCounter(t testing.TB, node *daemon.Node, name string, labelValues ...str
 // interceptor may delay or alter the directory's response.
 type interceptor func(r *http.Request, response *httptest.ResponseRecorder)
 
-// directoryProxy stands between a mirror and a directory.
+// directoryProxy stands between a replica and a directory.
 type directoryProxy struct {
 	*httptest.Server
 	target    atomic.Pointer[url.URL]

@@ -17,7 +17,7 @@ var ErrNotHostKey = errors.New("the key is not a rotation key of every account o
 // CheckHostKey returns an error unless key is a rotation key of every identity that names hostURL. Its holder could
 // then point each of them at any URL anyway. One identity, or most, would prove nothing, because anyone can create
 // identities that name any host. It skips the did:plc identities unchanged since afterSeq, and returns the next afterSeq.
-func (m *Mirror) CheckHostKey(ctx context.Context, hostURL string, key signing.PublicKey, afterSeq int64) (int64, error) {
+func (m *Replica) CheckHostKey(ctx context.Context, hostURL string, key signing.PublicKey, afterSeq int64) (int64, error) {
 	const pageSize = 1000
 	if _, hasAccounts := slices.BinarySearch(m.Hosts(), hostURL); !hasAccounts {
 		return 0, fmt.Errorf("no identity names %s", hostURL)
@@ -41,7 +41,7 @@ func (m *Mirror) CheckHostKey(ctx context.Context, hostURL string, key signing.P
 }
 
 // FindRotationKeys returns those of one did:plc that names hostURL, as did:key. CheckHostKey accepts no other.
-func (m *Mirror) FindRotationKeys(ctx context.Context, hostURL string) []string {
+func (m *Replica) FindRotationKeys(ctx context.Context, hostURL string) []string {
 	const pageSize = 1000
 	_, hasMore := slices.BinarySearch(m.Hosts(), hostURL)
 	for afterSeq := int64(0); hasMore && ctx.Err() == nil; {
@@ -59,11 +59,11 @@ func (m *Mirror) FindRotationKeys(ctx context.Context, hostURL string) []string 
 }
 
 // HasRotationKey reports whether key is a rotation key of did. A storage failure gives false.
-func (m *Mirror) HasRotationKey(did ids.DID, key signing.PublicKey) bool {
+func (m *Replica) HasRotationKey(did ids.DID, key signing.PublicKey) bool {
 	return m.checkRotationKey(did, key.DIDKey()) == nil
 }
 
-func (m *Mirror) checkRotationKey(did ids.DID, didKey string) error {
+func (m *Replica) checkRotationKey(did ids.DID, didKey string) error {
 	stored, err := m.database.getRecord(did)
 	if err == nil && (len(stored.chain) == 0 || !slices.Contains(stored.chain[len(stored.chain)-1].RotationKeys, didKey)) {
 		return fmt.Errorf("%w: %s lacks %s", ErrNotHostKey, did, didKey)

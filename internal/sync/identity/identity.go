@@ -1,9 +1,9 @@
 // Package identity answers which key and host an account has now.
 //
-// A Mirror is a validated local copy of the directory, for the commit path. Its
+// A Replica is a validated local copy of the directory, for the commit path. Its
 // barrier orders an input after every identity change that the directory had
 // acknowledged when the input arrived. A Resolver looks up single identities
-// and handles over the network. Both are safe for concurrent use; a Mirror's
+// and handles over the network. Both are safe for concurrent use; a Replica's
 // goroutines belong to its Run method.
 package identity
 

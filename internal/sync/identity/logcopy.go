@@ -22,7 +22,7 @@ const (
 	// registrationInterval bounds how long this copy's list lacks a relay that has registered.
 	registrationInterval = 5 * time.Second
 	maxRegistrationDelay = time.Minute
-	// copyRetryDelay is well below the time for which a recovering directory waits for mirrors that it does not know.
+	// copyRetryDelay is well below the time for which a recovering directory waits for replicas that it does not know.
 	copyRetryDelay        = 500 * time.Millisecond
 	returnTimeoutPerEntry = 5 * time.Millisecond
 	// maxCopyReads bounds the processors that readers of the copy use at once. The daemon bounds unsent responses.
@@ -31,8 +31,8 @@ const (
 
 var errEndOfLog = errors.New("the directory has no further entry")
 
-// serveCopy registers the routes of a mirror that keeps the log. Those that a recovery reads answer without the directory.
-func (m *Mirror) serveCopy(router *xrpc.Router) {
+// serveCopy registers the routes of a replica that keeps the log. Those that a recovery reads answer without the directory.
+func (m *Replica) serveCopy(router *xrpc.Router) {
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/checkpoint", m.serveChallenge)
 	router.HandleFunc("POST "+plc.CopyPathPrefix+"/checkpoint", m.serveCheckpointExchange)
 	reads := semaphore.NewWeighted(maxCopyReads)
@@ -89,8 +89,8 @@ func serveCopyPage(w http.ResponseWriter, r *http.Request, readPage func(plc.Exp
 	return err
 }
 
-// waitForCheckpoint reports whether the mirror has a checkpoint before ctx is canceled.
-func (m *Mirror) waitForCheckpoint(ctx context.Context) bool {
+// waitForCheckpoint reports whether the replica has a checkpoint before ctx is canceled.
+func (m *Replica) waitForCheckpoint(ctx context.Context) bool {
 	for {
 		advanced := m.barrier.getStatus().advanced
 		if m.database.getTree().Checkpoint.Defined() {
@@ -105,7 +105,7 @@ func (m *Mirror) waitForCheckpoint(ctx context.Context) bool {
 }
 
 // registerPeriodically keeps this copy registered, and its list of the other copies recent.
-func (m *Mirror) registerPeriodically(ctx context.Context) {
+func (m *Replica) registerPeriodically(ctx context.Context) {
 	for delay := time.Duration(0); m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, delay, nil) == nil; {
 		if err := m.registerCopy(ctx); err == nil {
 			delay = registrationInterval
@@ -115,7 +115,7 @@ func (m *Mirror) registerPeriodically(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) registerCopy(ctx context.Context) error {
+func (m *Replica) registerCopy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, maxBarrierTimeout)
 	defer cancel()
 	list, err := m.upstream.client.RegisterCopy(ctx, m.publicURL)
@@ -133,15 +133,15 @@ func (m *Mirror) registerCopy(ctx context.Context) error {
 }
 
 // ListCopyURLs returns the relays that the directory listed at this copy's last registration, or nil.
-func (m *Mirror) ListCopyURLs() []string {
+func (m *Replica) ListCopyURLs() []string {
 	var list plc.CopyList
 	m.reportStorageError(m.database.readJSON(prefixCopyList, &list))
 	urls, _ := list.VerifyURLs(m.database.getTree().Checkpoint.Key) // It fails before the first registration.
 	return urls
 }
 
-// completeCopy reads the entries that the mirror had merged before it kept the log, or before the directory signed it.
-func (m *Mirror) completeCopy(ctx context.Context) {
+// completeCopy reads the entries that the replica had merged before it kept the log, or before the directory signed it.
+func (m *Replica) completeCopy(ctx context.Context) {
 	var frontier plc.Frontier
 	m.reportStorageError(m.database.readJSON(prefixBackfill, &frontier))
 	for m.waitForCheckpoint(ctx) && frontier.Size < m.database.getTree().UnsignedCount && ctx.Err() == nil {
@@ -155,7 +155,7 @@ func (m *Mirror) completeCopy(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Frontier, error) {
+func (m *Replica) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Frontier, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxBacklogTimeout)
 	defer cancel()
 	page, err := m.fetchWholePage(ctx, frontier.Size, min(m.database.getTree().UnsignedCount-frontier.Size, plc.MaxSlotExportCount))
@@ -176,9 +176,9 @@ func (m *Mirror) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Fr
 	return next, err
 }
 
-// fetchWholePage returns up to count entries of all slots after afterSeq, with a checkpoint under the mirror's key,
+// fetchWholePage returns up to count entries of all slots after afterSeq, with a checkpoint under the replica's key,
 // or errEndOfLog. The caller verifies that the checkpoint covers them.
-func (m *Mirror) fetchWholePage(ctx context.Context, afterSeq, count int64) (logPage, error) {
+func (m *Replica) fetchWholePage(ctx context.Context, afterSeq, count int64) (logPage, error) {
 	request := plc.ExportRequest{After: afterSeq, Count: int(count), Slots: new(ids.AllSlots), Signed: true}
 	response, err := m.upstream.backlog.export(ctx, request)
 	if err != nil {
@@ -206,8 +206,8 @@ func findDirectorySeq(readErr error) (seq int64, found bool) {
 	return 0, false
 }
 
-// assistRecoveries offers what the mirror has to a directory that may have lost entries.
-func (m *Mirror) assistRecoveries(ctx context.Context) {
+// assistRecoveries offers what the replica has to a directory that may have lost entries.
+func (m *Replica) assistRecoveries(ctx context.Context) {
 	for {
 		select {
 		case directorySeq := <-m.recoveries:
@@ -221,7 +221,7 @@ func (m *Mirror) assistRecoveries(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) assistRecovery(ctx context.Context, directorySeq int64) (err error) {
+func (m *Replica) assistRecovery(ctx context.Context, directorySeq int64) (err error) {
 	if m.keepsLog {
 		err = m.registerCopy(ctx)
 	}
@@ -236,7 +236,7 @@ func (m *Mirror) assistRecovery(ctx context.Context, directorySeq int64) (err er
 }
 
 // returnPage sends the directory stored entries after afterSeq, and returns the sequence number of the last.
-func (m *Mirror) returnPage(ctx context.Context, afterSeq int64) (lastSeq int64, err error) {
+func (m *Replica) returnPage(ctx context.Context, afterSeq int64) (lastSeq int64, err error) {
 	page, err := m.database.readBlocks(afterSeq)
 	if err != nil {
 		return 0, err

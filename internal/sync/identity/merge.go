@@ -20,7 +20,7 @@ const verificationChunkSize = 128
 
 var errPageOvertaken = errors.New("a concurrent read merged an entry that this filtered page omits")
 
-// candidate is an entry of the mirror's slots, with the results of the work
+// candidate is an entry of the replica's slots, with the results of the work
 // that does not depend on the other entries of its page.
 type candidate struct {
 	entry     *logEntry
@@ -32,15 +32,15 @@ type candidate struct {
 	rejection error
 }
 
-// mergePage applies the entries of page that the mirror lacks.
-func (m *Mirror) mergePage(ctx context.Context, page logPage) error {
+// mergePage applies the entries of page that the replica lacks.
+func (m *Replica) mergePage(ctx context.Context, page logPage) error {
 	m.mergeMutex.Lock()
 	defer m.mergeMutex.Unlock()
 	current := m.database.getAnchor()
 	if page.last.Seq < current.Seq {
 		return nil // A read that was answered later has been merged.
 	}
-	// Concurrent reads may have advanced the mirror since the page was requested, so compare again.
+	// Concurrent reads may have advanced the replica since the page was requested, so compare again.
 	firstNew, found := slices.BinarySearchFunc(page.entries, current.Seq, func(entry logEntry, seq int64) int {
 		return cmp.Compare(entry.Seq, seq)
 	})
@@ -87,8 +87,8 @@ func forEachChunk(candidates []*candidate, visit func([]*candidate) error) error
 }
 
 // prepareEntries does the work that needs no stored state, unless it has been done, and returns the
-// candidates of the mirror's slots. It can run while an earlier page is merged.
-func (m *Mirror) prepareEntries(entries []logEntry) (candidates []*candidate) {
+// candidates of the replica's slots. It can run while an earlier page is merged.
+func (m *Replica) prepareEntries(entries []logEntry) (candidates []*candidate) {
 	var unprepared []*candidate
 	for index := range entries {
 		entry := &entries[index]
@@ -111,7 +111,7 @@ func (m *Mirror) prepareEntries(entries []logEntry) (candidates []*candidate) {
 }
 
 // applyEntries fails only if storage does. It skips and counts invalid operations.
-func (m *Mirror) applyEntries(entries []logEntry, advance *logAdvance) error {
+func (m *Replica) applyEntries(entries []logEntry, advance *logAdvance) error {
 	candidates := m.prepareEntries(entries)
 	if err := forEachChunk(candidates, m.verifyCandidates); err != nil {
 		return err
@@ -137,7 +137,7 @@ func (m *Mirror) applyEntries(entries []logEntry, advance *logAdvance) error {
 }
 
 // buildAdvance returns the change of the stored log for a page that leads to tree.
-func (m *Mirror) buildAdvance(page logPage, tree signedTree) *logAdvance {
+func (m *Replica) buildAdvance(page logPage, tree signedTree) *logAdvance {
 	advance, mergedSeq := &logAdvance{logPosition: logPosition{page.last, tree}}, m.Seq()
 	var dispensableSeq int64
 	if !m.keepsLog {
@@ -161,7 +161,7 @@ func (c *candidate) parse() {
 }
 
 // verifyCandidates loads the stored chains, and finds the remaining signers according to them.
-func (m *Mirror) verifyCandidates(candidates []*candidate) (err error) {
+func (m *Replica) verifyCandidates(candidates []*candidate) (err error) {
 	for _, next := range candidates {
 		if next.rejection == nil {
 			if next.stored, err = m.database.getRecord(next.entry.DID); err != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-type mirrorMetrics struct {
+type replicaMetrics struct {
 	mergedOperations  prometheus.Counter
 	invalidOperations prometheus.Counter
 	reads             *prometheus.CounterVec
@@ -15,16 +15,16 @@ type mirrorMetrics struct {
 	barrierDuration   prometheus.Histogram
 }
 
-func newMirrorMetrics(registry prometheus.Registerer, mirror *Mirror) *mirrorMetrics {
+func newReplicaMetrics(registry prometheus.Registerer, replica *Replica) *replicaMetrics {
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "mumble_identity_directory_seq", Help: "Sequence number of the last merged directory entry.",
-	}, func() float64 { return float64(mirror.Seq()) })
+	}, func() float64 { return float64(replica.Seq()) })
 	openedAt := time.Now()
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "mumble_identity_age_seconds", Help: "Time since the start of the last completed barrier, or since the mirror was opened.",
-	}, func() float64 { return min(time.Since(openedAt), time.Since(mirror.LastBarrierStart())).Seconds() })
-	return &mirrorMetrics{
+	}, func() float64 { return min(time.Since(openedAt), time.Since(replica.LastBarrierStart())).Seconds() })
+	return &replicaMetrics{
 		mergedOperations: factory.NewCounter(prometheus.CounterOpts{
 			Name: "mumble_identity_merged_operations_total", Help: "Valid directory operations in this mirror's slots.",
 		}),

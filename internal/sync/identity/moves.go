@@ -21,7 +21,7 @@ type Move struct {
 }
 
 // ListMoves returns the moves of a did:plc, nullified ones included, oldest first. Those that an earlier release has merged count as one.
-func (m *Mirror) ListMoves(did ids.DID) []Move {
+func (m *Replica) ListMoves(did ids.DID) []Move {
 	stored, err := m.database.getRecord(did)
 	m.reportStorageError(err)
 	return stored.moves

@@ -99,7 +99,7 @@ func (q *quorumReader) export(ctx context.Context, request plc.ExportRequest) (p
 			return answer.page, nil
 		case answer.page.Vote != nil:
 			if request.After > 0 && answer.page.Vote.HeadSeq <= request.After {
-				answer.page.Vote.IsSufficient = false // The mirror has an unacknowledged entry that this witness lacks.
+				answer.page.Vote.IsSufficient = false // The replica has an unacknowledged entry that this witness lacks.
 			}
 			pages = append(pages, answer.page)
 			if newest, hasMajority := countVotes(pages, answer.page.Vote); hasMajority {

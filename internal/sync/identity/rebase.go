@@ -14,9 +14,9 @@ import (
 )
 
 // A directory that has lost entries, and has accepted others since, cannot take the lost ones back at their positions.
-// But an operation is valid wherever it follows its predecessor. So a mirror submits them again, and continues on the
-// directory's log once that has every operation which the mirror has merged. No identity then goes back to an earlier
-// state, and a directory that withholds one of them still stops the mirror.
+// But an operation is valid wherever it follows its predecessor. So a replica submits them again, and continues on the
+// directory's log once that has every operation which the replica has merged. No identity then goes back to an earlier
+// state, and a directory that withholds one of them still stops the replica.
 
 // operationKey names an operation at any position of the log.
 type operationKey struct {
@@ -28,7 +28,7 @@ func (e *logEntry) getOperationKey() operationKey {
 	return operationKey{e.DID, e.CID}
 }
 
-// logBranch is the directory's log after an entry that it shares with the mirror.
+// logBranch is the directory's log after an entry that it shares with the replica.
 type logBranch struct {
 	afterSeq int64
 	tree     signedTree
@@ -37,8 +37,8 @@ type logBranch struct {
 	blocks   map[int64][]byte // By last sequence number.
 }
 
-// rebase moves the mirror from its own branch of a forked log to the directory's. It does nothing unless there is a fork.
-func (m *Mirror) rebase(ctx context.Context) error {
+// rebase moves the replica from its own branch of a forked log to the directory's. It does nothing unless there is a fork.
+func (m *Replica) rebase(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, maxBacklogTimeout)
 	defer cancel()
 	own := m.database.getTree()
@@ -76,8 +76,8 @@ func (m *Mirror) rebase(ctx context.Context) error {
 }
 
 // findCommonPrefix returns the latest start of a stored block up to which the directory has the log of own, and what the
-// mirror has stored after it.
-func (m *Mirror) findCommonPrefix(ctx context.Context, own plc.Checkpoint, headSeq int64) (base plc.Frontier, entries []logEntry, leaves []plc.Leaf, err error) {
+// replica has stored after it.
+func (m *Replica) findCommonPrefix(ctx context.Context, own plc.Checkpoint, headSeq int64) (base plc.Frontier, entries []logEntry, leaves []plc.Leaf, err error) {
 	lines, blockStarts, err := m.database.readNewestBlocks(own.N)
 	if err == nil {
 		entries, leaves, err = decodeStoredLines(lines)
@@ -105,7 +105,7 @@ func (m *Mirror) findCommonPrefix(ctx context.Context, own plc.Checkpoint, headS
 }
 
 // extendBranch reads the directory's log to its end.
-func (m *Mirror) extendBranch(ctx context.Context, branch *logBranch) error {
+func (m *Replica) extendBranch(ctx context.Context, branch *logBranch) error {
 	for tree := &branch.tree; len(branch.entries) <= 2*maxRetainedEntries; {
 		page, err := m.fetchWholePage(ctx, tree.Frontier.Size, plc.MaxSlotExportCount)
 		if errors.Is(err, errEndOfLog) {
@@ -136,7 +136,7 @@ func subtractEntries(entries, others []logEntry) []logEntry {
 }
 
 // submitEntries returns the first failure. It continues after one, so that as many identities as possible are restored.
-func (m *Mirror) submitEntries(ctx context.Context, entries []logEntry) (failure error) {
+func (m *Replica) submitEntries(ctx context.Context, entries []logEntry) (failure error) {
 	for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
 		operation, _, err := entries[index].Parse()
 		if err == nil {
@@ -149,8 +149,8 @@ func (m *Mirror) submitEntries(ctx context.Context, entries []logEntry) (failure
 	return failure
 }
 
-// adoptBranch merges the operations that only branch has, and replaces the stored log with it. own is the mirror's checkpoint.
-func (m *Mirror) adoptBranch(own plc.Checkpoint, ownEntries []logEntry, branch *logBranch) error {
+// adoptBranch merges the operations that only branch has, and replaces the stored log with it. own is the replica's checkpoint.
+func (m *Replica) adoptBranch(own plc.Checkpoint, ownEntries []logEntry, branch *logBranch) error {
 	m.mergeMutex.Lock()
 	defer m.mergeMutex.Unlock()
 	entries := slices.DeleteFunc(slices.Clone(branch.entries), func(entry logEntry) bool { return !m.slots.Contains(entry.DID.Slot()) })
@@ -175,7 +175,7 @@ func (m *Mirror) adoptBranch(own plc.Checkpoint, ownEntries []logEntry, branch *
 }
 
 // updateTimestamps gives merged operations the timestamps of entries, from which the directory counts their recovery windows.
-func (m *Mirror) updateTimestamps(entries []logEntry) error {
+func (m *Replica) updateTimestamps(entries []logEntry) error {
 	for _, next := range m.prepareEntries(entries) {
 		stored, err := m.database.getRecord(next.entry.DID)
 		if err != nil {

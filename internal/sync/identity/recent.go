@@ -10,7 +10,7 @@ import (
 
 const maxRecentLeaves = 16 << 10
 
-// recentTree is the newest part of the merged tree. With it, a mirror proves a recent fork without the directory's help.
+// recentTree is the newest part of the merged tree. With it, a replica proves a recent fork without the directory's help.
 // Copies share leaves, which are only appended to.
 type recentTree struct {
 	base   plc.Frontier

@@ -10,7 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 )
 
-// First bytes of the keys in a mirror's database.
+// First bytes of the keys in a replica's database.
 const (
 	prefixAnchor      = 'a' // -> the last merged entry.
 	prefixBackfill    = 'f' // -> the frontier of the old entries that completeCopy has stored.
@@ -52,7 +52,7 @@ const (
 
 var errCorruptRecord = errors.New("identity record is corrupt")
 
-// record is everything that a mirror stores about one DID.
+// record is everything that a replica stores about one DID.
 type record struct {
 	history
 	chain plc.Chain // Empty for a did:web.

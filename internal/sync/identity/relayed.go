@@ -19,7 +19,7 @@ import (
 // maxForwardedChallenges bounds a relay's pending requests to the directory on behalf of others.
 const maxForwardedChallenges = 256
 
-// relayReader reads the directory through a relay, for a mirror that cannot reach it. The directory signs the end of
+// relayReader reads the directory through a relay, for a replica that cannot reach it. The directory signs the end of
 // its log together with a random challenge, so the relay can neither replay nor alter an answer.
 type relayReader struct {
 	relays   []plc.Client
@@ -48,7 +48,7 @@ func (r *relayReader) export(ctx context.Context, request plc.ExportRequest) (pl
 }
 
 // serveChallenge passes a challenge to the directory, and returns its answer once the copy has reached it.
-func (m *Mirror) serveChallenge(w http.ResponseWriter, r *http.Request) error {
+func (m *Replica) serveChallenge(w http.ResponseWriter, r *http.Request) error {
 	challenge, err := plc.ParseChallenge(r)
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func (m *Mirror) serveChallenge(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// ForwardCopyRequests lets the subscribers of a node that mirrors a relay's stream use that relay's copy of the log.
+// ForwardCopyRequests lets the subscribers of a node that replicas a relay's stream use that relay's copy of the log.
 func ForwardCopyRequests(node *daemon.Node, relayURL string) {
 	target, _ := url.Parse(relayURL) // It is normalized.
 	node.Router.Handle(plc.CopyPathPrefix+"/", &httputil.ReverseProxy{

@@ -11,11 +11,11 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
-// A mirror may be the only node from which a restored directory can get the entries that none of its relays has. While no
+// A replica may be the only node from which a restored directory can get the entries that none of its relays has. While no
 // relay keeps up, it therefore also reads those of other slots.
 
 const (
-	// relayLagTimeout is how long every relay may lag or be silent before this mirror stores whole pages.
+	// relayLagTimeout is how long every relay may lag or be silent before this replica stores whole pages.
 	relayLagTimeout = 3 * comparisonInterval / 2
 	gapFillInterval = 500 * time.Millisecond
 )
@@ -24,7 +24,7 @@ const (
 type relayCoverage struct {
 	mutex     sync.Mutex
 	seq       int64     // Some relay has the entries up to here.
-	currentAt time.Time // When a relay last had what this mirror had one exchange earlier.
+	currentAt time.Time // When a relay last had what this replica had one exchange earlier.
 }
 
 func (c *relayCoverage) recordExchange(relaySeq, previousOwnSeq int64) {
@@ -41,14 +41,14 @@ func (c *relayCoverage) getStatus() (seq int64, isLagging bool) {
 	return c.seq, time.Since(c.currentAt) > relayLagTimeout
 }
 
-// replacesRelays reports whether this mirror stores the entries of every slot, because no relay keeps up.
-func (m *Mirror) replacesRelays() bool {
+// replacesRelays reports whether this replica stores the entries of every slot, because no relay keeps up.
+func (m *Replica) replacesRelays() bool {
 	_, isLagging := m.coverage.getStatus()
 	return isLagging && !m.keepsLog && len(m.upstream.relayReader.relays) > 0 && m.barrier.getStatus().completed > 0
 }
 
 // fillGaps reads the entries that no relay has and that filtered pages have omitted.
-func (m *Mirror) fillGaps(ctx context.Context) {
+func (m *Replica) fillGaps(ctx context.Context) {
 	var completeSeq int64
 	for m.waitForCheckpoint(ctx) && syncutil.Sleep(ctx, gapFillInterval, nil) == nil {
 		for m.replacesRelays() && ctx.Err() == nil {
@@ -75,7 +75,7 @@ func (m *Mirror) fillGaps(ctx context.Context) {
 }
 
 // fillGap stores one page after afterSeq, if it belongs to the log of own, and returns its checkpoint.
-func (m *Mirror) fillGap(ctx context.Context, afterSeq int64, own plc.Checkpoint) (plc.Checkpoint, error) {
+func (m *Replica) fillGap(ctx context.Context, afterSeq int64, own plc.Checkpoint) (plc.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxBacklogTimeout)
 	defer cancel()
 	page, err := m.fetchWholePage(ctx, afterSeq, min(own.N-afterSeq, plc.MaxExportCount))

@@ -23,12 +23,12 @@ func TestPartitionStoresEverySlotWhileItsRelayIsDown(t *testing.T) {
 	t.Parallel()
 	const entryCount = 2500 // The catch-up after the first page is filtered.
 	directory := identitytest.Start(t)
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true})
 	if err := relay.Stop(); err != nil {
 		t.Fatal(err)
 	}
 	identitytest.CreatePopulation(t, directory.URL, firstHost, entryCount)
-	partition := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, RelayURLs: []string{relay.URL}, Slots: ids.SlotRange{First: 1, Last: 1}})
+	partition := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, RelayURLs: []string{relay.URL}, Slots: ids.SlotRange{First: 1, Last: 1}})
 	daemontest.WaitUntil(t, "the partition has the entries of every slot", func() error {
 		if count, err := partition.Service.CountRetainedEntries(); count != entryCount {
 			return fmt.Errorf("it has %d, error %v", count, err)
@@ -55,7 +55,7 @@ func TestUnreadPagesOfACopyExcludeNoReader(t *testing.T) {
 	const clientCount = 10
 	directory := identitytest.Start(t)
 	directory.CreateAccount("alice.test", firstHost)
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true})
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
@@ -74,7 +74,7 @@ func TestUnreadPagesOfACopyExcludeNoReader(t *testing.T) {
 func TestCopyIsDurableWhenItsBarrierPasses(t *testing.T) {
 	t.Parallel()
 	directory, disk := identitytest.Start(t), vfs.NewCrashableMem()
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true}, func(config *daemon.Config) { config.FS = disk })
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, KeepsLog: true}, func(config *daemon.Config) { config.FS = disk })
 	directory.CreateAccount("alice.test", firstHost)
 	waitForBarrier(t, relay.Service)
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})

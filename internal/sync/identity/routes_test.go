@@ -23,7 +23,7 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
-// waitForReads waits until the mirror has completed count more reads of one source with one result.
+// waitForReads waits until the replica has completed count more reads of one source with one result.
 func waitForReads(t *testing.T, node *daemon.Node, source, result string, count float64) {
 	t.Helper()
 	expected := sumCounter(t, node, "mumble_identity_reads_total", source, result) + count
@@ -35,11 +35,11 @@ func waitForReads(t *testing.T, node *daemon.Node, source, result string, count 
 	})
 }
 
-func requireRotationsBehindBarriers(t *testing.T, server *identitytest.Directory, account *identitytest.Account, mirror *identity.Mirror) {
+func requireRotationsBehindBarriers(t *testing.T, server *identitytest.Directory, account *identitytest.Account, replica *identity.Replica) {
 	t.Helper()
 	for range 10 {
 		server.RotateKey(account)
-		if current := lookupAfterBarrier(t, mirror, account.DID); current.Epoch != account.Head {
+		if current := lookupAfterBarrier(t, replica, account.DID); current.Epoch != account.Head {
 			t.Fatalf("epoch = %s, expected %s", current.Epoch, account.Head)
 		}
 	}
@@ -73,7 +73,7 @@ func TestQuorumOfLaggingFollowersIncludesEveryAcknowledgedChange(t *testing.T) {
 	leader, followers := cluster.WaitForLeader()
 	server := identitytest.Attach(t, leader)
 	account := server.CreateAccount("alice.test", firstHost)
-	instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: followers[0].URL}, func(config *daemon.Config) {
+	instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: followers[0].URL}, func(config *daemon.Config) {
 		config.AllowPrivateNetwork = true
 		config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			if _, port, _ := net.SplitHostPort(address); strings.HasSuffix(leader.URL, ":"+port) {
@@ -90,9 +90,9 @@ func TestBarriersPassThroughRelayThatCanNeitherReplayNorAlter(t *testing.T) {
 	t.Parallel()
 	server := identitytest.Start(t)
 	account := server.CreateAccount("alice.test", firstHost)
-	relay := identitytest.StartMirror(t, identity.Config{DirectoryURL: server.URL, KeepsLog: true})
+	relay := identitytest.StartReplica(t, identity.Config{DirectoryURL: server.URL, KeepsLog: true})
 	directoryProxy, relayProxy := startProxy(t, server.URL), startProxy(t, relay.URL)
-	view := identitytest.StartMirror(t, identity.Config{DirectoryURL: directoryProxy.URL, RelayURLs: []string{relayProxy.URL}})
+	view := identitytest.StartReplica(t, identity.Config{DirectoryURL: directoryProxy.URL, RelayURLs: []string{relayProxy.URL}})
 
 	var recorded sync.Map // The last response of each path.
 	relayProxy.setInterceptor(func(r *http.Request, response *httptest.ResponseRecorder) {

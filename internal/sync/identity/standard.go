@@ -25,8 +25,8 @@ const (
 	maxSignUpWait = time.Second
 )
 
-// StandardOptions makes a mirror follow a rate-limited directory without barriers. An input then passes while the
-// mirror has everything that the directory had exported MaxLag ago.
+// StandardOptions makes a replica follow a rate-limited directory without barriers. An input then passes while the
+// replica has everything that the directory had exported MaxLag ago.
 type StandardOptions struct {
 	RequestsPerMinute int
 	MaxLag            time.Duration
@@ -36,14 +36,14 @@ type StandardOptions struct {
 // which usually makes it much smaller.
 type standardFollower struct {
 	StandardOptions
-	mirror  *Mirror
+	replica *Replica
 	network *netclient.Client
 	limiter *rate.Limiter
 }
 
-func newStandardFollower(mirror *Mirror, network *netclient.Client, options StandardOptions) *standardFollower {
-	follower := &standardFollower{options, mirror, network, rate.NewLimiter(rate.Limit(options.RequestsPerMinute)/60, 1)}
-	mirror.resolver.directory.HTTP = &http.Client{Transport: follower}
+func newStandardFollower(replica *Replica, network *netclient.Client, options StandardOptions) *standardFollower {
+	follower := &standardFollower{options, replica, network, rate.NewLimiter(rate.Limit(options.RequestsPerMinute)/60, 1)}
+	replica.resolver.directory.HTTP = &http.Client{Transport: follower}
 	return follower
 }
 
@@ -57,7 +57,7 @@ func (f *standardFollower) RoundTrip(request *http.Request) (*http.Response, err
 
 // poll stands in for scheduleReads.
 func (f *standardFollower) poll(ctx context.Context) {
-	m := f.mirror
+	m := f.replica
 	for f.limiter.Wait(ctx) == nil {
 		number, start := m.barrier.beginRead(), time.Now()
 		page, err := m.mergeNextPage(ctx, m.upstream.backlog)
@@ -89,7 +89,7 @@ func getRetryAfter(err error) time.Duration {
 	return 0
 }
 
-func (m *Mirror) mergeNextPage(ctx context.Context, from *source) (logPage, error) {
+func (m *Replica) mergeNextPage(ctx context.Context, from *source) (logPage, error) {
 	page, err := from.readPage(ctx, m.database.getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount})
 	if err != nil {
 		return page, err
@@ -97,8 +97,8 @@ func (m *Mirror) mergeNextPage(ctx context.Context, from *source) (logPage, erro
 	return page, m.mergePage(ctx, page)
 }
 
-// mergeLines merges consecutive lines of the log, of which one must be the mirror's last entry.
-func (m *Mirror) mergeLines(ctx context.Context, lines [][]byte) (lastSeq int64, err error) {
+// mergeLines merges consecutive lines of the log, of which one must be the replica's last entry.
+func (m *Replica) mergeLines(ctx context.Context, lines [][]byte) (lastSeq int64, err error) {
 	page, err := parsePage(plc.ExportPage{Lines: lines}, plc.ExportRequest{Count: plc.MaxExportCount}, anchor{})
 	if err != nil {
 		return 0, err
@@ -108,7 +108,7 @@ func (m *Mirror) mergeLines(ctx context.Context, lines [][]byte) (lastSeq int64,
 
 // waitWithinLag stands in for the barrier of ticket.
 func (f *standardFollower) waitWithinLag(ctx context.Context, ticket Ticket, dids []ids.DID) error {
-	m := f.mirror
+	m := f.replica
 	_, err := m.barrier.waitUntil(ctx, func(status barrierStatus) bool {
 		return status.completed > 0 && status.divergence == nil && ticket.issuedAt.Sub(status.completedStart) < f.MaxLag
 	})

@@ -16,15 +16,15 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
-func startStandardMirror(t *testing.T, proxy *identitytest.StandardProxy, options identity.StandardOptions) *daemontest.Instance[*identity.Mirror] {
-	return identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, Options: identity.Options{Standard: &options}})
+func startStandardReplica(t *testing.T, proxy *identitytest.StandardProxy, options identity.StandardOptions) *daemontest.Instance[*identity.Replica] {
+	return identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL, Options: identity.Options{Standard: &options}})
 }
 
 func TestStandardModeFollowsTheStreamWithinItsRateLimit(t *testing.T) {
 	t.Parallel()
 	directory := identitytest.Start(t)
 	account, proxy, start := directory.CreateAccount("alice.test", firstHost), identitytest.StartStandardProxy(t, directory.URL), time.Now()
-	instance := startStandardMirror(t, proxy, identity.StandardOptions{RequestsPerMinute: 120, MaxLag: time.Hour})
+	instance := startStandardReplica(t, proxy, identity.StandardOptions{RequestsPerMinute: 120, MaxLag: time.Hour})
 	waitForReads(t, instance.Node, "stream", "success", 1-sumCounter(t, instance.Node, "mumble_identity_reads_total", "stream", "success"))
 	for range 100 { // Polls alone would need 100 s.
 		changed := instance.Service.Changed()
@@ -47,23 +47,23 @@ func TestStandardModeObeysRetryAfterAndHoldsInputsAtMaxLag(t *testing.T) {
 	t.Parallel()
 	proxy := identitytest.StartStandardProxy(t, identitytest.Start(t).URL)
 	const maxLag = 500 * time.Millisecond
-	mirror := startStandardMirror(t, proxy, identity.StandardOptions{RequestsPerMinute: 6000, MaxLag: maxLag}).Service
+	replica := startStandardReplica(t, proxy, identity.StandardOptions{RequestsPerMinute: 6000, MaxLag: maxLag}).Service
 	proxy.RefusesAll.Store(true)
 	start, initialCount := time.Now(), proxy.RequestCount.Load()
 	daemontest.WaitUntil(t, "the lag exceeds its limit", func() error {
-		if lag := time.Since(mirror.LastBarrierStart()); lag < maxLag || mirror.GetBarrierError() == nil {
+		if lag := time.Since(replica.LastBarrierStart()); lag < maxLag || replica.GetBarrierError() == nil {
 			return fmt.Errorf("lag = %v", lag)
 		}
 		return nil
 	})
-	if pollBarrier(mirror.StartBarrier()) == nil {
+	if pollBarrier(replica.StartBarrier()) == nil {
 		t.Error("an input passed beyond the maximum lag")
 	}
 	if count, limit := proxy.RequestCount.Load()-initialCount, int64(time.Since(start).Seconds()/2)+2; count > limit {
 		t.Errorf("%d requests were refused, expected at most %d", count, limit)
 	}
 	proxy.RefusesAll.Store(false)
-	waitForBarrier(t, mirror)
+	waitForBarrier(t, replica)
 }
 
 func TestStandardModeBootstrapsFromACopy(t *testing.T) {
@@ -77,9 +77,9 @@ func TestStandardModeBootstrapsFromACopy(t *testing.T) {
 	}
 	for _, bootstrap := range []string{path, identitytest.StartStandardProxy(t, directory.URL).URL} {
 		proxy := identitytest.StartStandardProxy(t, directory.URL)
-		mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL, Options: newBootstrapOptions(bootstrap, 1)}).Service
+		replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL, Options: newBootstrapOptions(bootstrap, 1)}).Service
 		for _, did := range dids {
-			lookupAfterBarrier(t, mirror, did)
+			lookupAfterBarrier(t, replica, did)
 		}
 		if count := proxy.RequestCount.Load(); count != 1 {
 			t.Errorf("bootstrap %s: the directory got %d requests, expected 1", bootstrap, count)

@@ -7,7 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 )
 
-// signedTree ties everything that a mirror has merged to a checkpoint of the directory.
+// signedTree ties everything that a replica has merged to a checkpoint of the directory.
 // It is the zero value while the directory does not sign its log.
 type signedTree struct {
 	Frontier   plc.Frontier
@@ -18,9 +18,9 @@ type signedTree struct {
 	recent recentTree // Not stored.
 }
 
-// extendTree verifies page against its checkpoint, and returns the tree after it. The mirror's last entry, at
+// extendTree verifies page against its checkpoint, and returns the tree after it. The replica's last entry, at
 // mergedSeq, must be in page. The first key that signs an entry is the only one accepted from then on.
-func (m *Mirror) extendTree(ctx context.Context, mergedSeq int64, page logPage) (tree signedTree, err error) {
+func (m *Replica) extendTree(ctx context.Context, mergedSeq int64, page logPage) (tree signedTree, err error) {
 	if mergedSeq > 0 {
 		tree = m.database.getTree()
 	}

@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
-func TestMirrorRefusesPageThatItsCheckpointDoesNotCover(t *testing.T) {
+func TestReplicaRefusesPageThatItsCheckpointDoesNotCover(t *testing.T) {
 	// The lines are a merged sign-up, a migration, and another sign-up.
 	omitMigration := func(page *plc.ExportPage, claimedSlot int) {
 		page.OmittedLeaves = []plc.Leaf{plc.NewLeaf(claimedSlot, page.Lines[1])}
@@ -39,7 +39,7 @@ func TestMirrorRefusesPageThatItsCheckpointDoesNotCover(t *testing.T) {
 			directory := identitytest.Start(t)
 			account := directory.CreateAccount("alice.test", firstHost)
 			proxy := startProxy(t, directory.URL)
-			instance := identitytest.StartMirror(t, identity.Config{DirectoryURL: proxy.URL})
+			instance := identitytest.StartReplica(t, identity.Config{DirectoryURL: proxy.URL})
 			if err := instance.Stop(); err != nil {
 				t.Fatal(err)
 			}

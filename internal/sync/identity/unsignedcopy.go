@@ -14,7 +14,7 @@ import (
 	"mumble.social/mumble/internal/storage/store"
 )
 
-// A mirror that keeps the log of a directory without checkpoints stores unsigned blocks, so that other nodes need not read
+// A replica that keeps the log of a directory without checkpoints stores unsigned blocks, so that other nodes need not read
 // that directory at its rate limit. Its sequence numbers can skip, so a block names the entry that precedes it.
 
 func makeUnsignedBlockKey(lastSeq int64) []byte {

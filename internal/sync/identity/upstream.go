@@ -27,12 +27,12 @@ const (
 )
 
 // ErrDiverged means that the directory no longer serves an entry that the
-// mirror has merged: it was restored from an old disk, or it lies.
+// replica has merged: it was restored from an old disk, or it lies.
 var ErrDiverged = errors.New("the directory contradicts its earlier responses")
 
 var errNotProbed = errors.New("no probe of this source has succeeded")
 
-// shortLogError is ErrDiverged for a directory whose log ends before the mirror's.
+// shortLogError is ErrDiverged for a directory whose log ends before the replica's.
 type shortLogError struct {
 	headSeq, mergedSeq int64
 }
@@ -47,7 +47,7 @@ func (e *shortLogError) Unwrap() error { return ErrDiverged }
 type logEntry struct {
 	plc.Entry
 	line      []byte
-	candidate *candidate // Set by prepareEntries if the entry is in the mirror's slots.
+	candidate *candidate // Set by prepareEntries if the entry is in the replica's slots.
 }
 
 func (e *logEntry) getAnchor() anchor {
@@ -76,7 +76,7 @@ type exportFunc func(context.Context, plc.ExportRequest) (plc.ExportPage, error)
 type source struct {
 	name                   string
 	export                 exportFunc
-	metrics                *mirrorMetrics
+	metrics                *replicaMetrics
 	minTimeout, maxTimeout time.Duration
 
 	mutex          sync.Mutex
@@ -88,11 +88,11 @@ type source struct {
 	anchorEntry atomic.Pointer[logEntry]
 }
 
-func newSource(name string, export exportFunc, metrics *mirrorMetrics, minTimeout, maxTimeout time.Duration) *source {
+func newSource(name string, export exportFunc, metrics *replicaMetrics, minTimeout, maxTimeout time.Duration) *source {
 	return &source{name: name, export: export, metrics: metrics, minTimeout: minTimeout, maxTimeout: maxTimeout, timeout: 2 * minTimeout}
 }
 
-// upstream chooses between the sources of a mirror.
+// upstream chooses between the sources of a replica.
 type upstream struct {
 	client       plc.Client // Of the directory.
 	channels     *channelPool
@@ -107,7 +107,7 @@ type upstream struct {
 	gateway   *source // Optional.
 }
 
-func newUpstream(network *netclient.Client, config Config, metrics *mirrorMetrics, getTree func() signedTree) *upstream {
+func newUpstream(network *netclient.Client, config Config, metrics *replicaMetrics, getTree func() signedTree) *upstream {
 	u := &upstream{client: plc.Client{HTTP: network.HTTP(), BaseURL: config.DirectoryURL}, channels: newChannelPool(network)}
 	u.quorumReader = newQuorumReader(network, config.DirectoryURL, u.channels)
 	anyMember := plc.Client{HTTP: network.SpreadHTTP(), BaseURL: config.DirectoryURL}

@@ -50,7 +50,7 @@ func TestWebIdentitiesTakeNoPermanentHostID(t *testing.T) {
 	err = errors.Join(batch.Set([]byte("w"+earlier.DID), earlier.encode(d.hosts), nil), d.hosts.saveChanges(batch), batch.Commit(pebble.Sync))
 	for index := range 100 {
 		moved := Identity{DID: "did:web:moving.test", Epoch: cid.SumCBOR(nil), Host: fmt.Sprintf("https://%d.test", index)}
-		err = errors.Join(err, (&Mirror{database: d, slots: ids.AllSlots}).StoreWebIdentity(moved))
+		err = errors.Join(err, (&Replica{database: d, slots: ids.AllSlots}).StoreWebIdentity(moved))
 	}
 	if err := errors.Join(err, d.close()); err != nil {
 		t.Fatal(err)

@@ -10,7 +10,7 @@ import (
 )
 
 // Anyone can make a node fetch any number of did:web documents. So a did:web has its host's URL in its own row, not in
-// the host table, whose IDs are permanent, and the mirror forgets it on request.
+// the host table, whose IDs are permanent, and the replica forgets it on request.
 
 // encodeWebRecord returns a summary without a host, and then the host's URL.
 func encodeWebRecord(id Identity, hosts *hostTable) []byte {
@@ -45,7 +45,7 @@ func (t *hostTable) loadWebRecords(database *pebble.DB) error {
 
 // ListWebIdentities returns up to limit of the known did:web identities, which ChangesSince omits, in DID order from
 // the first above after.
-func (m *Mirror) ListWebIdentities(after ids.DID, limit int) (identities []Identity, err error) {
+func (m *Replica) ListWebIdentities(after ids.DID, limit int) (identities []Identity, err error) {
 	d := m.database
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -66,7 +66,7 @@ func (m *Mirror) ListWebIdentities(after ids.DID, limit int) (identities []Ident
 }
 
 // StoreWebIdentity makes resolved the state of its did:web, until a barrier fetches the document.
-func (m *Mirror) StoreWebIdentity(resolved Identity) error {
+func (m *Replica) StoreWebIdentity(resolved Identity) error {
 	if current, _ := m.Lookup(resolved.DID); current == resolved {
 		return nil
 	}
@@ -74,9 +74,9 @@ func (m *Mirror) StoreWebIdentity(resolved Identity) error {
 }
 
 // ForgetWebIdentity removes a did:web, until a barrier fetches the document.
-func (m *Mirror) ForgetWebIdentity(did ids.DID) error { return m.replaceWebIdentity(did, nil) }
+func (m *Replica) ForgetWebIdentity(did ids.DID) error { return m.replaceWebIdentity(did, nil) }
 
-func (m *Mirror) replaceWebIdentity(did ids.DID, next *Identity) (err error) {
+func (m *Replica) replaceWebIdentity(did ids.DID, next *Identity) (err error) {
 	defer func() { m.reportStorageError(err) }()
 	d := m.database
 	d.mutex.Lock()

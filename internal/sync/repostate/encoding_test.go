@@ -34,21 +34,21 @@ func FuzzDecodeHead(f *testing.F) {
 	})
 }
 
-func FuzzDecodeCheckpoint(f *testing.F) {
-	checkpoint := Checkpoint{{"set", []byte("value")}, {"deleted", []byte{}}}
-	if decoded, _, err := DecodeCheckpoint(checkpoint.Append(nil)); err != nil || !cmp.Equal(decoded, checkpoint) {
-		f.Fatalf("DecodeCheckpoint() = %v, %v, expected %v", decoded, err, checkpoint)
+func FuzzDecodeResumeState(f *testing.F) {
+	resumeState := ResumeState{{"set", []byte("value")}, {"deleted", []byte{}}}
+	if decoded, _, err := DecodeResumeState(resumeState.Append(nil)); err != nil || !cmp.Equal(decoded, resumeState) {
+		f.Fatalf("DecodeCheckpoint() = %v, %v, expected %v", decoded, err, resumeState)
 	}
-	f.Add(checkpoint.Append(nil))
+	f.Add(resumeState.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, _, err := DecodeCheckpoint(data)
-		if again, _, _ := DecodeCheckpoint(decoded.Append(nil)); err == nil && !cmp.Equal(again, decoded) {
+		decoded, _, err := DecodeResumeState(data)
+		if again, _, _ := DecodeResumeState(decoded.Append(nil)); err == nil && !cmp.Equal(again, decoded) {
 			t.Errorf("checkpoint %v decodes as %v after encoding", decoded, again)
 		}
 	})
 }
 
-func TestCheckpointIsStoredUnderItsPrefix(t *testing.T) {
+func TestResumeStateIsStoredUnderItsPrefix(t *testing.T) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
@@ -56,12 +56,12 @@ func TestCheckpointIsStoredUnderItsPrefix(t *testing.T) {
 	defer db.Close()
 	set := func(key, value []byte) error { return db.Set(key, value, nil) }
 	remove := func(key []byte) error { return db.Delete(key, nil) }
-	written := Checkpoint{{"r/a", []byte("1")}, {"r/b", []byte("2")}, {"r/c", []byte("3")}, {"r/d", []byte("4")}, {"s/a", []byte("5")}, {"r/a", nil}}
+	written := ResumeState{{"r/a", []byte("1")}, {"r/b", []byte("2")}, {"r/c", []byte("3")}, {"r/d", []byte("4")}, {"s/a", []byte("5")}, {"r/a", nil}}
 	if err := written.Store([]byte("x"), set, remove); err != nil {
 		t.Fatal(err)
 	}
-	for limit, expected := range map[int]Checkpoint{2: written[1:3], 10: written[1:4]} {
-		if actual, err := ReadCheckpoint(db, []byte("x"), "r/", "r0", limit); err != nil || !cmp.Equal(actual, expected) {
+	for limit, expected := range map[int]ResumeState{2: written[1:3], 10: written[1:4]} {
+		if actual, err := ReadResumeState(db, []byte("x"), "r/", "r0", limit); err != nil || !cmp.Equal(actual, expected) {
 			t.Errorf("ReadCheckpoint(limit=%d) = %v, %v, expected %v", limit, actual, err, expected)
 		}
 	}

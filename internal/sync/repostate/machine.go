@@ -45,7 +45,7 @@ type ProvenCommit struct {
 
 	IsFromHost    bool   // The account's current host delivered or confirmed it.
 	MayBeOutdated bool   // It must not be the account's first without IsFromHost.
-	stepID        uint64 // repairState.generation when the machine received it.
+	stepID        uint64 // repairState.stepID when the machine received it.
 
 	// The machine only passes these on.
 	Source         any // The stream that delivered it, or nil if it was fetched for a repair.

@@ -33,7 +33,7 @@ type repairState struct {
 	// then is damage, not reordering.
 	gapDeadline time.Time
 
-	// isRequired is set once damage is certain. Such a repair is stored in the checkpoint, and is
+	// isRequired is set once damage is certain. Such a repair is stored in the resume state, and is
 	// retried until it succeeds.
 	isRequired bool
 	// isStatusDisputed holds commits back until the next StepHead is answered, so that none overtakes it.
@@ -54,7 +54,7 @@ type repairState struct {
 	linkedTarget *SignedCommit
 
 	inFlight Step
-	// stepID identifies the step in flight. An answer with another generation is ignored.
+	// stepID identifies the step in flight. An answer with another stepID is ignored.
 	stepID uint64
 	// recordsLocked is set while the sink compares a snapshot with the stored records.
 	recordsLocked bool

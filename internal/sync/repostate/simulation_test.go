@@ -32,7 +32,7 @@ type simulation struct {
 	role    repostate.Role
 	machine *repostate.Machine
 	stored  statetest.Repo
-	// IsMarked is the repair marker in the checkpoint, and listedVersion the audit cursor.
+	// IsMarked is the repair marker in the resume state, and listedVersion the audit cursor.
 	isMarked      bool
 	listedVersion string
 	// restoreBackup, if set, returns those three fields to an earlier state.

@@ -13,16 +13,16 @@ import (
 )
 
 // Sink stores an Engine's output. While the Engine runs, nothing else may change a stored Head or
-// the checkpoint. Any error from a Sink, except an export's own error passed back by
+// the resume state. Any error from a Sink, except an export's own error passed back by
 // PrepareSnapshot, makes Engine.Run return.
 type Sink interface {
 	// LoadHead returns the stored head, or the zero Head. It is called concurrently, and must
 	// reflect every batch whose wait function has returned.
 	LoadHead(did ids.DID) (Head, error)
 
-	// ScanCheckpoint returns up to limit stored entries with start <= Key < end, in key order.
-	// See ReadCheckpoint. It is called concurrently.
-	ScanCheckpoint(start, end string, limit int) (Checkpoint, error)
+	// ScanResumeState returns up to limit stored entries with start <= Key < end, in key order.
+	// See ReadResumeState. It is called concurrently.
+	ScanResumeState(start, end string, limit int) (ResumeState, error)
 
 	// Submit starts storing a batch atomically, after every batch submitted before it, and should
 	// return without waiting for the disk. wait blocks until the batch is durable and readable.
@@ -79,8 +79,8 @@ type Record struct {
 
 // Batch is one atomic write to a Sink. Either part may be empty.
 type Batch struct {
-	Changes    []Change // In order; one repository may have several.
-	Checkpoint Checkpoint
+	Changes     []Change // In order; one repository may have several.
+	ResumeState ResumeState
 }
 
 // Change moves one repository from Previous to Head, and is visible as one step. A change that

@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
-// UnconfirmedKey is the checkpoint key of a sink's Unconfirmed set. A value is stored after the changes
+// UnconfirmedKey is the resume state key of a sink's Unconfirmed set. A value is stored after the changes
 // that it confirms, and one is stored before Engine.Ready succeeds.
 const UnconfirmedKey = "unconfirmed"
 
@@ -105,5 +105,5 @@ func (u Unconfirmed) HasElement(element uint64) bool {
 	return found
 }
 
-// ReadyKey is the checkpoint key that each Engine stores just before it becomes ready.
+// ReadyKey is the resume state key that each Engine stores just before it becomes ready.
 const ReadyKey = "ready"

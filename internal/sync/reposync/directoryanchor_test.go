@@ -6,14 +6,14 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 func TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange(t *testing.T) {
 	n, account := startWithAccount(t, withoutAudit)
 	last := n.createAccount(n.hosts[1])
 	n.waitUntil("the sink has the last identity change", func() error {
-		if anchor, _ := n.engine().env.LoadValue(checkpoint.DirectoryAnchorKey); !strings.HasSuffix(anchor, string(last.DID)) {
+		if anchor, _ := n.engine().env.LoadValue(resumestate.DirectoryAnchorKey); !strings.HasSuffix(anchor, string(last.DID)) {
 			return fmt.Errorf("the anchor is %q", anchor)
 		}
 		return nil
@@ -27,8 +27,8 @@ func TestCursorFromAnotherBranchOfTheDirectorySkipsNoChange(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.sink.update(func() {
-		n.sink.checkpoint[checkpoint.DirectoryCursorKey] = fmt.Append(nil, seq)
-		n.sink.checkpoint[checkpoint.DirectoryAnchorKey] = fmt.Appendf(nil, "%d %s", seq, last.DID)
+		n.sink.resumeState[resumestate.DirectoryCursorKey] = fmt.Append(nil, seq)
+		n.sink.resumeState[resumestate.DirectoryAnchorKey] = fmt.Appendf(nil, "%d %s", seq, last.DID)
 	})
 	n.config.IsSinkCurrent = true
 	for _, h := range n.hosts { // A comparison with their listings would reveal the change too.

@@ -21,7 +21,7 @@
 //	              selection     decides which accounts a view of selected collections tracks
 //	Shared        env           settings, the node's services, the mutex
 //	              hostclient    HTTP requests to peers
-//	              checkpoint    stored keys, and cursors behind unfinished inputs
+//	              resume state    stored keys, and cursors behind unfinished inputs
 //	              peer          hosts and sources
 //	              repotable     the repositories with work in progress
 //	              output        from the machines to the sink

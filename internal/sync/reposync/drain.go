@@ -71,8 +71,8 @@ func (e *Engine) ListHeldFrames(hostURL, cursor string, maxBytes int) (frames []
 	return frames, ""
 }
 
-// BuildFinalCheckpoint returns the entries that a Sink stores after Run.
-func (e *Engine) BuildFinalCheckpoint() repostate.Checkpoint {
+// BuildFinalResumeState returns the entries that a Sink stores after Run.
+func (e *Engine) BuildFinalResumeState() repostate.ResumeState {
 	e.env.Lock()
 	defer e.env.Unlock()
 	return e.ingest.ListReceivedSeqs()

@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -93,7 +93,7 @@ func TestFirstCursorIsStoredNoLaterThanTheFirstEvent(t *testing.T) {
 	n.waitUntil("the engine is subscribed", h.stream.checkSubscribed)
 	n.publish(account.commit(newPost()))
 	n.waitUntilSynchronized(account)
-	if cursor, _ := e.env.LoadValue(checkpoint.SourcePrefix + h.url); cursor == "" {
+	if cursor, _ := e.env.LoadValue(resumestate.SourcePrefix + h.url); cursor == "" {
 		t.Error("the commit is stored, but no cursor")
 	}
 }

@@ -6,10 +6,10 @@ import (
 
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/identitysync"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // applyEffects carries out what the entry's machine has decided: it schedules its next step, and queues its transitions
@@ -35,10 +35,10 @@ func (e *Engine) applyEffects(entry *repotable.Entry, now time.Time) {
 	if entry.IsMarked && !entry.IsRepairRequired() && !isSuspended && entry.Identity.Epoch.Defined() && !entry.HasUnfinishedRepair() {
 		entry.IsMarked = false
 		delete(e.repos.Unconfirmed, entry.DID)
-		e.output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.FormatMarkerKey(entry.MarkedHost, entry.DID)})
+		e.output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.FormatMarkerKey(entry.MarkedHost, entry.DID)})
 	}
 	if isSuspended {
-		// The marker now belongs to the checkpoint, and the entry is as if it had just been loaded.
+		// The marker now belongs to the resume state, and the entry is as if it had just been loaded.
 		entry.IsMarked, entry.Identity = entry.HasUnfinishedRepair(), identity.Identity{}
 		if suspendedAt != nil {
 			e.output.AfterStored(entry, suspendedAt.RecordSuspendedRepair)
@@ -47,7 +47,7 @@ func (e *Engine) applyEffects(entry *repotable.Entry, now time.Time) {
 
 	if len(entry.ListBuffered()) == 0 || entry.IsMarked {
 		for _, span := range entry.RetainedSpans {
-			e.output.FinishAfterOutput(entry, checkpoint.Token{Span: span})
+			e.output.FinishAfterOutput(entry, resumestate.Token{Span: span})
 		}
 		entry.RetainedSpans = nil
 	}
@@ -67,7 +67,7 @@ func (e *Engine) queueTransition(entry *repotable.Entry, step *repostate.Transit
 	if !step.Previous.Exists() {
 		e.env.Selection.AddAccount(entry.DID)
 	}
-	var row repostate.CheckpointEntry
+	var row repostate.ResumeStateEntry
 	if step.Identity != nil {
 		if e.directory.Unresolved.MarkStored(entry.DID); !entry.DID.IsPLC() {
 			row = identitysync.EncodeWebIdentity(step.Identity)
@@ -82,9 +82,9 @@ func (e *Engine) setMarker(entry *repotable.Entry, hostID repostate.HostID) {
 	if entry.IsMarked && entry.MarkedHost == hostID {
 		return
 	}
-	e.output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.FormatMarkerKey(hostID, entry.DID), Value: []byte{1}})
+	e.output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.FormatMarkerKey(hostID, entry.DID), Value: []byte{1}})
 	if entry.IsMarked {
-		e.output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.FormatMarkerKey(entry.MarkedHost, entry.DID)})
+		e.output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.FormatMarkerKey(entry.MarkedHost, entry.DID)})
 	}
 	entry.IsMarked, entry.MarkedHost = true, hostID
 }
@@ -101,7 +101,7 @@ func (e *Engine) recordFinding(entry *repotable.Entry, found repostate.Finding, 
 	}
 	e.env.Logger.Warn("host contradicts its own signed commits", "did", entry.DID, "host", sourceURL, "reason", found.Reason, "detail", found.Detail)
 	if value, err := json.Marshal(Evidence{*rejection, found.StoredCommit, found.Block}); err == nil {
-		e.output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.EvidencePrefix + string(entry.DID), Value: value})
+		e.output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.EvidencePrefix + string(entry.DID), Value: value})
 	}
 }
 

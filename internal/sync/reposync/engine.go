@@ -44,10 +44,10 @@ const DefaultAuditInterval = 2 * time.Second
 
 // Config configures an Engine.
 type Config struct {
-	Role    repostate.Role   // Required. RoleView needs a RecordSink.
-	Mirror  *identity.Mirror // Required. The caller runs it.
-	Metrics *Metrics         // Required.
-	Slots   ids.SlotRange    // The accounts to follow; ids.AllSlots for all.
+	Role    repostate.Role    // Required. RoleView needs a RecordSink.
+	Replica *identity.Replica // Required. The caller runs it.
+	Metrics *Metrics          // Required.
+	Slots   ids.SlotRange     // The accounts to follow; ids.AllSlots for all.
 	// Selection, if set, limits a view to some of those accounts. It must have every account of the sink.
 	Selection *selection.Selection
 	// Relays are the normalized URLs that a view subscribes to. It discovers the
@@ -107,7 +107,7 @@ type Engine struct {
 func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, error) {
 	_, isRecordSink := sink.(repostate.RecordSink)
 	switch {
-	case config.Mirror == nil || config.Metrics == nil:
+	case config.Replica == nil || config.Metrics == nil:
 		return nil, errors.New("reposync.Config needs Mirror and Metrics")
 	case config.Role != repostate.RoleRelay && config.Role != repostate.RoleView:
 		return nil, fmt.Errorf("reposync.Config.Role=%d, expected RoleRelay or RoleView", config.Role)
@@ -132,7 +132,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	e.env = &env.Env{
 		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Selection: config.Selection, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
 		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, Forward: config.Forward, IsForwarding: config.IsForwarding,
-		Sink: sink, Identities: env.NewIdentitySource(config.Mirror), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
+		Sink: sink, Identities: env.NewIdentitySource(config.Replica), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
 		WallClock: node.Now, StartedAt: time.Now(),
 	}

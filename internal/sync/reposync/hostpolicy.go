@@ -10,11 +10,11 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
-// HostPolicyPrefix and a URL are the checkpoint key of a view's Policy, as JSON.
-const HostPolicyPrefix = checkpoint.PolicyPrefix
+// HostPolicyPrefix and a URL are the resume state key of a view's Policy, as JSON.
+const HostPolicyPrefix = resumestate.PolicyPrefix
 
 // SetHost makes a relay's engine follow a host, or changes its policy. It also ends any delay before
 // the next connection attempt. It may be called before Run. The caller stores hosts and policies.
@@ -23,7 +23,7 @@ func (e *Engine) SetHost(hostURL string, policy hostpolicy.Policy) {
 		return
 	}
 	// Hosts compare their state with this cursor, even while Run waits for the directory.
-	storedSeq, _ := e.env.LoadSeq(checkpoint.SourcePrefix + hostURL) // runSource repeats the read, and returns its error.
+	storedSeq, _ := e.env.LoadSeq(resumestate.SourcePrefix + hostURL) // runSource repeats the read, and returns its error.
 	e.env.Lock()
 	defer e.env.Unlock()
 	h := e.peers.ByURL[hostURL]
@@ -61,7 +61,7 @@ func (e *Engine) UpdateHost(ctx context.Context, update hostpolicy.Update) (host
 	return policy, e.storeHostPolicy(ctx, hostURL, policy)
 }
 
-// ReplaceHostPolicy sets a view's whole policy for the URL in its checkpoint key, and returns once the sink has stored it.
+// ReplaceHostPolicy sets a view's whole policy for the URL in its resume state key, and returns once the sink has stored it.
 func (e *Engine) ReplaceHostPolicy(ctx context.Context, hostURL string, policy hostpolicy.Policy) error {
 	e.env.Lock()
 	defer e.env.Unlock()
@@ -78,7 +78,7 @@ func (e *Engine) storeHostPolicy(ctx context.Context, hostURL string, policy hos
 		e.peers.SetPolicy(e.peers.ByURL[hostURL], policy)
 	}
 	isStored := false
-	e.output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.PolicyPrefix + hostURL, Value: value}, func() { isStored = true })
+	e.output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.PolicyPrefix + hostURL, Value: value}, func() { isStored = true })
 	return e.env.WaitUntil(ctx, func() bool { return isStored })
 }
 

@@ -20,7 +20,7 @@ type memorySink struct {
 	mu            sync.Mutex
 	storesRecords bool
 	repos         map[ids.DID]*statetest.Repo
-	checkpoint    map[string][]byte
+	resumeState   map[string][]byte
 	order         []ids.DID // Of all changes.
 	preparedCount int       // Snapshots that were neither applied nor discarded.
 	// beforeStore, if set, runs without the mutex before each batch, and may fail it.
@@ -30,7 +30,7 @@ type memorySink struct {
 }
 
 func newMemorySink(storesRecords bool) *memorySink {
-	return &memorySink{storesRecords: storesRecords, repos: make(map[ids.DID]*statetest.Repo), checkpoint: make(map[string][]byte)}
+	return &memorySink{storesRecords: storesRecords, repos: make(map[ids.DID]*statetest.Repo), resumeState: make(map[string][]byte)}
 }
 
 func (s *memorySink) update(change func()) {
@@ -60,11 +60,11 @@ func (s *memorySink) LoadHead(did ids.DID) (head repostate.Head, err error) {
 	return head, nil
 }
 
-func (s *memorySink) ScanCheckpoint(start, end string, limit int) (entries repostate.Checkpoint, err error) {
+func (s *memorySink) ScanResumeState(start, end string, limit int) (entries repostate.ResumeState, err error) {
 	s.update(func() {
-		for _, key := range slices.Sorted(maps.Keys(s.checkpoint)) {
+		for _, key := range slices.Sorted(maps.Keys(s.resumeState)) {
 			if start <= key && key < end && len(entries) < limit {
-				entries = append(entries, repostate.CheckpointEntry{Key: key, Value: s.checkpoint[key]})
+				entries = append(entries, repostate.ResumeStateEntry{Key: key, Value: s.resumeState[key]})
 			}
 		}
 	})
@@ -96,9 +96,9 @@ func (s *memorySink) store(batch *repostate.Batch) error {
 			s.preparedCount--
 		}
 	}
-	return batch.Checkpoint.Store(nil,
-		func(key, value []byte) error { s.checkpoint[string(key)] = value; return nil },
-		func(key []byte) error { delete(s.checkpoint, string(key)); return nil })
+	return batch.ResumeState.Store(nil,
+		func(key, value []byte) error { s.resumeState[string(key)] = value; return nil },
+		func(key []byte) error { delete(s.resumeState, string(key)); return nil })
 }
 
 // memoryRecordSink makes a memorySink a RecordSink.

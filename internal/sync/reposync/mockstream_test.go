@@ -33,7 +33,7 @@ type mockStream struct {
 	// alterFetched, if set, replaces each frame that getFrames returns. It runs without the mutex.
 	alterFetched func(frame []byte) []byte
 	isDown       bool
-	generation   int // Changing it closes all connections.
+	resetCount   int // Changing it closes all connections.
 	changed      chan struct{}
 	cursors      []string // Of every subscription so far.
 	stalledCount int      // This many of the first subscriptions get no more events.
@@ -69,7 +69,7 @@ func (s *mockStream) publishFrame(frame []byte) {
 }
 
 func (s *mockStream) setDown(isDown bool) {
-	s.update(func() { s.isDown, s.generation = isDown, s.generation+1 })
+	s.update(func() { s.isDown, s.resetCount = isDown, s.resetCount+1 })
 }
 
 func (s *mockStream) getLastSeq() (seq int64) {
@@ -88,13 +88,13 @@ func (s *mockStream) checkSubscribed() (err error) {
 
 func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var notice firehose.Event
-	var generation, index int
+	var resetCount, index int
 	var isDown bool
 	header := http.Header{}
 	cursor, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
 	s.update(func() {
 		index = len(s.cursors)
-		isDown, generation, s.cursors = s.isDown, s.generation, append(s.cursors, r.FormValue("cursor"))
+		isDown, resetCount, s.cursors = s.isDown, s.resetCount, append(s.cursors, r.FormValue("cursor"))
 		if s.hasExtensions {
 			header.Set("Mumble-Stream-Window", stream.Window{TrimmedSeq: s.trimmedSeq, LastSeq: int64(len(s.frames))}.String())
 		}
@@ -129,13 +129,13 @@ func (s *mockStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 	s.update(func() { s.openCount++ })
 	defer s.update(func() { s.openCount-- })
-	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, generation, index, closed)
+	s.sendFrames(bufio.NewWriterSize(conn, 256<<10), cursor, resetCount, index, closed)
 }
 
-func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, generation, index int, closed <-chan struct{}) {
+func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, resetCount, index int, closed <-chan struct{}) {
 	for {
 		s.mu.Lock()
-		if s.generation != generation {
+		if s.resetCount != resetCount {
 			s.mu.Unlock()
 			return
 		}

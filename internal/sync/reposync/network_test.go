@@ -27,12 +27,12 @@ import (
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
-// engineService runs an Engine with its mirror as a daemon.
+// engineService runs an Engine with its replica as a daemon.
 type engineService struct {
 	*Engine
 	sinkFailed chan error // Receives the error of Engine.Run.
@@ -40,7 +40,7 @@ type engineService struct {
 
 func (s *engineService) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.config.Mirror.Run(ctx) })
+	group.Go(func() error { return s.config.Replica.Run(ctx) })
 	group.Go(func() error {
 		s.sinkFailed <- s.Engine.Run(ctx)
 		return nil
@@ -48,7 +48,7 @@ func (s *engineService) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *engineService) Close() error { return s.config.Mirror.Close() }
+func (s *engineService) Close() error { return s.config.Replica.Close() }
 
 // testNetwork is a real directory, two mock hosts and two mock relays around one engine.
 type testNetwork struct {
@@ -111,7 +111,7 @@ func newSerialNetwork(t testing.TB, options ...networkOption) *testNetwork {
 }
 
 func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
-	mirror, err := identity.OpenMirror(node, identity.Config{DirectoryURL: n.directory.URL, CacheBytes: 1 << 20})
+	replica, err := identity.OpenReplica(node, identity.Config{DirectoryURL: n.directory.URL, CacheBytes: 1 << 20})
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 		node.FS = failWrites(node.FS, func() bool { return true })
 	}
 	config := n.config
-	config.Mirror, config.Metrics = mirror, NewMetrics(node)
+	config.Replica, config.Metrics = replica, NewMetrics(node)
 	config.Role, config.Timing = repostate.RoleRelay, delivery.NewTiming(n.reorderBound, n.deliveryTimeout)
 	var sink repostate.Sink = n.sink
 	if n.sink.storesRecords {
@@ -196,9 +196,9 @@ func (n *testNetwork) waitUntil(description string, check func() error) {
 func (n *testNetwork) waitUntilConsumed() {
 	n.t.Helper()
 	for i := range 2 {
-		key, lastSeq := checkpoint.SourcePrefix+n.hosts[i].url, n.getStream(i).getLastSeq()
+		key, lastSeq := resumestate.SourcePrefix+n.hosts[i].url, n.getStream(i).getLastSeq()
 		if n.sink.storesRecords {
-			key = checkpoint.SourcePrefix + n.relays[i].url
+			key = resumestate.SourcePrefix + n.relays[i].url
 		}
 		n.waitUntil("the cursor is stored", func() error {
 			if value, _ := n.engine().env.LoadValue(key); lastSeq > 0 && value != strconv.FormatInt(lastSeq, 10) {
@@ -300,7 +300,7 @@ func (n *testNetwork) waitUntilIdle() {
 	n.t.Helper()
 	n.waitUntil("the engine is idle", func() (err error) {
 		e := n.engine()
-		markers, _ := n.sink.ScanCheckpoint(checkpoint.MarkerPrefix, env.ComputePrefixEnd(checkpoint.MarkerPrefix), 1)
+		markers, _ := n.sink.ScanResumeState(resumestate.MarkerPrefix, env.ComputePrefixEnd(resumestate.MarkerPrefix), 1)
 		var preparedCount int
 		n.sink.update(func() { preparedCount = n.sink.preparedCount })
 		e.env.WithLock(func() {

@@ -12,7 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 func TestWebAccountThatACompleteListingOmitsIsHidden(t *testing.T) {
@@ -149,7 +149,7 @@ func TestErasedAccountThatReturnsAtALowerRevisionIsUnconfirmed(t *testing.T) {
 func TestRepeatedCompleteListingWaitsForTheStreams(t *testing.T) {
 	n, account := startWithAccount(t, withDeliveryTimeout(time.Hour))
 	n.stop()
-	n.sink.update(func() { delete(n.sink.checkpoint, checkpoint.AuditPrefix+account.host.url) })
+	n.sink.update(func() { delete(n.sink.resumeState, resumestate.AuditPrefix+account.host.url) })
 	event := account.commit(newPost())
 	n.node.Start()
 	n.waitUntilListed(0, 2*repostate.ReorderTimeout)
@@ -225,13 +225,13 @@ func TestNewAccountOfAFailingHostIsUnconfirmedAndHoldsNoCursor(t *testing.T) {
 
 func TestAccountThatAnEarlierReleaseStoredWithoutItsHostIsHidden(t *testing.T) {
 	n, foreign := startWithAccount(t, func(n *testNetwork) { n.config.IsSinkCurrent = true })
-	h, key := foreign.host, checkpoint.LegacyUnlistedPrefix+string(foreign.DID)
+	h, key := foreign.host, resumestate.LegacyUnlistedPrefix+string(foreign.DID)
 	n.stop()
 	h.update(func() {
 		delete(h.repos, foreign.DID)
 		h.refuseRequest = refuseListings
 	})
-	n.sink.update(func() { n.sink.checkpoint[key] = []byte(h.url) })
+	n.sink.update(func() { n.sink.resumeState[key] = []byte(h.url) })
 	n.node.Start()
 	n.waitUntilHidden(foreign.DID)
 	n.waitUntil("the key is deleted", func() error {

@@ -8,7 +8,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -22,7 +22,7 @@ func TestReplayDoesNotShowAnAccountThatAnEarlierListingOmitted(t *testing.T) {
 		n.waitUntilSynchronized(kept)
 		for range 2 {
 			n.waitUntil("the host is listed", func() error {
-				if value, _ := n.engine().env.LoadValue(checkpoint.ListedPrefix + h.url); value == "" {
+				if value, _ := n.engine().env.LoadValue(resumestate.ListedPrefix + h.url); value == "" {
 					return errors.New("it is not")
 				}
 				return nil

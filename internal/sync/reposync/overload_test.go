@@ -18,12 +18,12 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/repostate/statetest"
 	"mumble.social/mumble/internal/sync/reposync/audit"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repair"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -40,7 +40,7 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		if head, _ := s.sink.LoadHead(spammers[0].DID); head.Status != repostate.StatusTakendown || head.Commit == spammers[0].Head.CID {
 			s.t.Errorf("head = %+v, expected the takedown to overtake the deferred commits", head)
 		}
-		if markers, _ := s.sink.ScanCheckpoint(checkpoint.MarkerPrefix, env.ComputePrefixEnd(checkpoint.MarkerPrefix), len(spammers)); len(markers) > 0 {
+		if markers, _ := s.sink.ScanResumeState(resumestate.MarkerPrefix, env.ComputePrefixEnd(resumestate.MarkerPrefix), len(spammers)); len(markers) > 0 {
 			s.t.Errorf("%d repositories count as damaged while their commits are deferred", len(markers))
 		}
 		s.write(drainTime*10/9 - 10*time.Second)
@@ -349,17 +349,17 @@ var overloadScenarios = map[string]func(s *overloadSimulation){
 		s.expectFreshness(delivery.FreshnessTarget / 4)
 	},
 	"restore from an old disk with a host down": func(s *overloadSimulation) {
-		repos, checkpoint := make(map[ids.DID]*statetest.Repo), map[string][]byte{}
+		repos, resumeState := make(map[ids.DID]*statetest.Repo), map[string][]byte{}
 		s.sink.update(func() {
 			for did, stored := range s.sink.repos {
 				repos[did] = &statetest.Repo{Head: stored.Head, Records: maps.Clone(stored.Records)}
 			}
-			maps.Copy(checkpoint, s.sink.checkpoint)
+			maps.Copy(resumeState, s.sink.resumeState)
 		})
 		s.write(s.publishBulk(s.subjects[:4], 15) + 5*time.Second)
 		s.expectFreshness(delivery.FreshnessTarget)
 		s.stop()
-		s.sink.update(func() { s.sink.repos, s.sink.checkpoint = repos, checkpoint })
+		s.sink.update(func() { s.sink.repos, s.sink.resumeState = repos, resumeState })
 		down := s.hosts[s.random.IntN(2)]
 		down.setDown(true)
 		s.startEngine(false)

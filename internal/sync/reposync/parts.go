@@ -22,7 +22,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 )
 
-// createParts builds the parts from the bottom up. Each loads its state from the checkpoint.
+// createParts builds the parts from the bottom up. Each loads its state from the resume state.
 func (e *Engine) createParts(node *daemon.Node) (err error) {
 	if e.peers, err = peer.NewTable(e.env, e.config.MaxHosts, e.startHost); err != nil {
 		return err

@@ -174,7 +174,7 @@ func (n *testNetwork) waitForNextUnconfirmedSet() {
 	e, isStored := n.engine(), false
 	e.env.WithLock(func() {
 		e.readiness.Update(time.Now())
-		e.output.QueueAfterAll(repostate.CheckpointEntry{}, func() { isStored = true })
+		e.output.QueueAfterAll(repostate.ResumeStateEntry{}, func() { isStored = true })
 	})
 	if err := e.env.LockAndWaitUntil(n.t.Context(), func() bool { return isStored }); err != nil {
 		n.t.Fatal(err)

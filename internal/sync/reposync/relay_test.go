@@ -13,7 +13,7 @@ import (
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -298,8 +298,8 @@ func TestRelayStoresTheReceivedSeqWithEachCommit(t *testing.T) {
 		n.publish(account.commit(newPost()))
 		expected += " #commit"
 		n.expectRepublished(account, expected)
-		key := checkpoint.ReceivedPrefix + n.hosts[0].url
-		entries, err := n.sink.ScanCheckpoint(key, key+"\x00", 1)
+		key := resumestate.ReceivedPrefix + n.hosts[0].url
+		entries, err := n.sink.ScanResumeState(key, key+"\x00", 1)
 		if lastSeq := n.hosts[0].stream.getLastSeq(); err != nil || len(entries) != 1 || string(entries[0].Value) != fmt.Sprint(lastSeq) {
 			t.Fatalf("entries = %q, error = %v; expected seq %d", entries, err, lastSeq)
 		}

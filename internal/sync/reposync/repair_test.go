@@ -17,8 +17,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/repair"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -116,7 +116,7 @@ func TestViewConvergesAndRestartsWithEveryRelayDown(t *testing.T) {
 	n.createAccount(n.hosts[1])
 	n.start()
 	n.waitUntil("the second host's audit cursor is stored", func() error {
-		if cursor, err := n.engine().env.LoadValue(checkpoint.AuditPrefix + n.hosts[1].url); cursor == "" {
+		if cursor, err := n.engine().env.LoadValue(resumestate.AuditPrefix + n.hosts[1].url); cursor == "" {
 			return errors.Join(errors.New("no cursor"), err)
 		}
 		return nil
@@ -199,7 +199,7 @@ func TestRepairResumesAfterARestart(t *testing.T) {
 	var expectedCursor string
 	account.host.update(func() { expectedCursor = fmt.Sprintf("0-%d", account.changedAt) })
 	n.waitUntil("the audit cursor has passed the commit", func() error {
-		if cursor, _ := n.engine().env.LoadValue(checkpoint.AuditPrefix + account.host.url); cursor != expectedCursor {
+		if cursor, _ := n.engine().env.LoadValue(resumestate.AuditPrefix + account.host.url); cursor != expectedCursor {
 			return fmt.Errorf("cursor = %q, expected %q", cursor, expectedCursor)
 		}
 		return nil

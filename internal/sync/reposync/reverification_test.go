@@ -20,7 +20,7 @@ import (
 func TestEpochChangeDuringVerificationReschedulesTheRepair(t *testing.T) {
 	const did, formerURL, currentURL = ids.DID("did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"), "https://former.test", "https://current.test"
 	node := new(virtualNetwork).newNode()
-	e, err := NewEngine(node, Config{Role: repostate.RoleView, Mirror: new(identity.Mirror), Metrics: NewMetrics(node), Slots: ids.AllSlots, Relays: []string{"https://relay.test"}}, memoryRecordSink{newMemorySink(true)})
+	e, err := NewEngine(node, Config{Role: repostate.RoleView, Replica: new(identity.Replica), Metrics: NewMetrics(node), Slots: ids.AllSlots, Relays: []string{"https://relay.test"}}, memoryRecordSink{newMemorySink(true)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 func TestSweepContinuesAfterAnEmptyPageAndAMalformedRow(t *testing.T) {
@@ -84,7 +84,7 @@ func TestDeactivationDuringADownloadIsNotLost(t *testing.T) {
 func (n *testNetwork) waitUntilAudited(h *mockHost) {
 	n.t.Helper()
 	n.waitUntil("the audit has passed the changes", func() (err error) {
-		cursor, _ := n.engine().env.LoadValue(checkpoint.AuditPrefix + h.url)
+		cursor, _ := n.engine().env.LoadValue(resumestate.AuditPrefix + h.url)
 		h.update(func() {
 			if expected := fmt.Sprintf("%d-%d", h.logID, h.changeCount); cursor != expected {
 				err = fmt.Errorf("cursor = %q, expected %q", cursor, expected)

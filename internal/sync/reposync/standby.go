@@ -27,8 +27,8 @@ type memberDiscovery struct {
 // LearnSourceMembers keeps the members of the relays and of the directory replica's hosts known until ctx is
 // canceled. A replica that runs no Engine yet needs them: the failure that makes it the leader may
 // also have stopped the member at a service's URL, and only that member can name the others.
-func LearnSourceMembers(ctx context.Context, network *netclient.Client, mirror *identity.Mirror, relays []string) error {
-	return LearnMembers(ctx, network, func() ([]string, error) { return slices.Concat(relays, mirror.Hosts()), nil })
+func LearnSourceMembers(ctx context.Context, network *netclient.Client, replica *identity.Replica, relays []string) error {
+	return LearnMembers(ctx, network, func() ([]string, error) { return slices.Concat(relays, replica.Hosts()), nil })
 }
 
 // LearnMembers is LearnSourceMembers for the URLs of listServices, whose error it returns.

@@ -22,9 +22,9 @@ func TestStandbyLearnsTheMembersOfRelaysAndHosts(t *testing.T) {
 		return server.URL
 	}
 	relayURL, hostURL, directory := startService(), startService(), identitytest.Start(t)
-	mirror, network := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL}).Service, netclient.NewUnguarded()
+	replica, network := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL}).Service, netclient.NewUnguarded()
 	exited := make(chan error)
-	go func() { exited <- LearnSourceMembers(t.Context(), network, mirror, []string{relayURL}) }()
+	go func() { exited <- LearnSourceMembers(t.Context(), network, replica, []string{relayURL}) }()
 	t.Cleanup(func() { <-exited })
 
 	directory.CreateAccount("user.test", hostURL)

@@ -11,8 +11,8 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Evidence shows that a host signed two histories, or went back to an earlier one.
@@ -73,7 +73,7 @@ type SourceStatus struct {
 // GetRepoStatus describes the work in progress for a repository, and what was last refused.
 func (e *Engine) GetRepoStatus(did ids.DID) (RepoStatus, error) {
 	var status RepoStatus
-	evidence, err := e.env.LoadValue(checkpoint.EvidencePrefix + string(did))
+	evidence, err := e.env.LoadValue(resumestate.EvidencePrefix + string(did))
 	if err != nil {
 		return status, err
 	}

@@ -123,7 +123,7 @@ func (v *virtualNetwork) newNode() *daemon.Node {
 	}
 }
 
-// virtualDirectory is a mirror whose identities can be added but not changed.
+// virtualDirectory is a replica whose identities can be added but not changed.
 type virtualDirectory struct {
 	mu         sync.Mutex
 	identities map[ids.DID]identity.Identity

@@ -44,7 +44,7 @@ func TestEmptyViewFetchesAHostThatOnlyARelayNames(t *testing.T) {
 	n.waitUntilSynchronized(account)
 }
 
-func TestEngineWithAnotherMirrorAuditsStoredWebAccounts(t *testing.T) {
+func TestEngineWithAnotherReplicaAuditsStoredWebAccounts(t *testing.T) {
 	n, account, web := startWithWebAccount(t)
 	n.stop()
 	n.node.Config.DataDir = t.TempDir()
@@ -138,7 +138,7 @@ func TestWebIdentityWithoutAnAccountIsForgotten(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.waitUntil("the mirror has only the stored account's host", func() error {
-		if hostURLs := n.engine().config.Mirror.Hosts(); len(hostURLs) != 1 {
+		if hostURLs := n.engine().config.Replica.Hosts(); len(hostURLs) != 1 {
 			return fmt.Errorf("hosts = %q", hostURLs)
 		}
 		return nil
@@ -161,7 +161,7 @@ func TestListedWebIdentityIsKeptWhileAnotherDocumentOfItsPageHangs(t *testing.T)
 	}
 	n.waitUntil("the listed identity is resolved", func() error { return checkIdentity(listed.DID, true) })
 	for range 3 { // The second periodic check starts after that, and ends before the third.
-		if err := n.engine().config.Mirror.StartBarrier().Wait(t.Context(), unused.did); err != nil {
+		if err := n.engine().config.Replica.StartBarrier().Wait(t.Context(), unused.did); err != nil {
 			t.Fatal(err)
 		}
 		n.waitUntil("the unused identity is forgotten", func() error { return checkIdentity(unused.did, false) })
@@ -173,7 +173,7 @@ func TestListedWebIdentityIsKeptWhileAnotherDocumentOfItsPageHangs(t *testing.T)
 
 func (n *testNetwork) isUnknownUnconfirmed(did ids.DID) bool {
 	var accounts identitysync.UnknownAccounts
-	resolver := n.engine().config.Mirror.Resolver()
+	resolver := n.engine().config.Replica.Resolver()
 	accounts.IsUnconfirmed(n.engine().GetUnconfirmed(), resolver, did)
 	accounts.Wait()
 	return accounts.IsUnconfirmed(n.engine().GetUnconfirmed(), resolver, did)

@@ -18,7 +18,7 @@ const (
 // unloggedCommits has the early copies of one connection that have had no event. Both ends make the same calls in the
 // same order, so they agree on its content.
 type unloggedCommits struct {
-	frames [2]map[cid.CID][]byte // The current generation, and the previous one.
+	frames [2]map[cid.CID][]byte // The current period, and the previous one.
 }
 
 func (u *unloggedCommits) addCommit(commit ProvisionalCommit) {

@@ -33,7 +33,7 @@ type provisionalQueue struct {
 	commits     syncutil.Queue[ProvisionalCommit]
 	byteCount   int
 	nextNumber  int64
-	numbers     [2]map[cid.CID]int64 // The current generation, and the previous one.
+	numbers     [2]map[cid.CID]int64 // The current period, and the previous one.
 	added       chan struct{}        // Closed by the next commit; nil without waiters.
 	readerCount int
 	activeCount atomic.Int32 // Of the readers whose subscriber wants blocks.

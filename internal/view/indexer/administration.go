@@ -100,7 +100,7 @@ func (s *session) updateHost(ctx context.Context, update hostpolicy.Update) (res
 			return nil, err
 		}
 		hostURL, _ := netclient.NormalizeURL(update.Hostname) // UpdateHost has checked it, and chosen its scheme.
-		entries, err := s.policies.scanCheckpoint(reposync.HostPolicyPrefix)
+		entries, err := s.policies.scanResumeState(reposync.HostPolicyPrefix)
 		for _, entry := range entries {
 			if netclient.Hostname(strings.TrimPrefix(entry.Key, reposync.HostPolicyPrefix)) == netclient.Hostname(hostURL) {
 				keys = append(keys, entry.Key)

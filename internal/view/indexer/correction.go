@@ -12,14 +12,14 @@ import (
 
 const correctionPageSize = 1000
 
-// correctWebIdentities compares the stored did:web accounts with the mirror, once this member first serves as the leader.
+// correctWebIdentities compares the stored did:web accounts with the directory replica, once this member first serves as the leader.
 func (x *Indexer) correctWebIdentities(ctx context.Context) error {
 	for after := ids.DID(""); syncutil.Sleep(ctx, catalogPollInterval, nil) == nil; {
 		session, err := x.requireActiveSession()
 		if err != nil || !x.isCaughtUp() {
 			continue
 		}
-		identities, err := x.mirror.ListWebIdentities(after, correctionPageSize)
+		identities, err := x.directoryReplica.ListWebIdentities(after, correctionPageSize)
 		if err != nil || len(identities) == 0 {
 			return err
 		}

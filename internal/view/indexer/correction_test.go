@@ -39,7 +39,7 @@ func TestFormerKeyInTheCurrentEpochIsCorrected(t *testing.T) {
 	member := view.startGroup(ids.AllSlots, 1, false).Members[0]
 	view.CreateAccounts(1)
 	view.waitUntilMatching(member.Service)
-	current, _ := member.Service.mirror.Lookup(view.Accounts[0].DID)
+	current, _ := member.Service.directoryReplica.Lookup(view.Accounts[0].DID)
 	corrected := current
 	corrected.SigningKey = signing.GenerateK256().Public()
 	otherEpoch := current

@@ -13,7 +13,7 @@ import (
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
-// The leader stores the directory's members in the checkpoint. A member with an empty disk learns them there while the one
+// The leader stores the directory's members in the resume state. A member with an empty disk learns them there while the one
 // at the directory's URL is down.
 const (
 	directoryMembersKey      = "directoryMembers" // The directory's URL, a space and its netclient.MembersHeader.
@@ -21,7 +21,7 @@ const (
 )
 
 func (x *Indexer) loadDirectoryMembers() (string, error) {
-	value, err := repostore.LoadCheckpointValue(x.group.Store(), directoryMembersKey)
+	value, err := repostore.LoadResumeStateValue(x.group.Store(), directoryMembersKey)
 	if err != nil {
 		return "", err
 	}
@@ -36,7 +36,7 @@ func (s *session) storeDirectoryMembers(ctx context.Context) error {
 	for x := s.indexer; ; {
 		stored, err := x.loadDirectoryMembers()
 		if known := x.node.Network.GetMembersHeader(x.config.DirectoryURL); err == nil && known != "" && known != stored {
-			err = s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)})
+			err = s.storeResumeStateEntries(ctx, repostate.ResumeStateEntry{Key: directoryMembersKey, Value: []byte(x.config.DirectoryURL + " " + known)})
 		}
 		if err := cmp.Or(err, syncutil.Sleep(ctx, directoryMembersInterval, nil)); err != nil {
 			return err
@@ -47,7 +47,7 @@ func (s *session) storeDirectoryMembers(ctx context.Context) error {
 // learnDirectoryMembers returns once this member knows the directory's members, or has reached it.
 func (x *Indexer) learnDirectoryMembers(ctx context.Context) error {
 	network := x.node.Network
-	for syncutil.Sleep(ctx, directoryMembersInterval, nil) == nil && x.mirror.Ready() != nil && network.GetMembersHeader(x.config.DirectoryURL) == "" {
+	for syncutil.Sleep(ctx, directoryMembersInterval, nil) == nil && x.directoryReplica.Ready() != nil && network.GetMembersHeader(x.config.DirectoryURL) == "" {
 		header, err := x.loadDirectoryMembers()
 		if err != nil {
 			return err

@@ -35,5 +35,5 @@ func TestMemberWithAnEmptyDiskLearnsTheDirectorysMembersFromItsGroup(t *testing.
 	}
 	replaced.Config.DataDir = t.TempDir()
 	replaced.Start()
-	daemontest.WaitUntil(t, "the member has read the directory", replaced.Service.mirror.Ready)
+	daemontest.WaitUntil(t, "the member has read the directory", replaced.Service.directoryReplica.Ready)
 }

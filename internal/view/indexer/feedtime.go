@@ -101,12 +101,12 @@ func (x *Indexer) SeekFeed(ctx context.Context, unixMicroseconds int64) (result 
 func (x *Indexer) recordClockStep(ctx context.Context) error {
 	feedTime, err := repostore.LoadFeedTime(x.group.Store())
 	if session := x.session.Load(); err == nil && session != nil && feedTime > x.node.Now().Add(repostore.MaxFeedTimeLead).UnixMicro() {
-		return session.storeCheckpointEntries(context.WithoutCancel(ctx))
+		return session.storeResumeStateEntries(context.WithoutCancel(ctx))
 	}
 	return err
 }
 
-// lostTimeKey, in the checkpoint, is the last time of a lost history that was far ahead of the clock that replaced it.
+// lostTimeKey, in the resume state, is the last time of a lost history that was far ahead of the clock that replaced it.
 const lostTimeKey = "viewLostTime"
 
 // findGaps sets the fields of result that describe lost changes.
@@ -114,7 +114,7 @@ func (x *Indexer) findGaps(result *viewstate.SeekResult, unixMicroseconds int64)
 	reader, now := x.group.Store(), x.node.Now()
 	feedStart, startErr := repostore.LoadFeedStart(reader)
 	rollbacks, rollbacksErr := repostore.LoadRollbacks(reader)
-	digits, lostTimeErr := repostore.LoadCheckpointValue(reader, lostTimeKey)
+	digits, lostTimeErr := repostore.LoadResumeStateValue(reader, lostTimeKey)
 	if err := cmp.Or(startErr, rollbacksErr, lostTimeErr); err != nil {
 		return err
 	}

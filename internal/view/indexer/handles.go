@@ -146,7 +146,7 @@ func (v *handleVerifier) verifyHandles(ctx context.Context, tasks []repostore.Ha
 	defer cancel()
 	var results []repostore.HandleResult
 	skippedDueTime := int64(math.MaxInt64)
-	for index, result := range v.session.indexer.mirror.Resolver().VerifyHandles(timeoutCtx, identities) {
+	for index, result := range v.session.indexer.directoryReplica.Resolver().VerifyHandles(timeoutCtx, identities) {
 		if result.IsSkipped { // As a failure, it would be retried behind the same hanging handles.
 			skippedDueTime = min(skippedDueTime, tasks[index].DueTime)
 			continue

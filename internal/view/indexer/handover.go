@@ -11,10 +11,10 @@ import (
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
-const checkpointPageSize = 10_000
+const resumeStatePageSize = 10_000
 
-// checkpointKeyLimit is above every key of the engine's checkpoint.
-const checkpointKeyLimit = "\xff"
+// resumeStateKeyLimit is above every key of the engine's resume state.
+const resumeStateKeyLimit = "\xff"
 
 func (s *server) serveImport(w http.ResponseWriter, r *http.Request) error {
 	var input remote.ImportInput
@@ -88,7 +88,7 @@ func (x *Indexer) ListSuccessorURLs() (memberURLs []string, err error) {
 	return memberURLs, nil
 }
 
-func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
+func (s *server) serveResumeState(w http.ResponseWriter, r *http.Request) error {
 	metadata, err := s.loadMetadata(s.group.Store())
 	if err != nil {
 		return err
@@ -96,11 +96,11 @@ func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) error {
 	if metadata.Phase != repostore.PhaseRetired {
 		return s.newUnavailableError("is not retired, so its checkpoint is not final")
 	}
-	start := min(r.URL.Query().Get("start"), checkpointKeyLimit)
-	checkpoint, err := repostore.ScanCheckpoint(s.group.Store(), start, checkpointKeyLimit, checkpointPageSize)
+	start := min(r.URL.Query().Get("start"), resumeStateKeyLimit)
+	resumeState, err := repostore.ScanResumeState(s.group.Store(), start, resumeStateKeyLimit, resumeStatePageSize)
 	if err != nil {
 		return err
 	}
-	remote.WriteBinary(w, checkpoint.Append(nil))
+	remote.WriteBinary(w, resumeState.Append(nil))
 	return nil
 }

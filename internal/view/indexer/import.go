@@ -61,7 +61,7 @@ func (s *session) runImporting(ctx context.Context, metadata *repostore.Metadata
 // pollDirectory keeps describeImport's knowledge of the directory current.
 func (i *importer) pollDirectory(ctx context.Context) error {
 	for {
-		if err := cmp.Or(i.indexer.mirror.StartBarrier().Wait(ctx), syncutil.Sleep(ctx, maxImportBarrierAge/4, nil)); err != nil {
+		if err := cmp.Or(i.indexer.directoryReplica.StartBarrier().Wait(ctx), syncutil.Sleep(ctx, maxImportBarrierAge/4, nil)); err != nil {
 			return err
 		}
 	}
@@ -69,9 +69,9 @@ func (i *importer) pollDirectory(ctx context.Context) error {
 
 // describeImport reports a copy as complete only while the partition could verify commits, since the source then retires.
 func (s *session) describeImport() *remote.ImportStatus {
-	mirror, status := s.indexer.mirror, *cmp.Or(s.importStatus.Load(), new(remote.ImportStatus))
-	status.IsCopied = status.IsCopied && mirror.Ready() == nil && time.Since(mirror.LastBarrierStart()) < maxImportBarrierAge
-	if err := mirror.GetBarrierError(); err != nil {
+	directoryReplica, status := s.indexer.directoryReplica, *cmp.Or(s.importStatus.Load(), new(remote.ImportStatus))
+	status.IsCopied = status.IsCopied && directoryReplica.Ready() == nil && time.Since(directoryReplica.LastBarrierStart()) < maxImportBarrierAge
+	if err := directoryReplica.GetBarrierError(); err != nil {
 		status.LastError = "the directory cannot be read: " + err.Error()
 	}
 	return &status
@@ -194,7 +194,7 @@ func (i *importer) applySteps(ctx context.Context, steps []scan.Step, signatures
 	return nil
 }
 
-// awaitClaimedHandles makes the mirror current for the accounts without a verified handle, because the
+// awaitClaimedHandles makes the directory replica current for the accounts without a verified handle, because the
 // source does not send the handles that they claim.
 func (i *importer) awaitClaimedHandles(ctx context.Context, steps []scan.Step) error {
 	var dids []ids.DID
@@ -206,7 +206,7 @@ func (i *importer) awaitClaimedHandles(ctx context.Context, steps []scan.Step) e
 	if len(dids) == 0 {
 		return nil
 	}
-	err := i.indexer.mirror.StartBarrier().Wait(ctx, dids...)
+	err := i.indexer.directoryReplica.StartBarrier().Wait(ctx, dids...)
 	if _, isUnconfirmed := errors.AsType[*identity.UnconfirmedError](err); isUnconfirmed {
 		return nil // The server of one did:web must not block the partition.
 	}
@@ -237,7 +237,7 @@ func (i *importer) convertStep(step scan.Step) repostore.Update {
 func (i *importer) newUpdate(account *viewstate.Account, writes []repostore.Write) repostore.Update {
 	identity := &repostore.Identity{Host: account.Host, SigningKey: account.SigningKey, ClaimedHandle: account.Handle, IsHandleVerified: account.Handle != ""}
 	if !identity.IsHandleVerified {
-		current, _ := i.indexer.mirror.Lookup(account.DID)
+		current, _ := i.indexer.directoryReplica.Lookup(account.DID)
 		identity.ClaimedHandle = current.Handle
 	}
 	head := repostate.Head{
@@ -259,18 +259,18 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 	}
 	for start := ""; ; {
 		pageCtx, cancel := context.WithTimeout(ctx, describeTimeout)
-		checkpoint, err := source.GetCheckpoint(pageCtx, start)
+		resumeState, err := source.GetResumeState(pageCtx, start)
 		cancel()
 		if err != nil {
 			return err
 		}
-		if len(checkpoint) == 0 {
+		if len(resumeState) == 0 {
 			break
 		}
-		if err := i.storeCheckpoint(ctx, checkpoint); err != nil {
+		if err := i.storeResumeState(ctx, resumeState); err != nil {
 			return localError{err}
 		}
-		start = checkpoint[len(checkpoint)-1].Key + "\x00"
+		start = resumeState[len(resumeState)-1].Key + "\x00"
 	}
 	if err := i.executeControl(ctx, repostore.Control{Activate: true}); err != nil {
 		return localError{err}
@@ -279,11 +279,11 @@ func (i *importer) activate(ctx context.Context, source remote.Member) error {
 	return localError{errPhaseChanged}
 }
 
-func (i *importer) storeCheckpoint(ctx context.Context, checkpoint repostate.Checkpoint) error {
-	var copied repostate.Checkpoint
+func (i *importer) storeResumeState(ctx context.Context, resumeState repostate.ResumeState) error {
+	var copied repostate.ResumeState
 	var unannounced []ids.DID
 	var labelTakedowns []viewstate.LabelTakedown
-	for _, entry := range checkpoint {
+	for _, entry := range resumeState {
 		if takedowns, err := repostore.ParseLabelTakedowns(entry.Key, entry.Value); err != nil {
 			return err
 		} else if len(takedowns) > 0 {
@@ -302,7 +302,7 @@ func (i *importer) storeCheckpoint(ctx context.Context, checkpoint repostate.Che
 			}
 		}
 	}
-	_, err := i.proposeBatch(&repostore.Batch{Checkpoint: copied})(ctx)
+	_, err := i.proposeBatch(&repostore.Batch{ResumeState: copied})(ctx)
 	if err == nil && labelTakedowns != nil {
 		err = i.executeControl(ctx, repostore.Control{LabelTakedowns: labelTakedowns})
 	}

@@ -3,7 +3,7 @@
 // verified once however many members there are, and every member answers fills and serves the
 // change feed.
 //
-// Run owns all goroutines: those of the group and the identity mirror, the poller of the leader's
+// Run owns all goroutines: those of the group and the directory replica, the poller of the leader's
 // progress, and, while this member leads, those of one session. Exported methods are safe for
 // concurrent use.
 package indexer
@@ -78,24 +78,24 @@ type Config struct {
 
 // Indexer is one member of a partition. It implements daemon.Service and viewstate.Partition.
 type Indexer struct {
-	node          *daemon.Node
-	config        Config
-	schema        *repostore.Schema
-	machine       *repostore.Machine
-	reader        *repostore.Reader
-	group         *replication.Group
-	mirror        *identity.Mirror
-	metrics       *metrics
-	engineMetrics *reposync.Metrics
-	workers       parallel.Workers
-	fillCache     *fillcache.Cache
-	retained      retainedStates
-	auditGateway  *auditgateway.Gateway
-	archive       *archive.Archive // Nil without one.
-	viewArchive   *archive.Archive // Has the policies of all partitions. Nil without an archive or a secret.
-	finalDigests  atomic.Pointer[finalDigests]
-	archiveStatus archiveStatus
-	exports       *semaphore.Weighted
+	node             *daemon.Node
+	config           Config
+	schema           *repostore.Schema
+	machine          *repostore.Machine
+	reader           *repostore.Reader
+	group            *replication.Group
+	directoryReplica *identity.Replica
+	metrics          *metrics
+	engineMetrics    *reposync.Metrics
+	workers          parallel.Workers
+	fillCache        *fillcache.Cache
+	retained         retainedStates
+	auditGateway     *auditgateway.Gateway
+	archive          *archive.Archive // Nil without one.
+	viewArchive      *archive.Archive // Has the policies of all partitions. Nil without an archive or a secret.
+	finalDigests     atomic.Pointer[finalDigests]
+	archiveStatus    archiveStatus
+	exports          *semaphore.Weighted
 	// newSnapshot is group.NewBranchedSnapshot, which a test wraps.
 	newSnapshot     func() (replication.BranchedSnapshot, error)
 	unfetchedClaims unfetchedClaims
@@ -185,7 +185,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		_, err = indexer.checkCollections()
 	}
 	if err == nil {
-		indexer.mirror, err = identity.OpenMirror(node, identity.Config{
+		indexer.directoryReplica, err = identity.OpenReplica(node, identity.Config{
 			DirectoryURL: config.DirectoryURL, Options: config.DirectoryOptions, RelayURLs: config.Relays,
 			Slots: config.Slots, GatewayURL: config.GatewayURL, CacheBytes: config.CacheBytes / 6,
 		})
@@ -212,8 +212,8 @@ func (x *Indexer) loadMetadata(reader writeback.Reader) (*repostore.Metadata, er
 func (x *Indexer) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return x.group.Run(ctx) })
-	tasks.Go(func() error { return x.mirror.Run(ctx) })
-	tasks.Go(func() error { return hostmembers.Discover(ctx, x.node, x.mirror, x.config.Relays) })
+	tasks.Go(func() error { return x.directoryReplica.Run(ctx) })
+	tasks.Go(func() error { return hostmembers.Discover(ctx, x.node, x.directoryReplica, x.config.Relays) })
 	tasks.Go(func() error { return x.auditGateway.Run(ctx) })
 	tasks.Go(func() error { return x.reader.CompactDeletedRanges(ctx, x.group.Store()) })
 	tasks.Go(func() error { return x.machine.LoadFilter(ctx, x.group.Store()) })
@@ -233,7 +233,9 @@ func (x *Indexer) Run(ctx context.Context) error {
 	if len(x.config.Replication.Members) > 0 {
 		reposync.RemoveSpool(x.node)
 		tasks.Go(func() error { return x.pollLeaderProgress(ctx) })
-		tasks.Go(func() error { return reposync.LearnSourceMembers(ctx, x.node.Network, x.mirror, x.config.Relays) })
+		tasks.Go(func() error {
+			return reposync.LearnSourceMembers(ctx, x.node.Network, x.directoryReplica, x.config.Relays)
+		})
 	}
 	return tasks.Wait()
 }
@@ -247,7 +249,7 @@ func (x *Indexer) Ready() error {
 	if names := x.listBuildingIndexes(metadata); len(names) > 0 {
 		return fmt.Errorf("building the indexes %s; reads that need none of them are served", strings.Join(names, ", "))
 	}
-	return x.mirror.CheckDirectory()
+	return x.directoryReplica.CheckDirectory()
 }
 
 // checkServing returns an error if the member answers no reads.
@@ -353,7 +355,7 @@ func (x *Indexer) Drain(ctx context.Context) { x.group.Drain(ctx) }
 func (x *Indexer) Close() error {
 	x.writeFinalRecord()
 	x.fillCache.Close()
-	return errors.Join(x.mirror.Close(), x.group.Close())
+	return errors.Join(x.directoryReplica.Close(), x.group.Close())
 }
 
 // stateMachine adapts repostore.Machine to replication.StateMachine.

@@ -12,8 +12,8 @@ import (
 )
 
 // UpdateLabelTakedowns implements viewstate.LabelTakedownStore on the leader. It proposes only the updates that change its state.
-// A restored, rebuilt or split partition has a new session, and so a new generation.
-func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (generation string, err error) {
+// A restored, rebuilt or split partition has a new session, and so a new store ID.
+func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (storeID string, err error) {
 	session, err := x.requireActiveSession()
 	if err != nil {
 		return "", err

@@ -27,7 +27,7 @@ func (s *sink) findLostRevs(change *repostate.Change) viewstate.RevSet {
 	if head.Rev != 0 && head.State != repostate.AwaitingHost && (previous.State == repostate.AwaitingHost || previous.Rev == 0) {
 		var moves []identity.Move
 		if change.Identity == nil || change.Identity.Rotated {
-			moves = s.indexer.mirror.ListMoves(change.DID)
+			moves = s.indexer.directoryReplica.ListMoves(change.DID)
 		}
 		lost = append(lost, findLossesOfMoves(change, moves)...)
 	}

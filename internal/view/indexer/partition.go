@@ -74,7 +74,7 @@ func (x *Indexer) Status(ctx context.Context, did ids.DID) (viewstate.RepoStatus
 	if status.Found {
 		status.Account = *response.Results[0].Account
 	}
-	identity, _ := x.mirror.Lookup(did)
+	identity, _ := x.directoryReplica.Lookup(did)
 	if status.HasIdentity = identity.SigningKey.Defined(); !status.Found && x.config.Collections.IsPartial() {
 		status.UntrackedKey = identity.SigningKey
 	}

@@ -33,7 +33,7 @@ import (
 // A partition also writes its policies to a set of the whole view, which a partition at another URL or with other slots inherits.
 
 const (
-	// A policy's key is the checkpoint key of its value. Its version is under policyVersionPrefix and that key.
+	// A policy's key is the resume state key of its value. Its version is under policyVersionPrefix and that key.
 	policyVersionPrefix = "viewPolicyVersion/"
 	// policyBatchSize is the number of policies that are applied without waiting for the disk.
 	policyBatchSize = 1000
@@ -223,8 +223,8 @@ func (k *policyKeeper) ownsPolicy(key string) bool {
 
 func (k *policyKeeper) loadPolicy(key string) (policy, error) {
 	reader := k.indexer.group.Store()
-	value, valueErr := repostore.LoadCheckpointValue(reader, key)
-	digits, versionErr := repostore.LoadCheckpointValue(reader, policyVersionPrefix+key)
+	value, valueErr := repostore.LoadResumeStateValue(reader, key)
+	digits, versionErr := repostore.LoadResumeStateValue(reader, policyVersionPrefix+key)
 	version, _ := strconv.ParseInt(string(digits), 10, 64) // An absent version is zero.
 	return policy{version, string(value)}, cmp.Or(valueErr, versionErr)
 }
@@ -232,7 +232,7 @@ func (k *policyKeeper) loadPolicy(key string) (policy, error) {
 func (k *policyKeeper) loadPolicies() (policySet, error) {
 	policies := policySet{}
 	for _, prefix := range []string{repostore.TakedownKeyPrefix, reposync.HostPolicyPrefix, policyVersionPrefix} {
-		entries, err := k.scanCheckpoint(prefix)
+		entries, err := k.scanResumeState(prefix)
 		if err != nil {
 			return nil, err
 		}
@@ -247,8 +247,8 @@ func (k *policyKeeper) loadPolicies() (policySet, error) {
 	return policies, nil
 }
 
-func (k *policyKeeper) scanCheckpoint(prefix string) (repostate.Checkpoint, error) {
-	return repostore.ScanCheckpoint(k.indexer.group.Store(), prefix, string(store.PrefixEnd([]byte(prefix))), math.MaxInt)
+func (k *policyKeeper) scanResumeState(prefix string) (repostate.ResumeState, error) {
+	return repostore.ScanResumeState(k.indexer.group.Store(), prefix, string(store.PrefixEnd([]byte(prefix))), math.MaxInt)
 }
 
 // storePolicies applies the values that differ from the stored ones, and then stores all versions. It requires mutex.
@@ -258,17 +258,17 @@ func (k *policyKeeper) storePolicies(ctx context.Context, policies policySet) er
 		for index, key := range keys {
 			waits[index] = k.proposeValue(ctx, key, policies[key].value)
 		}
-		var versions repostate.Checkpoint
+		var versions repostate.ResumeState
 		var firstErr error
 		for index, key := range keys {
 			// Before format 7 the takedown of an absent account is rejected. Without its version, a later session repeats it.
 			if _, err := waits[index](context.WithoutCancel(ctx)); err == nil {
-				versions = append(versions, repostate.CheckpointEntry{Key: policyVersionPrefix + key, Value: strconv.AppendInt(nil, policies[key].version, 10)})
+				versions = append(versions, repostate.ResumeStateEntry{Key: policyVersionPrefix + key, Value: strconv.AppendInt(nil, policies[key].version, 10)})
 			} else if !errors.Is(err, repostore.ErrUnknownAccount) {
 				firstErr = cmp.Or(firstErr, err)
 			}
 		}
-		if err := cmp.Or(firstErr, k.storeCheckpointEntries(ctx, versions...)); err != nil {
+		if err := cmp.Or(firstErr, k.storeResumeStateEntries(ctx, versions...)); err != nil {
 			return err
 		}
 	}
@@ -290,7 +290,7 @@ func (k *policyKeeper) proposeValue(ctx context.Context, key, value string) wait
 func (k *policyKeeper) applyHostPolicy(ctx context.Context, key, value string) error {
 	engine := k.engine.Load()
 	if engine == nil {
-		return k.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: key, Value: []byte(value)})
+		return k.storeResumeStateEntries(ctx, repostate.ResumeStateEntry{Key: key, Value: []byte(value)})
 	}
 	var policy hostpolicy.Policy
 	if err := json.Unmarshal([]byte(cmp.Or(value, "{}")), &policy); err != nil {

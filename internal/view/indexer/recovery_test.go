@@ -121,7 +121,7 @@ func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
 	sink := newSink(member.session.Load())
 	value, _ := dagcbor.Marshal(map[string]any{"text": strings.Repeat("x", 990_000)})
 	op := repo.Op{Action: repo.ActionCreate, Path: "test.mumble.other/large", CID: cid.SumCBOR(value), Record: value}
-	batch := &repostate.Batch{Checkpoint: repostate.Checkpoint{{Key: "cursor", Value: []byte("1")}}}
+	batch := &repostate.Batch{ResumeState: repostate.ResumeState{{Key: "cursor", Value: []byte("1")}}}
 	for account := range replication.MaxCommandBytes/len(value) + 1 {
 		batch.Changes = append(batch.Changes, repostate.Change{DID: formatDID(account), Head: newHead(account, 1), Ops: []repo.Op{op}})
 	}
@@ -134,8 +134,8 @@ func TestBatchAboveTheCommandLimitIsStored(t *testing.T) {
 			t.Errorf("head of %s = %+v, %v; expected %+v", change.DID, head, err, change.Head)
 		}
 	}
-	if checkpoint, err := sink.ScanCheckpoint("", "z", 2); len(checkpoint) != 1 {
-		t.Errorf("checkpoint = %v, %v; expected the cursor", checkpoint, err)
+	if resumeState, err := sink.ScanResumeState("", "z", 2); len(resumeState) != 1 {
+		t.Errorf("checkpoint = %v, %v; expected the cursor", resumeState, err)
 	}
 }
 

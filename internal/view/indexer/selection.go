@@ -12,13 +12,13 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// collectionsKey is in the checkpoint of a partition that stores only some collections. Its value is their String.
+// collectionsKey is in the resume state of a partition that stores only some collections. Its value is their String.
 const collectionsKey = "viewCollections"
 
 // checkCollections fails if the stored records were selected by other collections than the configured ones. It reports
 // whether the partition is new, and must store those.
 func (x *Indexer) checkCollections() (mustStore bool, err error) {
-	stored, err := repostore.LoadCheckpointValue(x.group.Store(), collectionsKey)
+	stored, err := repostore.LoadResumeStateValue(x.group.Store(), collectionsKey)
 	configured := x.config.Collections.String()
 	if err != nil || string(stored) == configured {
 		return false, err
@@ -47,7 +47,7 @@ func (s *session) loadSelection(ctx context.Context) (*selection.Selection, erro
 	x := s.indexer
 	mustStore, err := x.checkCollections()
 	if err == nil && mustStore {
-		err = s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: collectionsKey, Value: []byte(x.config.Collections.String())})
+		err = s.storeResumeStateEntries(ctx, repostate.ResumeStateEntry{Key: collectionsKey, Value: []byte(x.config.Collections.String())})
 	}
 	tracked := selection.New(x.config.Collections.Selected)
 	if err != nil || tracked == nil {

@@ -82,11 +82,11 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.RequestRepairNSID, onLeader(serveCommand(func(ctx context.Context, input remote.RepairInput) error {
 		return x.RequestRepair(ctx, input.DID)
 	})))
-	router.Query(remote.GetCheckpointNSID, onLeader(s.serveCheckpoint))
+	router.Query(remote.GetResumeStateNSID, onLeader(s.serveResumeState))
 	router.Procedure(remote.ImportNSID, onLeader(s.serveImport))
 	router.Procedure(remote.RetireNSID, onLeader(s.serveRetire))
 	if x.config.GatewayURL == "" {
-		x.mirror.ServeGateway(router)
+		x.directoryReplica.ServeGateway(router)
 		router.Procedure(auditgateway.NSID, s.authenticate(x.auditGateway.Serve))
 	}
 }

@@ -140,7 +140,7 @@ func (s *session) beginTerm(ctx context.Context) error {
 	if err := s.executeControl(ctx, repostore.Control{BeginTerm: term}); err != nil || term.Rollback == nil || recorded.Time <= term.Rollback.End {
 		return err
 	}
-	return s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: lostTimeKey, Value: strconv.AppendInt(nil, recorded.Time, 10)})
+	return s.storeResumeStateEntries(ctx, repostate.ResumeStateEntry{Key: lostTimeKey, Value: strconv.AppendInt(nil, recorded.Time, 10)})
 }
 
 func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) error {
@@ -148,7 +148,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	if err := s.restorePolicies(ctx, metadata); err != nil {
 		return err
 	}
-	config := reposync.Config{Role: repostate.RoleView, Mirror: x.mirror, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
+	config := reposync.Config{Role: repostate.RoleView, Replica: x.directoryReplica, Metrics: x.engineMetrics, Slots: x.config.Slots, Relays: x.config.Relays, CacheBytes: x.config.CacheBytes / 10}
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent, config.NamedViews = s.diskAge == diskCurrent, x.config.NamedViews
@@ -200,7 +200,7 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 			return err
 		}
 		// Without the directory nothing can be applied, so a disk that is known to be current has all that can be served.
-		lacksDirectory := x.mirror.GetBarrierError() != nil && engine.GetStaleness().Cause == reposync.CauseDirectory
+		lacksDirectory := x.directoryReplica.GetBarrierError() != nil && engine.GetStaleness().Cause == reposync.CauseDirectory
 		if x.isCaughtUp() || engine.Ready() == nil || lacksDirectory && metadata.IsPublished && s.diskAge == diskCurrent {
 			if !metadata.IsPublished && metadata.Source != nil || s.diskAge != diskCurrent {
 				err = s.withholdUnconfirmed(ctx)
@@ -330,10 +330,10 @@ func (s *session) proposeBatch(batch *repostore.Batch) waitFunc {
 	return s.propose(&repostore.Command{Batch: batch})
 }
 
-// storeCheckpointEntries sets keys of the checkpoint that no running engine uses.
-func (s *session) storeCheckpointEntries(ctx context.Context, entries ...repostate.CheckpointEntry) error {
+// storeResumeStateEntries sets keys of the resume state that no running engine uses.
+func (s *session) storeResumeStateEntries(ctx context.Context, entries ...repostate.ResumeStateEntry) error {
 	s.submitMutex.Lock()
-	wait := s.proposeBatch(&repostore.Batch{Checkpoint: entries})
+	wait := s.proposeBatch(&repostore.Batch{ResumeState: entries})
 	s.submitMutex.Unlock()
 	_, err := wait(ctx)
 	return err

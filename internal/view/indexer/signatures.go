@@ -18,7 +18,7 @@ import (
 // An export needs the signature of the head, which formats before 7 did not store. The leader fetches those from the hosts
 // that serve getHeads. A block is the head's only if it has its CID, so this trusts no host.
 const (
-	// signaturesCompleteKey is in the checkpoint once every host has answered.
+	// signaturesCompleteKey is in the resume state once every host has answered.
 	signaturesCompleteKey  = "viewSignaturesComplete"
 	signatureScanLimit     = 20 * hostapi.MaxBatchSize
 	signatureFetchTimeout  = 10 * time.Second
@@ -33,7 +33,7 @@ func (s *session) completeSignatures(ctx context.Context) error {
 			return err
 		}
 	}
-	if marker, err := repostore.LoadCheckpointValue(x.group.Store(), signaturesCompleteKey); err != nil || marker != nil {
+	if marker, err := repostore.LoadResumeStateValue(x.group.Store(), signaturesCompleteKey); err != nil || marker != nil {
 		return err
 	}
 	for delay := time.Second; ; delay = min(2*delay, maxSignatureRetryDelay) {
@@ -42,7 +42,7 @@ func (s *session) completeSignatures(ctx context.Context) error {
 			return err
 		}
 		if isComplete {
-			return s.storeCheckpointEntries(ctx, repostate.CheckpointEntry{Key: signaturesCompleteKey, Value: []byte{1}})
+			return s.storeResumeStateEntries(ctx, repostate.ResumeStateEntry{Key: signaturesCompleteKey, Value: []byte{1}})
 		}
 		if err := syncutil.Sleep(ctx, delay, nil); err != nil {
 			return err

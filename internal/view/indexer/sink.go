@@ -75,8 +75,8 @@ func (s *sink) LoadHead(did ids.DID) (repostate.Head, error) {
 	return s.indexer.machine.LoadHead(s.indexer.group.Store(), did)
 }
 
-func (s *sink) ScanCheckpoint(start, end string, limit int) (repostate.Checkpoint, error) {
-	return repostore.ScanCheckpoint(s.indexer.group.Store(), start, end, limit)
+func (s *sink) ScanResumeState(start, end string, limit int) (repostate.ResumeState, error) {
+	return repostore.ScanResumeState(s.indexer.group.Store(), start, end, limit)
 }
 
 func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.Context) error, error) {
@@ -96,7 +96,7 @@ func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.C
 	if len(handleCheckDIDs) > 0 { // It precedes the cursor of the events, so a crash cannot lose it.
 		waits = append(waits, s.requestHandleChecks(handleCheckDIDs...))
 	}
-	waits = append(waits, s.proposeUpdates(updates, batch.Checkpoint)...)
+	waits = append(waits, s.proposeUpdates(updates, batch.ResumeState)...)
 	return func(ctx context.Context) error {
 		for _, wait := range waits {
 			if _, err := wait(ctx); err != nil {
@@ -109,8 +109,8 @@ func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.C
 }
 
 // proposeUpdates uses one command, unless the updates have so many large records that it would be
-// refused. The checkpoint is then in the last, so a crash between them only repeats inputs.
-func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint repostate.Checkpoint) (waits []waitFunc) {
+// refused. The resume state is then in the last, so a crash between them only repeats inputs.
+func (s *sink) proposeUpdates(updates []repostore.Update, resumeState repostate.ResumeState) (waits []waitFunc) {
 	start, cost := 0, 0
 	for index := range updates {
 		if cost >= maxCommandCost {
@@ -119,7 +119,7 @@ func (s *sink) proposeUpdates(updates []repostore.Update, checkpoint repostate.C
 		}
 		cost += repostore.MeasureWrites(updates[index].Writes)
 	}
-	return append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:], Checkpoint: checkpoint}))
+	return append(waits, s.proposeBatch(&repostore.Batch{Updates: updates[start:], ResumeState: resumeState}))
 }
 
 // convertChanges is concurrent, because the engine submits all batches on one goroutine.

@@ -41,10 +41,10 @@ func (x *Indexer) isUnconfirmed(unconfirmed repostate.Unconfirmed, query *viewst
 
 // isUnfetched reports whether an account that is not stored may exist.
 func (x *Indexer) isUnfetched(unconfirmed repostate.Unconfirmed, did ids.DID) bool {
-	if identity, found := x.mirror.Lookup(did); found {
+	if identity, found := x.directoryReplica.Lookup(did); found {
 		return unconfirmed.Contains(did, repostate.NewHostID(identity.Host), false)
 	}
-	return x.unfetchedClaims.unknownAccounts.IsUnconfirmed(unconfirmed, x.mirror.Resolver(), did) || unconfirmed.HasUnfetched() && x.mirror.Ready() != nil
+	return x.unfetchedClaims.unknownAccounts.IsUnconfirmed(unconfirmed, x.directoryReplica.Resolver(), did) || unconfirmed.HasUnfetched() && x.directoryReplica.Ready() != nil
 }
 
 // withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.
@@ -144,11 +144,11 @@ func (x *Indexer) trackUnfetchedClaims(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !x.isCurrent.Load() || !unconfirmed.HasUnfetched() || x.mirror.Ready() != nil || !x.pruneUnfetchedClaims() {
+		if !x.isCurrent.Load() || !unconfirmed.HasUnfetched() || x.directoryReplica.Ready() != nil || !x.pruneUnfetchedClaims() {
 			claims.update(func() { claims.isComplete = false })
 			continue
 		}
-		identities, nextSeq, err := x.mirror.ChangesSince(seq, claimsPageSize)
+		identities, nextSeq, err := x.directoryReplica.ChangesSince(seq, claimsPageSize)
 		if err != nil {
 			return err
 		}

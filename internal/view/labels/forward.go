@@ -24,8 +24,8 @@ import (
 // copies the takedowns of the default labelers to the partitions. See journal/decisions/exact-counts.md.
 
 const (
-	// generationPollInterval bounds how long a partition that has lost takedowns goes unnoticed.
-	generationPollInterval = 5 * time.Second
+	// storeIDPollInterval bounds how long a partition that has lost takedowns goes unnoticed.
+	storeIDPollInterval = 5 * time.Second
 	// maxQueuedTakedowns bounds the live labels that wait for one partition. After an overflow, the tables are read again.
 	maxQueuedTakedowns = 4096
 	// rowsPerScan bounds how long an iterator stays open.
@@ -135,13 +135,13 @@ type forwarder struct {
 	slots         ids.SlotRange
 	queue         chan viewstate.LabelTakedown
 	hasOverflowed atomic.Bool
-	// A flush sends the queue, and confirms the partition's generation. Flushes are numbered from 1.
+	// A flush sends the queue, and confirms the partition's store ID. Flushes are numbered from 1.
 	requestedFlush, completedFlush atomic.Int64
 	flushSignal                    chan struct{}
 	// isUnsupported is set while the partition has a member of an earlier release, and so cannot store takedowns.
 	isUnsupported atomic.Bool
-	// generation is the partition's at the start of the last pass over the tables, or empty.
-	generation string
+	// store ID is the partition's at the start of the last pass over the tables, or empty.
+	storeID string
 	// expiring has the applied takedowns with an expiry. nextExpiry is the earliest, or zero.
 	expiring   map[viewstate.LabelTakedown]bool
 	nextExpiry int64
@@ -171,13 +171,13 @@ func (f *forwarder) run(ctx context.Context) {
 
 // retryCall repeats call until it succeeds or ctx is canceled. Reads apply the labels meanwhile, and only counts lag.
 func (f *forwarder) retryCall(ctx context.Context, call func() error) error {
-	for delay := minRetryDelay; ; delay = min(2*delay, generationPollInterval) {
+	for delay := minRetryDelay; ; delay = min(2*delay, storeIDPollInterval) {
 		err := call()
 		f.isUnsupported.Store(xrpc.HasErrorName(err, "MethodNotImplemented"))
 		if err == nil || syncutil.Sleep(ctx, delay, nil) != nil {
 			return err
 		}
-		if delay == generationPollInterval && len(f.set.defaults) > 0 {
+		if delay == storeIDPollInterval && len(f.set.defaults) > 0 {
 			f.set.logger.Warn("partition does not accept the takedowns of labelers", "slots", f.slots, "error", err)
 		}
 	}
@@ -212,7 +212,7 @@ func (f *forwarder) reviewStoredTakedowns(ctx context.Context) error {
 // sendTables sends every takedown that the node has for the partition.
 func (f *forwarder) sendTables(ctx context.Context) (err error) {
 	f.hasOverflowed.Store(false)
-	if f.generation, err = f.callUpdate(ctx, nil); err != nil {
+	if f.storeID, err = f.callUpdate(ctx, nil); err != nil {
 		return err
 	}
 	for _, source := range f.set.defaults {
@@ -246,7 +246,7 @@ func (t *table) scanTakedowns(start []byte) (takedowns []viewstate.LabelTakedown
 // sendChanges sends new labels and expiries. It never returns nil.
 func (f *forwarder) sendChanges(ctx context.Context) error {
 	for !f.hasOverflowed.Load() {
-		timeout := generationPollInterval
+		timeout := storeIDPollInterval
 		if f.nextExpiry != 0 {
 			timeout = min(timeout, time.UnixMicro(f.nextExpiry).Sub(f.set.now()))
 		}
@@ -317,17 +317,17 @@ func (f *forwarder) sendUpdates(ctx context.Context, updates []viewstate.LabelTa
 }
 
 func (f *forwarder) sendBatch(ctx context.Context, updates []viewstate.LabelTakedown) error {
-	generation, err := f.callUpdate(ctx, updates)
-	if err == nil && f.generation != "" && generation != f.generation {
+	storeID, err := f.callUpdate(ctx, updates)
+	if err == nil && f.storeID != "" && storeID != f.storeID {
 		return errMustResend
 	}
 	return err
 }
 
-func (f *forwarder) callUpdate(ctx context.Context, updates []viewstate.LabelTakedown) (generation string, err error) {
+func (f *forwarder) callUpdate(ctx context.Context, updates []viewstate.LabelTakedown) (storeID string, err error) {
 	err = f.retryCall(ctx, func() (err error) {
-		generation, err = f.partition.UpdateLabelTakedowns(ctx, updates)
+		storeID, err = f.partition.UpdateLabelTakedowns(ctx, updates)
 		return err
 	})
-	return generation, err
+	return storeID, err
 }

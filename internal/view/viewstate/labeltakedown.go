@@ -64,8 +64,8 @@ type LabelTakedownPage struct {
 // LabelTakedownStore is implemented by every Partition of a view. It hides the subjects like the operator's takedowns.
 type LabelTakedownStore interface {
 	// UpdateLabelTakedowns returns once the updates, if there are any, are durable and in the feed.
-	// Another generation than before means that the partition may lack earlier updates.
-	UpdateLabelTakedowns(ctx context.Context, updates []LabelTakedown) (generation string, err error)
+	// Another store ID than before means that the partition may lack earlier updates.
+	UpdateLabelTakedowns(ctx context.Context, updates []LabelTakedown) (storeID string, err error)
 	// ListLabelTakedowns returns the page at cursor, which is empty for the first.
 	ListLabelTakedowns(ctx context.Context, cursor string) (LabelTakedownPage, error)
 }

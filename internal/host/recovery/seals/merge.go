@@ -107,7 +107,7 @@ func (m sealMerge) mergeAccounts(hasReturned returnCheck) (merged history, err e
 		if !exists {
 			merged = deletion.clone()
 			if extension := m.mergeExtensions(); extension != nil {
-				merged.Extension = &sealExtension{Generation: extension.Generation}
+				merged.Extension = &sealExtension{Incarnation: extension.Incarnation}
 			}
 			return merged, err
 		}

@@ -101,7 +101,7 @@ func (m *Merge) addSeal(listed hostapi.ListedSeal) error {
 		return nil // This host has not issued it.
 	}
 	if seal.Extension != nil {
-		m.Incarnation = max(m.Incarnation, seal.Extension.Generation)
+		m.Incarnation = max(m.Incarnation, seal.Extension.Incarnation)
 	}
 	stored, err := readStoredSeal(m.Store, listed.DID)
 	reflectsSeal := func(other *Seal) bool { return other != nil && other.Reflects(seal) }

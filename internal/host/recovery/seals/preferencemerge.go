@@ -88,5 +88,5 @@ func (m sealMerge) mergeExtensions() *sealExtension {
 	if err != nil {
 		return secondary
 	}
-	return &sealExtension{Generation: max(primary.Generation, secondary.Generation), Preferences: row}
+	return &sealExtension{Incarnation: max(primary.Incarnation, secondary.Incarnation), Preferences: row}
 }

@@ -28,8 +28,8 @@ type Seal struct {
 }
 
 type sealExtension struct {
-	// Generation is the host's incarnation.
-	Generation ids.TID
+	// Incarnation is that of the host which wrote the seal.
+	Incarnation ids.TID
 	// Preferences is a row. If it did not fit in an encrypted seal, only PreferencesDigest is set.
 	Preferences, PreferencesDigest []byte
 }
@@ -84,7 +84,7 @@ func decryptSeal(secrets *state.Secrets, did ids.DID, encrypted []byte) (*Seal, 
 		Rev:      ids.TID(reader.ReadInt()), Account: state.DecodeAccount(&reader), Details: reader.ReadBytes(),
 	}
 	if reader.Offset() < len(plaintext) {
-		seal.Extension = &sealExtension{Generation: ids.TID(reader.ReadInt()), Preferences: reader.ReadBytes(), PreferencesDigest: reader.ReadBytes()}
+		seal.Extension = &sealExtension{Incarnation: ids.TID(reader.ReadInt()), Preferences: reader.ReadBytes(), PreferencesDigest: reader.ReadBytes()}
 	}
 	return seal, reader.Finish()
 }

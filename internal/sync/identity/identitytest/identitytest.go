@@ -57,11 +57,11 @@ func Attach(t testing.TB, instance *daemontest.Instance[*directory.Directory]) *
 	return &Directory{Instance: instance, PLC: plc.Client{HTTP: &http.Client{Transport: transport}, BaseURL: instance.URL}, t: t}
 }
 
-// StartMirror runs a mirror until the test ends, and waits until it has caught up.
-func StartMirror(t testing.TB, config identity.Config, options ...func(*daemon.Config)) *daemontest.Instance[*identity.Mirror] {
+// StartReplica runs a replica until the test ends, and waits until it has caught up.
+func StartReplica(t testing.TB, config identity.Config, options ...func(*daemon.Config)) *daemontest.Instance[*identity.Replica] {
 	t.Helper()
-	return daemontest.Start(t, "identity-mirror", func(node *daemon.Node) (*identity.Mirror, error) {
-		return identity.OpenMirror(node, config)
+	return daemontest.Start(t, "identity-mirror", func(node *daemon.Node) (*identity.Replica, error) {
+		return identity.OpenReplica(node, config)
 	}, options...)
 }
 

@@ -15,7 +15,7 @@ import (
 
 // CheckRotations rotates the key of a new identity until ctx is canceled, and fails if the barrier after an
 // acknowledged rotation lacks it.
-func CheckRotations(ctx context.Context, writer plc.Client, mirror *identity.Mirror, handle string, rotationCount *atomic.Int64) error {
+func CheckRotations(ctx context.Context, writer plc.Client, replica *identity.Replica, handle string, rotationCount *atomic.Int64) error {
 	rotationKey := signing.DerivePrivateKey(signing.K256, []byte(handle))
 	var genesis, head plc.Operation
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
@@ -30,12 +30,12 @@ func CheckRotations(ctx context.Context, writer plc.Client, mirror *identity.Mir
 		if writer.Submit(ctx, genesis.DID(), next) != nil {
 			continue // The same operation is submitted again.
 		}
-		if err := mirror.StartBarrier().Wait(ctx); ctx.Err() != nil {
+		if err := replica.StartBarrier().Wait(ctx); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if current, _ := mirror.Lookup(genesis.DID()); current.Epoch != next.CID {
+		if current, _ := replica.Lookup(genesis.DID()); current.Epoch != next.CID {
 			return fmt.Errorf("epoch after the barrier = %s, expected %s", current.Epoch, next.CID)
 		}
 		head = *next

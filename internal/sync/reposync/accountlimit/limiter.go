@@ -8,11 +8,11 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 )
 
@@ -37,7 +37,7 @@ type Limiter struct {
 	refusedMigrations map[ids.DID]*accountQuota
 }
 
-// New loads the counts from the checkpoint.
+// New loads the counts from the resume state.
 func New(environment *env.Env, peers *peer.Table, writer *output.Writer) (*Limiter, error) {
 	l := &Limiter{env: environment, peers: peers, output: writer, quotas: make(map[repostate.HostID]*accountQuota), refusedMigrations: make(map[ids.DID]*accountQuota)}
 	return l, l.loadQuotas()
@@ -75,21 +75,21 @@ func (l *Limiter) findQuota(hostID repostate.HostID) *accountQuota {
 }
 
 const (
-	quotaKeyFormat   = checkpoint.QuotaPrefix + "%016x"
+	quotaKeyFormat   = resumestate.QuotaPrefix + "%016x"
 	quotaValueFormat = "%d %t"
 )
 
 func (q *accountQuota) countAdmitted() int64 { return q.count - q.refusedCount }
 
 func (l *Limiter) loadQuotas() error {
-	err := l.env.ScanCheckpoint(checkpoint.QuotaPrefix, func(name string, value []byte) error {
+	err := l.env.ScanResumeState(resumestate.QuotaPrefix, func(name string, value []byte) error {
 		quota := &accountQuota{}
-		_, err := fmt.Sscanf(checkpoint.QuotaPrefix+name+" "+string(value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
+		_, err := fmt.Sscanf(resumestate.QuotaPrefix+name+" "+string(value), quotaKeyFormat+" "+quotaValueFormat, &quota.hostID, &quota.count, &quota.isThrottled)
 		quota.storedCount = quota.count
 		l.quotas[quota.hostID] = quota
 		return err
 	})
-	return errors.Join(err, l.env.ScanCheckpoint(checkpoint.MigrationPrefix, func(did string, value []byte) error {
+	return errors.Join(err, l.env.ScanResumeState(resumestate.MigrationPrefix, func(did string, value []byte) error {
 		hostID, err := strconv.ParseUint(string(value), 10, 64)
 		quota := l.findQuota(repostate.HostID(hostID))
 		l.refusedMigrations[ids.DID(did)], quota.refusedCount = quota, quota.refusedCount+1
@@ -107,7 +107,7 @@ func (l *Limiter) recordArrival(entry *repotable.Entry, change *repostate.Change
 	if h := l.peers.ByID[head.Host]; h != nil && head.Status != repostate.StatusDeleted && !l.hasAccountCapacity(h) {
 		quota := l.findQuota(h.ID)
 		l.refusedMigrations[entry.DID], quota.refusedCount = quota, quota.refusedCount+1
-		l.output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.MigrationPrefix + string(entry.DID), Value: strconv.AppendUint(nil, uint64(h.ID), 10)})
+		l.output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.MigrationPrefix + string(entry.DID), Value: strconv.AppendUint(nil, uint64(h.ID), 10)})
 	}
 }
 
@@ -115,7 +115,7 @@ func (l *Limiter) forgetRefusal(entry *repotable.Entry) {
 	if quota := l.refusedMigrations[entry.DID]; quota != nil {
 		quota.refusedCount--
 		delete(l.refusedMigrations, entry.DID)
-		l.output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.MigrationPrefix + string(entry.DID)})
+		l.output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.MigrationPrefix + string(entry.DID)})
 	}
 }
 
@@ -167,7 +167,7 @@ func (l *Limiter) countAccounts(change *repostate.Change, add func(quota *accoun
 	}
 }
 
-// AddQuotas adds the account counts that result from the batch to its checkpoint. A cleared throttle needs the
+// AddQuotas adds the account counts that result from the batch to its resume state. A cleared throttle needs the
 // audit cursor that it has reset in the same batch.
 func (l *Limiter) AddQuotas(batch *repostate.Batch) (needsCursors bool) {
 	needsCursors = len(l.dirtyQuotas) > 0
@@ -179,7 +179,7 @@ func (l *Limiter) AddQuotas(batch *repostate.Batch) (needsCursors bool) {
 	}
 	for _, quota := range l.dirtyQuotas {
 		quota.isDirty = false
-		batch.Checkpoint = append(batch.Checkpoint, repostate.CheckpointEntry{
+		batch.ResumeState = append(batch.ResumeState, repostate.ResumeStateEntry{
 			Key:   fmt.Sprintf(quotaKeyFormat, uint64(quota.hostID)),
 			Value: fmt.Appendf(nil, quotaValueFormat, quota.storedCount, quota.isThrottled),
 		})

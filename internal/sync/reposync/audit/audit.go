@@ -19,13 +19,13 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
 	"mumble.social/mumble/internal/sync/reposync/auditgateway"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/identitysync"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/selection"
 )
 
@@ -201,7 +201,7 @@ func (a *auditor) waitUntilAllowed(ctx context.Context) error {
 	}
 	if h.Audit.Cursor.Spans.Len() == 0 && u.Limiter.ResetThrottle(h) {
 		a.cursor, a.storedCursor, a.isBackfill, a.isResumed = "", "", true, false
-		u.Output.Finish(checkpoint.Token{Span: h.Audit.Cursor.OpenSpan("")})
+		u.Output.Finish(resumestate.Token{Span: h.Audit.Cursor.OpenSpan("")})
 	}
 	if h.Audit.NeedsRelisting {
 		a.cursor, a.storedCursor, h.Audit.NeedsRelisting = "", "", false
@@ -282,7 +282,7 @@ func (a *auditor) recordComparison(startedAt time.Time, storageInterval time.Dur
 	if a.host.Confirmation.ComparedAt = comparedAt; time.Since(a.comparisonStoredAt) >= storageInterval {
 		a.comparisonStoredAt = time.Now()
 		u.Peers.ComparisonTimes[a.host.URL] = comparedAt
-		u.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.ComparedPrefix + a.host.URL, Value: strconv.AppendInt(nil, comparedAt.UnixMicro(), 10)}, nil)
+		u.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.ComparedPrefix + a.host.URL, Value: strconv.AppendInt(nil, comparedAt.UnixMicro(), 10)}, nil)
 	}
 }
 

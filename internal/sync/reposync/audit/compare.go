@@ -9,12 +9,12 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/identitysync"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 )
 
 // comparePage starts a repair for each listed head that the streams do not deliver. The
-// cursor is stored once those repairs are in the checkpoint.
+// cursor is stored once those repairs are in the resume state.
 func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore bool) error {
 	u, h := a.owner, a.host
 	u.env.Metrics.AuditedHeads.Add(float64(len(heads)))
@@ -46,7 +46,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 	if a.refusal == nil || newestRev > a.newestRev {
 		a.changedAt, a.newestRev = time.Now(), max(a.newestRev, newestRev)
 	}
-	var span *checkpoint.Span
+	var span *resumestate.Span
 	u.env.WithLock(func() {
 		span, h.Audit.ProgressAt = h.Audit.Cursor.OpenSpan(a.storedCursor), time.Now()
 		span.OpenedAt = h.Audit.CompletedAt
@@ -66,7 +66,7 @@ func (a *auditor) comparePage(ctx context.Context, heads []hostapi.Head, hasMore
 	}
 	u.env.WithLock(func() {
 		span.Value = a.storedCursor // It is reset if accounts were dropped.
-		u.Output.Finish(checkpoint.Token{Span: span})
+		u.Output.Finish(resumestate.Token{Span: span})
 	})
 	return nil
 }
@@ -129,7 +129,7 @@ type auditedHead struct {
 }
 
 // repairUndelivered waits until each head has arrived or is no longer in transit, and repairs the latter.
-func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, span *checkpoint.Span, hasMore bool) error {
+func (a *auditor) repairUndelivered(ctx context.Context, pending []auditedHead, span *resumestate.Span, hasMore bool) error {
 	// The end of a listing has the newest commits, which even a stream that counts as down may deliver.
 	interval := a.owner.env.Timing.RecheckInterval
 	for delay := interval; len(pending) > 0; hasMore = false {
@@ -202,7 +202,7 @@ func (a *auditor) recordUndelivered(entry *repotable.Entry, head *auditedHead, n
 }
 
 // repairDiffering starts a repair for each of heads that differs from ours.
-func (a *auditor) repairDiffering(ctx context.Context, heads []auditedHead, span *checkpoint.Span) error {
+func (a *auditor) repairDiffering(ctx context.Context, heads []auditedHead, span *resumestate.Span) error {
 	for chunk := range slices.Chunk(heads, env.MarkerPageSize) {
 		if err := a.repairChunk(ctx, chunk, span); err != nil {
 			return err
@@ -211,7 +211,7 @@ func (a *auditor) repairDiffering(ctx context.Context, heads []auditedHead, span
 	return nil
 }
 
-func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *checkpoint.Span) error {
+func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *resumestate.Span) error {
 	u, h := a.owner, a.host
 	dids := make([]ids.DID, len(heads))
 	for i, head := range heads {
@@ -221,7 +221,7 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *ch
 	if _, err := env.WaitForBarrier(ctx, u.env.Identities.StartBarrier()); err != nil {
 		return err
 	}
-	// A host that fails keeps its repairs in memory. More are then left to the checkpoint.
+	// A host that fails keeps its repairs in memory. More are then left to the resume state.
 	if err := u.env.LockAndWaitUntil(ctx, func() bool { return u.Repairs.HasCapacity(h) || h.Repairs.UntriedCount == 0 }); err != nil {
 		return err
 	}
@@ -264,7 +264,7 @@ func (a *auditor) repairChunk(ctx context.Context, heads []auditedHead, span *ch
 }
 
 // keepUnresolved remembers a listed account whose identity is unavailable.
-func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *checkpoint.Span) error {
+func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *resumestate.Span) error {
 	u, h := a.owner, a.host
 	stored, err := u.env.LoadHead(listed.DID)
 	if err != nil {
@@ -283,7 +283,7 @@ func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *checkp
 }
 
 // ObserveListing gives a listed head to its machine, and finishes claim with the result.
-func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head *hostapi.Head, token checkpoint.Token, now time.Time) {
+func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head *hostapi.Head, token resumestate.Token, now time.Time) {
 	observe := entry.ObserveListing
 	if h := u.Peers.ByURL[entry.GetHostURL()]; h == listing && h.IsStandard {
 		observe = entry.ObserveStandardListing
@@ -295,7 +295,7 @@ func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head 
 
 // awaitDeferred reports whether a deferred frame claims to be the listed head. The comparison then follows
 // that frame, while the audit goes on. A change of status is never kept waiting.
-func (a *auditor) awaitDeferred(entry *repotable.Entry, listed *hostapi.Head, token checkpoint.Token, now time.Time) bool {
+func (a *auditor) awaitDeferred(entry *repotable.Entry, listed *hostapi.Head, token resumestate.Token, now time.Time) bool {
 	if !listed.Active || !entry.Head.Active() || entry.Head.State == repostate.AwaitingHost {
 		return false
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // The audit goes on without the heads that are delivery.BehindAccount, and checks them again in each round.
@@ -13,12 +13,12 @@ import (
 // laggingPage is the heads of one page that wait behind their accounts, with their reservation of the audit's cursor.
 type laggingPage struct {
 	heads []auditedHead
-	token checkpoint.Token
+	token resumestate.Token
 }
 
 // postponeLagging returns the heads in transit that the audit waits for. It goes on without those that wait behind
 // their accounts, unless readiness depends on the listing.
-func (a *auditor) postponeLagging(inTransit []auditedHead, span *checkpoint.Span) []auditedHead {
+func (a *auditor) postponeLagging(inTransit []auditedHead, span *resumestate.Span) []auditedHead {
 	a.owner.env.Lock()
 	defer a.owner.env.Unlock()
 	if !a.host.Audit.IsComplete || a.isCompleteListing {

@@ -13,9 +13,9 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // A standard host lists no deleted account, and a reinstalled host none that it has lost. So a complete
@@ -81,7 +81,7 @@ func (u *Audit) runOmissionScans(ctx context.Context) error {
 			return ctx.Err()
 		}
 		var hosts []*peer.Host
-		var spans []*checkpoint.Span
+		var spans []*resumestate.Span
 		listings, startedAt := make(map[string]accountSet), time.Now()
 		u.env.WithLock(func() {
 			for h, listed := range u.listings {
@@ -102,7 +102,7 @@ func (u *Audit) runOmissionScans(ctx context.Context) error {
 				}
 			}
 			for _, span := range spans {
-				u.Output.FinishAfterAll(repostate.CheckpointEntry{}, checkpoint.Token{Span: span})
+				u.Output.FinishAfterAll(repostate.ResumeStateEntry{}, resumestate.Token{Span: span})
 			}
 		})
 		if err := syncutil.Sleep(ctx, OmissionScanPauseFactor*time.Since(startedAt), nil); err != nil {
@@ -161,7 +161,7 @@ func (u *Audit) recordOmission(entry *repotable.Entry) bool {
 // checkLegacyAccounts asks the hosts about the accounts that an earlier release has stored on a relay's word alone.
 func (u *Audit) checkLegacyAccounts(context.Context) error {
 	var dids []ids.DID
-	err := u.env.ScanCheckpoint(checkpoint.LegacyUnlistedPrefix, func(name string, _ []byte) error {
+	err := u.env.ScanResumeState(resumestate.LegacyUnlistedPrefix, func(name string, _ []byte) error {
 		dids = append(dids, ids.DID(name))
 		return nil
 	})
@@ -169,7 +169,7 @@ func (u *Audit) checkLegacyAccounts(context.Context) error {
 	if err == nil {
 		u.env.WithLock(func() {
 			for _, did := range dids { // Each key is deleted after its repair marker is stored.
-				u.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.LegacyUnlistedPrefix + string(did)}, nil)
+				u.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.LegacyUnlistedPrefix + string(did)}, nil)
 			}
 		})
 	}

@@ -10,12 +10,12 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/purgetree"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Pipeline verifies and delivers the commits that leave the backlog.
@@ -103,7 +103,7 @@ func (d *Backlog) AddSource(origin *peer.Source) {
 }
 
 // Add queues a commit behind the others of its repository from origin. It waits until Schedule is called for its span.
-func (d *Backlog) Add(origin *peer.Source, entry *repotable.Entry, event *repotable.PeekedEvent, token checkpoint.Token, isCatchUp bool) {
+func (d *Backlog) Add(origin *peer.Source, entry *repotable.Entry, event *repotable.PeekedEvent, token resumestate.Token, isCatchUp bool) {
 	src := d.sources[origin]
 	token.Span.PrefetchDelay = src.prefetch.delay
 	if overflow, found := d.selectOverflow(d.addFrame(src, entry, newDeferredFrame(event, token), isCatchUp)); found {
@@ -112,7 +112,7 @@ func (d *Backlog) Add(origin *peer.Source, entry *repotable.Entry, event *repota
 }
 
 // Schedule releases the frames of a span that has passed its identity barrier. entries are those that have such frames.
-func (d *Backlog) Schedule(span *checkpoint.Span, entries []*repotable.Entry) {
+func (d *Backlog) Schedule(span *resumestate.Span, entries []*repotable.Entry) {
 	span.HasPassedBarrier = true
 	for _, entry := range entries {
 		d.scheduleRepo(entry)

@@ -11,9 +11,9 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -24,7 +24,7 @@ type deferredFrame struct {
 	commit             cid.CID
 	data               []byte
 	checked            *verify.Result // Set instead of data if the frame was fetched without its proof. It lacks only the signature check.
-	token              checkpoint.Token
+	token              resumestate.Token
 	sizeBytes, opCount int
 	spooled            spooledFrame
 	isShared           bool      // Its source's reader may be copying data to the spool.
@@ -35,7 +35,7 @@ type deferredFrame struct {
 	prefetcher         *prefetcher // The one whose window includes data, if any.
 }
 
-func newDeferredFrame(event *repotable.PeekedEvent, token checkpoint.Token) deferredFrame {
+func newDeferredFrame(event *repotable.PeekedEvent, token resumestate.Token) deferredFrame {
 	frame := deferredFrame{seq: event.Summary.Seq, rev: event.Summary.Rev, commit: event.Summary.Commit, data: event.Frame, sizeBytes: len(event.Frame), opCount: event.Summary.OpCount, token: token}
 	if event.ReferencedBytes > 0 {
 		frame.data, frame.sizeBytes, frame.referencedSeq = nil, event.ReferencedBytes, event.Summary.Seq

@@ -205,7 +205,7 @@ func (s *spool) release(location spooledFrame) {
 	if file.path == "" {
 		s.discardFile(file)
 	} else { // Until the sink has its commits, a restart needs it.
-		s.output.QueueAfterAll(repostate.CheckpointEntry{}, func() { s.discardFile(file) })
+		s.output.QueueAfterAll(repostate.ResumeStateEntry{}, func() { s.discardFile(file) })
 	}
 }
 

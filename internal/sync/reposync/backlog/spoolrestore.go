@@ -14,9 +14,9 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -123,7 +123,7 @@ func (d *Backlog) openRetainedFile(retained retainedFile) (_ *spoolFile, storedS
 		return nil, 0, errors.New("its relay is not configured")
 	}
 	relayURL := d.env.Relays[index]
-	seq, err := d.env.LoadSeq(checkpoint.SourcePrefix + relayURL)
+	seq, err := d.env.LoadSeq(resumestate.SourcePrefix + relayURL)
 	if seq == nil {
 		return nil, 0, cmp.Or(err, errors.New("its relay has no stored cursor"))
 	}
@@ -161,7 +161,7 @@ func (f *spoolFile) scanFrames(storedSeq int64) (frames []retainedFrame) {
 
 // restoredSpan is the restored frames of one relay.
 type restoredSpan struct {
-	span    *checkpoint.Span
+	span    *resumestate.Span
 	entries []*repotable.Entry
 	lastSeq int64
 }
@@ -189,7 +189,7 @@ func (d *Backlog) queueRetainedFrames(frames []retainedFrame, barrier env.Barrie
 		pending.entries, pending.lastSeq = append(pending.entries, entry), max(pending.lastSeq, summary.Seq)
 	}
 	for relay, pending := range spans {
-		d.output.Finish(checkpoint.Token{Span: pending.span})
+		d.output.Finish(resumestate.Token{Span: pending.span})
 		d.env.Spawn(func(ctx context.Context) error {
 			if err := d.waitForReplay(ctx, relay, pending.lastSeq); err != nil {
 				return err

@@ -9,10 +9,10 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // spooledInput is an input whose frame is in the spool. A worker releases that as soon as it has delivered the input.
@@ -163,14 +163,14 @@ func (w *worker) deliverBatch() {
 	w.spooledInputs = nil
 	if weight, takenAt := w.weight, w.takenAt; weight > 0 {
 		w.verifyingWeight, w.weight = w.verifyingWeight-weight, 0
-		w.output.QueueAfterAll(repostate.CheckpointEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
+		w.output.QueueAfterAll(repostate.ResumeStateEntry{}, func() { w.finishBackgroundBatch(weight, takenAt) })
 		w.WakeWorkers()
 	}
 }
 
 // confirmIdentities confirms the DIDs that the barriers of their frames do not cover by themselves.
 func (w *worker) confirmIdentities(ctx context.Context) error {
-	didsBySpan := make(map[*checkpoint.Span][]ids.DID)
+	didsBySpan := make(map[*resumestate.Span][]ids.DID)
 	w.unconfirmed = make(map[ids.DID]error)
 	for _, in := range w.inputs {
 		span := in.Token.Span

@@ -16,7 +16,7 @@ import (
 // IdentityPageSize is the limit for one call of ChangesSince or ListWebIdentities.
 const IdentityPageSize = 1024
 
-// identitySource is the engine's access to the directory: an identity.Mirror, except in simulations.
+// identitySource is the engine's access to the directory: an identity.Replica, except in simulations.
 type identitySource interface {
 	Lookup(did ids.DID) (identity.Identity, bool)
 	FormerKeys(did ids.DID) []signing.PublicKey
@@ -39,12 +39,12 @@ type Barrier interface {
 	HasPassed() bool
 }
 
-type replicaSource struct{ *identity.Mirror }
+type replicaSource struct{ *identity.Replica }
 
 // NewIdentitySource returns the access to a replica of the directory.
-func NewIdentitySource(replica *identity.Mirror) identitySource { return replicaSource{replica} }
+func NewIdentitySource(replica *identity.Replica) identitySource { return replicaSource{replica} }
 
-func (m replicaSource) StartBarrier() Barrier { return m.Mirror.StartBarrier() }
+func (m replicaSource) StartBarrier() Barrier { return m.Replica.StartBarrier() }
 
 // WaitForBarrier waits for barrier, however long the directory is unavailable, and
 // returns those of dids for which it does not hold. It fails only if ctx is canceled.

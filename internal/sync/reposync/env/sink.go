@@ -32,9 +32,9 @@ func (e *Env) LoadHead(did ids.DID) (repostate.Head, error) {
 	return head, nil
 }
 
-// LoadValue returns the value of one checkpoint key, or "".
+// LoadValue returns the value of one resume state key, or "".
 func (e *Env) LoadValue(key string) (string, error) {
-	entries, err := e.Sink.ScanCheckpoint(key, key+"\x00", 1)
+	entries, err := e.Sink.ScanResumeState(key, key+"\x00", 1)
 	if err != nil {
 		return "", fmt.Errorf("load checkpoint key %q: %w", key, err)
 	}
@@ -44,9 +44,9 @@ func (e *Env) LoadValue(key string) (string, error) {
 	return string(entries[0].Value), nil
 }
 
-// ScanCheckpoint visits the entries under prefix, with the rest of their keys.
-func (e *Env) ScanCheckpoint(prefix string, visit func(name string, value []byte) error) error {
-	entries, err := e.Sink.ScanCheckpoint(prefix, ComputePrefixEnd(prefix), math.MaxInt)
+// ScanResumeState visits the entries under prefix, with the rest of their keys.
+func (e *Env) ScanResumeState(prefix string, visit func(name string, value []byte) error) error {
+	entries, err := e.Sink.ScanResumeState(prefix, ComputePrefixEnd(prefix), math.MaxInt)
 	if err != nil {
 		return fmt.Errorf("load checkpoint prefix %q: %w", prefix, err)
 	}

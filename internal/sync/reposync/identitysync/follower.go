@@ -13,11 +13,11 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Follower applies identity changes, and knows how far the sink has them. The engine's mutex guards it.
@@ -30,17 +30,17 @@ type Follower struct {
 	retained   retainedDIDs
 
 	wake   syncutil.Signal
-	cursor checkpoint.Window
+	cursor resumestate.Window
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq    int64
 	identityTime time.Time
 }
 
-// NewFollower loads the unresolved accounts from the checkpoint.
+// NewFollower loads the unresolved accounts from the resume state.
 func NewFollower(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer *output.Writer) (*Follower, error) {
 	f := &Follower{env: environment, peers: peers, repos: repos, output: writer, wake: syncutil.NewSignal(), storedSeq: -1}
 	f.retained.counts = make(map[ids.DID]int)
-	f.cursor = checkpoint.Window{Key: checkpoint.DirectoryCursorKey, OnStored: func(value string) {
+	f.cursor = resumestate.Window{Key: resumestate.DirectoryCursorKey, OnStored: func(value string) {
 		seq, _ := strconv.ParseInt(value, 10, 64) // Only this package writes it.
 		f.storedSeq = max(f.storedSeq, seq)
 	}}
@@ -103,7 +103,7 @@ func (f *Follower) applyIdentityChanges(ctx context.Context, changed []identity.
 	for i := range changed {
 		dids[i] = changed[i].DID
 	}
-	var span *checkpoint.Span
+	var span *resumestate.Span
 	f.env.WithLock(func() { span = f.cursor.OpenSpan(strconv.FormatInt(seq, 10)) })
 	err := f.repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
 		if !entry.Head.Exists() && entry.Identity.Rotated && entry.GetHostURL() != "" && f.env.Selection.Contains(entry.DID) {
@@ -119,7 +119,7 @@ func (f *Follower) applyIdentityChanges(ctx context.Context, changed []identity.
 	}
 	f.env.Lock()
 	defer f.env.Unlock()
-	f.output.Finish(checkpoint.Token{Span: span})
+	f.output.Finish(resumestate.Token{Span: span})
 	f.queueAnchor(changed)
 	const maxPagesInFlight = 8
 	return f.env.WaitUntil(ctx, func() bool { return f.cursor.Spans.Len() < maxPagesInFlight })
@@ -183,7 +183,7 @@ func (f *Follower) runPeriodicBarriers(ctx context.Context) error {
 
 // initializeDirectoryCursor runs before any input is read, and returns the directory cursor.
 func (f *Follower) initializeDirectoryCursor(ctx context.Context) (int64, error) {
-	stored, err := f.env.LoadSeq(checkpoint.DirectoryCursorKey)
+	stored, err := f.env.LoadSeq(resumestate.DirectoryCursorKey)
 	if err != nil {
 		return 0, err
 	}
@@ -216,6 +216,6 @@ func (f *Follower) initializeDirectoryCursor(ctx context.Context) (int64, error)
 	// A sink without the cursor has no heads, so earlier identity changes concern nothing. The first
 	// audit of each host finds every account.
 	seq := f.env.Identities.Seq()
-	f.output.Finish(checkpoint.Token{Span: f.cursor.OpenSpan(strconv.FormatInt(seq, 10))})
+	f.output.Finish(resumestate.Token{Span: f.cursor.OpenSpan(strconv.FormatInt(seq, 10))})
 	return seq, nil
 }

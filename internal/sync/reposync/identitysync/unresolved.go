@@ -11,11 +11,11 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 const (
@@ -67,7 +67,7 @@ func (t *unresolvedTable) ListUnconfirmed(yield func(ids.DID) bool) {
 }
 
 func (t *unresolvedTable) load() error {
-	return t.env.ScanCheckpoint(checkpoint.UnresolvedPrefix, func(name string, value []byte) error {
+	return t.env.ScanResumeState(resumestate.UnresolvedPrefix, func(name string, value []byte) error {
 		hostID, err := strconv.ParseUint(string(value), 10, 64)
 		did := ids.DID(name)
 		if err != nil || !t.env.Slots.Contains(did.Slot()) {
@@ -81,7 +81,7 @@ func (t *unresolvedTable) load() error {
 }
 
 // AddAccount stores an account of a listing no later than the cursor of span, and reports whether there is room for it.
-func (t *unresolvedTable) AddAccount(did ids.DID, h *peer.Host, isStored bool, cause error, span *checkpoint.Span) bool {
+func (t *unresolvedTable) AddAccount(did ids.DID, h *peer.Host, isStored bool, cause error, span *resumestate.Span) bool {
 	if t.accounts[did] != nil {
 		return true
 	}
@@ -90,7 +90,7 @@ func (t *unresolvedTable) AddAccount(did ids.DID, h *peer.Host, isStored bool, c
 	}
 	t.accounts[did] = &unresolvedAccount{hostID: h.ID, isStored: isStored, isAbsent: isIdentityAbsent(cause) || errors.Is(cause, ErrOtherHost)}
 	t.hostCounts[h.ID]++
-	row := repostate.CheckpointEntry{Key: checkpoint.UnresolvedPrefix + string(did), Value: strconv.AppendUint(nil, uint64(h.ID), 10)}
+	row := repostate.ResumeStateEntry{Key: resumestate.UnresolvedPrefix + string(did), Value: strconv.AppendUint(nil, uint64(h.ID), 10)}
 	t.output.FinishAfterAll(row, span.NewToken())
 	return true
 }
@@ -131,7 +131,7 @@ func (t *unresolvedTable) removeAccount(did ids.DID) {
 	if t.hostCounts[hostID]--; t.hostCounts[hostID] == 0 {
 		delete(t.hostCounts, hostID)
 	}
-	t.output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.UnresolvedPrefix + string(did)}, nil)
+	t.output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.UnresolvedPrefix + string(did)}, nil)
 }
 
 func (t *unresolvedTable) runRetries(ctx context.Context) error {

@@ -19,12 +19,12 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
-// No log announces a change of a did:web, and only the directory replica that has fetched its document knows it. So the checkpoint
+// No log announces a change of a did:web, and only the directory replica that has fetched its document knows it. So the resume state
 // has the identity of each stored did:web account, for any later engine, and the documents are fetched periodically.
 const (
 	// webCheckIntervals audit intervals, and webCheckPause for each account, separate two fetches of a document.
@@ -45,19 +45,19 @@ type webIdentityRow struct {
 	Handle     string  `json:"handle,omitempty"`
 }
 
-// EncodeWebIdentity returns the checkpoint entry that is stored with each identity of a did:web.
-func EncodeWebIdentity(id *identity.Identity) repostate.CheckpointEntry {
+// EncodeWebIdentity returns the resume state entry that is stored with each identity of a did:web.
+func EncodeWebIdentity(id *identity.Identity) repostate.ResumeStateEntry {
 	row := webIdentityRow{Epoch: id.Epoch, Host: id.Host, Handle: id.Handle}
 	if id.SigningKey.Defined() {
 		row.SigningKey = id.SigningKey.DIDKey()
 	}
 	value, _ := json.Marshal(row) // A defined CID and strings cannot fail.
-	return repostate.CheckpointEntry{Key: checkpoint.WebPrefix + string(id.DID), Value: value}
+	return repostate.ResumeStateEntry{Key: resumestate.WebPrefix + string(id.DID), Value: value}
 }
 
 // restoreWebIdentities gives the directory replica the identities that the stored heads were verified with. It runs before any input is read.
 func (f *Follower) restoreWebIdentities() error {
-	return f.env.ScanCheckpoint(checkpoint.WebPrefix, func(name string, value []byte) error {
+	return f.env.ScanResumeState(resumestate.WebPrefix, func(name string, value []byte) error {
 		var row webIdentityRow
 		did := ids.DID(name)
 		if err := json.Unmarshal(value, &row); err != nil || !f.env.Slots.Contains(did.Slot()) {
@@ -142,7 +142,7 @@ func (f *Follower) checkWebAccounts(ctx context.Context, identities []identity.I
 		isStored, err := f.forgetUnlessUsed(id)
 		if err == nil && isStored {
 			var row string
-			row, err = f.env.LoadValue(checkpoint.WebPrefix + string(id.DID))
+			row, err = f.env.LoadValue(resumestate.WebPrefix + string(id.DID))
 			dids, hasRow[id.DID] = append(dids, id.DID), row != ""
 		}
 		if err != nil {
@@ -165,7 +165,7 @@ func (f *Follower) checkWebAccounts(ctx context.Context, identities []identity.I
 	}
 	err = f.repos.Update(dids, func(_ int, entry *repotable.Entry, _ time.Time) {
 		if !hasRow[entry.DID] {
-			f.output.QueueCheckpoint(entry, EncodeWebIdentity(&entry.Identity))
+			f.output.QueueResumeState(entry, EncodeWebIdentity(&entry.Identity))
 		}
 	})
 	return cmp.Or(err, syncutil.Sleep(ctx, time.Duration(len(dids))*webCheckPause, nil))

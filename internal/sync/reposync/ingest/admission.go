@@ -8,9 +8,9 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -66,7 +66,7 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 		cursor = strconv.FormatInt(*src.Seq, 10)
 	}
 	// What no input takes over from this token is released at the end.
-	remainder := checkpoint.Token{Span: src.Cursor.OpenSpan(cursor), Tenant: &src.Memory, ByteCount: batch.byteCount}
+	remainder := resumestate.Token{Span: src.Cursor.OpenSpan(cursor), Tenant: &src.Memory, ByteCount: batch.byteCount}
 	remainder.Span.OpenedAt, src.Memory.ByteCount = now, src.Memory.ByteCount+batch.byteCount
 	remainder.Span.InputBytes = batch.byteCount
 	admitted.source, admitted.span = src, remainder.Span
@@ -157,7 +157,7 @@ func (g *Pipeline) shouldDefer(src *subscription, entry *repotable.Entry, event 
 }
 
 // deferCommit gives a commit to the backlog, and counts a miss if no relay has sent the blocks of an ordinary one.
-func (g *Pipeline) deferCommit(src *subscription, entry *repotable.Entry, event *repotable.PeekedEvent, token checkpoint.Token, isCatchUp bool) {
+func (g *Pipeline) deferCommit(src *subscription, entry *repotable.Entry, event *repotable.PeekedEvent, token resumestate.Token, isCatchUp bool) {
 	if event.ReferencedBytes > 0 && src.Blocks.OnlyAnnounces && !event.HasBulkEnvelope() && !g.backlog.HasCommit(entry, event.Summary.Rev, event.Summary.Commit, time.Now()) {
 		src.Blocks.MissCount++
 		g.env.Metrics.MissedCommits.Inc()

@@ -7,9 +7,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 const (
@@ -28,7 +28,7 @@ type pendingBarrier struct {
 	barrier  env.Barrier
 	inputs   []*repotable.Input
 	source   *subscription // Nil for a did:web, like span.
-	span     *checkpoint.Span
+	span     *resumestate.Span
 	deferred []*repotable.Entry // Those with deferred frames in span.
 }
 

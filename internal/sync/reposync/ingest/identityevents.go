@@ -7,8 +7,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // A host's cursor is behind its stored events, so the next engine reads some again. An #identity event changes no head
@@ -24,7 +24,7 @@ type identityEvents struct {
 }
 
 func formatIdentityEventPrefix(hostURL string) string {
-	return checkpoint.IdentityEventPrefix + hostURL + " /"
+	return resumestate.IdentityEventPrefix + hostURL + " /"
 }
 
 // loadIdentityEvents takes the stored cursor of src, which may be nil.
@@ -34,7 +34,7 @@ func (g *Pipeline) loadIdentityEvents(src *subscription, cursor *int64) (events 
 	}
 	var highestSeq int64
 	events.replayed = make(map[int64]ids.DID)
-	err := g.env.ScanCheckpoint(formatIdentityEventPrefix(src.URL), func(name string, value []byte) error {
+	err := g.env.ScanResumeState(formatIdentityEventPrefix(src.URL), func(name string, value []byte) error {
 		var slot int
 		var seq int64
 		var did ids.DID
@@ -63,7 +63,7 @@ func (g *Pipeline) deliverIdentityEvent(in *repotable.Input, now time.Time) {
 		return
 	}
 	g.repos.FlushEffects(entry, now)
-	g.output.QueueCheckpoint(entry, repostate.CheckpointEntry{
+	g.output.QueueResumeState(entry, repostate.ResumeStateEntry{
 		Key: formatIdentityEventPrefix(in.Source.URL) + strconv.Itoa(events.nextSlot), Value: fmt.Append(nil, seq, " ", string(entry.DID)),
 	})
 	events.nextSlot = (events.nextSlot + 1) % identityEventSlots

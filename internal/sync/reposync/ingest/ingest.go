@@ -17,19 +17,19 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
 	"mumble.social/mumble/internal/sync/reposync/blocksource"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
 // Backlog takes the commits that must give way to others. See backlog.Backlog for its methods.
 type Backlog interface {
-	Add(src *peer.Source, entry *repotable.Entry, event *repotable.PeekedEvent, token checkpoint.Token, isCatchUp bool)
+	Add(src *peer.Source, entry *repotable.Entry, event *repotable.PeekedEvent, token resumestate.Token, isCatchUp bool)
 	TakeOverflow(src *peer.Source) (write func())
-	Schedule(span *checkpoint.Span, entries []*repotable.Entry)
+	Schedule(span *resumestate.Span, entries []*repotable.Entry)
 	HasCommit(entry *repotable.Entry, rev ids.TID, commit cid.CID, now time.Time) bool
 	MustQueue(src *peer.Source, entry *repotable.Entry) bool
 	IsFull(src *peer.Source, entry *repotable.Entry) bool

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // A stored cursor may be behind the stored events, so it does not show a host that its disk lacks them. A relay therefore
@@ -27,14 +27,14 @@ func (g *Pipeline) GetInitialSeq(sourceURL string) *int64 {
 
 func (g *Pipeline) loadInitialSeqs() error {
 	g.initialSeqs = make(map[string]int64)
-	err := g.env.ScanCheckpoint(checkpoint.SourcePrefix, func(sourceURL string, _ []byte) error {
+	err := g.env.ScanResumeState(resumestate.SourcePrefix, func(sourceURL string, _ []byte) error {
 		g.initialSeqs[sourceURL] = unknownSeq
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return g.env.ScanCheckpoint(checkpoint.ReceivedPrefix, func(name string, value []byte) error {
+	return g.env.ScanResumeState(resumestate.ReceivedPrefix, func(name string, value []byte) error {
 		sourceURL := strings.TrimSuffix(name, legacySeqSuffix)
 		seq, err := strconv.ParseInt(string(value), 10, 64)
 		g.initialSeqs[sourceURL] = max(g.initialSeqs[sourceURL], seq)
@@ -52,21 +52,21 @@ func (g *Pipeline) recordReceivedSeq(src *subscription) {
 // AddReceivedSeqs adds the seqs that have changed since the last batch.
 func (g *Pipeline) AddReceivedSeqs(batch *repostate.Batch) {
 	for _, src := range g.dirtySources {
-		src.isSeqDirty, batch.Checkpoint = false, g.appendReceivedSeq(batch.Checkpoint, src)
+		src.isSeqDirty, batch.ResumeState = false, g.appendReceivedSeq(batch.ResumeState, src)
 	}
 	g.dirtySources = g.dirtySources[:0]
 }
 
-func (g *Pipeline) appendReceivedSeq(rows repostate.Checkpoint, src *subscription) repostate.Checkpoint {
+func (g *Pipeline) appendReceivedSeq(rows repostate.ResumeState, src *subscription) repostate.ResumeState {
 	if src.Host == nil || src.Seq == nil || *src.Seq == 0 {
 		return rows
 	}
 	highestSeq := max(*src.Seq, src.SubscribedSeq, g.initialSeqs[src.URL]) // FutureCursor lowers src.seq.
-	return append(rows, repostate.CheckpointEntry{Key: checkpoint.ReceivedPrefix + src.URL, Value: strconv.AppendInt(nil, highestSeq, 10)})
+	return append(rows, repostate.ResumeStateEntry{Key: resumestate.ReceivedPrefix + src.URL, Value: strconv.AppendInt(nil, highestSeq, 10)})
 }
 
-// ListReceivedSeqs returns the checkpoint entry of every host. The engine's mutex is held.
-func (g *Pipeline) ListReceivedSeqs() (rows repostate.Checkpoint) {
+// ListReceivedSeqs returns the resume state entry of every host. The engine's mutex is held.
+func (g *Pipeline) ListReceivedSeqs() (rows repostate.ResumeState) {
 	for _, src := range g.subscriptions {
 		rows = g.appendReceivedSeq(rows, src)
 	}

@@ -14,9 +14,9 @@ import (
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/blocksource"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -110,7 +110,7 @@ func (g *Pipeline) recordConnection(src *subscription, window *stream.Window) {
 	}
 	if src.Seq == nil && window != nil {
 		src.Seq = new(window.LastSeq)
-		g.output.Finish(checkpoint.Token{Span: src.Cursor.OpenSpan(strconv.FormatInt(window.LastSeq, 10))})
+		g.output.Finish(resumestate.Token{Span: src.Cursor.OpenSpan(strconv.FormatInt(window.LastSeq, 10))})
 		// The next batch must have it, or a restart would begin at the live end again and skip what lies between.
 		g.output.StoreCursorsNow()
 	}

@@ -15,12 +15,12 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 const (
@@ -168,7 +168,7 @@ func (o *offer) isReachedBy(stored *repostate.Head) bool {
 func (i *Importer) startRepair(entry *repotable.Entry, h *peer.Host, offered *offer, now time.Time) {
 	if !h.IsStandard && !h.Audit.NeedsRelisting { // The repair can end one that the host's cursor has already passed.
 		h.Audit.NeedsRelisting = true
-		i.Output.Finish(checkpoint.Token{Span: h.Audit.Cursor.OpenSpan("")})
+		i.Output.Finish(resumestate.Token{Span: h.Audit.Cursor.OpenSpan("")})
 	}
 	entry.NamedView = repotable.NamedView{Host: offered.view, Epoch: entry.Identity.Epoch, IsHeadUnconfirmed: h.Confirmation.IsStale}
 	if offered.Active && !entry.Head.Exists() && entry.GetAttempts() == 0 {

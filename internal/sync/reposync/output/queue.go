@@ -4,23 +4,23 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
 // queuedItem is one element of a repository's ordered output. Every part is optional.
 type queuedItem struct {
-	entry      *repotable.Entry
-	order      uint64
-	weight     int
-	host       *peer.Host // Of a relay's change, which counts towards its UnstoredBytes.
-	isStreamed bool       // It is a commit from a stream.
-	change     repostate.Change
-	checkpoint repostate.CheckpointEntry
-	token      checkpoint.Token // Finished when the item is put in a batch.
-	onStored   func()           // Called, with the engine's mutex held, when that batch is acknowledged.
+	entry       *repotable.Entry
+	order       uint64
+	weight      int
+	host        *peer.Host // Of a relay's change, which counts towards its UnstoredBytes.
+	isStreamed  bool       // It is a commit from a stream.
+	change      repostate.Change
+	resumeState repostate.ResumeStateEntry
+	token       resumestate.Token // Finished when the item is put in a batch.
+	onStored    func()            // Called, with the engine's mutex held, when that batch is acknowledged.
 }
 
 // getQueuedWeight returns the sum that a bulk item belongs to until it is in a batch.
@@ -47,15 +47,15 @@ func (out *Writer) queueOutput(item *queuedItem, isBulk bool) {
 	out.writerWake.Notify()
 }
 
-// QueueCheckpoint stores row after the entry's output so far.
-func (out *Writer) QueueCheckpoint(entry *repotable.Entry, row repostate.CheckpointEntry) {
-	out.queueOutput(&queuedItem{entry: entry, checkpoint: row}, false)
+// QueueResumeState stores row after the entry's output so far.
+func (out *Writer) QueueResumeState(entry *repotable.Entry, row repostate.ResumeStateEntry) {
+	out.queueOutput(&queuedItem{entry: entry, resumeState: row}, false)
 }
 
 // QueueTransition queues a transition as live or as bulk, by its cost and origin, in one batch with row, which may be
 // empty. h is the account's host, or nil.
-func (out *Writer) QueueTransition(entry *repotable.Entry, step *repostate.Transition, h *peer.Host, row repostate.CheckpointEntry) {
-	item := &queuedItem{entry: entry, checkpoint: row, change: step.Change, weight: 1 + len(step.Ops)}
+func (out *Writer) QueueTransition(entry *repotable.Entry, step *repostate.Transition, h *peer.Host, row repostate.ResumeStateEntry) {
+	item := &queuedItem{entry: entry, resumeState: row, change: step.Change, weight: 1 + len(step.Ops)}
 	isBulk := false
 	switch step.Cause {
 	case repostate.CauseCommit:
@@ -95,7 +95,7 @@ func (out *Writer) QueueTransition(entry *repotable.Entry, step *repostate.Trans
 }
 
 // FinishAfterOutput finishes r together with the entry's queued output.
-func (out *Writer) FinishAfterOutput(entry *repotable.Entry, r checkpoint.Token) {
+func (out *Writer) FinishAfterOutput(entry *repotable.Entry, r resumestate.Token) {
 	if entry.QueuedOutputs == 0 {
 		out.Finish(r)
 		return
@@ -104,7 +104,7 @@ func (out *Writer) FinishAfterOutput(entry *repotable.Entry, r checkpoint.Token)
 	if entry.BulkOutputs > 0 {
 		items = &out.bulk
 	}
-	if last := items.Back(); last.entry == entry && last.token == (checkpoint.Token{}) {
+	if last := items.Back(); last.entry == entry && last.token == (resumestate.Token{}) {
 		last.token = r
 		return
 	}
@@ -121,17 +121,17 @@ func (out *Writer) AfterStored(entry *repotable.Entry, onStored func()) {
 }
 
 // QueueAfterAll stores row after the output so far of all repositories, and then calls onStored, if it is set.
-func (out *Writer) QueueAfterAll(row repostate.CheckpointEntry, onStored func()) {
-	out.queueOutput(&queuedItem{entry: &repotable.Entry{}, checkpoint: row, onStored: onStored}, true) // A bulk item passes no other.
+func (out *Writer) QueueAfterAll(row repostate.ResumeStateEntry, onStored func()) {
+	out.queueOutput(&queuedItem{entry: &repotable.Entry{}, resumeState: row, onStored: onStored}, true) // A bulk item passes no other.
 }
 
 // FinishAfterAll finishes r together with row, which may be empty, after the output so far of all repositories.
-func (out *Writer) FinishAfterAll(row repostate.CheckpointEntry, r checkpoint.Token) {
-	out.queueOutput(&queuedItem{entry: &repotable.Entry{}, checkpoint: row, token: r}, true)
+func (out *Writer) FinishAfterAll(row repostate.ResumeStateEntry, r resumestate.Token) {
+	out.queueOutput(&queuedItem{entry: &repotable.Entry{}, resumeState: row, token: r}, true)
 }
 
 // Finish releases the memory of an input, and lets its cursor pass it.
-func (out *Writer) Finish(r checkpoint.Token) {
+func (out *Writer) Finish(r resumestate.Token) {
 	if r.Tenant != nil {
 		r.Reduce(out.env.Memory, 0)
 	}

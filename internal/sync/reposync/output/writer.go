@@ -1,4 +1,4 @@
-// Package output takes the machines' changes and the checkpoint to the sink, in order for each repository, in batches that
+// Package output takes the machines' changes and the resume state to the sink, in order for each repository, in batches that
 // form from load. A cursor is stored no sooner than the effects of the inputs before it.
 package output
 
@@ -11,9 +11,9 @@ import (
 
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // The weight of an output is roughly the number of records that the sink must write for it.
@@ -43,7 +43,7 @@ const (
 
 // Observer is told about batches, with the engine's mutex held.
 type Observer interface {
-	// CompleteBatch may add checkpoint entries that must be stored with batch, and reports whether the cursors must be too.
+	// CompleteBatch may add resume state entries that must be stored with batch, and reports whether the cursors must be too.
 	CompleteBatch(batch *repostate.Batch) (needsCursors bool)
 	// ObserveCapacity is called when the sink has taken or stored output.
 	ObserveCapacity()
@@ -62,7 +62,7 @@ type Writer struct {
 	queuedStreamWeight, queuedRepairWeight int // Of the bulk items.
 	bulkWeightInSink, bulkLimit            int
 	BatchesInFlight                        int
-	dirtyCursors                           []*checkpoint.Window
+	dirtyCursors                           []*resumestate.Window
 	hasUrgentCursor                        bool // One of dirtyCursors has OnStored.
 	CursorsWrittenAt                       time.Time
 }
@@ -117,7 +117,7 @@ func (out *Writer) Run(ctx context.Context, group *errgroup.Group) error {
 				return err
 			}
 		}
-		if len(pending.batch.Changes) > 0 || len(pending.batch.Checkpoint) > 0 {
+		if len(pending.batch.Changes) > 0 || len(pending.batch.ResumeState) > 0 {
 			var err error
 			if pending.wait, err = out.env.Sink.Submit(ctx, &pending.batch); err != nil {
 				return fmt.Errorf("submit a batch of %d changes: %w", len(pending.batch.Changes), err)
@@ -145,8 +145,8 @@ func (out *Writer) buildBatch() *pendingBatch {
 		if item.change.DID != "" {
 			pending.batch.Changes = append(pending.batch.Changes, item.change)
 		}
-		if item.checkpoint.Key != "" {
-			pending.batch.Checkpoint = append(pending.batch.Checkpoint, item.checkpoint)
+		if item.resumeState.Key != "" {
+			pending.batch.ResumeState = append(pending.batch.ResumeState, item.resumeState)
 		}
 		item.entry.QueuedOutputs--
 		out.Finish(item.token)
@@ -202,7 +202,7 @@ func (out *Writer) canTakeBulk(batchWeight int) bool {
 func (out *Writer) addCursors(pending *pendingBatch) {
 	for _, window := range out.dirtyCursors {
 		window.IsDirty = false
-		pending.batch.Checkpoint = append(pending.batch.Checkpoint, repostate.CheckpointEntry{Key: window.Key, Value: []byte(window.Value)})
+		pending.batch.ResumeState = append(pending.batch.ResumeState, repostate.ResumeStateEntry{Key: window.Key, Value: []byte(window.Value)})
 		if value := window.Value; window.OnStored != nil {
 			pending.onStored = append(pending.onStored, func() { window.OnStored(value) })
 		}

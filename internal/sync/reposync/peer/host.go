@@ -8,8 +8,8 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Host is a host that is audited and asked for repairs.
@@ -41,20 +41,20 @@ type repairStatus struct {
 	UntriedCount int       // Those of them that are required and that readiness waits for.
 	FailureCount int       // Consecutive failures of the whole host.
 	RetryAt      time.Time // Only urgent requests start before it.
-	// HasSuspended says that the checkpoint may have markers that are not in memory, and IsResuming that they are being loaded.
+	// HasSuspended says that the resume state may have markers that are not in memory, and IsResuming that they are being loaded.
 	HasSuspended, IsResuming bool
 }
 
 // auditState is the progress of one host's head audit.
 type auditState struct {
-	Cursor          checkpoint.Window
+	Cursor          resumestate.Window
 	Wake            syncutil.Signal
 	HasOmissions    bool // The first listing may have omitted stored accounts, which have not been looked for yet.
 	NeedsRelisting  bool // The next listing must be a complete one.
 	HasAnswered     bool
 	HasPartialSweep bool // The last sweep ended at a failing page, so it may have omitted any account.
 	// RetainedSpans keep the cursor from passing the complete listings that wait for a scan.
-	RetainedSpans []*checkpoint.Span
+	RetainedSpans []*resumestate.Span
 	// NewAccounts has those first stored since a complete listing ended, which it cannot have omitted. It is nil unless one waits for a scan.
 	NewAccounts map[ids.DID]bool
 	// CheckedOmissions are the inactive accounts that were checked after a sweep omitted them.

@@ -6,7 +6,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/hostpolicy"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // SetPolicy applies a policy to a host that is followed.
@@ -29,7 +29,7 @@ func (t *Table) GetPolicy(hostURL string) hostpolicy.Policy {
 }
 
 func (t *Table) loadHostPolicies() error {
-	return t.env.ScanCheckpoint(checkpoint.PolicyPrefix, func(hostURL string, value []byte) error {
+	return t.env.ScanResumeState(resumestate.PolicyPrefix, func(hostURL string, value []byte) error {
 		var policy hostpolicy.Policy
 		err := json.Unmarshal(value, &policy)
 		t.HostPolicies[hostURL] = policy

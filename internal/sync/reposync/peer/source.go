@@ -10,8 +10,8 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/blocksource"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Source is a subscription: to a relay for a view, or to a host for a relay.
@@ -20,9 +20,9 @@ type Source struct {
 	Host       *Host                   // Nil for a relay.
 	Wake       syncutil.Signal         // Ends the delay before its next connection attempt.
 	Disconnect context.CancelCauseFunc // Ends the current one.
-	Memory     checkpoint.MemoryTenant
+	Memory     resumestate.MemoryTenant
 
-	Cursor checkpoint.Window
+	Cursor resumestate.Window
 	Seq    *int64 // The last event received, or nil to subscribe at the live end.
 	// SubscribedSeq is the highest cursor of any subscription, which FutureCursor does not reset.
 	SubscribedSeq int64
@@ -47,8 +47,8 @@ type Source struct {
 // NewSource returns a source that is in no table. h is nil for a relay.
 func NewSource(sourceURL string, h *Host) *Source {
 	src := &Source{
-		URL: sourceURL, Host: h, Wake: syncutil.NewSignal(), Memory: checkpoint.MemoryTenant{Name: sourceURL},
-		Cursor: checkpoint.Window{Key: checkpoint.SourcePrefix + sourceURL}, Watermarks: make(map[repostate.HostID]*delivery.Watermark),
+		URL: sourceURL, Host: h, Wake: syncutil.NewSignal(), Memory: resumestate.MemoryTenant{Name: sourceURL},
+		Cursor: resumestate.Window{Key: resumestate.SourcePrefix + sourceURL}, Watermarks: make(map[repostate.HostID]*delivery.Watermark),
 	}
 	if h == nil {
 		src.laggingAccounts = make(map[ids.DID]time.Time)

@@ -12,8 +12,8 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 const (
@@ -42,11 +42,11 @@ type Table struct {
 	// These are stored, by URL, also for hosts that are not followed now.
 	HostPolicies    map[string]hostpolicy.Policy // A view's.
 	ListedHosts     map[string]bool              // See confirmationState.IsListed.
-	unindexedHosts  map[string]bool              // Those of ListedHosts whose did:web accounts the checkpoint may lack; see WebIndexKey.
+	unindexedHosts  map[string]bool              // Those of ListedHosts whose did:web accounts the resume state may lack; see WebIndexKey.
 	ComparisonTimes map[string]time.Time         // See confirmationState.ComparedAt.
 }
 
-// NewTable returns a table without hosts and sources, with what the checkpoint has about hosts.
+// NewTable returns a table without hosts and sources, with what the resume state has about hosts.
 func NewTable(environment *env.Env, maxHosts int, startHost func(lifetime context.Context, h *Host)) (*Table, error) {
 	t := &Table{
 		env: environment, maxHosts: maxHosts, startHost: startHost, ConfirmedAt: environment.StartedAt,
@@ -58,16 +58,16 @@ func NewTable(environment *env.Env, maxHosts int, startHost func(lifetime contex
 }
 
 func (t *Table) loadListings() error {
-	listedError := t.env.ScanCheckpoint(checkpoint.ListedPrefix, func(hostURL string, _ []byte) error {
+	listedError := t.env.ScanResumeState(resumestate.ListedPrefix, func(hostURL string, _ []byte) error {
 		t.ListedHosts[hostURL] = true
 		return nil
 	})
-	comparedError := t.env.ScanCheckpoint(checkpoint.ComparedPrefix, func(hostURL string, value []byte) error {
+	comparedError := t.env.ScanResumeState(resumestate.ComparedPrefix, func(hostURL string, value []byte) error {
 		microseconds, err := strconv.ParseInt(string(value), 10, 64)
 		t.ComparisonTimes[hostURL] = time.UnixMicro(min(microseconds, t.env.WallClock().UnixMicro()))
 		return err
 	})
-	webIndex, err := t.env.LoadValue(checkpoint.WebIndexKey)
+	webIndex, err := t.env.LoadValue(resumestate.WebIndexKey)
 	if webIndex == "" {
 		t.unindexedHosts = maps.Clone(t.ListedHosts)
 	}
@@ -97,7 +97,7 @@ func (t *Table) isEstablished(hostURL string, accountCount int64) bool {
 func (t *Table) AddHost(hostURL string) *Host {
 	h := &Host{
 		URL: hostURL, ID: repostate.NewHostID(hostURL), Policy: t.GetPolicy(hostURL),
-		Audit:        auditState{Cursor: checkpoint.Window{Key: checkpoint.AuditPrefix + hostURL}, Wake: syncutil.NewSignal(), IsComplete: hostURL == ""},
+		Audit:        auditState{Cursor: resumestate.Window{Key: resumestate.AuditPrefix + hostURL}, Wake: syncutil.NewSignal(), IsComplete: hostURL == ""},
 		Repairs:      repairStatus{Wake: syncutil.NewSignal(), HasSuspended: true},
 		Confirmation: confirmationState{IsListed: t.ListedHosts[hostURL] || hostURL == "", ComparedAt: t.ComparisonTimes[hostURL]},
 	}

@@ -111,7 +111,7 @@ func (t *Table) ObserveTransition(step *repostate.Transition) {
 	case p.phase == phaseNew && p.creditBytes <= 0:
 	case p.phase == phaseNew:
 		p.phase = phaseStoring
-		t.output.QueueAfterAll(repostate.CheckpointEntry{}, func() {
+		t.output.QueueAfterAll(repostate.ResumeStateEntry{}, func() {
 			if p.phase == phaseStoring {
 				p.phase = phaseScanning
 				t.scheduleScan(p)

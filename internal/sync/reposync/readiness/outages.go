@@ -7,8 +7,8 @@ import (
 
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // A view presumes that a host is gone once its listing has failed for long enough. The accounts that it has never fetched
@@ -18,11 +18,11 @@ const (
 	UnseenHostTimeout = 30 * time.Second
 	// SeenHostTimeout applies to any other, and if that is uncertain.
 	SeenHostTimeout = 24 * time.Hour
-	// minStoredOutage keeps brief failures out of the checkpoint.
+	// minStoredOutage keeps brief failures out of the resume state.
 	minStoredOutage = time.Minute
 )
 
-// storedOutage is a value under checkpoint.OutagePrefix.
+// storedOutage is a value under resume state.OutagePrefix.
 type storedOutage struct {
 	StartMicroseconds int64 `json:"start"` // Unix time.
 	IsDormant         bool  `json:"dormant,omitempty"`
@@ -32,7 +32,7 @@ type storedOutage struct {
 
 func (r *Tracker) loadOutages() error {
 	r.outages, r.uncertainHosts = make(map[string]storedOutage), make(map[repostate.HostID]time.Time)
-	return r.env.ScanCheckpoint(checkpoint.OutagePrefix, func(hostURL string, value []byte) error {
+	return r.env.ScanResumeState(resumestate.OutagePrefix, func(hostURL string, value []byte) error {
 		var outage storedOutage
 		if err := json.Unmarshal(value, &outage); err != nil {
 			return fmt.Errorf("outage of host=%s: %w", hostURL, err)
@@ -100,7 +100,7 @@ func (r *Tracker) storeOutage(hostURL string, outage storedOutage) {
 	if r.outages[hostURL] == outage {
 		return
 	}
-	entry := repostate.CheckpointEntry{Key: checkpoint.OutagePrefix + hostURL}
+	entry := repostate.ResumeStateEntry{Key: resumestate.OutagePrefix + hostURL}
 	if delete(r.outages, hostURL); outage != (storedOutage{}) {
 		r.outages[hostURL] = outage
 		entry.Value, _ = json.Marshal(outage) // Its fields cannot fail.

@@ -14,11 +14,11 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Readiness waits for a host for a base time plus readinessTimePerAccount for each account that the
@@ -75,11 +75,11 @@ type Tracker struct {
 	reason           error     // Nil once the engine is ready.
 }
 
-// NewTracker continues from the checkpoint. isSinkCurrent says that the sink is known not to come from an old disk.
+// NewTracker continues from the resume state. isSinkCurrent says that the sink is known not to come from an old disk.
 func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent bool) (*Tracker, error) {
 	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool), importedHosts: make(map[string]bool), restoredHosts: make(map[repostate.HostID]bool)}
 	var values [3]string
-	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, checkpoint.DirectoryCursorKey} {
+	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, resumestate.DirectoryCursorKey} {
 		var err error
 		if values[index], err = r.env.LoadValue(key); err != nil {
 			return nil, err
@@ -89,14 +89,14 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
 	r.stored.Store(new(r.inherited))
 	r.needsRelayHosts = len(r.env.Relays) > 0 && (!r.wasReady || r.inherited.HasElement(repostate.ElementRelayHosts))
-	err := r.env.ScanCheckpoint(checkpoint.StaleGonePrefix, func(hostURL string, _ []byte) error {
+	err := r.env.ScanResumeState(resumestate.StaleGonePrefix, func(hostURL string, _ []byte) error {
 		r.staleGoneHosts[hostURL] = true
 		return nil
 	})
 	if err = errors.Join(err, r.loadOutages()); err != nil || !r.inherited.HasAccounts() {
 		return r, err
 	}
-	return r, r.env.ScanCheckpoint(checkpoint.MarkerPrefix, func(name string, _ []byte) error {
+	return r, r.env.ScanResumeState(resumestate.MarkerPrefix, func(name string, _ []byte) error {
 		_, text, _ := strings.Cut(name, "/")
 		if did := ids.DID(text); r.inherited.HasElement(repostate.NewAccountElement(did)) && r.env.Slots.Contains(did.Slot()) {
 			r.Repos.Unconfirmed[did] = struct{}{}
@@ -153,15 +153,15 @@ func (r *Tracker) Update(now time.Time) {
 	}
 	if unconfirmed := r.collectUnconfirmed(wallTime); !bytes.Equal(unconfirmed, r.queued) {
 		r.queued = unconfirmed
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: repostate.UnconfirmedKey, Value: unconfirmed}, func() { r.stored.Store(&unconfirmed) })
+		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: repostate.UnconfirmedKey, Value: unconfirmed}, func() { r.stored.Store(&unconfirmed) })
 	}
 	if r.isCaughtUp {
 		return
 	}
 	if r.reason = r.checkCaughtUp(now); r.reason == nil {
 		r.isCaughtUp, r.inherited, r.reason = true, nil, errors.New("storing the last changes")
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.WebIndexKey, Value: []byte{1}}, nil)
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: repostate.ReadyKey, Value: []byte{1}}, func() { r.reason = nil })
+		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.WebIndexKey, Value: []byte{1}}, nil)
+		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: repostate.ReadyKey, Value: []byte{1}}, func() { r.reason = nil })
 	}
 }
 
@@ -191,10 +191,10 @@ func (r *Tracker) confirmHost(h *peer.Host) {
 func (r *Tracker) storeStaleness(h *peer.Host) {
 	if isStored := r.staleGoneHosts[h.URL]; !isStored && h.Confirmation.IsStale && h.Policy.Gone {
 		r.staleGoneHosts[h.URL] = true
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.StaleGonePrefix + h.URL, Value: []byte{1}}, nil)
+		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.StaleGonePrefix + h.URL, Value: []byte{1}}, nil)
 	} else if isStored && !h.Confirmation.IsStale {
 		delete(r.staleGoneHosts, h.URL)
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.StaleGonePrefix + h.URL}, nil)
+		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.StaleGonePrefix + h.URL}, nil)
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // A host that is down cannot confirm an old disk. A named view can, and so can the caller's own evidence.
@@ -68,7 +68,7 @@ func (r *Tracker) RecordLateImport(hostURL string) {
 func (r *Tracker) storeListed(hostURL string) {
 	if !r.Peers.ListedHosts[hostURL] {
 		r.Peers.ListedHosts[hostURL] = true
-		r.Output.QueueAfterAll(repostate.CheckpointEntry{Key: checkpoint.ListedPrefix + hostURL, Value: []byte{1}}, nil)
+		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.ListedPrefix + hostURL, Value: []byte{1}}, nil)
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // getRefillThreshold returns the number of a host's repairs below which the audit and the markers add
@@ -25,14 +25,14 @@ func (p *Repairer) hasRepairCapacity(h *hostQueues) bool {
 	return unfailedCount < p.getRefillThreshold() && h.Repairs.Count < p.maxHostRepairs && (unfailedCount == 0 || len(p.Repos.Entries) < maxEntries/2)
 }
 
-// resumeRepairs loads the host's markers from the checkpoint, as fast as they are worked off.
+// resumeRepairs loads the host's markers from the resume state, as fast as they are worked off.
 func (p *Repairer) resumeRepairs(ctx context.Context, h *hostQueues) error {
-	prefix := checkpoint.FormatMarkerKey(h.ID, "")
+	prefix := resumestate.FormatMarkerKey(h.ID, "")
 	for start := prefix; ; {
 		if err := p.env.LockAndWaitUntil(ctx, func() bool { return p.hasRepairCapacity(h) }); err != nil {
 			return err
 		}
-		markers, err := p.env.Sink.ScanCheckpoint(start, env.ComputePrefixEnd(prefix), env.MarkerPageSize)
+		markers, err := p.env.Sink.ScanResumeState(start, env.ComputePrefixEnd(prefix), env.MarkerPageSize)
 		if err != nil {
 			return fmt.Errorf("load the repair markers of host=%s: %w", h.URL, err)
 		}
@@ -61,7 +61,7 @@ func (p *Repairer) resumeRepairs(ctx context.Context, h *hostQueues) error {
 
 func (p *Repairer) resumeRepair(entry *repotable.Entry, h *hostQueues, now time.Time) {
 	if entry.IsMarked && entry.MarkedHost != h.ID {
-		p.Output.QueueCheckpoint(entry, repostate.CheckpointEntry{Key: checkpoint.FormatMarkerKey(h.ID, entry.DID)})
+		p.Output.QueueResumeState(entry, repostate.ResumeStateEntry{Key: resumestate.FormatMarkerKey(h.ID, entry.DID)})
 	} else {
 		entry.IsMarked, entry.MarkedHost = true, h.ID
 	}

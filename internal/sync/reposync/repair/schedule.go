@@ -17,7 +17,7 @@ const (
 	MaxSnapshotRequests = 12 // Of one host and priority.
 	MaxRequestCount     = 1024
 	// A host's repairs beyond Config.MaxHostRepairs, or any repairs beyond maxEntries, exist only as
-	// markers in the checkpoint.
+	// markers in the resume state.
 	maxEntries = 256 << 10
 	// inputWaitDelay postpones a check while an input that may make it unnecessary is being verified.
 	inputWaitDelay, maxInputWaitDelay = 100 * time.Millisecond, 5 * time.Second

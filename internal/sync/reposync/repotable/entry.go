@@ -7,8 +7,8 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 // Entry is a repository with work in progress. It exists until that work is done and the sink
@@ -23,8 +23,8 @@ type Entry struct {
 	HasWebBarrier bool
 	WebBytes      int // The memory budget of a did:web's inputs.
 	// RetainedSpans keeps the cursors of buffered commits from advancing until they are applied or the
-	// repair is in the checkpoint.
-	RetainedSpans []*checkpoint.Span
+	// repair is in the resume state.
+	RetainedSpans []*resumestate.Span
 	chargedBytes  int // The part of Table.BufferedBytes.
 
 	QueuedOutputs     int // Not yet in a batch.
@@ -32,7 +32,7 @@ type Entry struct {
 	UnackedOutputs    int
 	UnackedIdentities int // Those of UnackedOutputs that change the identity.
 
-	// IsMarked says that the checkpoint has, or will have, a repair marker under MarkedHost.
+	// IsMarked says that the resume state has, or will have, a repair marker under MarkedHost.
 	IsMarked   bool
 	MarkedHost repostate.HostID
 
@@ -65,7 +65,7 @@ func (entry *Entry) SetStoredHead(head repostate.Head) {
 }
 
 // RetainSpan takes over the token's reservation of its cursor. The oldest reservation of each cursor is enough.
-func (entry *Entry) RetainSpan(r *checkpoint.Token) {
+func (entry *Entry) RetainSpan(r *resumestate.Token) {
 	for _, span := range entry.RetainedSpans {
 		if span.Window == r.Span.Window {
 			return

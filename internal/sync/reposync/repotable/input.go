@@ -7,8 +7,8 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
-	"mumble.social/mumble/internal/sync/reposync/checkpoint"
 	"mumble.social/mumble/internal/sync/reposync/peer"
+	"mumble.social/mumble/internal/sync/reposync/resumestate"
 	"mumble.social/mumble/internal/sync/reposync/verify"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -38,7 +38,7 @@ type Input struct {
 	Source      *peer.Source
 	ReceivedAt  time.Time
 	Entry       *Entry
-	Token       checkpoint.Token
+	Token       resumestate.Token
 	IsBulk      bool
 	OnDelivered func(now time.Time) // May be nil.
 	WasDeferred bool

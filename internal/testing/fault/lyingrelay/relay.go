@@ -51,10 +51,10 @@ type Relay struct {
 
 	liesMutex sync.Mutex // Serializes requests for lies, so that a prolonged one does not end its successor.
 
-	mutex       sync.Mutex // Serializes publication, and protects the fields below.
-	random      *rand.Rand
-	checkpoints []checkpoint
-	liar        *Liar
+	mutex      sync.Mutex // Serializes publication, and protects the fields below.
+	random     *rand.Rand
+	seqSamples []seqSample
+	liar       *Liar
 
 	withheld withheldEvents
 }
@@ -153,7 +153,7 @@ func (r *Relay) forwardProvisional(commits []stream.ProvisionalCommit) {
 // publish renumbers frames and appends them to the log. The caller holds the mutex.
 func (r *Relay) publish(frames [][]byte) error {
 	seq := r.log.AppendedSeq()
-	r.addCheckpoint(seq)
+	r.addSeqSample(seq)
 	for _, frame := range frames {
 		seq++
 		summary, _ := firehose.Peek(frame) // AppendWithSeq reports a malformed frame.

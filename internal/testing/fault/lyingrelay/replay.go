@@ -10,25 +10,25 @@ import (
 )
 
 const (
-	checkpointInterval = 100 * time.Millisecond
+	seqSampleInterval = 100 * time.Millisecond
 	// replayBatchBytes is the size of the runs of events within which a replay is shuffled.
 	replayBatchBytes = 256 << 10
 )
 
-// checkpoint is the last sequence number that had been published at a time.
-type checkpoint struct {
+// seqSample is the last sequence number that had been published at a time.
+type seqSample struct {
 	time time.Time
 	seq  int64
 }
 
-// addCheckpoint also removes those that the log no longer reaches. The caller holds the mutex.
-func (r *Relay) addCheckpoint(seq int64) {
-	if count := len(r.checkpoints); count > 0 && time.Since(r.checkpoints[count-1].time) < checkpointInterval {
+// addSeqSample also removes those that the log no longer reaches. The caller holds the mutex.
+func (r *Relay) addSeqSample(seq int64) {
+	if count := len(r.seqSamples); count > 0 && time.Since(r.seqSamples[count-1].time) < seqSampleInterval {
 		return
 	}
-	r.checkpoints = append(r.checkpoints, checkpoint{time.Now(), seq})
-	for len(r.checkpoints) > 1 && r.checkpoints[0].seq < r.log.TrimmedSeq() {
-		r.checkpoints = r.checkpoints[1:]
+	r.seqSamples = append(r.seqSamples, seqSample{time.Now(), seq})
+	for len(r.seqSamples) > 1 && r.seqSamples[0].seq < r.log.TrimmedSeq() {
+		r.seqSamples = r.seqSamples[1:]
 	}
 }
 
@@ -37,16 +37,16 @@ func (r *Relay) addCheckpoint(seq int64) {
 func (r *Relay) replay(ctx context.Context, age time.Duration) (result ReplayResult, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.checkpoints) == 0 {
+	if len(r.seqSamples) == 0 {
 		return result, nil
 	}
-	since, lastSeq := r.checkpoints[len(r.checkpoints)-1].time.Add(-age), r.log.LastSeq()
-	index := sort.Search(len(r.checkpoints), func(index int) bool { return r.checkpoints[index].time.After(since) })
-	if index == len(r.checkpoints) {
+	since, lastSeq := r.seqSamples[len(r.seqSamples)-1].time.Add(-age), r.log.LastSeq()
+	index := sort.Search(len(r.seqSamples), func(index int) bool { return r.seqSamples[index].time.After(since) })
+	if index == len(r.seqSamples) {
 		return result, nil
 	}
-	result.Age = time.Since(r.checkpoints[index].time)
-	for cursor := r.log.NewCursor(r.checkpoints[index].seq); cursor.Seq() < lastSeq && ctx.Err() == nil; {
+	result.Age = time.Since(r.seqSamples[index].time)
+	for cursor := r.log.NewCursor(r.seqSamples[index].seq); cursor.Seq() < lastSeq && ctx.Err() == nil; {
 		events, err := cursor.Next(ctx, replayBatchBytes)
 		if errors.Is(err, eventlog.ErrTrimmed) { // The replay's own events have displaced the oldest ones.
 			cursor = r.log.NewCursor(r.log.TrimmedSeq())

@@ -45,7 +45,7 @@ func (p *Partition) UpdateHost(ctx context.Context, update hostpolicy.Update) (h
 }
 
 // UpdateLabelTakedowns implements viewstate.LabelTakedownStore.
-func (p *Partition) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (generation string, err error) {
+func (p *Partition) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (storeID string, err error) {
 	return callProcedure[string](ctx, p, UpdateLabelTakedownsNSID, append([]viewstate.LabelTakedown{}, updates...))
 }
 

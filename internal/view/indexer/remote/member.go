@@ -109,15 +109,15 @@ func (m Member) Retire(ctx context.Context, successors []repostore.Successor) er
 	return decodeError(m.client.Procedure(ctx, RetireNSID, RetireInput{Successors: successors}, nil))
 }
 
-// GetCheckpoint returns one page of a retired partition's checkpoint, from the key start on. The
+// GetResumeState returns one page of a retired partition's resume state, from the key start on. The
 // page after the last is empty.
-func (m Member) GetCheckpoint(ctx context.Context, start string) (repostate.Checkpoint, error) {
-	body, err := m.fetchBinary(ctx, xrpc.Request{NSID: GetCheckpointNSID, Params: url.Values{"start": {start}}})
+func (m Member) GetResumeState(ctx context.Context, start string) (repostate.ResumeState, error) {
+	body, err := m.fetchBinary(ctx, xrpc.Request{NSID: GetResumeStateNSID, Params: url.Values{"start": {start}}})
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, _, err := repostate.DecodeCheckpoint(body)
-	return checkpoint, err
+	resumeState, _, err := repostate.DecodeResumeState(body)
+	return resumeState, err
 }
 
 func (m Member) fetchBinary(ctx context.Context, request xrpc.Request) ([]byte, error) {

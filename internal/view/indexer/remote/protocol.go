@@ -31,7 +31,7 @@ const (
 	BarrierNSID              = "social.mumble.indexer.barrier"
 	GetStatusNSID            = "social.mumble.indexer.getStatus"
 	RequestRepairNSID        = "social.mumble.indexer.requestRepair"
-	GetCheckpointNSID        = "social.mumble.indexer.getCheckpoint"
+	GetResumeStateNSID       = "social.mumble.indexer.getCheckpoint"
 	ImportNSID               = "social.mumble.indexer.import"
 	SeekFeedNSID             = "social.mumble.indexer.seekFeed"
 	UpdateTakedownNSID       = "social.mumble.indexer.updateTakedown"

@@ -54,8 +54,8 @@ func (m *Machine) applyBatch(tx Transaction, batch *Batch, commandTime int64) er
 	if len(batch.ImportProgress) > 0 {
 		tx.Set(importProgressKey, batch.ImportProgress)
 	}
-	m.unknown.applyCheckpoint(batch.Checkpoint)
-	return batch.Checkpoint.Store(checkpointPrefix, tx.Set, tx.Delete)
+	m.unknown.applyResumeState(batch.ResumeState)
+	return batch.ResumeState.Store(resumeStatePrefix, tx.Set, tx.Delete)
 }
 
 // divideUpdates returns the indexes of the updates of each writer. They are in DID order, which is

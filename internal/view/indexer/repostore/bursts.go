@@ -10,10 +10,10 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// From format 6 on, the backlog and the bursts are keys of the checkpoint, which the successors of a partition receive with its changes.
+// From format 6 on, the backlog and the bursts are keys of the resume state, which the successors of a partition receive with its changes.
 var (
-	backlogKey = slices.Concat(checkpointPrefix, []byte("viewBacklog"))
-	burstsKey  = slices.Concat(checkpointPrefix, []byte("viewBursts"))
+	backlogKey = slices.Concat(resumeStatePrefix, []byte("viewBacklog"))
+	burstsKey  = slices.Concat(resumeStatePrefix, []byte("viewBursts"))
 )
 
 // maxBursts is the number of bursts beyond which the oldest two are joined.

@@ -34,7 +34,7 @@ type Batch struct {
 	// Number counts the session's batches from 1. After a gap, all later ones are rejected.
 	Number         int64
 	Updates        []Update
-	Checkpoint     repostate.Checkpoint
+	ResumeState    repostate.ResumeState
 	ImportProgress []byte // Stored unless it is empty.
 }
 
@@ -108,7 +108,7 @@ type Control struct {
 	Retire      []Successor         `json:",omitempty"`
 	Withholding *Withholding        `json:",omitempty"`
 	Takedown    *Takedown           `json:",omitempty"`
-	Unannounced []ids.DID           `json:",omitempty"` // Accounts whose unannounced records the checkpoint has received.
+	Unannounced []ids.DID           `json:",omitempty"` // Accounts whose unannounced records the resume state has received.
 	Correction  *IdentityCorrection `json:",omitempty"`
 
 	// ReplayedGapEnd is in logs of format 6, and has no effect.
@@ -177,7 +177,7 @@ func (c *Command) Encode() ([]byte, error) {
 		e.Buffer = slices.Grow(e.Buffer, c.Batch.estimateBytes())
 		e.PutInt(c.Batch.Number)
 		wire.PutList(e, c.Batch.Updates, putUpdate)
-		e.Buffer = c.Batch.Checkpoint.Append(e.Buffer)
+		e.Buffer = c.Batch.ResumeState.Append(e.Buffer)
 		e.PutBytes(c.Batch.ImportProgress)
 	case c.Stage != nil:
 		e.PutByte(kindStage)
@@ -213,7 +213,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 		command.Batch = &Batch{
 			Number:         d.ReadInt(),
 			Updates:        wire.ReadList(d, readUpdate),
-			Checkpoint:     wire.ReadWith(d, repostate.DecodeCheckpoint),
+			ResumeState:    wire.ReadWith(d, repostate.DecodeResumeState),
 			ImportProgress: d.ViewBytes(),
 		}
 	case kindStage:

@@ -8,8 +8,8 @@ import (
 )
 
 // The feed lacks the changes that led to the state of the first backfill. From format 4 on, the time at which that
-// ended is a key of the checkpoint, which the successors of a partition receive with its changes.
-var feedStartKey = slices.Concat(checkpointPrefix, []byte("viewFeedStart"))
+// ended is a key of the resume state, which the successors of a partition receive with its changes.
+var feedStartKey = slices.Concat(resumeStatePrefix, []byte("viewFeedStart"))
 
 // saveFeedStart runs before the partition is published. It stores nothing if no account can have had an earlier change.
 func (m *Machine) saveFeedStart(tx Transaction) error {

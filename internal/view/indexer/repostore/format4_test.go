@@ -38,7 +38,7 @@ func TestWritesOfAnInactiveAccountAreRepeatedAtItsReactivation(t *testing.T) {
 			}
 		}
 		h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusActive })
-		if rowCount := h.countRows(tableCheckpoint); !slices.Equal(repeated, expected) || rowCount != 0 {
+		if rowCount := h.countRows(tableResumeState); !slices.Equal(repeated, expected) || rowCount != 0 {
 			t.Errorf("format %d: repeated = %q and rowCount=%d, expected %q and 0", formatVersion, repeated, rowCount, expected)
 		}
 	}

@@ -8,7 +8,7 @@
 //
 //	a DID                              -> account: head, identity, entry counts, job progress
 //	b DID                              -> the rows of a backfilled account in tables r and u
-//	c key                              -> checkpoint entry of the sync engine, takedown or unannounced record
+//	c key                              -> resume state entry of the sync engine, takedown or unannounced record
 //	d DID index fingerprint locator    -> empty: a record whose entry is a suppressed duplicate
 //	e list-hash index                  -> length of the list, as merge operands
 //	e list-hash index position         -> entry value
@@ -39,7 +39,7 @@ import (
 const (
 	tableAccount     = 'a'
 	tableBundle      = 'b'
-	tableCheckpoint  = 'c'
+	tableResumeState = 'c'
 	tableDuplicate   = 'd'
 	tableEntry       = 'e'
 	tableHandle      = 'h'
@@ -64,7 +64,7 @@ var (
 	migrationCursorKey  = []byte{tableMetadata, 'c'}
 	reversalPrefix      = []byte{tableMetadata, 'r'}
 	earlyTakedownPrefix = []byte{tableMetadata, 't'}
-	checkpointPrefix    = []byte{tableCheckpoint}
+	resumeStatePrefix   = []byte{tableResumeState}
 )
 
 // keyCapacity holds any key of a did:plc with a usual path, so that building one allocates once.

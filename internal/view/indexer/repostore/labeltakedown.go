@@ -13,14 +13,14 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// labelTakedownKeyPrefix and Takedown.Cursor are the checkpoint key of a subject's JSON array of viewstate.LabelTakedown.
+// labelTakedownKeyPrefix and Takedown.Cursor are the resume state key of a subject's JSON array of viewstate.LabelTakedown.
 const labelTakedownKeyPrefix = "labelTakedown/"
 
 func newLabelTakedownKey(did ids.DID, path string) []byte {
-	return slices.Concat(checkpointPrefix, []byte(labelTakedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
+	return slices.Concat(resumeStatePrefix, []byte(labelTakedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
 }
 
-// ParseLabelTakedowns returns nothing for any other entry of the checkpoint.
+// ParseLabelTakedowns returns nothing for any other entry of the resume state.
 func ParseLabelTakedowns(key string, value []byte) (takedowns []viewstate.LabelTakedown, err error) {
 	if strings.HasPrefix(key, labelTakedownKeyPrefix) {
 		if err := json.Unmarshal(value, &takedowns); err != nil {
@@ -38,7 +38,7 @@ func LoadLabelTakedowns(reader store.Getter, did ids.DID, path string) (takedown
 
 // ListLabelTakedowns implements viewstate.LabelTakedownStore.ListLabelTakedowns.
 func ListLabelTakedowns(reader writeback.Reader, cursor string) (page viewstate.LabelTakedownPage, err error) {
-	entries, err := ScanCheckpoint(reader, labelTakedownKeyPrefix+cursor, string(store.PrefixEnd([]byte(labelTakedownKeyPrefix))), viewstate.MaxLabelTakedowns+1)
+	entries, err := ScanResumeState(reader, labelTakedownKeyPrefix+cursor, string(store.PrefixEnd([]byte(labelTakedownKeyPrefix))), viewstate.MaxLabelTakedowns+1)
 	if len(entries) > viewstate.MaxLabelTakedowns {
 		entries, page.Cursor = entries[:viewstate.MaxLabelTakedowns], strings.TrimPrefix(entries[viewstate.MaxLabelTakedowns].Key, labelTakedownKeyPrefix)
 	}

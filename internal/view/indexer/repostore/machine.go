@@ -43,7 +43,7 @@ var ErrRejected = errors.New("indexer command was rejected")
 // Outcome is the result of one command.
 type Outcome struct {
 	// Rejection is set if the command was refused. Of a Batch, the updates whose condition held
-	// stay applied and the checkpoint does not, which is the state before a redelivery.
+	// stay applied and the resume state does not, which is the state before a redelivery.
 	Rejection error
 	// HasJobs reports that an account has an unfinished job.
 	HasJobs bool

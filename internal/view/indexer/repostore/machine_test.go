@@ -87,7 +87,7 @@ func TestStaleCommandsChangeNothing(t *testing.T) {
 	newCommand := func(session uint64, number int64, previousHash uint64) *Command {
 		update := h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{}))
 		update.PreviousHash ^= previousHash
-		return &Command{Session: session, Batch: &Batch{Number: number, Updates: []Update{update}, Checkpoint: repostate.Checkpoint{{Key: "k", Value: []byte("v")}}}}
+		return &Command{Session: session, Batch: &Batch{Number: number, Updates: []Update{update}, ResumeState: repostate.ResumeState{{Key: "k", Value: []byte("v")}}}}
 	}
 	for name, command := range map[string]*Command{
 		"former session": newCommand(h.session-1, 1, 0),
@@ -95,9 +95,9 @@ func TestStaleCommandsChangeNothing(t *testing.T) {
 		"other head":     newCommand(h.session, 1, 2),
 	} {
 		rejection := h.apply(command).Rejection
-		checkpoint, err := ScanCheckpoint(h.db, "", "z", 1)
-		if !errors.Is(rejection, ErrRejected) || err != nil || checkpoint != nil || h.readRecord(alice, notePath) != nil {
-			t.Errorf("%s: rejection = %v, checkpoint = %v, error = %v; expected a rejection without effect", name, rejection, checkpoint, err)
+		resumeState, err := ScanResumeState(h.db, "", "z", 1)
+		if !errors.Is(rejection, ErrRejected) || err != nil || resumeState != nil || h.readRecord(alice, notePath) != nil {
+			t.Errorf("%s: rejection = %v, checkpoint = %v, error = %v; expected a rejection without effect", name, rejection, resumeState, err)
 		}
 	}
 	h.execute(newCommand(h.session, 1, 0))

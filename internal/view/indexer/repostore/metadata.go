@@ -95,18 +95,18 @@ func decodeMetadata(value []byte) (*Metadata, error) {
 	return metadata, nil
 }
 
-// ScanCheckpoint implements repostate.Sink.ScanCheckpoint.
-func ScanCheckpoint(reader writeback.Reader, start, end string, limit int) (repostate.Checkpoint, error) {
-	return repostate.ReadCheckpoint(reader, checkpointPrefix, start, end, limit)
+// ScanResumeState implements repostate.Sink.ScanResumeState.
+func ScanResumeState(reader writeback.Reader, start, end string, limit int) (repostate.ResumeState, error) {
+	return repostate.ReadResumeState(reader, resumeStatePrefix, start, end, limit)
 }
 
-// LoadCheckpointValue returns the value of one key of the checkpoint, or nil.
-func LoadCheckpointValue(reader store.Getter, key string) ([]byte, error) {
-	value, _, err := store.Get(reader, slices.Concat(checkpointPrefix, []byte(key)))
+// LoadResumeStateValue returns the value of one key of the resume state, or nil.
+func LoadResumeStateValue(reader store.Getter, key string) ([]byte, error) {
+	value, _, err := store.Get(reader, slices.Concat(resumeStatePrefix, []byte(key)))
 	return value, err
 }
 
-var unconfirmedKey = slices.Concat(checkpointPrefix, []byte(repostate.UnconfirmedKey))
+var unconfirmedKey = slices.Concat(resumeStatePrefix, []byte(repostate.UnconfirmedKey))
 
 // LoadUnconfirmed returns the accounts that the state must not answer for.
 func LoadUnconfirmed(reader store.Getter) (repostate.Unconfirmed, error) {

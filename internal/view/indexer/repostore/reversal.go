@@ -19,7 +19,7 @@ type FoundTakedowns struct {
 	ReversalOffsets map[ids.DID]int64 `json:",omitempty"`
 }
 
-// newReversalKey is not in the checkpoint, because a successor has other offsets.
+// newReversalKey is not in the resume state, because a successor has other offsets.
 func newReversalKey(did ids.DID) []byte { return slices.Concat(reversalPrefix, []byte(did)) }
 
 // recordReversal makes the feed repeat the records of the account, whose takedown the change at offset reverses.

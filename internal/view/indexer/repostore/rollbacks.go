@@ -9,8 +9,8 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// From format 5 on, the rollbacks are a key of the checkpoint, which the successors of a partition receive with its changes.
-var rollbacksKey = slices.Concat(checkpointPrefix, []byte("viewRollbacks"))
+// From format 5 on, the rollbacks are a key of the resume state, which the successors of a partition receive with its changes.
+var rollbacksKey = slices.Concat(resumeStatePrefix, []byte("viewRollbacks"))
 
 // maxRollbacks is the number of starts without continuity that a partition keeps.
 const maxRollbacks = 256

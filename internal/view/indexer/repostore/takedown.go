@@ -14,10 +14,10 @@ import (
 )
 
 // A takedown hides an account or a path, and leaves the repository synchronized. It is a key of the
-// checkpoint, which the successors of a partition receive, and a flag in the account or record. That flag is
+// resume state, which the successors of a partition receive, and a flag in the account or record. That flag is
 // also set by the takedown of a default labeler, which has another key.
 
-// TakedownKeyPrefix and Takedown.Cursor are the checkpoint key of a takedown.
+// TakedownKeyPrefix and Takedown.Cursor are the resume state key of a takedown.
 const TakedownKeyPrefix = "viewTakedown/"
 
 // ErrUnknownAccount is wrapped by the rejection of a takedown whose account is not stored, before format 7.
@@ -34,10 +34,10 @@ type Takedown struct {
 func (t Takedown) Cursor() string { return string(t.DID) + "/" + t.Path }
 
 func newTakedownKey(did ids.DID, path string) []byte {
-	return slices.Concat(checkpointPrefix, []byte(TakedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
+	return slices.Concat(resumeStatePrefix, []byte(TakedownKeyPrefix+Takedown{DID: did, Path: path}.Cursor()))
 }
 
-// ParseTakedownKey returns false for any other key of the checkpoint.
+// ParseTakedownKey returns false for any other key of the resume state.
 func ParseTakedownKey(key string) (_ Takedown, isTakedown bool) {
 	subject, isTakedown := strings.CutPrefix(key, TakedownKeyPrefix)
 	did, path, _ := strings.Cut(subject, "/")
@@ -46,7 +46,7 @@ func ParseTakedownKey(key string) (_ Takedown, isTakedown bool) {
 
 // ListTakedowns returns the first limit takedowns whose Cursor is at least start.
 func ListTakedowns(reader writeback.Reader, start string, limit int) ([]Takedown, error) {
-	entries, err := ScanCheckpoint(reader, TakedownKeyPrefix+start, string(store.PrefixEnd([]byte(TakedownKeyPrefix))), limit)
+	entries, err := ScanResumeState(reader, TakedownKeyPrefix+start, string(store.PrefixEnd([]byte(TakedownKeyPrefix))), limit)
 	takedowns := make([]Takedown, len(entries))
 	for index, entry := range entries {
 		takedowns[index], _ = ParseTakedownKey(entry.Key)
@@ -89,7 +89,7 @@ func (m *Machine) applyTakedown(tx Transaction, w *repoWriter, takedown *Takedow
 		return fmt.Errorf("%w: %w: did=%s", ErrRejected, ErrUnknownAccount, takedown.DID)
 	}
 	if key := newTakedownKey(takedown.DID, takedown.Path); takedown.IsApplied {
-		w.tx.Set(key, []byte{1}) // In a checkpoint, an empty value is a deletion.
+		w.tx.Set(key, []byte{1}) // In a resume state, an empty value is a deletion.
 	} else {
 		w.tx.Delete(key)
 	}

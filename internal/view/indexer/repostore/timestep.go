@@ -9,8 +9,8 @@ import (
 )
 
 // Where the time of the feed has stepped back, a time no longer names one position. From format 4 on, the affected
-// times are a key of the checkpoint, which the successors of a partition receive with its changes.
-var timeStepKey = slices.Concat(checkpointPrefix, []byte("viewTimeStep"))
+// times are a key of the resume state, which the successors of a partition receive with its changes.
+var timeStepKey = slices.Concat(resumeStatePrefix, []byte("viewTimeStep"))
 
 // maxRenumbering is how far a reader that adds 1 µs for each event can get beyond the time before a step.
 const maxRenumbering = time.Hour

@@ -12,16 +12,16 @@ import (
 // A reader that keeps no copy, such as a Jetstream subscriber, is not told what an inactive account writes.
 // From format 4 on, a job therefore repeats those records in the feed once the account is active.
 //
-// Each is a key of the checkpoint, which the successors of a partition receive. Its value is 1 if such
+// Each is a key of the resume state, which the successors of a partition receive. Its value is 1 if such
 // readers have an earlier version of the record, and otherwise 0. The key with an empty path stands for all records
 // from an encoded path on, which follows such a 0.
 const unannouncedKeyPrefix = "viewUnannounced/"
 
 func newUnannouncedKey(did ids.DID, path string) []byte {
-	return slices.Concat(checkpointPrefix, []byte(unannouncedKeyPrefix+string(did)+"/"+path))
+	return slices.Concat(resumeStatePrefix, []byte(unannouncedKeyPrefix+string(did)+"/"+path))
 }
 
-// ParseUnannouncedKey returns the account of such a key, and false for any other key of the checkpoint.
+// ParseUnannouncedKey returns the account of such a key, and false for any other key of the resume state.
 func ParseUnannouncedKey(key string) (_ ids.DID, isUnannounced bool) {
 	subject, isUnannounced := strings.CutPrefix(key, unannouncedKeyPrefix)
 	did, _, _ := strings.Cut(subject, "/")

@@ -38,7 +38,7 @@ func TestRecordsOfAnAccountThatCountedAsDeletedAreRepeated(t *testing.T) {
 				t.Errorf("%s was repeated %d times", path, count)
 			}
 		}
-		if rowCount := h.countRows(tableCheckpoint); len(createdCounts) != expectedCount || rowCount != 1 {
+		if rowCount := h.countRows(tableResumeState); len(createdCounts) != expectedCount || rowCount != 1 {
 			t.Errorf("format %d: %d records were repeated and rowCount=%d, expected %d and the takedown", formatVersion, len(createdCounts), rowCount, expectedCount)
 		}
 	}

@@ -94,8 +94,8 @@ func (u *unknownAccounts) reload(reader writeback.Reader) error {
 	return nil
 }
 
-func (u *unknownAccounts) applyCheckpoint(checkpoint repostate.Checkpoint) {
-	for _, entry := range checkpoint {
+func (u *unknownAccounts) applyResumeState(resumeState repostate.ResumeState) {
+	for _, entry := range resumeState {
 		if entry.Key == repostate.UnconfirmedKey {
 			u.hasLostAccounts = repostate.Unconfirmed(entry.Value).HasLostAccounts()
 		}

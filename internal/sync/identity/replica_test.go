@@ -21,38 +21,38 @@ const (
 	secondHost = "https://two.example"
 )
 
-func waitForBarrier(t testing.TB, mirror *identity.Mirror, dids ...ids.DID) {
+func waitForBarrier(t testing.TB, replica *identity.Replica, dids ...ids.DID) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
 	defer cancel()
-	if err := mirror.StartBarrier().Wait(ctx, dids...); err != nil {
+	if err := replica.StartBarrier().Wait(ctx, dids...); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func lookupAfterBarrier(t testing.TB, mirror *identity.Mirror, did ids.DID) identity.Identity {
+func lookupAfterBarrier(t testing.TB, replica *identity.Replica, did ids.DID) identity.Identity {
 	t.Helper()
-	waitForBarrier(t, mirror, did)
-	current, found := mirror.Lookup(did)
+	waitForBarrier(t, replica, did)
+	current, found := replica.Lookup(did)
 	if !found {
 		t.Fatalf("mirror does not know %s after a barrier", did)
 	}
 	return current
 }
 
-func TestMirrorAndResolverDeriveEpochs(t *testing.T) {
+func TestReplicaAndResolverDeriveEpochs(t *testing.T) {
 	directory := identitytest.Start(t)
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL}).Service
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL}).Service
 	account := directory.CreateAccount("Alice.Test", "https://One.Example:443/")
 	firstKey := account.SigningKey.Public()
 	expected := identity.Identity{DID: account.DID, Epoch: account.Head, SigningKey: firstKey, Host: firstHost, Handle: "alice.test"}
 	check := func(step string) {
 		t.Helper()
 		expected.Seq++
-		if actual := lookupAfterBarrier(t, mirror, account.DID); actual != expected {
+		if actual := lookupAfterBarrier(t, replica, account.DID); actual != expected {
 			t.Fatalf("after %s: Lookup = %+v, expected %+v", step, actual, expected)
 		}
-		resolved, err := mirror.Resolver().Resolve(t.Context(), account.DID)
+		resolved, err := replica.Resolver().Resolve(t.Context(), account.DID)
 		if resolved.Seq = expected.Seq; err != nil || resolved != expected {
 			t.Fatalf("after %s: Resolve = %+v, %v, expected %+v", step, resolved, err, expected)
 		}
@@ -76,7 +76,7 @@ func TestMirrorAndResolverDeriveEpochs(t *testing.T) {
 	directory.Tombstone(account)
 	expected = identity.Identity{DID: account.DID, Epoch: account.Head, Tombstoned: true, Rotated: true, Seq: expected.Seq}
 	check("a tombstone")
-	if hosts := mirror.Hosts(); len(hosts) != 0 {
+	if hosts := replica.Hosts(); len(hosts) != 0 {
 		t.Errorf("Hosts after the tombstone = %v, expected none", hosts)
 	}
 
@@ -84,41 +84,41 @@ func TestMirrorAndResolverDeriveEpochs(t *testing.T) {
 	expected.Epoch, expected.SigningKey, expected.Host, expected.Handle = account.Head, firstKey, firstHost, "bob.test"
 	expected.Tombstoned, expected.KeyReused = false, true // The nullified move gave the key to the second host.
 	check("a recovery")
-	if keys := mirror.FormerKeys(account.DID); !slices.Equal(keys, []signing.PublicKey{secondKey, firstKey}) {
+	if keys := replica.FormerKeys(account.DID); !slices.Equal(keys, []signing.PublicKey{secondKey, firstKey}) {
 		t.Errorf("FormerKeys = %v, expected %v and %v", keys, secondKey, firstKey)
 	}
 
-	late := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL}).Service
+	late := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL}).Service
 	if actual, _ := late.Lookup(account.DID); actual != expected || !slices.Equal(late.Hosts(), []string{firstHost}) {
 		t.Errorf("mirror that read one page: Lookup = %+v and Hosts = %v, expected %+v", actual, late.Hosts(), expected)
 	}
-	if _, err := mirror.Resolver().Resolve(t.Context(), "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"); !errors.Is(err, identity.ErrNotFound) {
+	if _, err := replica.Resolver().Resolve(t.Context(), "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"); !errors.Is(err, identity.ErrNotFound) {
 		t.Errorf("Resolve of an unknown DID: error = %v", err)
 	}
 }
 
 func TestChangesSinceListsEachIdentityOnce(t *testing.T) {
 	directory := identitytest.Start(t)
-	mirror := identitytest.StartMirror(t, identity.Config{DirectoryURL: directory.URL, CacheBytes: 1}).Service
-	changed := mirror.Changed()
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, CacheBytes: 1}).Service
+	changed := replica.Changed()
 	var accounts []*identitytest.Account
 	for index := range 100 {
 		accounts = append(accounts, directory.CreateAccount(fmt.Sprintf("%063d.%d.test", 0, index)[63-index%63-1:], firstHost))
 	}
-	waitForBarrier(t, mirror)
+	waitForBarrier(t, replica)
 	<-changed
 	directory.Migrate(accounts[0], secondHost)
-	waitForBarrier(t, mirror)
+	waitForBarrier(t, replica)
 
 	var expectedEpochs, epochs []cid.CID
 	for _, account := range append(accounts[1:], accounts[0]) {
 		expectedEpochs = append(expectedEpochs, account.Head)
-		if current, _ := mirror.Lookup(account.DID); current.Epoch != account.Head || current.Handle != account.Data.Handle() {
+		if current, _ := replica.Lookup(account.DID); current.Epoch != account.Head || current.Handle != account.Data.Handle() {
 			t.Fatalf("Lookup through a tiny cache = %+v, expected %+v", current, account.Data)
 		}
 	}
-	for cursor := int64(0); cursor < mirror.Seq(); {
-		page, nextSeq, err := mirror.ChangesSince(cursor, 7)
+	for cursor := int64(0); cursor < replica.Seq(); {
+		page, nextSeq, err := replica.ChangesSince(cursor, 7)
 		if err != nil || nextSeq <= cursor {
 			t.Fatalf("ChangesSince(%d) returned cursor %d, error %v", cursor, nextSeq, err)
 		}
@@ -132,11 +132,11 @@ func TestChangesSinceListsEachIdentityOnce(t *testing.T) {
 	}
 }
 
-func TestMirrorKeepsItsSlotsAcrossRestarts(t *testing.T) {
+func TestReplicaKeepsItsSlotsAcrossRestarts(t *testing.T) {
 	directory := identitytest.Start(t)
 	dids := identitytest.CreatePopulation(t, directory.URL, firstHost, 1200) // More than a barrier's page.
 	config := identity.Config{DirectoryURL: directory.URL, Slots: ids.SlotRange{First: 256, Last: 767}}
-	instance := identitytest.StartMirror(t, config)
+	instance := identitytest.StartReplica(t, config)
 	checkSlots := func(isReverificationExpected bool) {
 		t.Helper()
 		for _, did := range dids {
@@ -152,7 +152,7 @@ func TestMirrorKeepsItsSlotsAcrossRestarts(t *testing.T) {
 		}
 	}
 	checkSlots(true)
-	instance.Open = func(node *daemon.Node) (*identity.Mirror, error) { return identity.OpenMirror(node, config) }
+	instance.Open = func(node *daemon.Node) (*identity.Replica, error) { return identity.OpenReplica(node, config) }
 	config.Slots.Last = 511
 	instance.Restart()
 	checkSlots(false)

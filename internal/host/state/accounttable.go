@@ -8,10 +8,10 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
-// mirror holds the account and head rows of every account in memory. It keeps them encoded, under a
+// accountTable holds the account and head rows of every account in memory. It keeps them encoded, under a
 // key without pointers, so that the garbage collector's work per account is two objects and no scan.
 // Its methods require mutex, except on the goroutine that applies commands, which alone writes it.
-type mirror struct {
+type accountTable struct {
 	mutex      sync.RWMutex
 	indexes    map[didHash]int32 // Into repos.
 	repos      []encodedRepo
@@ -46,7 +46,7 @@ func (e encodedRepo) decode() *Repo {
 	return decoded
 }
 
-func (m *mirror) findRepo(did ids.DID) encodedRepo {
+func (m *accountTable) findRepo(did ids.DID) encodedRepo {
 	if index, found := m.indexes[hashDID(did)]; found {
 		return m.repos[index]
 	}
@@ -61,7 +61,7 @@ type repoUpdate struct {
 }
 
 // publishUpdates takes the mutex once for all updates, because each acquisition waits for the readers.
-func (m *mirror) publishUpdates(updates []repoUpdate) {
+func (m *accountTable) publishUpdates(updates []repoUpdate) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, update := range updates {

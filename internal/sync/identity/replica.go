@@ -46,7 +46,7 @@ type Options struct {
 	Bootstrap string
 }
 
-// Config configures a Mirror.
+// Config configures a Replica.
 type Config struct {
 	Options
 	DirectoryURL string        // Normalized.
@@ -66,15 +66,15 @@ type Config struct {
 	BatchesReads bool
 }
 
-// Mirror is a validated, persistent copy of the directory's identities.
-type Mirror struct {
+// Replica is a validated, persistent copy of the directory's identities.
+type Replica struct {
 	slots     ids.SlotRange
 	keepsLog  bool
 	publicURL string
 	bootstrap string
 	network   *netclient.Client
 	logger    *slog.Logger
-	metrics   *mirrorMetrics
+	metrics   *replicaMetrics
 	database  *database
 	resolver  *Resolver
 	barrier   *barrierState
@@ -96,8 +96,8 @@ type Mirror struct {
 	fatalErrors  chan error // Holds the first storage failure until Run returns it.
 }
 
-// OpenMirror opens the mirror in the node's data directory. Barriers complete only while Run runs.
-func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
+// OpenReplica opens the replica in the node's data directory. Barriers complete only while Run runs.
+func OpenReplica(node *daemon.Node, config Config) (*Replica, error) {
 	if config.DirectoryURL == "" {
 		return nil, errors.New("identity mirror needs a DirectoryURL")
 	}
@@ -105,7 +105,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 	if err := node.MigrateFormat(directoryName, nil, nil); err != nil {
 		return nil, err
 	}
-	m := &Mirror{
+	m := &Replica{
 		slots:       cmp.Or(config.Slots, ids.AllSlots),
 		keepsLog:    config.KeepsLog,
 		publicURL:   node.PublicURL,
@@ -146,7 +146,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 		return nil, errors.Join(err, m.database.close())
 	}
 	m.tail = &logTail{afterSeq: m.Seq()}
-	m.metrics = newMirrorMetrics(node.Metrics, m)
+	m.metrics = newReplicaMetrics(node.Metrics, m)
 	m.upstream = newUpstream(node.Network, config, m.metrics, m.database.getTree)
 	if config.Standard != nil {
 		m.standard = newStandardFollower(m, node.Network, *config.Standard)
@@ -158,7 +158,7 @@ func OpenMirror(node *daemon.Node, config Config) (*Mirror, error) {
 }
 
 // Run follows the directory until ctx is canceled or storage fails.
-func (m *Mirror) Run(ctx context.Context) error {
+func (m *Replica) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	defer m.upstream.channels.stop()
 	defer m.upstream.quorumReader.stop()
@@ -191,7 +191,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 }
 
 // syncPeriodically keeps fsync off the barrier's path for entries that a relay has. Those that a crash loses are read again.
-func (m *Mirror) syncPeriodically(ctx context.Context) error {
+func (m *Replica) syncPeriodically(ctx context.Context) error {
 	ticker := time.NewTicker(syncInterval)
 	defer ticker.Stop()
 	for syncedSeq := m.Seq(); ; {
@@ -211,7 +211,7 @@ func (m *Mirror) syncPeriodically(ctx context.Context) error {
 	}
 }
 
-func (m *Mirror) reportStorageError(err error) {
+func (m *Replica) reportStorageError(err error) {
 	if err == nil || errors.Is(err, errClosed) {
 		return
 	}
@@ -222,12 +222,12 @@ func (m *Mirror) reportStorageError(err error) {
 }
 
 // Close releases storage, after Run has returned.
-func (m *Mirror) Close() error {
+func (m *Replica) Close() error {
 	return m.database.close()
 }
 
-// Ready returns nil once the mirror has caught up with the directory since it was opened.
-func (m *Mirror) Ready() error {
+// Ready returns nil once the replica has caught up with the directory since it was opened.
+func (m *Replica) Ready() error {
 	status := m.barrier.getStatus()
 	if status.completed > 0 {
 		return nil
@@ -238,26 +238,26 @@ func (m *Mirror) Ready() error {
 	return fmt.Errorf("identity mirror is catching up, at directory seq %d", m.Seq())
 }
 
-// CheckDirectory returns an error that wraps ErrDiverged while the directory contradicts this mirror.
+// CheckDirectory returns an error that wraps ErrDiverged while the directory contradicts this replica.
 // No barrier passes then, and unlike an outage that may not end by itself, so /readyz should fail with it.
-func (m *Mirror) CheckDirectory() error {
+func (m *Replica) CheckDirectory() error {
 	return m.barrier.getStatus().divergence
 }
 
 // MayLag reports whether a ticket can pass before a new key is known, so that a valid commit fails verification.
-func (m *Mirror) MayLag() bool {
+func (m *Replica) MayLag() bool {
 	return m.standard != nil
 }
 
 // GetBarrierError returns why barriers have failed since the last one that passed, or nil.
-func (m *Mirror) GetBarrierError() error {
+func (m *Replica) GetBarrierError() error {
 	return m.barrier.getStatus().lastError
 }
 
 // Lookup returns an identity from memory or local storage, never from the
 // network. A did:web is known once a Ticket has waited for it. A storage
 // failure gives false, and ends Run.
-func (m *Mirror) Lookup(did ids.DID) (Identity, bool) {
+func (m *Replica) Lookup(did ids.DID) (Identity, bool) {
 	if m.slots != ids.AllSlots && !m.slots.Contains(did.Slot()) {
 		return Identity{}, false
 	}
@@ -267,7 +267,7 @@ func (m *Mirror) Lookup(did ids.DID) (Identity, bool) {
 }
 
 // FormerKeys returns the signing keys of the earlier epochs of did, newest first.
-func (m *Mirror) FormerKeys(did ids.DID) []signing.PublicKey {
+func (m *Replica) FormerKeys(did ids.DID) []signing.PublicKey {
 	stored, err := m.database.getRecord(did)
 	m.reportStorageError(err)
 	var keys []signing.PublicKey
@@ -280,12 +280,12 @@ func (m *Mirror) FormerKeys(did ids.DID) []signing.PublicKey {
 }
 
 // Hosts returns the sorted URLs of the hosts that at least one identity names.
-func (m *Mirror) Hosts() []string {
+func (m *Replica) Hosts() []string {
 	return m.database.hosts.listInUse()
 }
 
 // Seq returns the directory sequence number of the last merged entry.
-func (m *Mirror) Seq() int64 {
+func (m *Replica) Seq() int64 {
 	return m.database.getAnchor().Seq
 }
 
@@ -294,7 +294,7 @@ func (m *Mirror) Seq() int64 {
 // the next call. Fewer than limit results mean that the cursor has reached
 // Seq. An identity that changes again moves to the end of the order, so a
 // reader is consistent with the directory only at the end.
-func (m *Mirror) ChangesSince(afterSeq int64, limit int) (identities []Identity, nextSeq int64, err error) {
+func (m *Replica) ChangesSince(afterSeq int64, limit int) (identities []Identity, nextSeq int64, err error) {
 	identities, nextSeq, err = m.database.listChanges(afterSeq, limit, m.slots)
 	m.reportStorageError(err)
 	return identities, nextSeq, err
@@ -302,11 +302,11 @@ func (m *Mirror) ChangesSince(afterSeq int64, limit int) (identities []Identity,
 
 // Changed returns a channel that is closed by the next change of an identity.
 // Obtain it before calling ChangesSince, so that no change is missed.
-func (m *Mirror) Changed() <-chan struct{} {
+func (m *Replica) Changed() <-chan struct{} {
 	return m.database.getChangedChannel()
 }
 
 // Resolver returns a resolver that uses the same directory and network.
-func (m *Mirror) Resolver() *Resolver {
+func (m *Replica) Resolver() *Resolver {
 	return m.resolver
 }

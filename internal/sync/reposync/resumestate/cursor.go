@@ -1,6 +1,6 @@
-// Package checkpoint has the keys of an engine's stored progress, and the windows that keep each cursor behind the oldest
+// Package resumestate has the keys of an engine's stored progress, and the windows that keep each cursor behind the oldest
 // unfinished input. The engine's mutex guards its types.
-package checkpoint
+package resumestate
 
 import (
 	"strconv"

@@ -1,4 +1,4 @@
-package checkpoint
+package resumestate
 
 import (
 	"fmt"
@@ -7,7 +7,7 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
-// Keys of the checkpoint. Each prefix ends with '/'.
+// Keys of the resume state. Each prefix ends with '/'.
 const (
 	DirectoryCursorKey = "directory"        // Decimal sequence number of the last identity change applied.
 	DirectoryAnchorKey = "directory-anchor" // Decimal sequence number, a space, and the DID that changed there.
