@@ -550,6 +550,7 @@ func TestLateCommitIsReplayedOrListedAndSuperseded(t *testing.T) {
 	replayed, lost := f.post(f.alice), f.post(bob)
 	f.waitForView(viewClient, f.alice, replayed)
 	f.waitForView(viewClient, bob, lost)
+	f.waitForRelayCursor() // A new view may have fetched both commits from the host.
 	f.check(f.relayInstance.Stop())
 	f.isRelayRemoved = true
 	f.restoreLostMachines()

@@ -66,6 +66,7 @@ func TestRotationOnAnOldStateTakesNoViewBelowALostCommit(t *testing.T) {
 			oldState.loseCommits(f, func() {
 				lost := f.post(f.alice)
 				f.waitForView(viewClient, f.alice, lost)
+				f.waitForRelay(f.relay, f.alice.DID, lost.Commit.CID) // A new view may have fetched it from the host.
 				lostRev = lost.Commit.Rev
 				f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
 			})

@@ -24,6 +24,7 @@ func TestCommitThatAnUndetectedOldDiskSkipsIsListedAndNotYet(t *testing.T) {
 			replayed, lost := f.post(f.alice), f.post(bob)
 			f.waitForView(viewClient, f.alice, replayed)
 			f.waitForView(viewClient, bob, lost)
+			f.waitForRelayCursor() // A new view may have fetched both commits from the host.
 			viewClient.XRPC.Header = http.Header{"Mumble-Min-Rev": {fmt.Sprintf("%s=%s", bob.DID, lost.Commit.Rev)}}
 			readAtLostRevision := func() error {
 				return viewClient.XRPC.Query(t.Context(), "app.bsky.feed.getAuthorFeed", url.Values{"actor": {string(bob.DID)}}, nil)
