@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -50,6 +51,19 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	conn.guard.pool, conn.guard.timer = l.responses, activetime.NewTimer(conn.abortWrite)
 	l.idle.connections.Store(conn, nil)
 	return conn, nil
+}
+
+// hasUnreadRequest reports whether a connection waits to be accepted, or an idle one has input.
+func (l *countingListener) hasUnreadRequest() bool {
+	if socket, isSocket := l.Listener.(syscall.Conn); isSocket && l.ctx.Err() == nil && hasUnreadInput(socket) {
+		return true
+	}
+	for key := range l.idle.connections.Range {
+		if conn := key.(*countingConn); conn.activity.runningCount.Load() == 0 && hasUnreadInput(conn) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *countingListener) Close() error {

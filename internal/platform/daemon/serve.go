@@ -23,6 +23,8 @@ const (
 	maxDiscardedBodyBytes = 256 << 10
 	// firstRequestTimeout is how long shutdown waits for a new connection's first request.
 	firstRequestTimeout = 500 * time.Millisecond
+	// maxShutdownQuarters limits the wait for unread requests, in quarters of the shutdown delay.
+	maxShutdownQuarters = 20
 	// sendTimeout is how long a client that does not read can delay a response.
 	sendTimeout = time.Minute
 )
@@ -94,7 +96,12 @@ func endKeepAlives(handler *joinedHandler, listener *countingListener, delay tim
 	if refuseConnections(listener.Listener) != nil {
 		_ = listener.Close()
 	}
-	time.Sleep(delay / 4) // For the requests of the connections that were accepted last.
+	// The last quarter is for the requests of the connections that were accepted last. A busy node needs more of them.
+	for range maxShutdownQuarters {
+		if time.Sleep(delay / 4); !listener.hasUnreadRequest() {
+			return
+		}
+	}
 }
 
 // joinedHandler lets shutdown wait for handlers, including those of hijacked
