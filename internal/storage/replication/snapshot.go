@@ -133,7 +133,11 @@ func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {
 	if requester == nil {
 		return errStopped
 	}
-	defer g.updateRaft(func() { requester.downloadCount-- })
+	defer func() { // Also while Raft is suspended, because the peer outlasts that.
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		requester.downloadCount--
+	}()
 	err := g.Backup(ctx, transport.IdleTimeoutConn{Conn: conn}, BackupOptions{AfterSeq: request.AfterSeq, skipsDamage: g.snapshots.hasDamagedEvents.Load()})
 	if errors.Is(err, eventlog.ErrCorrupt) {
 		// Another leader may have every event. If this member is asked again, it sends those after the damage.
