@@ -17,7 +17,8 @@ after a clean shutdown too. The same stale position was the start of the next ba
 **A second loss**, found by reading: the final upload gave up if its segment existed. A request that the shutdown has canceled can still create it, and so can
 the final upload of an earlier leader. It now finds the end again.
 
-`finalupload_test.go` forces both schedules, and each of its cases fails without the change.
+`finalupload_test.go` forces both schedules, and each of its cases fails without the change. With a build that sleeps before 2% of the acquisitions of the group's
+mutexes, mostly for up to 3 ms, the original test lacked exactly one commit in 11 of 120 runs without the first change, and passed 120 of 120 with it.
 
 **The first guess was a second way to fail**, though not the observed one. After a pause of the whole machine, the restore's timer expired before the former service
 could read the record. The wait for a lease now excludes pauses of its own process, as [other timeouts](../decisions/timeouts-and-pauses.md) do.
