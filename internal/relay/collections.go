@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -36,6 +38,8 @@ const (
 	// offlineHostAge is how long a host must have been disconnected before the listing ends without it.
 	offlineHostAge   = 10 * time.Minute
 	maxDeferredHosts = 32
+	// searchLifetime is how long an unfinished search is kept. indigo's tap repeats a failed request after a minute.
+	searchLifetime = 3 * time.Minute
 )
 
 // hostPosition is a host and its own cursor.
@@ -58,10 +62,23 @@ type collectionCursor struct {
 type collectionLister struct {
 	client   *http.Client
 	listings *scheduler.Budget
+
+	mutex sync.Mutex
+	// searches has the pages that found no account in collectionPageTime, so it gains at most maxCollectionListings in that time.
+	searches map[pageRequest]unfinishedSearch
+}
+
+// pageRequest identifies the repetitions of a request.
+type pageRequest struct{ client, collection, cursor string }
+
+// unfinishedSearch is where the next repetition of a request continues.
+type unfinishedSearch struct {
+	cursor    string
+	expiresAt time.Time
 }
 
 func newCollectionLister(client *http.Client) *collectionLister {
-	return &collectionLister{client: client, listings: scheduler.NewBudget(maxCollectionListings)}
+	return &collectionLister{client: client, listings: scheduler.NewBudget(maxCollectionListings), searches: make(map[pageRequest]unfinishedSearch)}
 }
 
 // collectionPage is one page in progress.
@@ -84,18 +101,40 @@ func (l *collectionLister) serveListing(s *session, w http.ResponseWriter, r *ht
 		return err
 	}
 	page := &collectionPage{collectionLister: l, collection: collection, limit: limit, loadHead: s.sink.LoadHead, repos: []hostapi.CollectionRepo{}}
-	if err := page.resume(r.URL.Query().Get("cursor"), s.engine.ListSources()); err != nil {
-		return err
-	}
-	client := ratelimit.GetClientKey(r)
-	if !l.listings.TryAcquire(client, 1) {
-		return xrpc.Unavailable("this client has its share of the relay's %d listings of collections", maxCollectionListings)
-	}
-	defer l.listings.Release(client, 1)
-	if err := page.collectRepos(r.Context()); err != nil {
+	if err := page.fill(r.Context(), pageRequest{ratelimit.GetClientKey(r), collection, r.URL.Query().Get("cursor")}, s.engine.ListSources()); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, hostapi.CollectionRepos{Repos: page.repos, Cursor: page.formatCursor()})
+}
+
+// fill fails instead of leaving a page empty before the end of the listing, because indigo's tap takes such a page for the end.
+func (p *collectionPage) fill(ctx context.Context, request pageRequest, sources []reposync.SourceStatus) error {
+	if err := p.resume(p.findCursor(request), sources); err != nil {
+		return err
+	}
+	if !p.listings.TryAcquire(request.client, 1) {
+		return xrpc.Unavailable("this client has its share of the relay's %d listings of collections", maxCollectionListings)
+	}
+	defer p.listings.Release(request.client, 1)
+	if err := p.collectRepos(ctx); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.repos) > 0 || len(p.pending) == 0 {
+		delete(p.searches, request)
+		return nil
+	}
+	p.searches[request] = unfinishedSearch{p.formatCursor(), time.Now().Add(searchLifetime)}
+	return xrpc.Unavailable("no account was found in %s; repeat the request with the same cursor to continue the search", collectionPageTime)
+}
+
+// findCursor returns the cursor at which the search for request continues.
+func (l *collectionLister) findCursor(request pageRequest) string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.searches, func(_ pageRequest, search unfinishedSearch) bool { return time.Now().After(search.expiresAt) })
+	return cmp.Or(l.searches[request].cursor, request.cursor)
 }
 
 // resume takes sources in the order of their URLs. It keeps only those, so a cursor cannot name another server.
@@ -142,7 +181,7 @@ type hostPage struct {
 	err      error
 }
 
-// collectRepos continues until the page has an account, because indigo's tap takes an empty page for the end.
+// collectRepos continues until the page is full, or for collectionPageTime.
 func (p *collectionPage) collectRepos(ctx context.Context) error {
 	for width, deadline := 1, time.Now().Add(collectionPageTime); len(p.pending) > 0 && len(p.repos) < p.limit && time.Now().Before(deadline); width = min(2*width, maxListedHosts) {
 		answers := make([]hostPage, max(1, min(width, len(p.pending)-p.deferredCount)))

@@ -45,5 +45,6 @@ The goal was 2%. The profile of 30 s has 0.9 s of samples and no peak: 23% in th
 metadata. Most of it runs on timers whatever the traffic, so it would take an engine that sleeps. A first event probably spends 300 of its 320 ms in the wait for a predecessor that
 a filtered stream never sends.
 
-`listReposByCollection` reads every repository of a host, so a page can take its whole 5 s on a large one and be empty, which tap takes for the end. An index that is built on the
-first request and kept current from the host's list of changes would fix that without touching the write path.
+`listReposByCollection` reads every repository of a host, so a page can take its whole 5 s on a large one and be empty. tap takes an empty page for the end, and sleeps for a day.
+A relay therefore answers 503 in place of such a page, and continues from where it was when tap repeats the request a minute later. A redirect to the next cursor would need no state, but tap's timeout of 30 s
+covers all redirects. The search remains slow: an index that is built on the first request and kept current from the host's list of changes would fix that without touching the write path.
