@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -120,30 +121,50 @@ func TestReadinessWaitsForTheFeedIndexWhileItProgresses(t *testing.T) {
 	}
 }
 
-// The reads of the slow partition alone would fill the turns several times.
+// readActors reads a new account of either of two partitions after each of intervals. Every fill of the first
+// partition takes slowDelay. checkResponse runs when a read has ended.
+func readActors(t *testing.T, slowDelay time.Duration, intervals []time.Duration, checkResponse func(_ *recordedResponse, isSlow bool, elapsed time.Duration)) {
+	network := querytest.NewNetwork(t, 2, bsky.Indexes())
+	delayFills(network.Partitions[0], slowDelay)
+	server := startBubbleServer(t, Config{Routing: network.Routing, CacheBytes: coldCacheBytes})
+	handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
+		call.Reader.Actor(ids.DID(call.Params))
+		return nil
+	}})
+	var reads sync.WaitGroup
+	for index, interval := range intervals {
+		time.Sleep(interval)
+		did := querytest.FormatDID(fmt.Sprint(index))
+		response, start := startRead(t, handler, newRequest(string(did)), nil), time.Now()
+		reads.Go(func() {
+			<-response.done
+			checkResponse(response, network.Partitions[0].Slots().Contains(did.Slot()), time.Since(start))
+		})
+	}
+	reads.Wait()
+}
+
+const coldTurnCount = minFillingReads * smallFillsPerFillingRead
+
+// After two seconds of few reads, those of the slow partition alone would fill the turns several times.
 func TestSlowPartitionLeavesTurnsToOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const turnCount, slowDelay = minFillingReads * smallFillsPerFillingRead, 3 * time.Second
-		network := querytest.NewNetwork(t, 2, bsky.Indexes())
-		delayFills(network.Partitions[0], slowDelay)
-		server := startBubbleServer(t, Config{Routing: network.Routing, CacheBytes: coldCacheBytes})
-		handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
-			call.Reader.Actor(ids.DID(call.Params))
-			return nil
-		}})
-		var reads sync.WaitGroup
-		for index := range 8 * turnCount {
-			time.Sleep(5 * time.Millisecond)
-			did := querytest.FormatDID(fmt.Sprint(index))
-			response, start := startRead(t, handler, newRequest(string(did)), nil), time.Now()
-			reads.Go(func() {
-				if <-response.done; network.Partitions[1].Slots().Contains(did.Slot()) {
-					if response.expectResult(t, http.StatusOK, ""); time.Since(start) > slowDelay/100 {
-						t.Errorf("read %d of the fast partition took %v, expected at most %v", index, time.Since(start), slowDelay/100)
-					}
-				}
-			})
-		}
-		reads.Wait()
+		const slowDelay = 3 * time.Second
+		intervals := append(slices.Repeat([]time.Duration{100 * time.Millisecond}, 20), slices.Repeat([]time.Duration{5 * time.Millisecond}, 8*coldTurnCount)...)
+		readActors(t, slowDelay, intervals, func(response *recordedResponse, isSlow bool, elapsed time.Duration) {
+			if isSlow {
+				return
+			}
+			if response.expectResult(t, http.StatusOK, ""); elapsed > slowDelay/100 {
+				t.Errorf("a read of the fast partition took %v, expected at most %v", elapsed, slowDelay/100)
+			}
+		})
+	})
+}
+
+func TestBriefStallOfAPartitionRefusesNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intervals := slices.Repeat([]time.Duration{time.Millisecond}, 2*coldTurnCount)
+		readActors(t, 200*time.Millisecond, intervals, func(response *recordedResponse, _ bool, _ time.Duration) { response.expectResult(t, http.StatusOK, "") })
 	})
 }

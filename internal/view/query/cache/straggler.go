@@ -34,11 +34,12 @@ type delayMeter struct {
 	flightCount, flightLimit atomic.Int64
 	// progressTime is when a call last ended, or the first began. It is zero while there is none.
 	progressTime atomic.Int64
-	isStraggler  atomic.Bool
+	// isPersistent means that it has been a straggler for maxStragglerDelay. A shorter stall only delays reads.
+	isStraggler, isPersistent atomic.Bool
 
 	exactLimit float64
-	// promptTime is when the queue last had no excessive delay.
-	updateTime, promptTime clockTime
+	// normalTime is when the partition last was no straggler, and promptTime when it last had no excessive delay.
+	updateTime, normalTime, promptTime clockTime
 }
 
 func (m *delayMeter) recordStart() { m.progressTime.Store(int64(readClock())) }
@@ -65,13 +66,14 @@ func (m *delayMeter) updateLimit(now clockTime, isStraggler bool) {
 	m.updateTime = now
 	switch {
 	case !isStraggler:
-		m.exactLimit, m.promptTime = 0, now
+		m.exactLimit, m.normalTime, m.promptTime = 0, now, now
 	case clockTime(m.meanDuration.Load()) <= maxStragglerDelay:
 		m.exactLimit, m.promptTime = min(m.exactLimit*factor, math.MaxInt32), now
 	case m.exactLimit > 0 || now-m.promptTime > maxStragglerDelay:
 		m.exactLimit = max(min(cmp.Or(m.exactLimit/factor, math.MaxInt32), float64(m.flightCount.Load())), minFlightLimit)
 	}
 	m.isStraggler.Store(isStraggler)
+	m.isPersistent.Store(now-m.normalTime > maxStragglerDelay)
 	m.flightLimit.Store(int64(m.exactLimit))
 }
 
@@ -110,7 +112,7 @@ func (l *loader) divertToMemory(ctx context.Context, partitionIndex int, flights
 
 // hasExcessiveBacklog reports whether queue must not take more flights.
 func (l *loader) hasExcessiveBacklog(queue *callQueue) bool {
-	if !queue.delay.isStraggler.Load() {
+	if !queue.delay.isPersistent.Load() {
 		return false
 	}
 	c := l.instance.cache
