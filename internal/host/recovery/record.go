@@ -138,12 +138,15 @@ func (r record) beginTerm(start termStart) record {
 	case r.Phase != PhaseRecovering:
 		r = r.beginComparison(start.now, start.lastSeq)
 	case start.continuity == replication.StateRestored: // Its clock or its seqs may be ahead of the earlier attempt's.
-		r.StartedAt, r.RevokedCause = start.now, ""
+		r.StartedAt = start.now
 	}
 	if r.Phase = PhaseRecovering; !r.Cause.isAtLeast(cause) {
 		r.Cause = cause
 	}
 	if r.MergesSeals = r.MergesSeals || mergesSeals; start.continuity == replication.StateRestored {
+		if start.restoration.IsPointInTime && !r.IsPointInTime { // The interrupted recovery may have kept the codes and tokens.
+			r.RevokedCause = ""
+		}
 		r.IsRestore, r.IsPointInTime = true, start.restoration.IsPointInTime
 	}
 	return r
