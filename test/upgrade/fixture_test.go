@@ -137,7 +137,8 @@ func checkNetwork(n *network, manifest fixtureManifest) {
 			actual, err = n.fetchResponse(url)
 			return err
 		})
-		if !containsJSON(actual, expected) {
+		origin, _, _ := strings.Cut(url, xrpc.PathPrefix)
+		if convertImageURLs(expected, origin, ""); !containsJSON(actual, expected) {
 			n.t.Errorf("%s returned\n%v\nexpected at least\n%v", url, actual, expected)
 		}
 	}
@@ -164,6 +165,31 @@ func checkNetwork(n *network, manifest fixtureManifest) {
 		requireNoError(n.t, err)
 	}
 	n.createRecord(account, postCollection, map[string]any{"text": "after the upgrade"})
+}
+
+// convertImageURLs replaces each image URL in value, which earlier releases gave at the author's host, by that of the view's
+// copy of the same blob. recordKey is that of the nearest enclosing record.
+func convertImageURLs(value any, viewURL, recordKey string) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			convertImageURLs(item, viewURL, recordKey)
+		}
+	case map[string]any:
+		if uri, hasURI := value["uri"].(string); hasURI {
+			recordKey = uri[strings.LastIndexByte(uri, '/')+1:]
+		}
+		for name, preset := range map[string]string{"thumb": "feed_thumbnail", "fullsize": "feed_fullsize"} {
+			imageURL, _ := value[name].(string)
+			if _, query, isAtHost := strings.Cut(imageURL, ".getBlob?did="); isAtHost {
+				did, blobCID, _ := strings.Cut(query, "&cid=")
+				value[name] = fmt.Sprintf("%s/img/%s/plain/%s/%s@jpeg?r=%s", viewURL, preset, did, blobCID, recordKey)
+			}
+		}
+		for _, field := range value {
+			convertImageURLs(field, viewURL, recordKey)
+		}
+	}
 }
 
 // containsJSON is equality, except that an object of actual may have further fields.
