@@ -3,13 +3,11 @@ package command
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/heapgrowth"
 	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/relay"
 )
@@ -57,13 +55,9 @@ func newRelayCommand() *cli.Command {
 }
 
 // prepareRelayHeap puts a relay's heap on huge pages. It holds the caches and the buffers, and grows to twice
-// their size between collections, even while they are not full, unless GOGC is set. See journal/decisions/relay-cost-per-commit.md.
+// their size between collections. See journal/decisions/relay-cost-per-commit.md.
 func prepareRelayHeap(ctx context.Context, cacheBytes, bufferBytes int64) {
-	heapBytes := 2 * (cacheBytes + bufferBytes)
-	go hugepage.ReserveHeap(heapBytes).Prefault(ctx)
-	if os.Getenv("GOGC") == "" {
-		heapgrowth.UseBudget(heapBytes)
-	}
+	go hugepage.ReserveHeap(2 * (cacheBytes + bufferBytes)).Prefault(ctx)
 }
 
 func newMirrorCommand() *cli.Command {
