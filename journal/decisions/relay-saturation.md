@@ -42,3 +42,18 @@ Eight processors allow 115,000 commits/s at that cost, and the mutex 130,000.
 **Not built: an engine and a log for each slot range.** Several whole engines would multiply the subscriptions and audits of every host, and a standard host would send each of them everything.
 Dividing only the table of repositories needs a second level of locks for what they share: each source's cursor and watermarks, each host's quota and repairs, and the order of the output. That is the next step
 beyond eight processors. The log's one writer was a third busy.
+
+## A later attempt
+
+The same benchmark with its log on a disk, on 8 of 12 reserved processors of an overloaded Xeon VM, where V was 65 to 87 µs. The versions alternated. **The target of 100,000 is still missed.**
+No run exceeded 64,200 commits/s, and only 5 to 6 processors were busy, so only the cost in V compares.
+
+| Change | V per commit, before | After | Kept |
+|---|---|---|---|
+| Those of [the cost below saturation](relay-cost-at-peak.md) | 1.44, 1.41, 1.42 | 1.44, 1.39, 1.41 | Yes. They concern small batches. |
+| The heap grows toward twice the caches and buffers between collections, up to five times its live size | 1.39, 1.41, 1.47, 1.42 | 1.33, 1.27, 1.35, 1.27 | No. The resident size rose from 1.2 to 1.7 GiB, and `test/limits` allows a node 768 MiB under hostile input. |
+
+The second is the commit "Let a relay's small heap grow to its budget between collections". An operator gets about the same from `GOGC=400 GOMEMLIMIT=1536MiB`: 1.30, 1.39 and 1.33 V.
+
+The rest of the profile is flat. Signatures take 16% with IFMA, the proof 34%, the audit 5%, the collector and its barriers 6%, and system calls 7%. The largest single part is SHA-256 of one message at a time, at 14%, because one proof
+seldom fills the lanes. Hashing several commits together would help only with AVX-512, which the machine that came closest to the target lacks.

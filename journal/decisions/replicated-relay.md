@@ -65,6 +65,20 @@ times the relay's disk traffic beside the hosts' fsyncs. Separate disks were not
 
 The slowest read during the faults fell from 737 to 17 ms. No write or read failed.
 
+### `relay-leader-faults.yaml`
+
+One run at full size on 20 reserved processors, and four with 6,000 accounts, 2,500 commits/s and 1,250 reads/s on 12. All nodes shared one disk with other work. No request failed, and no answer was wrong.
+
+| Slowest request, ms | Full size | Reduced | Limit |
+|---|---|---|---|
+| Write, before the faults | 561 | 66, 67, 52, 41 | |
+| Write; read, when the leader is killed | **499**; 78 | 156, **443**, 38, 192; 35, 234, 17, 20 | 300 |
+| Read, when it is paused | 870 | 561, 637, 768, 589 | 1,000 |
+| Read, when its disk is blocked | 448 | 43, 22, 25, 23 | 2,000 |
+
+Two runs failed, both by a write, which involves no relay. At full size a write was slower before any fault. In the reduced runs the slow writes came 2 to 4 s after the killed member's restart, not after the kill.
+In two runs that restarted it after the window, the slowest write in the window took 63 and 68 ms. So I attribute them to that member's catch-up on the hosts' disk and processors, and changed nothing.
+
 ## What stands in the way
 
 A pause costs the election's 400 to 560 ms, up to 200 ms until a view asks, and the new engine's start. A new member must copy all retained events, 32 GiB by default,
