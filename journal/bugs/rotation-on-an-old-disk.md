@@ -1,6 +1,6 @@
 # A key rotation on an old disk took a view back
 
-**Found by** simulation seed 6224 at 2c8c3136, as a violation of P3. That seed gave another schedule on a second machine, so the cause comes from
+**Found by** simulation seed 6224 at 2c8c3136, as a violation of P3. That seed gave another schedule in another environment, so the cause comes from
 the description of its trace and from a test that has the same result.
 
 ## Problem
@@ -36,5 +36,6 @@ The revision is an ordinary claim: the host replays the commit from a relay, or 
 - A write, a move or a rotation that completes at once still continues the old head. That is the stated limit: the commit is listed, and its revision gets `NotYet`.
 - A single host whose only evidence is a relay that has not responded since its start records no claim. The view withholds the account until that relay responds or the account writes.
 - A consumer of 68e91c97 names no revision.
+- A consumer can name a revision of a former host that a move gave up. If the new host has rebooted since, and its head is lower, it signs one needless empty commit.
 
 Test: `TestRotationOnAnOldStateTakesNoViewBelowALostCommit`. Each of its three cases fails without the change.

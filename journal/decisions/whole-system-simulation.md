@@ -118,11 +118,20 @@ At 2c8c3136, 11 failed. A seed's scenario changes with the source.
 
 | Seeds | Violation | What the trace shows |
 |---|---|---|
-| 6224 | **P3: a view's revision decreased** | All three members of a host got disks from 0.9 s earlier, and lost power during their recovery. The host then published a `#sync` below a commit that both relays had, and the view followed it. |
+| 6224 | **P3: a view's revision decreased** | [Fixed](../bugs/rotation-on-an-old-disk.md). All three members of a host got disks from 0.9 s earlier, and lost power during their recovery. The host then published a `#sync` below a commit that both relays had, and the view followed it. |
 | 344, 2001, 2086, 3547, 3964, 5960, 6606 | P4: a commit took over 2 s without a fault | [Fixed](../bugs/late-first-subscription.md). The view subscribed late and without a cursor, and then waited 10 s for an earlier commit. |
 | 4617, 6526 | A destroyed member of a host did not become ready | An error of the simulation, since fixed. The spare had replaced that member within 12 s, but an overlapping isolation waited for the list of machines from before the loss. With `waitUntilReady` reading the current list, both seeds pass with the same faults up to the loss. |
 | 4869 | A relay did not recover | Two members got empty disks after a spare had replaced the third. They waited for the destroyed one, because their flags omit the spare. Fixed: a member with an empty disk also polls the members that connect to it, as a sole founder already did. `TestEmptyMembersRejoinASpareThatTheirFlagsOmit` |
 
-In 6224's trace, the host logged no restore and answered 2.5 s after it got the old disks, so they seem to have passed for a reboot, which [the limits](../../docs/limits.md) allow. The account's identity changed next, and
-then the power failed. After the restart the host signed the old head's revision plus one, and the view accepted that as the start of a new epoch. So the first thing to try is that a host asks its relays for an account's head
-before it signs under a new key. This is read from the trace, and not tested.
+Seed 6224 did not fail again on the same source. Its schedule depended on the size of the environment, which the runtime copies to the heap: 40 environments gave
+26 traces, none with the violation, and those that I compared diverge at a member's shutdown. Each seed now runs with a fixed environment. The bug was reproduced by an ordinary test instead.
+
+## Later seeds
+
+Two of over 1,500 further seeds on the same source failed, with the violations of 344 and 4869. 300 seeds with a temporary mix of mostly short rollbacks and key rotations, and over 1,000 ordinary ones after those fixes, found these.
+
+| Finding | Cause | Change |
+|---|---|---|
+| P1: a stale read at a host | Its old disks passed for a reboot, and it answered 0.4 s before a relay returned the commit. That is the stated limit. The checks allowed losing such a commit, but not replaying it late. | The check was wrong. A read of that commit's records counts as concurrent with it, from the loss of the disks until the host has published it again. |
+| A false report of a lost commit, in the same trace | A follower published a commit before its slow leader had applied it. The leader found it at a peer, above its own head. | A late comparison passes a read barrier before it lists anything. It has no test, since no hook delays only a leader's apply. |
+| A6: a commit took over 8 s while only the archive was slow | It waited behind its account's deactivation. That waited 3.4 s for an earlier upload, and then the full 5 s for its own. | The first wait counts toward the timeout, of which 2 s always remain. `TestWaitBehindAnEarlierUploadCountsTowardTheTimeout` |
