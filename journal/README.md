@@ -261,6 +261,7 @@ These entries explain most of today's design.
 - [Checking restores, status changes, interrupted moves and subscriptions](measurements/checking-procedures.md)
 - [Comparing answers with the reference AppView and PDS](measurements/comparison-with-the-reference.md)
 - [Does a takedown outlast a move in a view? (not a bug)](measurements/takedown-status-after-a-move.md)
+- [Finding four mechanisms from the architecture page alone](measurements/newcomer-check-of-the-architecture.md)
 - [First use from the documentation alone](measurements/newcomer-check.md)
 - [Independent check of identity barriers](measurements/independent-check-of-barriers.md)
 - [Independent check of the promises](measurements/independent-check.md)
