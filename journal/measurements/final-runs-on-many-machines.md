@@ -6,3 +6,40 @@
    41 probes that failed in the directory's outage late in a view, or in the probe's own paging? 33 machines.
 2. When no fill waits for the slowest partition, does one view of 30 million accounts answer 250,000 reads a second? `synthetic/target.yaml`, on about 47 machines.
 3. Do the views of the whole network now stay on their mirrors, and does its purge pass? `network.yaml`, on 113 machines, only if the purges of the first question pass.
+
+Every figure is from one run.
+
+## `overload.yaml`
+
+33 machines with 193 cores, seed 41, with the outages as pauses. **It met 12 of 19 thresholds**; one miss is a generator that was 13 ms late. No read failed, no answer was wrong, and `mumble check`
+found no violation in 323 repositories. The machines lost more time than in the earlier runs: 61% at one indexer and one query node while no fault was active.
+
+| Phase in the healthy window, ms | Typical (p50) | Its limit | Slowest 1% (p99) | Its limit |
+|---|---|---|---|---|
+| The host has answered | 80 | | 196 | |
+| The first view shows it | 210 | | 321 | |
+| Two of the three views | 270 | | 364 | |
+| **The last view: freshness** | **338** | **254** | **614** | **302** |
+
+The last view at p99 was the one on those two machines. The two others had 356 and 369 ms.
+
+| Machines, in the single purge | Count | Computing, % | Kernel | Network | Disk | Stolen (most) | Idle |
+|---|---|---|---|---|---|---|---|
+| The largest host | 3 | 23 | 11 | 9 | 1 | 22 (32) | 35 |
+| Other hosts | 9 | 21 | 15 | 12 | 2 | 17 (54) | 33 |
+| Relays | 3 | 23 | 12 | 8 | 1 | 20 (33) | 37 |
+| Indexers of `view-0` | 2 | 33 | 9 | 5 | 1 | 30 (46) | 23 |
+| Views of one process | 2 | 52 | 11 | 9 | 0 | 12 (19) | 15 |
+
+| Window | Freshness p50, p99, ms | Miss, and its cause |
+|---|---|---|
+| Burst of 24,000 commits/s; after it | 737, 2,294; 351, 540 | |
+| Batched purge | 358, 558 | Deletes took 1.0 s at p99 in the partitioned view, and 16 and 27 s in the views of one process, whose machines were 84% busy or stolen. |
+| Single purge | 568, 3,625 | Three thresholds. The hosts refused 0.06% of the deletes, against 4.7% before, although [their leaders were hardly spread](../decisions/leaders-spread-over-machines.md). |
+| Replay; import | 348, 671; 461, 886 | |
+| After the directory's outage | 17,695, 44,892 | No threshold. The partitioned view had caught up after about 10 s, and the views of one process needed 30 and 50 s. |
+| Outages of two relays and of a host, the others | 568, 2,478; 374, 3,932 | Both thresholds, in the views of one process. |
+
+**The probes that failed in the directory's outage are late in a view.** All 49 were in the slowest view. A new counter shows that in 20 searches a view had the revision, and the probe
+ran out of time or pages in the timeline. That view used 3.4 cores before the outage and 4.2 after it, on a machine with 14% idle and 24% stolen time. So it had under one spare core for 240,000 commits.
+My first guess had been the probe's paging alone.
