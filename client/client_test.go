@@ -13,10 +13,8 @@ import (
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/daemon"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/view"
+	"mumble.social/mumble/internal/view/viewtest"
 )
 
 func signUp(t *testing.T, host *hosttest.Host, options client.Options) *client.Client {
@@ -32,9 +30,7 @@ func signUp(t *testing.T, host *hosttest.Host, options client.Options) *client.C
 func startNetwork(t *testing.T, options client.Options) *client.Client {
 	directory := identitytest.Start(t)
 	host := hosttest.Start(t, directory.URL)
-	reader := daemontest.Start(t, "view", func(node *daemon.Node) (*view.View, error) {
-		return view.Open(node, view.Config{DirectoryURL: directory.URL, Relays: []string{host.URL}, CacheBytes: 32 << 20})
-	}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
+	reader := viewtest.Start(t, directory, host.URL)
 	options.ViewURL = reader.URL
 	return signUp(t, host, options)
 }

@@ -8,18 +8,15 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/host/hosttest"
-	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/view"
+	"mumble.social/mumble/internal/view/viewtest"
 )
 
 func TestDelayedNotificationArrivesAsUnread(t *testing.T) {
 	directory := identitytest.Start(t)
 	host := hosttest.Start(t, directory.URL)
-	reader := daemontest.Start(t, "view", func(node *daemon.Node) (*view.View, error) {
-		return view.Open(node, view.Config{DirectoryURL: directory.URL, Relays: []string{host.URL}, CacheBytes: 32 << 20})
-	}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
+	reader := viewtest.Start(t, directory, host.URL)
 	host.HostConfig.ViewURL = reader.URL
 	host.Restart()
 	alice, start := signUp(t, host, client.Options{}), time.Now().UTC()

@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
-	"mumble.social/mumble/internal/view"
+	"mumble.social/mumble/internal/view/viewtest"
 )
 
 // userShell runs commands in this process, with a credentials file of its own.
@@ -65,9 +65,7 @@ func decodeOutput[T any](t *testing.T, output string) (value T) {
 func startUserNetwork(t *testing.T) (first, second *hosttest.Host) {
 	directory := identitytest.Start(t)
 	first, second = hosttest.Start(t, directory.URL), hosttest.Start(t, directory.URL)
-	reader := daemontest.Start(t, "view", func(node *daemon.Node) (*view.View, error) {
-		return view.Open(node, view.Config{DirectoryURL: directory.URL, Relays: []string{first.URL, second.URL}, CacheBytes: 32 << 20})
-	}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
+	reader := viewtest.Start(t, directory, first.URL, second.URL)
 	t.Setenv("MUMBLE_DIRECTORY", directory.URL)
 	t.Setenv("MUMBLE_VIEW", reader.URL+"/")
 	return first, second
