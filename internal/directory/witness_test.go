@@ -34,7 +34,12 @@ func TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange(t *testing.T) {
 	t.Parallel()
 	group := startGroup(t, 3)
 	account, other := group.CreateAccount("alice.test", hostURL), group.CreateAccount("bob.test", hostURL)
+	first := group.CreateAccount("erin.test", hostURL)
 	group.setLocalWitnesses(true)
+	firstUpdate, err := plc.NewUpdate(first.Head, first.Data.WithHandle("frank.test"), first.RotationKey)
+	requireNoError(t, err)
+	// The leader refuses changes until its first poll after the restarts has succeeded.
+	daemontest.WaitUntil(t, "the leader accepts a change", func() error { return group.PLC.Submit(t.Context(), first.DID, firstUpdate) })
 	view := identitytest.StartReplica(t, identity.Config{DirectoryURL: group.URL}, func(config *daemon.Config) { config.AllowPrivateNetwork = true })
 	for range 20 {
 		group.RotateKey(account)

@@ -43,17 +43,25 @@ func stall(r *http.Request) {
 func TestFillOvertakesAPausedMember(t *testing.T) {
 	var pausedHost atomic.Pointer[string]
 	partition := startMembers(t, func(w http.ResponseWriter, r *http.Request) {
-		if pausedHost.CompareAndSwap(nil, &r.Host); *pausedHost.Load() == r.Host {
+		if *pausedHost.Load() == r.Host {
 			stall(r)
 			return
 		}
 		WriteBinary(w, wire.AppendFillResponse(nil, nil, &viewstate.FillResponse{Position: viewstate.FeedPosition{FeedID: 7}}))
 	})
+	members := *partition.members.Load()
+	for _, member := range members[1:] {
+		member.setCondition(conditionSlow) // The call starts with the paused member.
+	}
+	pausedHost.Store(new(strings.TrimPrefix(members[0].URL(), "http://")))
 	if response, err := partition.Fill(t.Context(), viewstate.FeedPosition{}, nil); err != nil || response.Position.FeedID != 7 {
 		t.Fatalf("Fill = %+v, %v; expected the answer of another member", response, err)
 	}
 	if next := partition.rankMembers(false)[0].URL(); next == "http://"+*pausedHost.Load() {
 		t.Errorf("the next call would start with the paused member %s", next)
+	}
+	if condition := members[0].condition.Load(); condition != conditionSlow {
+		t.Errorf("the paused member has condition %d, expected %d", condition, conditionSlow)
 	}
 }
 
