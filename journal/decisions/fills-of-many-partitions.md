@@ -49,4 +49,4 @@ One earlier run of each had no reserved processors, and a p99 of 51 ms before an
 - **A limit of turns that adapts to latency.** Turns that are bounded by memory are simpler, but when the indexers are the bottleneck, 4,096 reads wait longer than 512 did.
 - **Every post needs its counts from every partition,** so the slowest one still sets the latency of a cold page.
 
-None of this has been measured at full size. The kernel of the test machine has no `netem`.
+None of this has been measured at full size. The kernel of the test machine has no `netem`. [Queues for each partition](fill-queues.md) have since replaced the batches that waited for all calls.
