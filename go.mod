@@ -153,3 +153,6 @@ require (
 )
 
 tool mumble.social/mumble/cmd/mumble
+
+// npm changes these directories while the linters run.
+ignore node_modules
