@@ -47,17 +47,23 @@ func TestErasureKeepsEntriesThatReplacedItsLastOnes(t *testing.T) {
 		}))
 	}
 	cluster.Start()
+	snapshots := make(map[*listInstance]replication.Snapshot) // They delay the pass, whichever member leads after the command.
+	for _, member := range cluster.Members {
+		snapshot, err := member.Service.NewSnapshot()
+		requireNoError(t, err)
+		snapshots[member] = snapshot
+	}
+	appendValue(t, cluster.Members[0], "erase=m")
+	requireSameEvents(t, cluster.Members)
 	former, followers := cluster.WaitForLeader()
-	snapshot, err := former.Service.NewSnapshot() // Delays the pass.
-	requireNoError(t, err)
-	appendValue(t, former, "erase=m")
 	network.setDisconnected(former.Config.Listen, true)
 	for range 100 {
 		former.Service.Propose([]byte("u=1"), nil)
 	}
+	requireNoError(t, errors.Join(snapshots[followers[0]].Close(), snapshots[followers[1]].Close()))
 	waitForUnreadiness(t, former, "no leader")
 	observedMember.Store(former)
-	requireNoError(t, snapshot.Close())
+	requireNoError(t, snapshots[former].Close())
 	<-sealed
 	blockedMember.Store(former)
 	appendValue(t, followers[0], "a=1")

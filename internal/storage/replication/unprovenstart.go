@@ -22,8 +22,8 @@ type startCheck struct {
 	SkippedSeq int64 `json:"skippedSeq"`
 }
 
-// IsSkippedSeq reports whether seq is among the numbers that the last start without a proof has skipped. Only an event
-// that the disks have lost can have such a number.
+// IsSkippedSeq reports whether seq is among the numbers that the last start without a proof has skipped, or earlier ones
+// with no event in between. Only an event that the disks have lost can have such a number.
 func (g *Group) IsSkippedSeq(seq int64) bool {
 	service := g.archiver.service.Load()
 	return service.Check.Rollback > 0 && seq >= service.Check.SkippedSeq && seq < service.FirstSeq
@@ -83,8 +83,13 @@ func (g *Group) skipReservedSeqs(ctx context.Context, rollbacks rollback.Record)
 		if err != nil {
 			return false, err
 		}
-		service.Check, service.FirstSeq = startCheck{Rollback: rollbacks.LastUnproven, SkippedSeq: g.GetNextSeq()}, manifest.ReservedSeq+1
-		if hasLaterCopy := g.archiver.hasLaterCopy; hasLaterCopy != nil && rollbacks.GetContinuity() != StateRestored {
+		check := startCheck{Rollback: rollbacks.LastUnproven, SkippedSeq: g.GetNextSeq()}
+		// Each member suspects a rollback of its own, so a check can follow another before any event, and before the role has seen its result.
+		if previous := service.Check; previous.Rollback > 0 && check.SkippedSeq == service.FirstSeq {
+			check.SkippedSeq, check.IsBehind = previous.SkippedSeq, previous.IsBehind && previous.Rollback > rollbacks.LastRecovered
+		}
+		service.Check, service.FirstSeq = check, manifest.ReservedSeq+1
+		if hasLaterCopy := g.archiver.hasLaterCopy; hasLaterCopy != nil && !check.IsBehind && rollbacks.GetContinuity() != StateRestored {
 			checkCtx, cancel := activetime.WithTimeout(ctx, diskCheckTimeout)
 			defer cancel()
 			service.Check.IsBehind = hasLaterCopy(checkCtx)
