@@ -494,6 +494,7 @@ These entries explain most of today's design.
 - [FutureCursor lowered the seq that a relay had stored for a host](bugs/future-cursor-lowers-stored-seq.md)
 - [The backup of an empty node replaced a complete backup](bugs/backup-of-empty-node-replaces-backup.md)
 - [The final upload omitted the last commit](bugs/final-upload-omits-last-commit.md)
+- [A second suspicion discarded the result of a check](bugs/second-suspicion-discards-a-check.md)
 - [The first commit after a restore declares the revisions that it skips](bugs/first-commit-after-a-restore.md)
 - [The former group served beside a restored host](bugs/former-group-after-restore.md)
 - [The import of a restored head leaves `RepoBehind`](bugs/import-of-the-restored-head.md)
