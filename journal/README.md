@@ -58,6 +58,7 @@ These entries explain most of today's design.
 - [The order of a sign-up's two writes](decisions/publishing-a-sign-up.md)
 - [What a commit costs a host](decisions/host-cost-per-commit.md)
 - [What a host adds to the tail of freshness](decisions/tail-of-host-writes.md)
+- [What makes the tail of freshness at peak](measurements/tail-of-freshness-at-peak.md)
 - [Which services the host keeps private state for](decisions/proxy-to-other-services.md)
 
 ### Moves between hosts

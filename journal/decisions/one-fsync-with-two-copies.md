@@ -1,5 +1,7 @@
 # One fsync for each commit of a single host, with two copies
 
+**This design was [removed](#decision).** Its code is in 7ba3934d and b2bc6521.
+
 ## Problem
 
 A sole voter synced its log, and then a mark with the log's length, so that [damage to the last commit](../bugs/damaged-last-commit.md) could not pass for an
@@ -51,3 +53,9 @@ Eight hosts, 1,250 commits/s, three relays and a view. Both versions ran at the 
 | Two copies | 682 | 8.4 | 5.8, 30 | 16.4, 53 |
 
 I had expected 6% of the CPU time, and it is 3.5%: a shorter commit collects a smaller batch, so there are more of them. The gain is in time.
+
+## Decision
+
+The last row of the table is damage that 68e91c97 reports and this design does not, and detection must not get weaker. One fsync cannot close it: only a second file that is durable *before the
+acknowledgement* can show that the first has lost a whole write. So e927d346 returns to the log and then the mark, and gives up the gains above. No release had the format.
+`TestLossOfTheLastSyncedWriteToTheLogIsReported` fails with two copies and passes with the mark.

@@ -35,5 +35,15 @@ Each of the 13 to 18 handle changes during a wave succeeded.
 **Wrong guesses and failures.** The views' delay looked like the cost of the benchmark's own reads, but those take 0.03 s. A first run never saw every spammer hidden. It selected only networks with more than
 one account, which probably missed a late one; that was not confirmed, and it did not recur with one prefix. Closing reports broke the simulation's model, which now also reads the closed ones.
 
-**What stands in the way.** With 20 posts each, three of four runs miss the goal of 2 s for the views. A view's repairs end with the command, but its applier then runs for 2.5 s more: 47% of the
+**The views' delay.** With 20 posts each, three of four runs miss the goal of 2 s for the views. A view's repairs end with the command, but its applier then runs for 2.5 s more: 47% of the
 view's samples, mostly `sweepEntries`, which removes each hidden account's index entries before the next status is applied. A deletion costs five times a takedown, which has not been profiled.
+
+The status alone hides an account, so a batch with over 16 inactive accounts now leaves their entries to the bounded jobs. Counts are marked as partial until those finish, as for one large account.
+
+| Version, three runs each with 20 posts | Until both views hide all, s |
+|---|---|
+| Before | 2.0 to 2.2 |
+| With that rule alone (71701e26), alternating | 2.0 to 2.1. I had missed that the engine put at most 16 changes of status in a batch. |
+| With a deactivation weighing 4 instead of 64 in a batch (86afb52b) | 0.04 to 0.05 |
+
+**What stands in the way.** The entries cost as much as before, about 2 s. A `reinstate` that follows at once shares the applier with their removal, and views then take 4.0 to 4.6 s instead of 2.8 to 3.2.

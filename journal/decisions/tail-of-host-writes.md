@@ -25,7 +25,7 @@ The versions of each row ran at the same time, once, on a VM that other work kep
 | A snapshot that nothing waits for writes at most 16 MiB/s | 18.6 / 15.3 over the minute; at most 54 / 42 in the seconds of the snapshot. That build has other small changes too. | It takes about 20 s instead of 4 | Yes |
 | `GOGC=300` | 23.4 / 18.9 | 460 MB more, of 850 | No |
 | `GOMAXPROCS=4` | 23.4 / 11.6 | 5% more CPU time. Eight small hosts also took 5.6% more, and gained nothing. | No: only a run at full size can weigh that |
-| [One fsync](one-fsync-with-two-copies.md), with eight small hosts on a disk | 39 / 30 | | Yes |
+| [One fsync](one-fsync-with-two-copies.md), with eight small hosts on a disk | 39 / 30 | One kind of damage went unreported | No |
 | A directory store syncs a large object every 2 MiB | Not measured. Tables are written so [for the same reason](../bugs/write-stalls.md). | | Yes |
 
 A large snapshot pauses for at most 10 minutes in all, because it delays erasure while it is open.
