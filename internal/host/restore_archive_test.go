@@ -599,22 +599,33 @@ func TestRestoreToAPointInTimeSignsAboveTheLaterCommits(t *testing.T) {
 }
 
 func TestRestoreToAPointInTimeRevivesNoRevokedToken(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
-	operator := f.createOperator("former", administration.RoleAdmin)
-	f.waitUntilArchived()
-	at := time.Now()
-	daemontest.WaitUntil(t, "the clock has advanced", func() error {
-		if elapsed := time.Since(at); elapsed < 10*time.Millisecond {
-			return fmt.Errorf("elapsed=%v", elapsed)
-		}
-		return nil
-	})
-	f.check(f.call(f.host.NewAdminClient(), administration.MethodRevokeToken, object{"name": "former"}))
-	f.loseMachines()
-	f.restoreArchive(f.host.Config.DataDir, at)
-	f.cluster.Start()
-	if err := operator.Query(t.Context(), administration.MethodListAuditLog, nil, nil); err == nil || xrpc.ToError(err).Status != http.StatusUnauthorized {
-		t.Errorf("the revoked token gives the error %v, expected status 401", err)
+	for _, isRepeated := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRepeated=%t", isRepeated), func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+			operator := f.createOperator("former", administration.RoleAdmin)
+			f.waitUntilArchived()
+			at := time.Now()
+			daemontest.WaitUntil(t, "the clock has advanced", func() error {
+				if elapsed := time.Since(at); elapsed < 10*time.Millisecond {
+					return fmt.Errorf("elapsed=%v", elapsed)
+				}
+				return nil
+			})
+			f.check(f.call(f.host.NewAdminClient(), administration.MethodRevokeToken, object{"name": "former"}))
+			f.loseMachines()
+			if isRepeated { // The first result never starts, and the second restore names no time.
+				f.restoreArchive(t.TempDir(), at)
+				at = time.Time{}
+			}
+			f.restoreArchive(f.host.Config.DataDir, at)
+			f.cluster.Start()
+			if err := operator.Query(t.Context(), administration.MethodListAuditLog, nil, nil); err == nil || xrpc.ToError(err).Status != http.StatusUnauthorized {
+				t.Errorf("the revoked token gives the error %v, expected status 401", err)
+			}
+			successor := f.createOperator("successor", administration.RoleAdmin)
+			f.restoreLostMachines()
+			f.check(successor.Query(t.Context(), administration.MethodListAuditLog, nil, nil))
+		})
 	}
 }
 

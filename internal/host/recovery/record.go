@@ -144,9 +144,6 @@ func (r record) beginTerm(start termStart) record {
 		r.Cause = cause
 	}
 	if r.MergesSeals = r.MergesSeals || mergesSeals; start.continuity == replication.StateRestored {
-		if start.restoration.IsPointInTime && !r.IsPointInTime { // The interrupted recovery may have kept the codes and tokens.
-			r.RevokedCause = ""
-		}
 		r.IsRestore, r.IsPointInTime = true, start.restoration.IsPointInTime
 	}
 	return r

@@ -99,11 +99,3 @@ func TestPowerLossAfterAPointInTimeRestoreComparesNoPeerUntilEveryHeadIsSigned(t
 		t.Errorf("record = %+v, expected a comparison once every head is signed", next)
 	}
 }
-
-func TestPointInTimeInsideARecoveryRevokesAgain(t *testing.T) {
-	interrupted := record{Phase: PhaseRecovering, Cause: CauseArchive, RevokedCause: CauseArchive, IsRestore: true}
-	start := termStart{continuity: replication.StateRestored, restoration: replication.Restoration{IsFromArchive: true, IsPointInTime: true}}
-	if next := interrupted.beginTerm(start); !next.needsRevocation() {
-		t.Errorf("record = %+v, expected an outstanding revocation", next)
-	}
-}

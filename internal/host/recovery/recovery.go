@@ -237,7 +237,7 @@ func (r *recoveryRun) attempt(ctx context.Context) error {
 	if err := r.followDirectory(ctx, slices.Collect(maps.Keys(r.sealedRevs))); err != nil && stored.Cause.isKnownOld() {
 		return fmt.Errorf("following the directory: %w", err)
 	}
-	if err := r.revokeAccess(ctx); err != nil {
+	if err := cmp.Or(r.revokeAccess(ctx), r.revokeCodesAfterPointInTime(ctx)); err != nil {
 		return err
 	}
 	var command state.Command

@@ -128,7 +128,7 @@ func (r *replica) beginIncarnation(service serviceState, term, lastIndex uint64,
 
 func newRestoredService(grant logarchive.Grant, isPointInTime bool) serviceState {
 	return serviceState{
-		ID: grant.ServiceID, IsRegistered: true, Incarnation: grant.Incarnation, FirstSeq: grant.FirstSeq,
+		ID: grant.ServiceID, IsRegistered: true, Incarnation: grant.Incarnation, FirstSeq: grant.FirstSeq, PointInTimeIncarnation: grant.PointInTimeIncarnation,
 		Restoration: Restoration{IsFromArchive: true, IsPointInTime: isPointInTime},
 	}
 }

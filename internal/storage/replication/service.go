@@ -30,6 +30,8 @@ type serviceState struct {
 	FirstSeq    int64       `json:"firstSeq,omitempty"`
 	Restoration Restoration `json:"restoration,omitzero"`
 	Check       startCheck  `json:"check,omitzero"`
+	// PointInTimeIncarnation is that of the archive's record when the incarnation began.
+	PointInTimeIncarnation uint64 `json:"pointInTimeIncarnation,omitempty"`
 }
 
 func (s serviceState) encode() []byte {
@@ -57,6 +59,12 @@ func (g *Group) Incarnation() uint64 { return g.archiver.service.Load().Incarnat
 
 // GetRestoration is meaningful while Continuity is StateRestored.
 func (g *Group) GetRestoration() Restoration { return g.archiver.service.Load().Restoration }
+
+// GetPointInTimeIncarnation returns the last incarnation that a restore to a point in time began, or 0. Later restores
+// keep it, so a role can finish what such a restore requires even if that incarnation never ran.
+func (g *Group) GetPointInTimeIncarnation() uint64 {
+	return g.archiver.service.Load().PointInTimeIncarnation
+}
 
 // IsRestoredFromArchive returns GetRestoration().IsFromArchive.
 func (g *Group) IsRestoredFromArchive() bool { return g.GetRestoration().IsFromArchive }

@@ -31,6 +31,8 @@ type Manifest struct {
 	Origin string `json:"origin,omitempty"`
 	// ReplacedIncarnation is the last one that an operator's restore has ended. Its disks must not start again.
 	ReplacedIncarnation uint64 `json:"replacedIncarnation,omitempty"`
+	// PointInTimeIncarnation is the last one that began before the end of the log.
+	PointInTimeIncarnation uint64 `json:"pointInTimeIncarnation,omitempty"`
 	// Term is the highest one with which a restore or a sole voter has started.
 	Term uint64 `json:"term,omitempty"`
 	// Runs has the last known process of each member, by URL.

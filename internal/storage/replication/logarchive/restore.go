@@ -205,6 +205,8 @@ type Grant struct {
 	Incarnation uint64
 	Term        uint64
 	FirstSeq    int64 // Above every sequence number of the earlier incarnations.
+	// PointInTimeIncarnation is that of the Manifest.
+	PointInTimeIncarnation uint64
 }
 
 // TakeOver raises the incarnation, fences the log, passes its remainder to the target, and starts a timeline there.
@@ -245,6 +247,9 @@ func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 	grant.Term = claim.SelectTerm(max(r.manifest.Term, r.Position.ID.Term))
 	timeline := Timeline{Number: former.getLastTimeline().Number + 1, Parent: r.ancestry[0].Number, Start: r.Position, StartedAt: r.log.now()}
 	timeline.Start.Segment = fence + 1
+	if grant.PointInTimeIncarnation = r.manifest.PointInTimeIncarnation; r.IsPartial() {
+		grant.PointInTimeIncarnation = grant.Incarnation
+	}
 	return grant, r.log.retryRequest(ctx, func() error {
 		_, err := r.log.UpdateManifest(ctx, func(manifest *Manifest) error {
 			if manifest.Incarnation != grant.Incarnation {
@@ -252,6 +257,7 @@ func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 			}
 			if manifest.getLastTimeline().Number < timeline.Number {
 				manifest.Timelines, manifest.Term = append(manifest.Timelines, timeline), grant.Term
+				manifest.PointInTimeIncarnation = grant.PointInTimeIncarnation
 				manifest.Fences = append(manifest.Fences[max(len(manifest.Fences)+1-maxFences, 0):], fence)
 			}
 			return nil
