@@ -43,3 +43,22 @@ The last view at p99 was the one on those two machines. The two others had 356 a
 **The probes that failed in the directory's outage are late in a view.** All 49 were in the slowest view. A new counter shows that in 20 searches a view had the revision, and the probe
 ran out of time or pages in the timeline. That view used 3.4 cores before the outage and 4.2 after it, on a machine with 14% idle and 24% stolen time. So it had under one spare core for 240,000 commits.
 My first guess had been the probe's paging alone.
+
+The purges failed, so the third question was skipped: the whole network has 24 such views, and would only repeat that.
+
+## One view of 30 million accounts, on 14 query nodes
+
+`synthetic/target.yaml` with [a queue of fills for each partition](../decisions/fill-queues.md), 14 query nodes and 16 generators of 8 cores: 51 machines with 362 cores. No query node had AVX-512.
+**It fails 9 of its 10 thresholds.** No answer was wrong, all 600,000 damaged repositories were repaired after 96 s, and no other was fetched. The backfill took about 670 s.
+
+| Window | Reads answered per second | Failed | Query nodes: computing, kernel, network, stolen, idle, % | Partitions: the same | The tunnel's thread on a query node, cores |
+|---|---|---|---|---|---|
+| Medium, at 60,000 first pages/s | 77,600, against 30,700 before | 4%, against 55% | 28, 14, 11, 4, 42 | 33, 11, 9, 4, 41 | 0.6 |
+| Peak, at 180,000 | 111,000, against 95,900 | 47% | 52, 20, 15, 6, 7 | 21, 7, 7, 1, 64 | 0.92 to 0.94 on all 14 |
+
+The cold start no longer collapses: in the last 10 s of the medium window, the generator that I watched had no failed read. At the peak, a call for a fill took 155 ms at a query node while the partitions were two thirds idle,
+and four of five refusals were for too many fills. A profile of a query node has no single cause: 29% reading the cache, 18% system calls, 10% allocation, 7% faulting in new memory, 6% tokens, 6% compression and 5% sending refusals.
+
+The tunnel that carries a machine's traffic has one thread, which was saturated on every query node, so fills may have queued behind responses there. That raises another question:
+
+4. Is the limit at the peak that of one machine's network, or of the view? `synthetic/target-wide.yaml` has 30 smaller query nodes, on 75 machines.
