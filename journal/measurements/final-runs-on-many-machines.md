@@ -49,7 +49,7 @@ The purges failed, so the third question was skipped: the whole network has 24 s
 ## One view of 30 million accounts, on 14 query nodes
 
 `synthetic/target.yaml` with [a queue of fills for each partition](../decisions/fill-queues.md), 14 query nodes and 16 generators of 8 cores: 51 machines with 362 cores. No query node had AVX-512.
-**It fails 9 of its 10 thresholds.** No answer was wrong, all 600,000 damaged repositories were repaired after 96 s, and no other was fetched. The backfill took about 670 s.
+**It fails 9 of its 10 thresholds.** No answer was wrong, all 600,000 damaged repositories were repaired after 96 s, and no other was fetched. The backfill took 610 s.
 
 | Window | Reads answered per second | Failed | Query nodes: computing, kernel, network, stolen, idle, % | Partitions: the same | The tunnel's thread on a query node, cores |
 |---|---|---|---|---|---|
