@@ -236,3 +236,41 @@ These runs had load averages of 70 to 500 on 32 processors.
 | `TestNewAccountThatNoListingHasReportedIsNotFetchedAfterARestart`, 4 of 50 | It could stop the engine before the account was stored. | It waits for that; 0 of 50. |
 | `TestRelayRefusesAnotherRelaysCursor`, once | It subscribed before the relay was ready. | It waits for that. |
 | `TestBurstIsDownloadedAboutOnceAndOnlyForOwnSlots`, once, with the race detector | The test got a quarter of a processor. Pages timed out, and were downloaded again. | None. |
+
+## Delays at random call sites
+
+Load and pauses stop every goroutine alike, so they rarely change an order: 1,791 single-test runs with pauses of up to 1.5 s had one failure, a slow test's timeout.
+We therefore built the tests with an overlay of the runtime, which is not in the repository. It sleeps after a goroutine is started or woken, after it wakes another, and after a write.
+A seed selects a share of the call stacks, from a half to a hundredth. The n-th event of such a stack sleeps with probability 2/(4+n), so rare events are delayed and hot loops are not.
+The longest delay was 10 ms to 1 s. The same seed and binary repeated one failure in 4 of 48 runs.
+
+The loops made about 17,600 runs of one test without the race detector, 2,400 with it, and 450 of the end-to-end tests, at load averages of 100 to 1,000 on 32 processors.
+They did not include `internal/storage/replication`.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestRollingRestartBehindTheSuppliedProxyFailsNoRequest`, once: nginx saw a reset | **The product was wrong**, by reading. A stopping node closed its listener 150 ms after refusing new connections, whether or not it had accepted the earlier ones. | It waits up to 3 s while a request is unread. `TestShutdownAnswersARequestThatIsNotAcceptedYet` failed with the same reset. |
+| `TestLateCommitIsReplayedOrListedAndSuperseded`, 2 of 8 | The relay lacked a commit that the view had. We infer that the view, which had just started, fetched it from the host. | This test and two like it wait for the relay too; 0 of 36. |
+| `TestReadsIncludeOwnWrites`, 2 of 12 | Its only read preceded the new view's first listing of the host, and rightly got 503. | `viewtest.Start` waits for that listing, also for the tests of the user commands. |
+| `TestFillOvertakesAPausedMember`, 1 of 10 | The hedge arrived before the first attempt, so the test paused the wrong member. | The test fixes the ranking. |
+| `TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange`, 1 of 9 | A poll of the witnesses had failed, probably during the restarts, so a change was refused. | It waits until one change is accepted. |
+| `TestJetstreamCursorFromABurstSkipsNoEvent`, once, after six minutes | Each of its 100 waits replayed the whole feed. It was at about its last one. | It waits with a live subscription: 47 s of CPU time instead of 102. |
+| `TestActivationAdoptsTheCommitsThatARelayAcceptedBeforeTheMove`, 1 of over 100 | The relay's stream delivered nothing for seconds, so it fetched an export and did not retain the commit. | **Not traced.** |
+| `TestOldStateCatchesUpFromCopiesAndReplicasResume`, once, with the race detector | It needs 150 s of CPU time and had one processor, so requests timed out. | None. |
+| A test of `test/peers`, once | The reference PDS took over a minute to start, at a load average of 700. | None. |
+
+Three changes to the harness come from reading, not from a failure. Each test process has its own network namespace, because another could take the ephemeral port of a server that it has stopped.
+Compilers run under `nice`. `go.mod` ignores `node_modules`, which npm changes while `go vet` walks the tree.
+We rejected a memory file system for the tests' data: the slowest of 1,579 syncs took 97 ms at a load average of 230.
+
+### The simulation's seeds depended on the environment
+
+`TestSeedRepeatsExactly` compares two runs with the same environment, so it could not show this. A seed that passed before a submission could take another schedule in CI.
+
+| Difference between two runs | Seeds with another trace |
+|---|---|
+| 70 more environment variables | 6 of 24 |
+| The child inherits no variable; another checkout and temporary directory | 6 of 40 |
+| The child also cannot read its binary's path, which protobuf does at initialization | 0 of 40, and 0 of 16 with the race detector |
+
+Both shifted heap addresses, which order the maps that have pointer keys. The last row also varied `GOFLAGS` and the number of processors.

@@ -27,7 +27,7 @@ network and an in-memory object store. [Testing](../../docs/testing.md#simulatio
 
 The prototype repeated a seed's faults but not its timing: 4 different histories in 10 runs. Its study concluded that exact replay means
 rewriting the concurrency of every role. That was wrong. `go build -overlay` can replace files of the runtime for one build, and
-[14 edits](../../test/simulation/overlay/runtime.go) suffice, with `GOMAXPROCS=1` and no garbage collection.
+[15 edits](../../test/simulation/overlay/runtime.go) suffice, with `GOMAXPROCS=1` and no garbage collection.
 
 | Step | Seeds whose two traces differed |
 |---|---|
