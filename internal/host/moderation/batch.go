@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -10,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // The methods that change a Batch of accounts. Each is idempotent, and changes each account atomically and on its own.
@@ -105,6 +107,10 @@ func (s service) newBatchHandler(action batchAction) xrpc.HandlerFunc {
 		if len(failures) == 1 && failures[0] != nil && isTransient(failures[0]) {
 			return failures[0]
 		}
+		// Until a term has an event, only a request with a ticket is not overtaken, so a new request would fail again.
+		if index := slices.IndexFunc(failures, replication.IsOvertaken); index >= 0 && replication.GetTicket(r) == "" && !hasChange(output.Results, failures) {
+			return failures[index]
+		}
 		completed := make(map[string]bool)
 		for index, failure := range failures {
 			if result := &output.Results[index]; failure == nil {
@@ -121,6 +127,16 @@ func (s service) newBatchHandler(action batchAction) xrpc.HandlerFunc {
 		}
 		return xrpc.WriteJSON(w, output)
 	}
+}
+
+// hasChange reports whether an account was changed, or may have been. A repeated request would not report that.
+func hasChange(results []Result, failures []error) bool {
+	for index, result := range results {
+		if result.IsChanged && !replication.IsOvertaken(failures[index]) {
+			return true
+		}
+	}
+	return false
 }
 
 func isTransient(err error) bool { return xrpc.ToError(err).Status >= http.StatusInternalServerError }
