@@ -255,6 +255,7 @@ These entries explain most of today's design.
 - [A review of the tests that changed with the archive](measurements/review-of-changed-tests-archive.md)
 - [A review of the tests that changed with the redesigns](measurements/review-of-changed-tests-redesigns.md)
 - [A review of the tests that changed with the tuning of the main paths](measurements/review-of-changed-tests-tuning.md)
+- [A review of the tests that changed with media and the fill queues](measurements/review-of-changed-tests-final.md)
 - [A timeline lacked its last post during a move (not reproduced)](measurements/timeline-without-its-last-post.md)
 - [An independent check after the tuning](measurements/independent-check-of-the-tuning.md)
 - [An independent check of procedures](measurements/independent-check-of-procedures.md)
