@@ -577,6 +577,7 @@ These entries explain most of today's design.
 - [A muted list lapsed while its owner was unknown](bugs/muted-list-lapses.md)
 - [A page behind many hidden items timed out](bugs/hidden-items-time-out-a-page.md)
 - [A page of muted notifications kept older ones unread](bugs/muted-notifications-keep-badge.md)
+- [A page showed only the older posts of an account that had just been confirmed](bugs/account-confirmed-during-an-assembly.md)
 - [A query node with a lagging feed reported no staleness](bugs/lagging-query-node-reports-no-staleness.md)
 - [A read with a minimum revision gave 401 or an empty timeline](bugs/first-read-of-a-new-account.md)
 - [A refused quote notified once its subject was deleted](bugs/refused-quote-of-a-deleted-post.md)

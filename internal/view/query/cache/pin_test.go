@@ -205,3 +205,45 @@ func TestIndexThatBecomesReadyDuringAReadIsNotUsedForItsPin(t *testing.T) {
 		t.Error(err, violation)
 	}
 }
+
+// A second read replaces the expired cell of an unconfirmed account between two lookups of one assembly.
+func TestAccountThatIsConfirmedDuringAnAssemblyStaysUnconfirmedInIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := querytest.NewNetwork(t, 1, bsky.Indexes())
+		alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+		alice.Partition.SetUnconfirmed(alice.DID)
+		cells, reader := startCache(t, network, 64<<20), new(cache.Reader)
+		// readTwice returns IsUnconfirmed of alice before and after a call of interleave, in the last assembly.
+		readTwice := func(reader *cache.Reader, interleave func()) (isUnconfirmed [2]bool) {
+			err := cells.Read(t.Context(), reader, assembler{func(reader *cache.Reader) {
+				if first := reader.Actor(alice.DID); first != nil {
+					isUnconfirmed[0] = first.IsUnconfirmed
+					interleave()
+					second := reader.Actor(alice.DID)
+					isUnconfirmed[1] = second != nil && second.IsUnconfirmed
+				}
+			}, func() error { return nil }})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return isUnconfirmed
+		}
+		expectConfirmed := func(reader *cache.Reader) {
+			if isUnconfirmed := readTwice(reader, func() {}); isUnconfirmed != [2]bool{} {
+				t.Errorf("IsUnconfirmed = %v in a read after the confirmation, expected false twice", isUnconfirmed)
+			}
+		}
+		isUnconfirmed := readTwice(reader, sync.OnceFunc(func() {
+			alice.Partition.SetUnconfirmed()
+			time.Sleep(time.Second) // The next snapshot treats the cell as expired.
+			bob.Commit()
+			synctest.Wait()
+			expectConfirmed(new(cache.Reader))
+		}))
+		if isUnconfirmed != [2]bool{true, true} {
+			t.Errorf("IsUnconfirmed = %v in one assembly, expected true twice", isUnconfirmed)
+		}
+		expectConfirmed(reader)
+	})
+}

@@ -46,6 +46,9 @@ type Reader struct {
 	prefetching   prefetchState
 	items         itemBuffer
 	unknown       readerUnknowns
+	// provisionalCells has the cells with an expiry that the assembly has used, and is usually nil. Another read's fill can
+	// replace one with a different value for the same snapshot, and a response must not mix the two.
+	provisionalCells map[Key]unsafe.Pointer
 	// err fails the read, whatever the assembly returns.
 	err error
 }
@@ -84,6 +87,11 @@ func (r *Reader) addMiss(key Key, value cell) {
 func find[T any](r *Reader, key Key) *T { return (*T)(r.findValue(key)) }
 
 func (r *Reader) findValue(key Key) unsafe.Pointer {
+	if r.provisionalCells != nil {
+		if value := r.provisionalCells[key]; value != nil {
+			return value
+		}
+	}
 	for {
 		stored := r.store.findHeader(key)
 		if stored == nil || (stored.loadedVersion < r.pin.latestStart || stored.expiry != 0) && r.pin.hasDiscarded(&stored.validity) || !r.requireVersion(stored.firstVersion) {
@@ -93,9 +101,20 @@ func (r *Reader) findValue(key Key) unsafe.Pointer {
 			stored.references.Store(allReferences)
 		}
 		if latest := stored.latest.Load(); latest != removed {
-			return stored.selectValue(latest, r.pin.version)
+			value := stored.selectValue(latest, r.pin.version)
+			if stored.expiry != 0 {
+				r.retainProvisionalCell(key, value)
+			}
+			return value
 		}
 	}
+}
+
+func (r *Reader) retainProvisionalCell(key Key, value unsafe.Pointer) {
+	if r.provisionalCells == nil {
+		r.provisionalCells = make(map[Key]unsafe.Pointer)
+	}
+	r.provisionalCells[key] = value
 }
 
 // Assembler builds a response from a Reader, without I/O or side effects.
@@ -155,7 +174,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 func (r *Reader) assemble(assembler Assembler) error {
 	clear(r.misses)
 	r.items.reset()
-	r.misses, r.needsLaterPin, r.unknown, r.err = r.misses[:0], false, readerUnknowns{}, nil
+	r.misses, r.needsLaterPin, r.unknown, r.provisionalCells, r.err = r.misses[:0], false, readerUnknowns{}, nil, nil
 	return assembler.Assemble(r)
 }
 
@@ -179,5 +198,5 @@ func (r *Reader) release() {
 		r.firstPin.readCount.Add(-1)
 	}
 	clear(r.misses)
-	r.instance, r.store, r.pin, r.firstPin, r.misses = nil, nil, nil, nil, r.misses[:0]
+	r.instance, r.store, r.pin, r.firstPin, r.provisionalCells, r.misses = nil, nil, nil, nil, nil, r.misses[:0]
 }
