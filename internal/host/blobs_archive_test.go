@@ -393,7 +393,7 @@ func TestBlobsMoveFromTheDatabaseToTheArchive(t *testing.T) {
 func TestBlobsStayInTheDatabaseUntilEveryMemberIsUpgraded(t *testing.T) {
 	t.Parallel()
 	f, store := &fixture{TB: t, directory: identitytest.Start(t)}, newBlobStore(t, objectstoretest.NewMemory())
-	open := host.OpenInFormat4
+	open := host.OpenInFormat2
 	f.host = hosttest.Wrap(t, daemontest.New(t, "host", func(node *daemon.Node) (*host.Host, error) {
 		return open(node, host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, CacheBytes: 16 << 20})
 	}))

@@ -53,12 +53,9 @@ type Host struct {
 	recovery   *recovery.Service
 }
 
-// migrations lead to the format versions 3, 4 and 5.
-var migrations = []replication.Migration{contents.IndexLegacyBlobs, nil, nil}
-
 // Open opens the host's state and registers its routes.
 func Open(node *daemon.Node, config Config) (*Host, error) {
-	config.Replication.Migrations = migrations
+	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil, nil} // To state.Format3, Format4 and Format5.
 	return open(node, config)
 }
 

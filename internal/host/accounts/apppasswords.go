@@ -90,7 +90,7 @@ func (s *Service) addAppPassword(r *http.Request, account *state.Repo, view *app
 			return xrpc.InvalidRequest("the account has %d app passwords, which is the limit", MaxAppPasswords)
 		}
 		details.AppPasswords = slices.Insert(details.AppPasswords, created.ID-1, created)
-		return nil
+		return s.Store.RequireFormat(state.Format3, "an app password")
 	})
 	return err
 }

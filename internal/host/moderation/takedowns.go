@@ -141,7 +141,7 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		if input.Takedown == nil || input.Deactivated != nil {
 			return xrpc.InvalidRequest("a record or a blob takes only takedown")
 		}
-		return updateTakedowns(details, t, input.Takedown.Applied)
+		return cmp.Or(s.Store.RequireFormat(state.Format3, "the takedown of a record or blob"), updateTakedowns(details, t, input.Takedown.Applied))
 	})
 	if err == nil && takedown.Applied {
 		_, err = s.closeReports(r, map[string]bool{subject: true}, takedown.Ref, false)

@@ -56,6 +56,9 @@ func (s *server) requireUnusedChallenge(request pushedRequest, formID string) (e
 // issueCode starts the session at once, so that a change of the password also invalidates the code. A form that is
 // submitted twice gets the same code, in whichever order its requests run.
 func (s *server) issueCode(account *state.Repo, request pushedRequest, formID string) (string, error) {
+	if err := s.Store.RequireFormat(state.Format3, "OAuth"); err != nil {
+		return "", err
+	}
 	approved := approval{Grant: request.Grant, DID: account.DID, RedirectURI: request.RedirectURI}
 	if formID == "" {
 		formID = rand.Text()

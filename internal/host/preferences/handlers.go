@@ -124,6 +124,8 @@ func (s *service) replacePreferences(r *http.Request, account *state.Repo, repla
 			isReplaced := preferences.findItem(itemType) >= 0
 			if index := stored.findItem(itemType); index >= 0 && !(isImport && isReplaced) && (!isFromOtherHost || slices.Contains(forbiddenTypes, itemType)) {
 				err = cmp.Or(err, preferences.writeItem(itemType, stored.Items[index]))
+			} else if isReplaced {
+				err = cmp.Or(err, requirePrivateState(s.Store))
 			}
 		}
 		return err

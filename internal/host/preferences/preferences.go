@@ -161,8 +161,12 @@ var privateStateTypes = [...]string{MutesType, BookmarksType, DraftsType}
 func UpdateItem[Value any](b *backend.Backend, r *http.Request, account *state.Repo, itemType string, modify func(*Value) error) error {
 	return storePreferences(b, r, account, func(preferences *Preferences, _ *commit.Change) error {
 		var value Value
-		return cmp.Or(preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
+		return cmp.Or(requirePrivateState(b.Store), preferences.readItem(itemType, &value), modify(&value), preferences.writeItem(itemType, &value))
 	})
+}
+
+func requirePrivateState(store *state.Store) error {
+	return store.RequireFormat(state.Format3, "the storage of mutes, bookmarks and drafts")
 }
 
 func storePreferences(b *backend.Backend, r *http.Request, account *state.Repo, modify func(*Preferences, *commit.Change) error) error {

@@ -37,7 +37,7 @@ var (
 )
 
 const (
-	// seenAtLayout has a fixed width, so text order is time order. From format 4 on, a space and the seenSet can follow it in its row.
+	// seenAtLayout has a fixed width, so text order is time order. From state.Format4 on, a space and the seenSet can follow it in its row.
 	seenAtLayout    = "2006-01-02T15:04:05.000000Z"
 	maxSeenSetBytes = 2048
 	seenSetTimeout  = 3 * time.Second

@@ -5,9 +5,15 @@ import (
 	"mumble.social/mumble/internal/platform/daemon"
 )
 
-// Format5 is the format version of the host's group that adds the archive, the blobs in it, named tokens, references of
-// takedowns, and each account's Signup. A group has version 4 while a member runs the previous release. See replication.Migration.
-const Format5 = daemon.FormatVersion + 3
+// Format versions of the host's group. See replication.Migration.
+const (
+	// Format3 adds private state, app passwords and takedowns of items.
+	Format3 = daemon.FormatVersion + 1
+	// Format4 converts nothing. It adds rows and fields that members of format 3 would ignore or drop.
+	Format4 = daemon.FormatVersion + 2
+	// Format5 adds the archive, the blobs in it, named tokens, references of takedowns, and each account's Signup.
+	Format5 = daemon.FormatVersion + 3
+)
 
 // HasFormat reports whether every member supports version.
 func (s *Store) HasFormat(version int) bool { return s.Group.FormatVersion() >= version }
