@@ -255,6 +255,7 @@ They did not include `internal/storage/replication`.
 | `TestFillOvertakesAPausedMember`, 1 of 10 | The hedge arrived before the first attempt, so the test paused the wrong member. | The test fixes the ranking. |
 | `TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange`, 1 of 9 | A poll of the witnesses had failed, probably during the restarts, so a change was refused. | It waits until one change is accepted. |
 | `TestJetstreamCursorFromABurstSkipsNoEvent`, once, after six minutes | Each of its 100 waits replayed the whole feed. It was at about its last one. | It waits with a live subscription: 47 s of CPU time instead of 102. |
+| `TestStoredAccountsOvertakeTheBackfillOfARateLimitedHost`, 4 of 80 | A log of the requests showed head checks of accounts that the backfill had just stored. They have a repair's priority, and used the reserve. By reading, a listing that overlaps a download requests one, and the test's audit lists continuously. | The backfill comes from one listing, and the proxy answers no later one; 0 of 108. The product is unchanged, so such checks can still use the reserve. |
 | `TestActivationAdoptsTheCommitsThatARelayAcceptedBeforeTheMove`, 1 of over 100 | The relay's stream delivered nothing for seconds, so it fetched an export and did not retain the commit. | **Not traced.** |
 | `TestOldStateCatchesUpFromCopiesAndReplicasResume`, once, with the race detector | It needs 150 s of CPU time and had one processor, so requests timed out. | None. |
 | A test of `test/peers`, once | The reference PDS took over a minute to start, at a load average of 700. | None. |
