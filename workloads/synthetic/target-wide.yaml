@@ -1,20 +1,20 @@
 # target.yaml with more query nodes and generators, for machines whose network takes a part of their processors. For `mumble bench synthetic`
-# on 74 machines with 6 cores and 24 GiB: 24 generators, 30 query nodes, and 20 partitions with 30 GB of disk.
+# on 50 machines: 16 generators and 14 query nodes with 8 cores and 32 GiB, and 20 partitions with 6 cores, 24 GiB and 30 GB of disk.
 name: synthetic-target-wide
 seed: 3
 topology:
-  hosts: 24
+  hosts: 16
   relays: 2
   viewPartitions: 20
-  viewQueryNodes: 30
+  viewQueryNodes: 14
   basePort: 4000
   args:
     indexer: [--cache-bytes, 6GiB, --app, following]
-    view: [--cache-bytes, 8GiB, --compress, all, --app, following]
+    view: [--cache-bytes, 12GiB, --compress, all, --app, following]
   placement:
-    - {nodes: ["directory-*", "host-*", "relay-*"], machines: 24}
+    - {nodes: ["directory-*", "host-*", "relay-*"], machines: 16}
     - {nodes: ["view-0-indexer-*"], machines: 20}
-    - {nodes: ["view-0-query-*"], machines: 30}
+    - {nodes: ["view-0-query-*"], machines: 14}
 dataset:
   accounts: 30000000
   meanFollows: 49
