@@ -58,7 +58,6 @@ These entries explain most of today's design.
 - [The order of a sign-up's two writes](decisions/publishing-a-sign-up.md)
 - [What a commit costs a host](decisions/host-cost-per-commit.md)
 - [What a host adds to the tail of freshness](decisions/tail-of-host-writes.md)
-- [What makes the tail of freshness at peak](measurements/tail-of-freshness-at-peak.md)
 - [Which services the host keeps private state for](decisions/proxy-to-other-services.md)
 
 ### Moves between hosts
@@ -170,6 +169,7 @@ These entries explain most of today's design.
 - [HTTP and compression for reads](decisions/read-http-path.md) (**partly superseded** by [Compressing responses](decisions/response-compression.md))
 - [Indexes change online](decisions/online-indexes.md)
 - [Large changes to one repository](decisions/view-large-changes.md)
+- [Leaders spread over the machines](decisions/leaders-spread-over-machines.md)
 - [Notifications and continuations have indexes](decisions/notifications-by-recipient.md)
 - [Notifications without an index of their own](decisions/notifications-on-read.md) (**superseded** by [Notifications and continuations have indexes](decisions/notifications-by-recipient.md))
 - [Overload of a query node](decisions/read-overload.md) (**superseded** by [Admitting reads without a queue](decisions/admission-without-a-queue.md))
@@ -242,6 +242,7 @@ These entries explain most of today's design.
 - [The whole network on 1,000 machines](measurements/whole-network-run.md)
 - [The workloads at full size](measurements/full-size-runs.md)
 - [What limits a view's ingestion](measurements/view-ingestion-limits.md)
+- [What makes the tail of freshness at peak](measurements/tail-of-freshness-at-peak.md)
 - [What the archive and the fixes beside it cost the main job](measurements/cost-of-the-archive-at-peak.md)
 - [Where a read spends its time](measurements/where-a-read-spends-its-time.md)
 - [Where a small host spends a commit](measurements/where-a-host-spends-a-commit.md)
@@ -252,10 +253,10 @@ These entries explain most of today's design.
 
 - [A review of changed tests](measurements/review-of-changed-tests.md)
 - [A review of the changed tests of views and streams](measurements/review-of-changed-tests-views.md)
+- [A review of the tests that changed with media and the fill queues](measurements/review-of-changed-tests-final.md)
 - [A review of the tests that changed with the archive](measurements/review-of-changed-tests-archive.md)
 - [A review of the tests that changed with the redesigns](measurements/review-of-changed-tests-redesigns.md)
 - [A review of the tests that changed with the tuning of the main paths](measurements/review-of-changed-tests-tuning.md)
-- [A review of the tests that changed with media and the fill queues](measurements/review-of-changed-tests-final.md)
 - [A timeline lacked its last post during a move (not reproduced)](measurements/timeline-without-its-last-post.md)
 - [An independent check after the tuning](measurements/independent-check-of-the-tuning.md)
 - [An independent check of procedures](measurements/independent-check-of-procedures.md)
@@ -496,7 +497,6 @@ These entries explain most of today's design.
 - [FutureCursor lowered the seq that a relay had stored for a host](bugs/future-cursor-lowers-stored-seq.md)
 - [The backup of an empty node replaced a complete backup](bugs/backup-of-empty-node-replaces-backup.md)
 - [The final upload omitted the last commit](bugs/final-upload-omits-last-commit.md)
-- [A second suspicion discarded the result of a check](bugs/second-suspicion-discards-a-check.md)
 - [The first commit after a restore declares the revisions that it skips](bugs/first-commit-after-a-restore.md)
 - [The former group served beside a restored host](bugs/former-group-after-restore.md)
 - [The import of a restored head leaves `RepoBehind`](bugs/import-of-the-restored-head.md)
@@ -585,6 +585,7 @@ These entries explain most of today's design.
 - [A rolling upgrade left one member with wrong counts](bugs/format-2-follower-counts.md)
 - [A search omitted a match of an account whose revision it reported](bugs/search-omits-match-of-a-shown-account.md)
 - [A search or a page of bookmarks mixed revisions](bugs/search-and-bookmarks-at-one-revision.md)
+- [A second suspicion discarded the result of a check](bugs/second-suspicion-discards-a-check.md)
 - [A split or move lost a claimed handle and the status beneath a takedown](bugs/state-lost-in-a-split.md)
 - [A stranger's record made the official client reject whole responses](bugs/record-fails-the-official-client.md)
 - [A view never erased an account whose owner had emptied it](bugs/emptied-account-is-not-erased.md)

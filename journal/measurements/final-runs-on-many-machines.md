@@ -79,7 +79,7 @@ These machines lost more time: 15% on average at the query nodes, against 6%.
 The first column's second and third rows are from one partition, and the last row is from one query node.
 
 **The work of warming up grows with the query nodes times the partitions.** Every query node loads the same popular posts, and asks all 20 partitions for the counts of each. Half of the partitions were saturated in the first
-15 s, at under 10,000 reads a second. A partition refuses fills beyond 512, and a cell that one refuses is asked of all of them again by the next read, which probably keeps them saturated. They were idle as soon as the reads ended.
+15 s, at under 10,000 reads a second. A partition refuses fills beyond 512, and a cell that one refuses is asked of all of them again by the next read (`TestKnownIssueRefusedFillIsRepeatedAtEveryPartition`), which probably keeps them saturated. They were idle as soon as the reads ended.
 
 So the question has no answer for the warm state, which this run never reached. The fill queues removed the collapse beside one slow partition, but not the one in which all are too slow.
 

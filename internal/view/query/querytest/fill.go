@@ -12,6 +12,9 @@ import (
 
 // Fill implements viewstate.Partition.
 func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	if p.RefusesFills.Load() {
+		return viewstate.FillResponse{}, viewstate.ErrUnavailable
+	}
 	response, hook, err := p.readSnapshot(minPosition, queries, viewstate.PrefersEarliestState(ctx) && !p.RetainsNoStates.Load())
 	var recordBytes int64
 	for _, result := range response.Results {

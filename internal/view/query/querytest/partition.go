@@ -51,6 +51,8 @@ type Partition struct {
 	HasPartialCounts atomic.Bool
 	// WithheldKeys, if set, is reported in each batch in place of HasUnknownAccounts.
 	WithheldKeys atomic.Pointer[viewstate.KeySet]
+	// RefusesFills fails every fill while the feed continues, as an overloaded indexer does.
+	RefusesFills atomic.Bool
 	// RetainsNoStates makes every fill use the current state, as an indexer of an earlier release does.
 	RetainsNoStates atomic.Bool
 
