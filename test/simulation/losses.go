@@ -71,9 +71,9 @@ type sighting struct {
 
 // receipt says that a relay's process has read a revision from a host.
 type receipt struct {
-	relay *process
-	rev   string
-	at    history.Time
+	relay    *process
+	did, rev string
+	at       history.Time
 }
 
 func startPeriod(periods *[]*period, s *service) (end func()) {
@@ -108,7 +108,8 @@ func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end hist
 	return slices.ContainsFunc(r.sightings, func(s sighting) bool {
 		return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.source, s.at, end)
 	}) || slices.ContainsFunc(r.receipts, func(received receipt) bool {
-		return received.rev == commit.Receipt.Rev && received.at < loss.start && (received.relay.diedAt == 0 || received.relay.diedAt > end)
+		return received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start &&
+			(received.relay.diedAt == 0 || received.relay.diedAt > end)
 	})
 }
 

@@ -13,9 +13,12 @@ import (
 
 var (
 	fetchPattern = regexp.MustCompile(`^(?:GET|POST) /xrpc/(com\.atproto\.sync\.getRepo|social\.mumble\.sync\.getCommits)[? ]`)
-	// revisionPattern matches the field rev of a commit in DAG-CBOR.
-	revisionPattern = regexp.MustCompile(`crevm([2-7a-z]{13})`)
+	// revisionPattern matches the fields did and rev of a commit in DAG-CBOR. Two accounts can have the same revision.
+	revisionPattern = regexp.MustCompile(`cdidx (did:plc:[2-7a-z]{24})crevm([2-7a-z]{13})`)
 )
+
+// revisionMatchBytes is the length of every match of revisionPattern.
+const revisionMatchBytes = len("cdidx did:plc:") + 24 + len("crevm") + 13
 
 // observeTraffic records the repairs that a view requests, and the commits that a relay receives.
 func (w *world) observeTraffic(m *machine, p *process, dial netclient.DialFunc) netclient.DialFunc {
@@ -25,7 +28,7 @@ func (w *world) observeTraffic(m *machine, p *process, dial netclient.DialFunc) 
 		case err == nil && (m.service.role == "view" || m.service.role == "indexer"):
 			return viewConn{conn, w}, nil
 		case err == nil && m.service.role == "relay" && m.service != w.liar:
-			return relayConn{conn, w, p}, nil
+			return &relayConn{Conn: conn, world: w, process: p}, nil
 		}
 		return conn, err
 	}
@@ -35,15 +38,18 @@ type relayConn struct {
 	net.Conn
 	world   *world
 	process *process
+	suffix  []byte // Of the earlier reads. A match can start in it.
 }
 
-func (c relayConn) Read(buffer []byte) (int, error) {
+func (c *relayConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	for _, match := range revisionPattern.FindAllSubmatch(buffer[:byteCount], -1) {
+	data := append(c.suffix, buffer[:byteCount]...)
+	for _, match := range revisionPattern.FindAllSubmatch(data, -1) {
 		c.world.runLocked(func() {
-			c.world.receipts = append(c.world.receipts, receipt{c.process, string(match[1]), history.Now()})
+			c.world.receipts = append(c.world.receipts, receipt{c.process, string(match[1]), string(match[2]), history.Now()})
 		})
 	}
+	c.suffix = append(data[:0], data[max(len(data)-revisionMatchBytes+1, 0):]...)
 	return byteCount, err
 }
 
