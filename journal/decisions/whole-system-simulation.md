@@ -135,3 +135,16 @@ Two of over 1,500 further seeds on the same source failed, with the violations o
 | P1: a stale read at a host | Its old disks passed for a reboot, and it answered 0.4 s before a relay returned the commit. That is the stated limit. The checks allowed losing such a commit, but not replaying it late. | The check was wrong. A read of that commit's records counts as concurrent with it, from the loss of the disks until the host has published it again. |
 | A false report of a lost commit, in the same trace | A follower published a commit before its slow leader had applied it. The leader found it at a peer, above its own head. | A late comparison passes a read barrier before it lists anything. It has no test, since no hook delays only a leader's apply. |
 | A6: a commit took over 8 s while only the archive was slow | It waited behind its account's deactivation. That waited 3.4 s for an earlier upload, and then the full 5 s for its own. | The first wait counts toward the timeout, of which 2 s always remain. `TestWaitBehindAnEarlierUploadCountsTowardTheTimeout` |
+
+## Seeds 100,000 to 102,999
+
+At f2a8cd18, 3 of these 3,000 seeds failed, at 1.71 s of CPU time each. None shows a loss beyond the stated limits.
+
+| Seed | Violation | Cause | Change |
+|---|---|---|---|
+| 102100 | P1, P3: an acknowledged commit is missing | A single host got an old disk 1 ms after it had acknowledged a commit. No relay had read it, so this is the stated limit of `--archive-commits async`. A relay had read another account's commit with the same revision, and the simulation kept receipts by revision alone. | The check was wrong. A receipt has the commit's DID too. The seed passes, with the same trace up to the verdict. |
+| 102844 | A member of a host never caught up | A member with an empty disk had learned the membership from a former disk, and kept it after the operator's restore. It started Raft with the former group's ID, and so refused the new group's connections. | Fixed: such a member forgets a polled membership unless the archive's record names that group. The seed passes. `TestEmptyMemberThatHasPolledAFormerDiskJoinsTheRestoredGroup` |
+| 102623 | Every member of a host exited | An upload took 14.6 s, and outlived its leader. Meanwhile the group booted on old disks that had the archive's end, and committed other entries at those indexes. A restart does not help, because a log with a later term counts as having the archive's end. | A [known issue](../../docs/known-issues.md). The error now names the remedy. With a simulated operator who follows it, the seed passes. |
+
+The simulation still reports the exit of 102623 as a violation, since excusing it would hide other causes of that error. A fix must either write a fence segment
+before a group with unproven disks elects a leader, or let a restore give up committed entries. Neither was tried.

@@ -248,7 +248,8 @@ func (s archiveSource) ReadEntries(ctx context.Context, afterID entryID, maxByte
 	appliedIndex, boundaries := s.applied.Index, s.membership.Boundaries
 	s.mutex.Unlock()
 	if afterID.Index > appliedIndex || !s.containsEntry(afterID, boundaries) {
-		return nil, fmt.Errorf("%w, which ends at entry %d of term %d", logarchive.ErrBehind, afterID.Index, afterID.Term)
+		return nil, fmt.Errorf("%w, which ends at entry %d of term %d; if each leader exits with this error, move all data directories away "+
+			"and run `mumble restore --archive` for one member", logarchive.ErrBehind, afterID.Index, afterID.Term)
 	}
 	entries, err := s.log.ReadEntries(afterID.Index+1, appliedIndex+1, maxBytes)
 	if errors.Is(err, raft.ErrCompacted) {

@@ -97,6 +97,7 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 			return err
 		}
 		poll.excludeReplacedDisks(state)
+		r.forgetReplacedGroup(state)
 		if err := r.mergeMemberships(poll, &r.newest); err != nil {
 			if alone := startup.Decide(r.buildStartInput(state, pollResult{}, r.newest)); state != nil && alone.Action == startup.Refuse {
 				return conflictError{alone.Reason} // The record knows which history is obsolete.
@@ -132,6 +133,14 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	}
 	r.adoptAssessment(assessment, poll, current, decision.Action != startup.StartUnverified)
 	return nil
+}
+
+// forgetReplacedGroup makes a member with an empty disk drop the membership that an earlier poll has returned, unless the
+// record names that group. An operator's restore may have replaced it since. state may be nil.
+func (r *recovery) forgetReplacedGroup(state *startup.Archive) {
+	if state != nil && state.Err == nil && r.log.GetLastID().Index == 0 && r.newest.GroupID != state.Manifest.GroupID {
+		r.newest = membership{}
+	}
 }
 
 // joinOrFormGroup returns nil if this member is in the group of current, which it may first create.
