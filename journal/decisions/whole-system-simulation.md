@@ -148,3 +148,5 @@ At f2a8cd18, 3 of these 3,000 seeds failed, at 1.71 s of CPU time each. None sho
 
 The simulation still reports the exit of 102623 as a violation, since excusing it would hide other causes of that error. A fix must either write a fence segment
 before a group with unproven disks elects a leader, or let a restore give up committed entries. Neither was tried.
+
+After these changes, seeds 200,000 to 200,299 passed.
