@@ -1,0 +1,25 @@
+# The main job, timed alternately with the previous release
+
+An otherwise idle AMD EPYC VM with 32 cores, with 68e91c97 and the new code in turn. Each runs its own load generator. No run had a wrong answer or a failed write.
+
+## `peak-short.yaml`
+
+The new code is 902ebf8e. 100,000 accounts and 8,118 commits/s; frames average 2.7 KB, and responses 20 KB.
+
+| | 68e91c97 | New |
+|---|---|---|
+| Runs that pass | 0 of 3 | 3 of 3 |
+| Freshness p50, ms | 433, 84, 119 | 25, 23, 23 |
+| Freshness p99, ms | 5,571, 829, 794 | 81, 71, 69 |
+| Write p99, ms | 1,254, 204, 187 | 28, 24, 24 |
+| Read p99, ms | failed, failed, 666 | 16, 13, 14 |
+| Failed reads, % | 10.6, 1.1, 0.7 | 0 |
+| A host's CPU time per commit, µs | 996, 1,011, 1,013 | 817, 809, 807 |
+| A relay's | 142, 139, 138 | **153, 151, 150** |
+| A view's, with its reads | 357, 361, 360 | 341, 342, 340 |
+
+The first old run lost 517 s of processor time to the VM's host, so it is not typical. In all three the generator was over 10 ms late.
+
+**A relay still costs 8% more than in the previous release,** although it was cheaper in the reduced workload that was used to tune it. It was 24% more in
+[the earlier comparison](redesigned-paths-at-full-size.md). Against that comparison, which ran on another VM, a host's commit rose from 762 to 809 µs and the median freshness from 18 to 23 ms.
+[The second fsync](../decisions/one-fsync-with-two-copies.md) is the likely cause: a small run had put it at 3.5% and 4 ms.
