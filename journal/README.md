@@ -261,6 +261,7 @@ These entries explain most of today's design.
 - [An independent check after the tuning](measurements/independent-check-of-the-tuning.md)
 - [An independent check of procedures](measurements/independent-check-of-procedures.md)
 - [An independent check of restores, the audit, search and labels](measurements/independent-check-of-changes.md)
+- [An independent check of the release](measurements/independent-check-of-the-release.md)
 - [Checking restores, status changes, interrupted moves and subscriptions](measurements/checking-procedures.md)
 - [Comparing answers with the reference AppView and PDS](measurements/comparison-with-the-reference.md)
 - [Does a takedown outlast a move in a view? (not a bug)](measurements/takedown-status-after-a-move.md)
