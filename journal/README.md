@@ -235,6 +235,7 @@ These entries explain most of today's design.
 - [Overload of a view and a host, at a small size](measurements/small-overload-runs.md)
 - [The baseline, and later versions against it](measurements/baseline.md)
 - [The cost of the correctness fixes on the main job](measurements/cost-of-the-correctness-fixes.md)
+- [The main job, timed alternately with the previous release](measurements/final-timings.md)
 - [The peak load after the overload redesign](measurements/peak-after-the-overload-redesign.md)
 - [The purges at a smaller scale](measurements/purges-at-a-smaller-scale.md)
 - [The redesigned read and write paths at full size](measurements/redesigned-paths-at-full-size.md)

@@ -1,11 +1,14 @@
 package media
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func addBlockFile(t *testing.T, files *fileStore, name string) {
@@ -63,4 +66,20 @@ func TestStoreDropsLeastRecentlyUsedIdleAndUnfinishedFiles(t *testing.T) {
 	expectFiles(t, files, "a", "c")
 	files.removeIdleFiles(time.Now().Add(time.Hour))
 	expectFiles(t, files)
+}
+
+func TestKnownIssueTruncatedFileIsServed(t *testing.T) {
+	files, err := openFileStore(t.TempDir(), blockBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	addBlockFile(t, files, "image")
+	if err := os.Truncate(filepath.Join(files.directory, "image"), 1); err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if file, _ := files.openFile("image", time.Hour); file != nil {
+		violation = errors.Join(errors.New("openFile returned a truncated file, expected none"), file.Close())
+	}
+	knownissue.ExpectFailure(t, violation)
 }
