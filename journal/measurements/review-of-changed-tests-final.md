@@ -9,7 +9,7 @@ ecf416df up to this entry, and the new tests apart from those of `rollback`. For
 |---|---|---|
 | The simulation's check of host reads (7d6ed709) | After a loss of disks that may pass for a reboot, a read of a commit from the last second may lack it until the host publishes that revision or a later one. | **Looser, and accepted.** The checks already allowed losing the same commit, and `checkLateCommits` still requires its replay or listing. The stated limit named only the loss, and now also names the stale read. It applied 7 times among 4,125 host reads in seeds 1 to 200. It also covers a commit that in fact survived, until the account's next one. |
 | `eventlog/tailcopy_test.go`, `TestSoleVoterRepairsDamageJustBeforeAPowerLoss`, `TestDamageToBothCopiesOfTheLastCommitIsReportedAfterAKill` | Deleted with the two copies. | Accepted. Damage to the last commit is now reported, not repaired, as in 68e91c97. `TestDamageToTheLastCommitIsReported` and `TestDamageJustBeforeAPowerLossIsReported` assert that, and the new `TestLossOfTheLastSyncedWriteToTheLogIsReported` adds a fault. Nothing replaces the sweep over damaged ranges. |
-| `TestStateOfFormat3WaitsForEveryMember`, now `…Format5…` | Four refusals are no longer asserted. | Accepted: their guards are deleted, and 68e91c97 has format 4. |
+| `TestStoredAccountsOvertakeTheBackfillOfARateLimitedHost` (ae64101f) | The host answers one listing during the backfill, where it answered every one. | **An easier workload, and accepted.** The assertions are the same, and with `BackgroundReservedPercent = 0` it fails for both roles. It no longer covers listings that overlap downloads. Their checks can use up the reserve, and then delay a repair until the next window. |
 | `TestSlowPartitionLeavesTurnsToOtherReads` (new since ecf416df) | It got 2 s of few reads before its load. | Looser for the first second of a stall, by design. `TestBriefStallOfAPartitionRefusesNoRead` covers that second. |
 | `TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange` | The first change after the restarts is repeated until it is accepted. | Accepted: an added step, and every earlier assertion remains. |
 | The tests of `client` and `cli/command` that start a view | They wait until it has listed its hosts. | Accepted. They no longer meet the 503 that a read with a minimum revision gets before that. |
@@ -29,7 +29,7 @@ ecf416df up to this entry, and the new tests apart from those of `rollback`. For
 | `TestLateCommitIsReplayedOrListedAndSuperseded`, `TestCommitThatAnUndetectedOldDiskSkipsIsListedAndNotYet` | They wait for their premise, that the relay has the commit. |
 | `TestFillOvertakesAPausedMember` | A fixed first member, and one more assertion |
 | The burst tests of `changestream` | Only the wait between batches has changed. |
-| `TestBlobsStayInTheDatabaseUntilEveryMemberIsUpgraded` | It starts from the previous release's format. |
+| `TestStateOfFormat3WaitsForEveryMember`, `TestBlobsStayInTheDatabaseUntilEveryMemberIsUpgraded` | 00e65d44 removed guards and four assertions, and d2de37a3 restored them. |
 | `TestPointInTimeInsideARecoveryRevokesAgain` (new since ecf416df) | Deleted with its mechanism. `TestRestoreToAPointInTimeRevivesNoRevokedToken` asserts the result for users. |
 | `TestClassify`, `TestEventHasAuthorLabelsRepliesAndAttendees`, `TestNodeThatCannotReachAReadyHostIsStale` | More cases or assertions |
 | `scripts/go-test`, `test/isolate`, `test/peers`, `test/docs`, `test/imports`, and the tests with renamed identifiers | No limit, retry or skip was added to an existing test. |
@@ -45,7 +45,7 @@ No workload of ecf416df has changed.
 
 ## Product changes
 
-These were read: the provisional head, the split of `replication.Group`, the fill queues, the batched tokens, the relay's frame cache and pacing, media, and the renames. No loss or wrong answer was found.
+These were read: the provisional head, the split of `replication.Group`, the fill queues, the cells that expire (74ee311b), the batched tokens, the relay's frame cache and pacing, media, and the renames. No loss or wrong answer was found.
 Every renamed field that is stored by name keeps its name through a tag.
 
 | Finding | State |
