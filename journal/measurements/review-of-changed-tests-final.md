@@ -20,6 +20,7 @@ ecf416df up to this entry, and the new tests apart from those of `rollback`. For
 | Test | Change |
 |---|---|
 | The simulation's `waitUntilReady` (80ce5903) | It reads the current machine at each index, and every one must still become ready in the same time. |
+| The simulation's receipts at relays (baa162fa) | They match the account as well as the revision, also across two reads. In seeds 1 to 20, the old and the new pattern each find 1,187 revisions. |
 | The simulation's runner | A fixed environment and binary path. Seeds have other schedules, and the same range. |
 | `TestDataOfEarlierReleasesOpensWhole` | Each recorded image URL is converted to the exact URL of the same blob and record. The changelog has the upgrade step. |
 | `TestEveryKindOfMediaHasAView`, `TestEmbedsSurviveTheirAuthorsMoveAndFollowDeletions`, `FuzzRenderRecord`, `settings.test.js` | The view's URLs, compared exactly |
@@ -39,18 +40,18 @@ No workload of ecf416df has changed.
 ## Runs
 
 - With the relaxed check, three planted bugs are still found: `host-read-without-barrier` (seed 24), `release-before-archived` (18) and `restore-ignores-relays` (1). None is confined to the relaxed window. Seeds 1 to 200 pass.
-- The new tests of `host`, `replication`, `logarchive`, `view`, `daemon` and `reposync` that use real time ran 8 to 36 times each with the race detector. The process was stopped for 1 to 1.5 s every 0.2 to 4 s.
+- The new tests of `host`, `replication`, `logarchive`, `view`, `daemon` and `reposync` that use real time ran 8 to 36 times each, apart from the expected failures, with the race detector. The process was stopped for 1 to 1.5 s every 0.2 to 4 s.
   No assertion failed. One of the 36 runs of the host's tests exited with an error and no output, at a machine load above 500. Its cause is unknown.
 - The new browser tests were only read. The one of HLS is skipped without ffmpeg.
 
 ## Product changes
 
-These were read: the provisional head, the split of `replication.Group`, the fill queues, the cells that expire (74ee311b), the batched tokens, the relay's frame cache and pacing, media, and the renames. No loss or wrong answer was found.
+These were read: the provisional head, the split of `replication.Group`, the fill queues, the cells that expire (74ee311b), the batched tokens, the relay's frame cache and pacing, media, the renames, and `forgetReplacedGroup`. No loss or wrong answer was found.
 Every renamed field that is stored by name keeps its name through a tag.
 
 | Finding | State |
 |---|---|
 | `TestPlantedBugStillApplies` failed in every run since aa0a0bc3, which changed a patched line. | Fixed |
-| Since e139d94f, the founder of an empty group is the member with the lowest ID, and in 68e91c97 the one with the lowest URL. Members of both releases that form a **new** group together can therefore disagree on its founder. | Open, and found by reading. Form a group with one release. An existing group, or one that starts from a member's data, is not affected. |
+| Since e139d94f, the founder of an empty group is the member with the lowest ID, and in 68e91c97 the one with the lowest URL. Members of both releases that form a **new** group together can therefore disagree on its founder. | Found by reading. The changelog says to form a group with one release. An existing group, or one that starts from a member's data, is not affected. |
 | The same change lets two survivors of different releases campaign at once, which can delay a failover during an upgrade. | Open, and found by reading |
 | The read barrier of c192faeb, and the count of downloads in b4a3ebb8, have no test. | Open |
