@@ -11,7 +11,7 @@ The networks were small, at 40 to 80 writes a second, and the machine was shared
 | `restore --at`, whose data directory never starts, and then a plain `restore` | A revoked token worked again, and a revoked invite code was listed as valid. | Fixed in 02c7cada, and tried again |
 | A rolling upgrade directly from bbd5010, which is unsupported but not refused | After 00e65d44 it lost a draft, served a taken-down record, and kept an app password after a reset. | Fixed in d2de37a3, and tried again |
 | A host without other writes restarts during a purge | Every batch was refused as overtaken, so the purge repeated its finished accounts one at a time. After 3 minutes, it had taken down no further account. | Fixed in f2a8cd18, and tried again with 3,001 accounts |
-| A file in a view's `media/` is truncated on disk | It is served with 200. Files are synced before they are renamed, so this takes real damage. Deleting the directory repairs it. | Open |
+| A file in a view's `media/` is truncated on disk | It is served with 200. Files are synced before they are renamed, so this takes real damage. Deleting the directory repairs it. | Fixed after this check, by a checksum in each file's name (`TestStoreDropsDamagedFiles`) |
 | `mumble bench` gives a view an old disk while one of two hosts is down | It counts omissions that are correctly marked as wrong answers; see below. | Open, in the tool |
 
 ## Recorded requests

@@ -2,8 +2,12 @@ package media
 
 import (
 	"container/list"
+	"encoding/hex"
 	"errors"
+	"hash/crc32"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,8 +20,9 @@ const (
 	// maxIdleTime bounds how long the store keeps the media of a deleted record, because only a permitted request uses a file.
 	maxIdleTime = 24 * time.Hour
 	// blockBytes is what a file is assumed to be rounded up to. It also bounds the number of entries in memory.
-	blockBytes      = 4096
-	temporaryPrefix = "temporary-"
+	blockBytes        = 4096
+	temporaryPrefix   = "temporary-"
+	checksumSeparator = "~"
 )
 
 // fileStore is a directory of files with a bounded total size, which drops those that were used least recently. It survives restarts.
@@ -33,6 +38,7 @@ type fileStore struct {
 
 type storedFile struct {
 	name      string
+	checksum  string // In the directory, it follows the name and checksumSeparator.
 	sizeBytes int64
 	usedAt    time.Time
 	// checkedAt is when the blob's host last had it, or was last asked.
@@ -48,14 +54,16 @@ func openFileStore(directory string, capacityBytes int64) (*fileStore, error) {
 	}
 	var files []*storedFile
 	for _, entry := range listed {
-		if info, err := entry.Info(); err == nil && !strings.HasPrefix(entry.Name(), temporaryPrefix) {
-			files = append(files, &storedFile{name: entry.Name(), sizeBytes: info.Size(), usedAt: info.ModTime()})
+		name, checksum, isFinished := strings.Cut(entry.Name(), checksumSeparator)
+		if info, err := entry.Info(); err == nil && isFinished {
+			files = append(files, &storedFile{name: name, checksum: checksum, sizeBytes: info.Size(), usedAt: info.ModTime()})
 		} else if err := os.RemoveAll(filepath.Join(directory, entry.Name())); err != nil {
 			return nil, err
 		}
 	}
 	slices.SortFunc(files, func(a, b *storedFile) int { return a.usedAt.Compare(b.usedAt) })
 	for _, file := range files {
+		s.remove(file.name)
 		s.insert(file)
 	}
 	return s, nil
@@ -71,22 +79,46 @@ func (s *fileStore) createWorkspace() (string, error) {
 
 // addFile moves the file at path, in a workspace, into the store. It syncs the file, so that a power failure cannot leave a part of it there.
 func (s *fileStore) addFile(name, path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	info, err := file.Stat()
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	checksum, readErr := computeChecksum(file)
+	if err := errors.Join(err, readErr, file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	stored := &storedFile{name: name, checksum: checksum, sizeBytes: info.Size(), usedAt: time.Now(), checkedAt: time.Now()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.remove(name)
-	if err := os.Rename(path, filepath.Join(s.directory, name)); err != nil {
+	if err := os.Rename(path, s.getPath(stored)); err != nil {
 		return err
 	}
-	s.insert(&storedFile{name: name, sizeBytes: info.Size(), usedAt: time.Now(), checkedAt: time.Now()})
+	s.insert(stored)
 	return nil
+}
+
+func (s *fileStore) getPath(file *storedFile) string {
+	return filepath.Join(s.directory, file.name+checksumSeparator+file.checksum)
+}
+
+// computeChecksum leaves the file's offset unchanged.
+func computeChecksum(file *os.File) (string, error) {
+	hash := crc32.NewIEEE()
+	_, err := io.Copy(hash, io.NewSectionReader(file, 0, math.MaxInt64))
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+// isIntact compares the size of file, and with readsContent also its checksum.
+func (f *storedFile) isIntact(file *os.File, readsContent bool) bool {
+	if info, err := file.Stat(); err != nil || info.Size() != f.sizeBytes {
+		return false
+	} else if !readsContent {
+		return true
+	}
+	checksum, err := computeChecksum(file)
+	return err == nil && checksum == f.checksum
 }
 
 func (f *storedFile) measureBytes() int64 { return (f.sizeBytes/blockBytes + 1) * blockBytes }
@@ -102,9 +134,10 @@ func (s *fileStore) insert(file *storedFile) {
 // remove requires the mutex. A file that is open stays readable.
 func (s *fileStore) remove(name string) {
 	if element := s.entries[name]; element != nil {
-		s.usedBytes -= s.order.Remove(element).(*storedFile).measureBytes()
+		file := s.order.Remove(element).(*storedFile)
+		s.usedBytes -= file.measureBytes()
 		delete(s.entries, name)
-		_ = os.Remove(filepath.Join(s.directory, name)) // The next start would find the file again.
+		_ = os.Remove(s.getPath(file)) // The next start would find the file again.
 	}
 }
 
@@ -126,21 +159,27 @@ func (s *fileStore) removeIdleFiles(limit time.Time) {
 	}
 }
 
-// openFile returns nil if the store lacks the file. needsCheck is true for one caller in each checkInterval.
+// openFile returns nil if the store lacks the file, or finds it damaged; it is then produced again. needsCheck is true for one
+// caller in each checkInterval, and for the first after a start. That call also compares the checksum.
 func (s *fileStore) openFile(name string, checkInterval time.Duration) (file *os.File, needsCheck bool) {
 	s.mutex.Lock()
 	element := s.entries[name]
-	if element != nil {
-		stored, now := element.Value.(*storedFile), time.Now()
-		if needsCheck = now.Sub(stored.checkedAt) >= checkInterval; needsCheck {
-			stored.checkedAt = now
-		}
-		stored.usedAt = now
-		s.order.MoveToFront(element)
+	if element == nil {
+		s.mutex.Unlock()
+		return nil, false
 	}
+	stored, now := element.Value.(*storedFile), time.Now()
+	if needsCheck = now.Sub(stored.checkedAt) >= checkInterval; needsCheck {
+		stored.checkedAt = now
+	}
+	stored.usedAt = now
+	s.order.MoveToFront(element)
 	s.mutex.Unlock()
-	if element != nil {
-		file, _ = os.Open(filepath.Join(s.directory, name)) // After a failure the file is produced again.
+	file, err := os.Open(s.getPath(stored))
+	if err == nil && !stored.isIntact(file, needsCheck) {
+		_ = file.Close() // It was only read.
+		s.removeFile(name)
+		return nil, false
 	}
 	return file, needsCheck
 }

@@ -1,14 +1,12 @@
 package media
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func addBlockFile(t *testing.T, files *fileStore, name string) {
@@ -32,7 +30,8 @@ func expectFiles(t *testing.T, files *fileStore, expected ...string) {
 	entries, err := os.ReadDir(files.directory)
 	var names []string
 	for _, entry := range entries {
-		names = append(names, entry.Name())
+		name, _, _ := strings.Cut(entry.Name(), checksumSeparator)
+		names = append(names, name)
 	}
 	if err != nil || !slices.Equal(names, expected) || files.getUsedBytes() != int64(len(expected))*blockBytes {
 		t.Errorf("the store has %v in %d bytes, error = %v, expected %v", names, files.getUsedBytes(), err, expected)
@@ -68,18 +67,34 @@ func TestStoreDropsLeastRecentlyUsedIdleAndUnfinishedFiles(t *testing.T) {
 	expectFiles(t, files)
 }
 
-func TestKnownIssueTruncatedFileIsServed(t *testing.T) {
-	files, err := openFileStore(t.TempDir(), blockBytes)
-	if err != nil {
-		t.Fatal(err)
+func TestStoreDropsDamagedFiles(t *testing.T) {
+	for _, scenario := range []struct {
+		name, content string
+		restarts      bool
+		checkInterval time.Duration
+	}{
+		{"truncated", "im", false, time.Hour},
+		{"truncated before a restart", "im", true, time.Hour},
+		{"changed", "imagE", false, 0},
+		{"changed before a restart", "imagE", true, time.Hour},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			files, err := openFileStore(t.TempDir(), blockBytes)
+			if err != nil {
+				t.Fatal(err)
+			}
+			addBlockFile(t, files, "image")
+			paths, _ := filepath.Glob(filepath.Join(files.directory, "image*"))
+			if err = os.WriteFile(paths[0], []byte(scenario.content), 0o600); err == nil && scenario.restarts {
+				files, err = openFileStore(files.directory, blockBytes)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if file, _ := files.openFile("image", scenario.checkInterval); file != nil {
+				t.Errorf("openFile returned a damaged file, expected none (closing it: %v)", file.Close())
+			}
+			expectFiles(t, files)
+		})
 	}
-	addBlockFile(t, files, "image")
-	if err := os.Truncate(filepath.Join(files.directory, "image"), 1); err != nil {
-		t.Fatal(err)
-	}
-	var violation error
-	if file, _ := files.openFile("image", time.Hour); file != nil {
-		violation = errors.Join(errors.New("openFile returned a truncated file, expected none"), file.Close())
-	}
-	knownissue.ExpectFailure(t, violation)
 }
