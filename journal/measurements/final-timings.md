@@ -23,3 +23,18 @@ The first old run lost 517 s of processor time to the VM's host, so it is not ty
 **A relay still costs 8% more than in the previous release,** although it was cheaper in the reduced workload that was used to tune it. It was 24% more in
 [the earlier comparison](redesigned-paths-at-full-size.md). Against that comparison, which ran on another VM, a host's commit rose from 762 to 809 µs and the median freshness from 18 to 23 ms.
 [The second fsync](../decisions/one-fsync-with-two-copies.md) is the likely cause: a small run had put it at 3.5% and 4 ms.
+
+## `active-readers.yaml`
+
+The new code is f7bf1427. The view has five processors, and everything else the other 27. 46,715 accounts and 8,050 commits/s; frames average 3.7 KB, and compressed responses 10 KB.
+
+| | 68e91c97 | New |
+|---|---|---|
+| Runs that pass | 0 of 3 | **2 of 3** |
+| Freshness p50, ms | 1,070, 328, 29 | 10, 10, 10 |
+| Freshness p99, ms | failed, failed, 1,874 | 31, **635**, 20 |
+| Write p99, ms | 19, 108, 14 | 19, **463**, 10 |
+| Read p99, ms | failed | 7, 8, 7 |
+| Failed reads, % | 39, 38, 2.7 | 0 |
+
+The second new run exceeds the threshold of 250 ms. Its writes stalled while its reads and its generator did not, as in the [stalls of the disk](tail-of-freshness-at-peak.md) of other runs. That cause was not confirmed.
