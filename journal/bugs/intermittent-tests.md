@@ -275,3 +275,8 @@ We rejected a memory file system for the tests' data: the slowest of 1,579 syncs
 | The child also cannot read its binary's path, which protobuf does at initialization | 0 of 40, and 0 of 16 with the race detector |
 
 Both shifted heap addresses, which order the maps that have pointer keys. The last row also varied `GOFLAGS` and the number of processors.
+
+## A test in virtual time that was a random sample
+
+`TestClientsThatRetryAtOnceLeaveMostOfTheGoodput` failed one whole run. It uses virtual time, so the loops above had run it rarely. But the gate refuses at random: in 600 runs its goodput was 0.70 to 0.94
+of the capacity, and in 16 it was below the limit of 0.75. The limit now applies to the median of 11 runs. That is weaker for a single run, which the gate does not guarantee. A fixed seed would only have hidden the spread.

@@ -150,3 +150,11 @@ The simulation still reports the exit of 102623 as a violation, since excusing i
 before a group with unproven disks elects a leader, or let a restore give up committed entries. Neither was tried.
 
 After these changes, seeds 200,000 to 200,299 passed.
+
+## 5,000 seeds at 3faa9633
+
+Two of the seeds 1 to 5,000 fail, so the goal of 10,000 seeds without a violation is missed. Both diagnoses are from the traces alone. Neither has a fix or a test, and both repeat only at that commit.
+
+- **2801.** All members of a host get disks that are 0.2 s old, and the only relay does not answer and then loses power. The disks pass for a reboot, an account writes, and its earlier commit is lost: the stated limit.
+  But the host is restored from its archive 4 s later, and its final list of lost commits lacks that one, so the checks of P1 and P3 grant no exemption. Probably the restore ends the comparison that the boot had left pending.
+- **3481.** A spare has replaced a relay's member, and then all three get empty disks. Two of them wait for the destroyed member that their flags still name, and a restored host waits for that relay.

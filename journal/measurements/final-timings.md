@@ -38,3 +38,13 @@ The new code is f7bf1427. The view has five processors, and everything else the 
 | Failed reads, % | 39, 38, 2.7 | 0 |
 
 The second new run exceeds the threshold of 250 ms. Its writes stalled while its reads and its generator did not, as in the [stalls of the disk](tail-of-freshness-at-peak.md) of other runs. That cause was not confirmed.
+
+## The split of `replication.Group`
+
+`replicated-host.yaml`, with 20,000 commits/s on one host of three members, before the split (02ffca67) and after it (48b63b0e). The split costs nothing measurable.
+
+| | Before | After |
+|---|---|---|
+| The host's CPU time per commit, µs | 572, 524, 519 | 522, 526, 520 |
+| Write p50, ms | 14.4, 8.2, 8.9 | 8.9, 8.3, 13.7 |
+| Write p99, ms | 92, 30, 45 | 42, 33, 51 |
