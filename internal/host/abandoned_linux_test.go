@@ -87,7 +87,7 @@ func TestQueuedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
 	for range 300 * runtime.GOMAXPROCS(0) {
 		started.Add(1)
 		turns.Go(func() {
-			started.Done()
+			ctx := awaitedContext{ctx, sync.OnceFunc(started.Done)}
 			ticket, _ := f.host.Node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Live, Account: string(f.alice.DID)})
 			<-ctx.Done()
 			ticket.Release()
@@ -102,4 +102,15 @@ func TestQueuedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
 	if _, records := f.verifyExport(f.alice); len(records) != adoptingWriteCount {
 		t.Errorf("%d records were committed, expected the %d whose client waited", len(records), adoptingWriteCount)
 	}
+}
+
+// awaitedContext reports each call of Done. Scheduler.Acquire makes it only once its caller is in the queue.
+type awaitedContext struct {
+	context.Context
+	onWait func()
+}
+
+func (c awaitedContext) Done() <-chan struct{} {
+	c.onWait()
+	return c.Context.Done()
 }

@@ -280,3 +280,6 @@ Both shifted heap addresses, which order the maps that have pointer keys. The la
 
 `TestClientsThatRetryAtOnceLeaveMostOfTheGoodput` failed one whole run. It uses virtual time, so the loops above had run it rarely. But the gate refuses at random: in 600 runs its goodput was 0.70 to 0.94
 of the capacity, and in 16 it was below the limit of 0.75. The limit now applies to the median of 11 runs. That is weaker for a single run, which the gate does not guarantee. A fixed seed would only have hidden the spread.
+
+It failed the next whole run too, and so did `TestQueuedWriteOfADisconnectedClientIsNotCommitted`. That one waited until its blocking goroutines had started, not until they were in the scheduler's queue, so its write could
+overtake them. It failed 2 of 150 runs under load, and none of 400 after the fix. A loop of 25,077 runs of the 1,519 shortest tests found no other failure.
