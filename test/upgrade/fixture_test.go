@@ -77,26 +77,45 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 	fixtures, err := os.ReadDir("testdata")
 	requireNoError(t, err)
 	for _, fixture := range fixtures {
-		for _, source := range []string{"data directories", "backups"} {
+		for _, source := range []string{"data directories", "backups", "archives"} {
+			isArchived := hasArchive(t, filepath.Join("testdata", fixture.Name()))
+			if source == "archives" && !isArchived {
+				continue
+			}
 			t.Run(fixture.Name()+" "+source, func(t *testing.T) {
 				binary, dataDir := clustertest.BuildBinary(t), t.TempDir()
 				manifest := extractFixture(t, filepath.Join("testdata", fixture.Name()), dataDir)
 				for _, node := range manifest.Nodes {
 					if nodeDir := filepath.Join(dataDir, node.DataDir); source == "backups" {
 						requireNoError(t, os.RemoveAll(nodeDir))
-						runCommand(t, binary, "restore", "--data-dir", nodeDir, filepath.Join(dataDir, node.Name+".backup"))
+						arguments := []string{"restore", "--data-dir", nodeDir, filepath.Join(dataDir, node.Name+".backup")}
+						if isArchived { // Its key has encrypted the backup.
+							arguments = append(arguments, "--archive-key-file", filepath.Join(dataDir, "secrets", "archive"))
+						}
+						runCommand(t, binary, arguments...)
+					} else if source == "archives" && (strings.HasPrefix(node.Name, cluster.RoleHost) || strings.HasPrefix(node.Name, cluster.RoleDirectory)) {
+						requireNoError(t, os.RemoveAll(nodeDir))
 					}
 				}
 				topology, err := cluster.ReadSavedTopology(dataDir)
 				requireNoError(t, err)
 				n := startNetwork(t, binary, dataDir, topology)
-				if source == "backups" {
+				if source == "backups" && !isArchived { // An archive proves that the credentials are current.
 					manifest = resetDisabledCredentials(n, manifest)
 				}
 				checkNetwork(n, manifest)
 			})
 		}
 	}
+}
+
+// hasArchive reports whether the release of the fixture at path had an archive.
+func hasArchive(t *testing.T, path string) bool {
+	fixture, err := zip.OpenReader(path)
+	requireNoError(t, err)
+	defer fixture.Close()
+	_, err = fs.Stat(fixture, "archive")
+	return err == nil
 }
 
 func extractFixture(t *testing.T, path, dataDir string) (manifest fixtureManifest) {

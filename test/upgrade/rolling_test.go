@@ -21,7 +21,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
-// upgradeOrders lists orders of roles. Hosts precede relays, because a host of 68e91c97 restores itself from their seals.
+// upgradeOrders lists orders of roles.
 var upgradeOrders = map[string][]string{
 	"directory first":             {cluster.RoleDirectory, cluster.RoleHost, cluster.RoleRelay, cluster.RoleMirror, cluster.RoleIndexer, cluster.RoleView},
 	"views first":                 {cluster.RoleIndexer, cluster.RoleView, cluster.RoleMirror, cluster.RoleHost, cluster.RoleRelay, cluster.RoleDirectory},
