@@ -6,7 +6,7 @@ at the time of its writing, and is kept when that changes. For today's product, 
 | Directory | An entry is |
 |---|---|
 | [decisions](decisions) | A design decision, with its alternatives |
-| [bugs](bugs) | A bug, with its symptom, cause, fix and test. The open ones are in the [known issues](../docs/known-issues.md). |
+| [bugs](bugs) | A bug, with its symptom, cause, fix and test. The open ones are in the [known issues](../README.md#known-issues). |
 | [measurements](measurements) | A benchmark run, a profile or a check of the product, with its method |
 
 ## Start here

@@ -144,7 +144,7 @@ At f2a8cd18, 3 of these 3,000 seeds failed, at 1.71 s of CPU time each. None sho
 |---|---|---|---|
 | 102100 | P1, P3: an acknowledged commit is missing | A single host got an old disk 1 ms after it had acknowledged a commit. No relay had read it, so this is the stated limit of `--archive-commits async`. A relay had read another account's commit with the same revision, and the simulation kept receipts by revision alone. | The check was wrong. A receipt has the commit's DID too. The seed passes, with the same trace up to the verdict. |
 | 102844 | A member of a host never caught up | A member with an empty disk had learned the membership from a former disk, and kept it after the operator's restore. It started Raft with the former group's ID, and so refused the new group's connections. | Fixed: such a member forgets a polled membership unless the archive's record names that group. The seed passes. `TestEmptyMemberThatHasPolledAFormerDiskJoinsTheRestoredGroup` |
-| 102623 | Every member of a host exited | An upload took 14.6 s, and outlived its leader. Meanwhile the group booted on old disks that had the archive's end, and committed other entries at those indexes. A restart does not help, because a log with a later term counts as having the archive's end. | A [known issue](../../docs/known-issues.md). The error now names the remedy. With a simulated operator who follows it, the seed passes. |
+| 102623 | Every member of a host exited | An upload took 14.6 s, and outlived its leader. Meanwhile the group booted on old disks that had the archive's end, and committed other entries at those indexes. A restart does not help, because a log with a later term counts as having the archive's end. | A [known issue](../../README.md#known-issues). The error now names the remedy. With a simulated operator who follows it, the seed passes. |
 
 The simulation still reports the exit of 102623 as a violation, since excusing it would hide other causes of that error. A fix must either write a fence segment
 before a group with unproven disks elects a leader, or let a restore give up committed entries. Neither was tried.

@@ -84,4 +84,4 @@ These found nothing but the bugs above.
 ## Not checked
 
 Peak rates, several machines, real power loss, full disks, groups of five, S3, video, images above 20 MiB, labelers, OAuth, the web client, and upgrades beyond those scripts.
-A relay's spares and the rotation on old disks were not repeated after 570bfcc4. No run tried the [known issues](../../docs/known-issues.md).
+A relay's spares and the rotation on old disks were not repeated after 570bfcc4. No run tried the [known issues](../../README.md#known-issues).

@@ -1,5 +1,5 @@
 // Package knownissue marks the test of an open bug as expected to fail. The name of such a test starts with
-// TestKnownIssue, and docs/known-issues.md names it.
+// TestKnownIssue, and the README's known issues name it.
 package knownissue
 
 import "testing"
