@@ -27,6 +27,8 @@ func newFixtureWithFaultyArchive(t *testing.T, options ...func(*hosttest.Host)) 
 	return newFixtureWithPassword(t, append(options, func(h *hosttest.Host) { h.Config.Archive = location })...), store
 }
 
+func archiveCommitsAsync(h *hosttest.Host) { h.HostConfig.ArchivesCommitsAsync = true }
+
 func (f *fixture) trySetTakedown(account *hosttest.Account, isApplied bool) error {
 	input := hostapi.SubjectStatus{Subject: hostapi.Subject{DID: string(account.DID)}, Takedown: &hostapi.StatusFlag{Applied: isApplied}}
 	return f.call(f.host.NewAdminClient(), "com.atproto.admin.updateSubjectStatus", input)
@@ -82,7 +84,7 @@ func TestUnreachableArchiveRefusesUnrecoverableChanges(t *testing.T) {
 }
 
 func TestCommitsSessionsAndRestrictionsContinueWithoutTheArchive(t *testing.T) {
-	f, store := newFixtureWithFaultyArchive(t)
+	f, store := newFixtureWithFaultyArchive(t, archiveCommitsAsync)
 	mover, rotationKey := f.signUpWithKey("mover")
 	store.SetFault(objectstoretest.Fault{IsRefused: true})
 	f.expectUnavailable("putPreferences", f.putEmptyPreferences(f.alice))
@@ -137,7 +139,7 @@ func holdUploads(t *testing.T, store *objectstoretest.Faulty) (started <-chan st
 }
 
 func TestPendingChangeDelaysOnlyTheCommitsOfItsAccount(t *testing.T) {
-	f, store := newFixtureWithFaultyArchive(t, func(h *hosttest.Host) { h.HostConfig.Replication.Archive.PollInterval = 3 * time.Second })
+	f, store := newFixtureWithFaultyArchive(t, archiveCommitsAsync, func(h *hosttest.Host) { h.HostConfig.Replication.Archive.PollInterval = 3 * time.Second })
 	bob, stored := f.host.CreateAccount("bob"), f.host.Service.GetBackend().Store
 	f.waitUntilOperationsAreVerified(f.host)
 	f.check(stored.Group.WaitUntilArchived(t.Context()))
@@ -165,7 +167,7 @@ func TestPendingChangeDelaysOnlyTheCommitsOfItsAccount(t *testing.T) {
 }
 
 func TestSynchronousCommitIsAcknowledgedOnlyOnceArchived(t *testing.T) {
-	f, store := newFixtureWithFaultyArchive(t, func(h *hosttest.Host) { h.HostConfig.WaitsForArchivedCommits = true })
+	f, store := newFixtureWithFaultyArchive(t)
 	f.post(f.alice)
 	store.SetFault(objectstoretest.Fault{IsRefused: true})
 	f.expectUnavailable("createRecord", f.tryPost(f.alice))
@@ -178,7 +180,7 @@ func BenchmarkArchiveLatency(b *testing.B) {
 		for _, isSynchronous := range []bool{false, true} {
 			f := &fixture{TB: b, directory: identitytest.Start(b)}
 			f.host = hosttest.Start(b, f.directory.URL, func(h *hosttest.Host) {
-				h.Config.Archive, h.HostConfig.WaitsForArchivedCommits = location, isSynchronous
+				h.Config.Archive, h.HostConfig.ArchivesCommitsAsync = location, !isSynchronous
 			})
 			f.alice = f.host.CreateAccount("alice")
 			store.SetFault(objectstoretest.Fault{Delay: storeDelay})

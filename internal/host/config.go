@@ -42,10 +42,10 @@ type Config struct {
 	UsesWeakPasswordHash bool
 	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account. Package blobs has the defaults.
 	MaxBlobBytes, AccountStorageBytes int64
-	// WaitsForArchivedCommits acknowledges a commit only once the archive has it. It closes the loss of the last second's
-	// commits that no relay has received. It is off because it adds an upload to each write, and fails writes during an
-	// outage of the archive; turn it on for a host without a relay. See journal/decisions/host-changes-wait-for-the-archive.md.
-	WaitsForArchivedCommits bool
+	// ArchivesCommitsAsync acknowledges a commit before the archive has it. That saves an upload in each write, and keeps
+	// accepting commits during an outage of the archive. It is off because a loss of the disks then loses those commits; turn
+	// it on where availability matters more. See journal/decisions/acknowledged-means-archived.md.
+	ArchivesCommitsAsync bool
 	// CacheBytes is the memory for the store's caches and the MST nodes together.
 	CacheBytes int64
 	// Replication configures the group and the retention of the stream. Its CacheBytes is ignored.

@@ -94,7 +94,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		node.Network.Trust(config.ViewURL)
 	}
 	committer := commit.New(node, store, config.CacheBytes/2)
-	committer.WaitsForArchive = config.WaitsForArchivedCommits
+	committer.WaitsForArchive = !config.ArchivesCommitsAsync
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain, RelayURLs: config.RelayURLs,
 		Auth:      auth.New(store, committer.Clock.Now),

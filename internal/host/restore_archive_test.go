@@ -49,6 +49,12 @@ func withArchive(f *restoreFixture) {
 	}
 }
 
+// withAsyncArchive is withArchive for a test whose premise is an acknowledged commit that the archive lacks.
+func withAsyncArchive(f *restoreFixture) {
+	withArchive(f)
+	f.archivesCommitsAsync = true
+}
+
 func withoutRelay(f *restoreFixture) { f.isRelayRemoved = true }
 
 // cutArchive fails every request of the members to the archive, until the next restore.
@@ -369,7 +375,7 @@ func TestBackupWithTheArchiveKeepsEveryAcknowledgedChange(t *testing.T) {
 func TestOldAndEmptyDisksCatchUpFromTheArchive(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			f := newRestoreFixture(t, 1, withArchive)
+			f := newRestoreFixture(t, 1, withAsyncArchive)
 			dataDir := t.TempDir()
 			if disk == "old" {
 				f.restartWith(func() { f.check(os.CopyFS(dataDir, os.DirFS(f.host.Config.DataDir))) })
@@ -390,7 +396,7 @@ func TestOldAndEmptyDisksCatchUpFromTheArchive(t *testing.T) {
 func TestRestoreFromTheArchiveReplaysARelaysCommitsAndReusesNoSeq(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
-			f := newRestoreFixture(t, memberCount, withArchive)
+			f := newRestoreFixture(t, memberCount, withAsyncArchive)
 			archivedSeq := f.waitForRelayCursor()
 			f.waitUntilArchived()
 			f.cutArchive()
@@ -483,7 +489,7 @@ func (f *restoreFixture) waitForView(viewClient hostapi.Client, account *hosttes
 func TestRestoreTakesFromTheViewWhatNoRelayRetains(t *testing.T) {
 	for _, relayState := range []string{"removed", "expired"} {
 		t.Run(relayState, func(t *testing.T) {
-			f := newRestoreFixture(t, 1, withArchive)
+			f := newRestoreFixture(t, 1, withAsyncArchive)
 			viewClient := f.startView()
 			f.waitUntilArchived()
 			f.cutArchive()
@@ -502,7 +508,7 @@ func TestRestoreTakesFromTheViewWhatNoRelayRetains(t *testing.T) {
 }
 
 func TestRestoreRefusesAViewsForgedOrIncompleteExport(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	bob := f.host.CreateAccount("bob")
 	accounts := []*hosttest.Account{f.alice, bob}
 	archived := []hosttest.WriteResult{f.post(f.alice), f.post(bob)}
@@ -541,7 +547,7 @@ func TestRestoreRefusesAViewsForgedOrIncompleteExport(t *testing.T) {
 
 // Bob writes before the removed relay responds, and alice does not.
 func TestLateCommitIsReplayedOrListedAndSuperseded(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	viewClient := f.startView()
 	f.viewURL = ""
 	bob := f.host.CreateAccount("bob")
@@ -690,7 +696,7 @@ func TestPrivateChangesAreInNoEvent(t *testing.T) {
 
 // The archive has the deactivation but not its release, so the restore emits its events above every seq that the relay has.
 func TestRestoreThatReleasesACommandWaitsForARelaysBacklog(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	bob := f.host.CreateAccount("bob")
 	archivedSeq := f.waitForRelayCursor()
 	f.waitUntilArchived()
@@ -735,7 +741,7 @@ func TestEveryMemberOfAFormerGroupStops(t *testing.T) {
 func TestRestoreRecoversTheCommitsThatARelayHolds(t *testing.T) {
 	for _, reason := range []string{"reactivation", "rotation"} {
 		t.Run(reason, func(t *testing.T) {
-			f := newRestoreFixture(t, 1, withArchive)
+			f := newRestoreFixture(t, 1, withAsyncArchive)
 			f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
 			if reason == "reactivation" {
 				f.check(f.call(f.alice.Client, deactivateAccount, object{}))
@@ -803,7 +809,7 @@ func TestOldDiskWithAnArchiveDoesNotForkBelowAnUnsignedRevision(t *testing.T) {
 
 // The copy has the archive's last entry, so only the relay can show that it is old.
 func TestRelayThatWasDownAtARebootReturnsCommitsThatTheArchiveLacks(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	oldDirectory := t.TempDir()
 	f.resetPasswords(f.alice)
 	f.waitUntilArchived()
@@ -830,7 +836,7 @@ func TestRelayThatWasDownAtARebootReturnsCommitsThatTheArchiveLacks(t *testing.T
 }
 
 func TestViewReturnsACommitThatARebootedDiskAndTheArchiveLack(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	viewClient, oldDirectory := f.startView(), t.TempDir()
 	f.resetPasswords(f.alice)
 	f.waitUntilArchived()

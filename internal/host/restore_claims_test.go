@@ -16,7 +16,7 @@ import (
 
 // The view has the commit from a relay that is gone, and its audit has not listed the commit. It is not the host's --view.
 func TestRestoredHostSignsAboveACommitThatOnlyAnUnknownViewHas(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	viewClient, bob := f.startView(), f.host.CreateAccount("bob")
 	f.viewURL = ""
 	kept := f.post(bob)
@@ -54,7 +54,7 @@ func TestRestoredHostSignsAboveACommitThatOnlyAnUnknownViewHas(t *testing.T) {
 }
 
 func TestClaimedRevisionCausesOneCommitAndOnlyIfARestoreMayHaveLostIt(t *testing.T) {
-	f := newRestoreFixture(t, 3, withArchive, withoutRelay)
+	f := newRestoreFixture(t, 3, withAsyncArchive, withoutRelay)
 	bob := f.host.CreateAccount("bob")
 	kept := f.post(bob)
 	// sendClaim uses a follower, which must pass the claim to the leader.

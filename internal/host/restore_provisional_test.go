@@ -23,7 +23,7 @@ var oldStates = map[string]struct {
 	options     []func(*restoreFixture)
 	loseCommits func(f *restoreFixture, write func())
 }{
-	"disk that passes for a reboot": {[]func(*restoreFixture){withArchive}, func(f *restoreFixture, write func()) {
+	"disk that passes for a reboot": {[]func(*restoreFixture){withAsyncArchive}, func(f *restoreFixture, write func()) {
 		diskCopy := f.TempDir()
 		f.waitUntilArchived()
 		f.cutArchive()

@@ -15,7 +15,7 @@ import (
 func TestCommitThatAnUndetectedOldDiskSkipsIsListedAndNotYet(t *testing.T) {
 	for _, rebootCount := range []int{1, 2} {
 		t.Run(fmt.Sprintf("rebootCount=%d", rebootCount), func(t *testing.T) {
-			f := newRestoreFixture(t, 1, withArchive)
+			f := newRestoreFixture(t, 1, withAsyncArchive)
 			viewClient, diskCopy, bob := f.startView(), t.TempDir(), f.host.CreateAccount("bob")
 			f.viewURL = ""
 			f.waitUntilArchived()

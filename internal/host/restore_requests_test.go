@@ -10,7 +10,7 @@ import (
 )
 
 func TestRestoreFromAnExportRefusesARequestThatItMayHaveExecuted(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	viewClient, bob := f.startView(), f.host.CreateAccount("bob")
 	f.waitUntilArchived()
 	f.cutArchive()
@@ -65,7 +65,7 @@ func (f *fixture) newKeylessWrite() object {
 func TestRestoredHostDoesNotRepeatACreateWithAGeneratedKey(t *testing.T) {
 	for _, source := range []string{"relay", "export"} {
 		t.Run(source, func(t *testing.T) {
-			f := newRestoreFixture(t, 1, withArchive)
+			f := newRestoreFixture(t, 1, withAsyncArchive)
 			viewClient, client := f.startView(), withRequestID(f.alice, "id").Client
 			f.waitUntilArchived()
 			f.cutArchive()

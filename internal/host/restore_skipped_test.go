@@ -15,7 +15,7 @@ import (
 
 // The archive, the relay and the view lack the commit, and the view has the restored head before the account writes again.
 func TestRevisionThatNoPeerHasReceivedIsNotMetAfterARestore(t *testing.T) {
-	f := newRestoreFixture(t, 1, withArchive)
+	f := newRestoreFixture(t, 1, withAsyncArchive)
 	bob := f.host.CreateAccount("bob")
 	idle, kept := f.post(bob), f.post(f.alice)
 	f.waitForRelayCursor()

@@ -54,6 +54,8 @@ type restoreFixture struct {
 	// store is the archive, or nil. storePath is the members' path to it.
 	store     objectstore.Store
 	storePath *objectstoretest.Faulty
+	// archivesCommitsAsync is that of host.Config.
+	archivesCommitsAsync bool
 
 	relayInstance *daemontest.Instance[*relay.Relay]
 	// isStreamStalled makes new subscriptions to the host deliver nothing.
@@ -94,7 +96,7 @@ func newRestoreFixture(t *testing.T, memberCount int, options ...func(*restoreFi
 		}
 		return host.Open(node, host.Config{
 			DirectoryURL: f.directory.URL, RelayURLs: relayURLs, OpenSignup: true, DisableRateLimits: true, CacheBytes: 32 << 20, Replication: config,
-			ViewURL: f.viewURL,
+			ViewURL: f.viewURL, ArchivesCommitsAsync: f.archivesCommitsAsync,
 		})
 	})
 	for _, option := range options {

@@ -80,8 +80,8 @@ func (s scenario) run(d *deployment) {
 	relay := d.newService("relay", 1, "--directory", directory.url, "--host", host.url)
 	view := d.newService("view", 1, "--directory", directory.url, "--relay", relay.url)
 	host.flags = append(host.flags, "--view", view.url) // Mutes and read state need the flag, but no running view.
-	if s.isSynchronous {
-		host.flags = append(host.flags, "--archive-commits", "sync")
+	if !s.isSynchronous {
+		host.flags = append(host.flags, "--archive-commits", "async")
 	}
 	directory.start()
 	host.start()

@@ -142,11 +142,11 @@ func (w *world) configureSources() {
 		return directory.Open(node, directory.Config{DisableRateLimits: true, RelayURLs: listURLs(w.relays), Replication: group})
 	}
 	for _, s := range w.hosts {
-		s.archivesInSync = w.archive != nil && w.drawChance(20)
+		s.archivesInSync = w.archive != nil && w.drawChance(60)
 		s.open = func(node *daemon.Node, group replication.Config) (daemon.Service, error) {
 			return host.Open(node, host.Config{
 				DirectoryURL: w.plcDirectory.url, RelayURLs: listURLs(w.relays), ViewURL: w.views[0].url, Replication: group,
-				OpenSignup: true, DisableRateLimits: true, UsesWeakPasswordHash: true, CacheBytes: cacheBytes, WaitsForArchivedCommits: s.archivesInSync,
+				OpenSignup: true, DisableRateLimits: true, UsesWeakPasswordHash: true, CacheBytes: cacheBytes, ArchivesCommitsAsync: !s.archivesInSync,
 			})
 		}
 	}

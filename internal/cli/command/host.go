@@ -30,7 +30,7 @@ func newHostCommand() *cli.Command {
 		newByteSizeFlag("cache-bytes", "`SIZE` of all caches together", "512MiB"),
 		newByteSizeFlag("max-blob-bytes", "`SIZE` of the largest blob", humanize.IBytes(blobs.DefaultMaxBlobBytes)),
 		newByteSizeFlag("account-storage-bytes", "`SIZE` of all blobs of one account", humanize.IBytes(blobs.DefaultAccountStorageBytes)),
-		&cli.StringFlag{Name: "archive-commits", Value: "async", Usage: "`MODE` of commits: async reach the archive within a second, and sync before they are acknowledged"},
+		&cli.StringFlag{Name: "archive-commits", Value: "sync", Usage: "`MODE` of commits, with an --archive: sync reach it before they are acknowledged, and async within a second"},
 		newBufferFlag("1GiB"),
 		newByteSizeFlag("retention-bytes", "`SIZE` of the event stream that is kept", "8GiB"),
 		&cli.DurationFlag{Name: "retention-age", Value: 72 * time.Hour, Usage: "`DURATION` for which events are kept"},
@@ -75,10 +75,10 @@ func runHost(ctx context.Context, command *cli.Command) error {
 	switch mode := command.String("archive-commits"); {
 	case mode != "async" && mode != "sync":
 		return newUsageError("--archive-commits=%q is neither async nor sync", mode)
-	case mode == "sync" && (command.String("archive") == "" || command.Bool("no-archive")):
+	case mode == "sync" && command.IsSet("archive-commits") && (command.String("archive") == "" || command.Bool("no-archive")):
 		return newUsageError("--archive-commits=sync needs --archive")
 	default:
-		config.WaitsForArchivedCommits = mode == "sync"
+		config.ArchivesCommitsAsync = mode == "async"
 	}
 	config.MaxBlobBytes, config.AccountStorageBytes = getByteSize(command, "max-blob-bytes"), getByteSize(command, "account-storage-bytes")
 	if config.MaxBlobBytes == 0 || config.MaxBlobBytes > blobs.HighestMaxBlobBytes {
