@@ -53,6 +53,8 @@ require (
 	github.com/aws/smithy-go v1.28.11
 	github.com/clipperhouse/uax29/v2 v2.7.0
 	github.com/gofrs/flock v0.13.2
+	golang.org/x/net v0.62.0
+	mvdan.cc/sh/v3 v3.15.0
 )
 
 require (

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/net/idna"
+
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/identity"
@@ -38,13 +40,26 @@ type DomainList struct {
 	Domains []BannedDomain `json:"domains"`
 }
 
-// listBansOf returns the banned domains that contain a host. It requires mutex.
-func (t *hostTable) listBansOf(hostURL string) (domains []string) {
+// convertToDialedName returns the name that net/http resolves for hostname, which can have many Unicode spellings.
+func convertToDialedName(hostname string) string {
+	if converted, err := idna.Lookup.ToASCII(hostname); err == nil {
+		hostname = converted
+	}
+	return strings.Trim(hostname, ".")
+}
+
+// getDialedName returns "" unless hostURL is that of one host.
+func getDialedName(hostURL string) string {
 	parsed, err := url.Parse(hostURL)
 	if err != nil || hostpolicy.IsPattern(hostURL) {
-		return nil
+		return ""
 	}
-	for name := strings.TrimSuffix(parsed.Hostname(), "."); name != ""; _, name, _ = strings.Cut(name, ".") {
+	return convertToDialedName(parsed.Hostname())
+}
+
+// listBansOf returns the banned domains that contain a host. It requires mutex.
+func (t *hostTable) listBansOf(hostURL string) (domains []string) {
+	for name := getDialedName(hostURL); name != ""; _, name, _ = strings.Cut(name, ".") {
 		if t.policies[domainPolicyPrefix+name].Banned {
 			domains = append(domains, name)
 		}
@@ -64,7 +79,7 @@ func (t *hostTable) findBannedDomain(hostURL string) string {
 func (t *hostTable) applyPolicy(hostURL string) {
 	if domain, isDomain := strings.CutPrefix(hostURL, domainPolicyPrefix); isDomain {
 		for knownURL := range t.policies {
-			if strings.Contains(knownURL, domain) && !hostpolicy.IsPattern(knownURL) {
+			if strings.HasSuffix(getDialedName(knownURL), domain) {
 				t.applyPolicy(knownURL)
 			}
 		}
@@ -100,7 +115,7 @@ func (s *session) handleUpdateDomain(w http.ResponseWriter, request *http.Reques
 	}
 	// A handle has the syntax of a domain. The label lets a top-level domain pass.
 	const label = "host."
-	name, err := identity.NormalizeHandle(label + strings.Trim(strings.TrimPrefix(strings.TrimSpace(input.Domain), "*."), "."))
+	name, err := identity.NormalizeHandle(label + convertToDialedName(strings.TrimPrefix(strings.TrimSpace(input.Domain), "*.")))
 	if err != nil || input.Banned == nil {
 		return xrpc.InvalidRequest("domain=%.300q must be a name such as example.com, without a scheme or a port, and banned is required", input.Domain)
 	}

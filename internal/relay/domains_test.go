@@ -54,7 +54,7 @@ func TestBanOfADomainCoversPresentAndFutureHosts(t *testing.T) {
 	n.relay.Restart()
 	n.relay.WaitUntilReady()
 	bannedRev := n.post(alice)
-	for _, hostname := range []string{hostURL, "club.test", "a.new.club.test:8443"} {
+	for _, hostname := range []string{hostURL, "club.test", "a.new.club.test:8443", "\uff43lub.test", "new\u3002club.test"} {
 		if err := n.requestCrawl(hostname); !xrpc.HasErrorName(err, "HostBanned") {
 			t.Errorf("requestCrawl of %s: error = %v, expected HostBanned", hostname, err)
 		}
