@@ -27,8 +27,6 @@ const (
 	minSecretLength = 16
 	// groupTokenPrefix starts a token that is derived from a group's secret.
 	groupTokenPrefix = "group-"
-	// ownTokenFileName holds the token that a node had before it used its group's.
-	ownTokenFileName = AdminTokenFileName + ".own"
 )
 
 // RootOperator is the name in logs of whoever holds the administration token.
@@ -96,9 +94,9 @@ func loadAdminTokens(node *Node, config Config) ([]string, error) {
 	}
 	stored, err := node.readTokenFile(AdminTokenFileName)
 	if err == nil && config.GroupSecret != "" {
-		tokens, err := adoptGroupToken(node, config.GroupSecret, stored)
+		token, err := adoptGroupToken(node, config.GroupSecret, stored)
 		accepted, acceptedError := deriveGroupToken(cmp.Or(config.AcceptedGroupSecret, config.GroupSecret))
-		return append(tokens, accepted), cmp.Or(err, acceptedError)
+		return []string{token, accepted}, cmp.Or(err, acceptedError)
 	}
 	if err == nil && stored == "" {
 		stored = rand.Text()
@@ -112,20 +110,13 @@ func deriveGroupToken(groupSecret string) (string, error) {
 	return groupTokenPrefix + hex.EncodeToString(key), err
 }
 
-// adoptGroupToken replaces the stored token. One that the node generated stays valid, because scripts may have a copy.
-func adoptGroupToken(node *Node, groupSecret, stored string) ([]string, error) {
+// adoptGroupToken replaces the stored token, so that a rotation of groupSecret ends every earlier one.
+func adoptGroupToken(node *Node, groupSecret, stored string) (string, error) {
 	token, err := deriveGroupToken(groupSecret)
-	if err == nil && stored != "" && !strings.HasPrefix(stored, groupTokenPrefix) {
-		err = node.writeTokenFile(ownTokenFileName, stored)
-	}
 	if err == nil && stored != token {
 		err = node.writeTokenFile(AdminTokenFileName, token)
 	}
-	if err != nil {
-		return nil, err
-	}
-	own, err := node.readTokenFile(ownTokenFileName)
-	return []string{token, cmp.Or(own, token)}, err
+	return token, err
 }
 
 // readTokenFile returns "" if the file does not exist.

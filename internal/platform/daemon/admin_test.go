@@ -9,7 +9,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
-func TestGroupTokenFollowsTheSecretAndKeepsTheNodesOwn(t *testing.T) {
+func TestOnlyTheTokenOfTheCurrentGroupSecretIsValid(t *testing.T) {
 	instance := daemontest.New(t, "test", openTestService)
 	var tokens []string
 	for _, secret := range []string{"", "the first secret of the group", "the second secret of the group"} {
@@ -24,7 +24,7 @@ func TestGroupTokenFollowsTheSecretAndKeepsTheNodesOwn(t *testing.T) {
 	handler := instance.Node.RequireAdmin(func(http.ResponseWriter, *http.Request) error { return nil })
 	for index, token := range append(tokens, "") {
 		request := &http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}
-		if err, isValid := handler(nil, request), index == 0 || index == 2; (err == nil) != isValid {
+		if err, isValid := handler(nil, request), index == 2; (err == nil) != isValid {
 			t.Errorf("token %d: error %v, expected isValid=%t", index, err, isValid)
 		}
 	}
