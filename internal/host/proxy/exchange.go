@@ -112,7 +112,7 @@ func (x exchange) queryService(ctx context.Context, method string, params url.Va
 	defer response.Body.Close()
 	response.Header.Del("Content-Length")
 	response.Header.Del("Content-Type")
-	copyHeaders(x.w.Header(), response.Header, responseHeaders)
+	copyResponseHeaders(x.w.Header(), response.Header)
 	if response.StatusCode != http.StatusOK {
 		return xrpc.ReadError(response)
 	}

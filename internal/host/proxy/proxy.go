@@ -27,6 +27,7 @@ import (
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
 // Limits of proxied requests.
@@ -53,8 +54,13 @@ const (
 
 // Headers that are forwarded, besides those that start with Mumble- or X-Atproto-.
 var (
-	requestHeaders  = []string{"Accept", "Accept-Encoding", "Accept-Language", "Atproto-Accept-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "X-Bsky-Topics"}
+	// requestHeaders names each of Mumble's own, because the members of a group add others to a request.
+	requestHeaders = []string{
+		"Accept", "Accept-Encoding", "Accept-Language", "Atproto-Accept-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "X-Bsky-Topics",
+		minRevHeader, minRevTimeoutHeader, "Mumble-Min-Position", "Mumble-Request-Id",
+	}
 	responseHeaders = []string{"Atproto-Repo-Rev", "Atproto-Content-Labelers", "Content-Type", "Content-Encoding", "Content-Language", "Content-Length", "Retry-After", "Vary"}
+	groupHeaders    = []string{netclient.MembersHeader, netclient.LeaderHeader, netclient.ServiceHeader, forward.NotLeaderHeader, forward.TicketHeader}
 )
 
 // viewNamespaces are the methods that go to the default view without an Atproto-Proxy or Mumble-Proxy header.
@@ -262,7 +268,7 @@ func (x exchange) sendRequest(ctx context.Context, r *http.Request, body []byte,
 			return nil, errInvalidTarget
 		}
 		request.Header["User-Agent"] = x.userAgent // Otherwise the client copies the request to add it.
-		copyHeaders(request.Header, r.Header, requestHeaders)
+		copyRequestHeaders(request.Header, r.Header)
 		maps.Copy(request.Header, extraHeader)
 		return client.Do(request)
 	}
@@ -304,7 +310,7 @@ func (x exchange) forward(ctx context.Context, method string) error {
 		return err
 	}
 	defer response.Body.Close()
-	copyHeaders(x.w.Header(), response.Header, responseHeaders)
+	copyResponseHeaders(x.w.Header(), response.Header)
 	x.w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	return admission.StreamResponse(x.w, x.Logger, response.Header.Get("Content-Type"), func(output io.Writer) error {
 		x.w.WriteHeader(response.StatusCode)
@@ -319,11 +325,20 @@ const copyBufferBytes = 32 << 10
 
 var copyBufferPool = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
-// copyHeaders leaves out the headers that name a service's members, which a client would take for the host's.
-func copyHeaders(destination, source http.Header, allowed []string) {
+func copyRequestHeaders(destination, source http.Header) {
 	for name, values := range source {
-		isExtension := strings.HasPrefix(name, "Mumble-") && name != netclient.MembersHeader && name != netclient.LeaderHeader && name != netclient.ServiceHeader
-		if isExtension || strings.HasPrefix(name, "X-Atproto-") || slices.Contains(allowed, name) {
+		if strings.HasPrefix(name, "X-Atproto-") || slices.Contains(requestHeaders, name) {
+			destination[name] = values
+		}
+	}
+}
+
+// copyResponseHeaders leaves out the headers that name a service's members, which a client would take for the host's,
+// and those by which the leader tells a follower to send a request again.
+func copyResponseHeaders(destination, source http.Header) {
+	for name, values := range source {
+		isExtension := strings.HasPrefix(name, "Mumble-") && !slices.Contains(groupHeaders, name)
+		if isExtension || strings.HasPrefix(name, "X-Atproto-") || slices.Contains(responseHeaders, name) {
 			destination[name] = values
 		}
 	}

@@ -260,6 +260,10 @@ func (f *Forwarder) Forward(routeCtx context.Context, w http.ResponseWriter, r *
 	}
 	r = r.WithContext(ctx)
 	r.Body = body
+	if r.Header["Connection"] != nil { // The proxy would drop each header that it names, although this member has acted on them.
+		r.Header = r.Header.Clone()
+		r.Header.Del("Connection")
+	}
 	proxy.ServeHTTP(w, r)
 	return result
 }
