@@ -37,10 +37,10 @@ func (p *Plan) selectArchive() (err error) {
 	return err
 }
 
-// ListVariables returns the environment variables that give a command this archive.
+// ListVariables returns the environment variables that give a command this archive, whichever it has inherited.
 func (a ArchiveOptions) ListVariables() []string {
 	if a.IsDisabled {
-		return []string{"MUMBLE_NO_ARCHIVE=true"}
+		return []string{"MUMBLE_NO_ARCHIVE=true", "MUMBLE_ARCHIVE="}
 	}
-	return []string{"MUMBLE_ARCHIVE=" + a.URL, "MUMBLE_ARCHIVE_KEY_FILE=" + a.KeyFile}
+	return []string{"MUMBLE_NO_ARCHIVE=false", "MUMBLE_ARCHIVE=" + a.URL, "MUMBLE_ARCHIVE_KEY_FILE=" + a.KeyFile}
 }

@@ -48,8 +48,11 @@ func openDaemonArchive(ctx context.Context, command *cli.Command) (*archive.Loca
 	location, publicURL := command.String("archive"), getURL(command, "public-url")
 	hasState := slices.Contains([]string{"directory", "host", "relay", "indexer", "view"}, command.Name) && len(command.StringSlice("indexer")) == 0
 	switch isDisabled := command.Bool("no-archive"); {
-	case isDisabled && location != "" && location != os.Getenv(formatVariable("archive")): // A flag overrides a variable.
-		return nil, newUsageError("--no-archive excludes --archive=%s", location)
+	case isDisabled && location != "" && (location != os.Getenv(formatVariable("archive")) || !hasArgument(command, "no-archive")):
+		return nil, newUsageError("--no-archive excludes --archive=%s; remove one of them from the command line, the environment or the file of --config", location)
+	case isDisabled && location != "": // A flag overrides a variable.
+		fmt.Fprintf(command.Root().ErrWriter, "mumble: --no-archive overrides %s, so nothing is archived\n", formatVariable("archive"))
+		return nil, nil
 	case isDisabled || !hasState:
 		return nil, nil
 	case location == "" && publicURL != "" && !netclient.IsLoopbackURL(publicURL):
@@ -57,6 +60,14 @@ func openDaemonArchive(ctx context.Context, command *cli.Command) (*archive.Loca
 			"--no-archive runs it without one", command.Name, publicURL)
 	}
 	return openArchive(ctx, command)
+}
+
+// hasArgument reports whether the command line itself has the flag with name.
+func hasArgument(command *cli.Command, name string) bool {
+	return slices.ContainsFunc(command.Root().Args().Slice(), func(argument string) bool {
+		flag, _, _ := strings.Cut(argument, "=")
+		return flag == "--"+name || flag == "-"+name
+	})
 }
 
 func readKeyFile(path string) (*archive.Key, error) {

@@ -49,3 +49,16 @@ func TestVariableOfAnotherCommandIsNotIgnoredSilently(t *testing.T) {
 	t.Setenv("MUMBLE_HOSTS", "3")
 	shell.expect(exitUsage, "and is ignored; the most similar is MUMBLE_HOST\n", "account", "create")
 }
+
+func TestNoArchiveOverridesAnArchiveOnlyFromTheCommandLine(t *testing.T) {
+	shell, configPath := userShell{t, t.TempDir()}, filepath.Join(t.TempDir(), "config.yaml")
+	if err := os.WriteFile(configPath, []byte("no-archive: true\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	directory := []string{"directory", "--data-dir", filepath.Join(configPath, "not-a-directory")}
+	t.Setenv("MUMBLE_ARCHIVE", "file:///archive")
+	shell.expect(exitUsage, "--no-archive excludes", append(directory, "--config", configPath)...)
+	shell.expect(exitFailure, "--no-archive overrides MUMBLE_ARCHIVE", append(directory, "--no-archive")...)
+	t.Setenv("MUMBLE_NO_ARCHIVE", "true")
+	shell.expect(exitUsage, "--no-archive excludes", directory...)
+}
