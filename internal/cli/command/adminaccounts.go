@@ -60,8 +60,10 @@ func getSelection(command *cli.Command) (url.Values, error) {
 			selection.Set(flag.parameter, parsed.Format(time.RFC3339Nano))
 		case len(command.StringSlice(flag.name)) == 0:
 			return nil, newUsageError("--%s is empty", flag.name)
-		default:
+		case flag.parameter == "email" || flag.parameter == "takedownRef": // These can contain a comma.
 			selection[flag.parameter] = command.StringSlice(flag.name)
+		default:
+			selection[flag.parameter] = strings.Split(strings.Join(command.StringSlice(flag.name), ","), ",")
 		}
 	}
 	return selection, nil
@@ -85,7 +87,7 @@ func formatGroupings() string { return strings.Join(slices.Sorted(maps.Keys(purg
 
 func newListAccountsCommand() *cli.Command {
 	return &cli.Command{
-		Name: "accounts", Usage: "list or count a host's accounts, oldest first", Action: withAdminClient(0, listHostAccounts),
+		Name: "accounts", Usage: "list or count a host's accounts, oldest first", Action: withAdminClient(0, listHostAccounts), DisableSliceFlagSeparator: true,
 		Flags: newSelectionFlags(&cli.StringFlag{Name: "count-by", Usage: "print only the number of accounts for each value of `PROPERTY`: " + formatGroupings()}),
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/cli/purge"
 	"mumble.social/mumble/internal/cli/terminal"
 	"mumble.social/mumble/internal/host/moderation"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/textfile"
 )
 
@@ -45,9 +48,9 @@ func newPurgeCommands() (commands []*cli.Command) {
 			moderation.MethodDeleteAccounts, "deleted", deleteAccountAsAdmin, &cli.BoolFlag{Name: "yes", Usage: "confirm the deletion of a selection"}},
 	} {
 		commands = append(commands, &cli.Command{
-			Name: p.name, Usage: p.usage, ArgsUsage: p.argsUsage, Action: p.run,
+			Name: p.name, Usage: p.usage, ArgsUsage: p.argsUsage, Action: p.run, DisableSliceFlagSeparator: true,
 			Flags: newSelectionFlags(p.extraFlag,
-				&cli.StringFlag{Name: "from-file", Usage: "select the DID or handle that starts each line of `FILE`; - is standard input"},
+				&cli.StringSliceFlag{Name: "from-file", Usage: "select the DID or handle that starts each line of `FILE`; - is standard input"},
 				&cli.BoolFlag{Name: "dry-run", Usage: "show which accounts would change, and change nothing"},
 				&cli.StringFlag{Name: "ref", Usage: "`NAME` of this purge in the audit log and for --takedown-ref (default for a selection: generated)"}),
 		})
@@ -56,17 +59,23 @@ func newPurgeCommands() (commands []*cli.Command) {
 }
 
 func (p purgeCommand) run(ctx context.Context, command *cli.Command) error {
-	for _, name := range []string{"from-file", "blob", "ref"} { // getSelection and the host check the others.
+	for _, name := range []string{"blob", "ref"} { // getSelection and the host check the others.
 		if command.IsSet(name) && strings.TrimSpace(command.String(name)) == "" {
 			return newUsageError("--%s is empty", name)
 		}
+	}
+	if slices.Contains(command.StringSlice("from-file"), "") {
+		return newUsageError("--from-file is empty")
+	}
+	if ref := command.String("ref"); terminal.EscapeLine(ref) != ref { // The printed reversal would name another purge.
+		return newUsageError("--ref=%q has a character that a terminal cannot show", ref)
 	}
 	selection, err := getSelection(command)
 	if err != nil {
 		return err
 	}
 	isItem := command.IsSet("blob") || strings.HasPrefix(strings.TrimSpace(command.Args().First()), "at://")
-	switch sourceCount := command.NArg() + min(len(selection), 1) + min(len(command.String("from-file")), 1); {
+	switch sourceCount := command.NArg() + min(len(selection), 1) + min(len(command.StringSlice("from-file")), 1); {
 	case sourceCount != 1:
 		return newUsageError("`%s` needs exactly one of an argument, --from-file, and flags such as --created-after; see --help", command.FullName())
 	case command.NArg() == 1 && !command.Bool("dry-run"):
@@ -76,41 +85,56 @@ func (p purgeCommand) run(ctx context.Context, command *cli.Command) error {
 	case p.method == moderation.MethodDeleteAccounts && !command.Bool("yes") && !command.Bool("dry-run"):
 		return newUsageError("a deletion cannot be reversed; check the selection with --dry-run, and confirm it with --yes")
 	}
-	return withAdminClient(command.NArg(), func(ctx context.Context, command *cli.Command, client xrpc.Client) (err error) {
-		accounts, descriptions := command.Args().Slice(), make(map[string]moderation.Account)
-		if len(selection) > 0 {
-			var selected []moderation.Account
-			selected, err = purge.ListAccounts(ctx, client, selection)
-			for _, account := range selected {
-				accounts, descriptions[string(account.DID)] = append(accounts, string(account.DID)), account
+	return withAdminClient(command.NArg(), func(ctx context.Context, command *cli.Command, client xrpc.Client) error {
+		network := netclient.NewUnguarded()
+		defer network.Close()
+		client.HTTP = network.HTTP() // It learns the host's members from the first response, and continues at any of them.
+		request, descriptions := moderation.Batch{Accounts: command.Args().Slice(), Selection: selection.Encode()}, make(map[string]moderation.Account)
+		if len(selection) == 0 {
+			listed, err := readAccountLists(command)
+			if err != nil {
+				return err
 			}
-		} else if len(accounts) == 0 {
-			accounts, err = readAccountList(command)
+			request.Accounts = append(request.Accounts, listed...)
+			if err := client.Query(ctx, moderation.MethodListAccounts, url.Values{"limit": {"1"}}, nil); err != nil {
+				return err
+			}
+			return p.changeAccounts(ctx, command, client, request, descriptions)
 		}
+		selected, err := purge.ListAccounts(ctx, client, selection)
 		if err != nil {
 			return err
 		}
-		return p.changeAccounts(ctx, command, client, accounts, descriptions)
+		for _, account := range selected {
+			request.Accounts, descriptions[string(account.DID)] = append(request.Accounts, string(account.DID)), account
+		}
+		return p.changeAccounts(ctx, command, client, request, descriptions)
 	})(ctx, command)
 }
 
-func readAccountList(command *cli.Command) (_ []string, err error) {
-	var content []byte
-	if path := command.String("from-file"); path == "-" {
-		content, err = io.ReadAll(command.Root().Reader)
-		content = textfile.Decode(content)
-	} else {
-		content, err = textfile.Read(path)
+// readAccountLists returns the accounts of every --from-file.
+func readAccountLists(command *cli.Command) (_ []string, err error) {
+	var contents []string
+	for _, path := range command.StringSlice("from-file") {
+		var content []byte
+		if path == "-" {
+			content, err = io.ReadAll(command.Root().Reader)
+			content = textfile.Decode(content)
+		} else {
+			content, err = textfile.Read(path)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--from-file: %w", err)
+		}
+		contents = append(contents, string(content))
 	}
-	if err != nil {
-		return nil, fmt.Errorf("--from-file: %w", err)
-	}
-	return purge.ParseAccountList(string(content)), nil
+	return purge.ParseAccountList(strings.Join(contents, "\n")), nil
 }
 
-func (p purgeCommand) changeAccounts(ctx context.Context, command *cli.Command, client xrpc.Client, accounts []string, descriptions map[string]moderation.Account) error {
+func (p purgeCommand) changeAccounts(ctx context.Context, command *cli.Command, client xrpc.Client, request moderation.Batch, descriptions map[string]moderation.Account) error {
 	ref := cmp.Or(command.String("ref"), time.Now().UTC().Format("20060102-")+strings.ToLower(rand.Text()[:6]))
-	request, progress := moderation.Batch{Accounts: accounts, Ref: ref, IsDryRun: command.Bool("dry-run")}, terminal.Progress{Output: command.Root().ErrWriter}
+	request.Ref, request.IsDryRun = ref, command.Bool("dry-run")
+	accounts, progress := request.Accounts, terminal.Progress{Output: command.Root().ErrWriter}
 	reportProgress := func(finishedCount int) {
 		if !request.IsDryRun {
 			progress.Report(fmt.Sprintf("%s --ref %s: %d of %d accounts", p.name, ref, finishedCount, len(accounts)))
@@ -122,9 +146,17 @@ func (p purgeCommand) changeAccounts(ctx context.Context, command *cli.Command, 
 		return err
 	}
 	if err != nil {
-		return fmt.Errorf("stopped after %d of %d accounts; to resume, run the command again with --ref %s: %w", summary.CountFinished(), len(accounts), ref, err)
+		outcome := fmt.Sprintf("stopped after %d of %d accounts", summary.CountFinished(), len(accounts))
+		if summary.UnarchivedCount > 0 {
+			outcome += fmt.Sprintf("; %d more are %s, but the archive may lack that", summary.UnarchivedCount, p.participle)
+		}
+		return fmt.Errorf("%s; to resume, run the command again with --ref %s: %w", outcome, quoteForShell(ref), err)
 	}
-	if err := printResult(command, summary, "%s", p.formatSummary(summary, descriptions)); err != nil || len(summary.Failures) == 0 {
+	text := p.formatSummary(summary, descriptions)
+	if isResumed := command.IsSet("ref"); p.method == moderation.MethodTakeDownAccounts && !summary.IsDryRun && (len(summary.Changed) > 0 || isResumed) {
+		text += "\nTo reverse it: mumble admin reinstate --takedown-ref " + quoteForShell(ref)
+	}
+	if err := printResult(command, summary, "%s", text); err != nil || len(summary.Failures) == 0 {
 		return err
 	}
 	return fmt.Errorf("the host refused %d of %d accounts", len(summary.Failures), len(accounts))
@@ -151,10 +183,18 @@ func (p purgeCommand) formatSummary(summary purge.Summary, descriptions map[stri
 	}
 	lines = append(lines, fmt.Sprintf("%d accounts %s %s, and %d needed no change. %d reports %s closed.",
 		len(summary.Changed), verb, p.participle, summary.UnchangedCount, summary.ClosedReportCount, verb))
-	if p.method == moderation.MethodTakeDownAccounts && !summary.IsDryRun && len(summary.Changed) > 0 {
-		lines = append(lines, "To reverse it: mumble admin reinstate --takedown-ref "+summary.Ref)
+	if summary.SkippedCount > 0 {
+		lines = append(lines, fmt.Sprintf("%d accounts %s skipped, because they no longer match the selection.", summary.SkippedCount, verb))
 	}
 	return strings.Join(lines, "\n")
+}
+
+// quoteForShell requires that text has only printable characters.
+func quoteForShell(text string) string {
+	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.,:/@") == "" && text != "" {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 func setTakedown(isApplied bool) adminAction {

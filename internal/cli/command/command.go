@@ -85,5 +85,11 @@ func newRootCommand() *cli.Command {
 		Commands:       newCommands(),
 	}
 	applyConventions(root)
+	for _, command := range root.Commands {
+		// A node's arguments are often a common list followed by its own, which override it.
+		if command.Category == categoryAccount || command.Category == categoryOperate {
+			refuseRepeatedFlags(command)
+		}
+	}
 	return root
 }

@@ -29,6 +29,9 @@ func applyConventions(command *cli.Command) {
 		if err := applyConfigFile(command); err != nil {
 			return ctx, err
 		}
+		if err := checkEmptyVariables(command); err != nil {
+			return ctx, err
+		}
 		return checkVariables(ctx, command)
 	}
 	if command.Action == nil {
@@ -45,6 +48,19 @@ func applyConventions(command *cli.Command) {
 	}
 	for _, subcommand := range command.Commands {
 		applyConventions(subcommand)
+	}
+}
+
+// refuseRepeatedFlags makes it an error to repeat a flag of command, or of one below it, that takes a single value.
+// Otherwise all values but the last would be ignored.
+func refuseRepeatedFlags(command *cli.Command) {
+	for _, flag := range command.Flags {
+		if flag.(cli.DocGenerationFlag).TakesValue() && !flag.(cli.DocGenerationMultiValueFlag).IsMultiValueFlag() {
+			reflect.ValueOf(flag).Elem().FieldByName("OnlyOnce").SetBool(true)
+		}
+	}
+	for _, subcommand := range command.Commands {
+		refuseRepeatedFlags(subcommand)
 	}
 }
 

@@ -62,6 +62,21 @@ func checkVariables(ctx context.Context, command *cli.Command) (context.Context,
 	return ctx, nil
 }
 
+// checkEmptyVariables refuses an empty variable for a flag of a subcommand of `mumble admin`. It comes from an unset shell
+// variable, and ignoring it would drop a condition or --dry-run.
+func checkEmptyVariables(command *cli.Command) error {
+	if !strings.HasPrefix(command.FullName(), command.Root().Name+" admin ") {
+		return nil
+	}
+	for _, flag := range command.Flags {
+		variable := formatVariable(flag.Names()[0])
+		if value, isDefined := os.LookupEnv(variable); isDefined && strings.TrimSpace(value) == "" {
+			return newUsageError("the environment variable %s is empty; give it a value, or unset it", variable)
+		}
+	}
+	return nil
+}
+
 func hasOwnVariable(command *cli.Command, variable string) bool {
 	return slices.ContainsFunc(command.Flags, func(flag cli.Flag) bool {
 		return formatVariable(flag.Names()[0]) == variable && hasVariable(command, flag.Names()[0])

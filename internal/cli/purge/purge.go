@@ -4,8 +4,10 @@ package purge
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -24,9 +26,13 @@ const (
 type Summary struct {
 	Ref      string `json:"ref"`
 	IsDryRun bool   `json:"dryRun"`
-	// Changed has the DIDs of the accounts that have changed, or would. A change whose response was lost counts as unchanged.
-	Changed           []string  `json:"changed"`
-	UnchangedCount    int       `json:"unchangedCount"`
+	// Changed has the DIDs of the accounts that have changed, or would.
+	Changed        []string `json:"changed"`
+	UnchangedCount int      `json:"unchangedCount"`
+	// SkippedCount is the number of accounts that no longer matched the selection.
+	SkippedCount int `json:"skippedCount"`
+	// UnarchivedCount is the number of unfinished accounts that have the status, which the archive may lack.
+	UnarchivedCount   int       `json:"-"`
 	ClosedReportCount int       `json:"closedReportCount"`
 	Failures          []Failure `json:"failures"`
 }
@@ -38,67 +44,95 @@ type Failure struct {
 }
 
 // CountFinished returns the number of accounts that need no further request.
-func (s *Summary) CountFinished() int { return len(s.Changed) + s.UnchangedCount + len(s.Failures) }
+func (s *Summary) CountFinished() int {
+	return len(s.Changed) + s.UnchangedCount + s.SkippedCount + len(s.Failures)
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Summary
+	client xrpc.Client
+	method string
+	// unarchived has each unfinished account that has the status.
+	unarchived map[string]bool
+}
 
 // Run sends the accounts of request, which may be any number, to a batch method of package moderation.
 // It calls reportProgress after each response.
 func Run(ctx context.Context, client xrpc.Client, method string, request moderation.Batch, reportProgress func(finishedCount int)) (Summary, error) {
-	summary := Summary{Ref: request.Ref, IsDryRun: request.IsDryRun, Changed: []string{}, Failures: []Failure{}}
+	// With a run ID, a batch can be sent to another member even if the first has received it.
+	request.RunID = rand.Text()
+	header := http.Header{"Idempotency-Key": nil}
+	maps.Copy(header, client.Header)
+	client.Header = header
+	current := run{Summary{Ref: request.Ref, IsDryRun: request.IsDryRun, Changed: []string{}, Failures: []Failure{}}, client, method, make(map[string]bool)}
 	pending, batchSize, progressedAt := slices.Clone(request.Accounts), moderation.MaxBatchSize, time.Now()
 	for len(pending) > 0 {
 		request.Accounts = pending[:min(batchSize, len(pending))]
-		unfinished, err := sendBatch(ctx, client, method, request, &summary)
+		previousCount := current.CountFinished() + current.UnarchivedCount
+		unfinished, unarchived, err := current.sendBatch(ctx, request)
 		if err != nil && !isTransient(err) || ctx.Err() != nil {
-			return summary, errors.Join(err, context.Cause(ctx))
+			return current.Summary, errors.Join(err, context.Cause(ctx))
 		}
-		finishedCount := len(request.Accounts) - len(unfinished)
-		pending = pending[finishedCount:]
+		pending = pending[len(request.Accounts)-len(unfinished):]
 		copy(pending, unfinished)
+		pending = append(pending, unarchived...) // In an outage of the archive, every account is hidden before any is waited for.
 		// An account that keeps overtaking the request ends in a batch of its own, which the host then gives priority.
 		if batchSize = min(2*batchSize, moderation.MaxBatchSize); len(unfinished) > 0 {
 			batchSize = max(len(unfinished)/2, 1)
 		}
-		if finishedCount > 0 {
+		if current.CountFinished()+current.UnarchivedCount > previousCount || len(unfinished)+len(unarchived) < len(request.Accounts) {
 			progressedAt = time.Now()
-			reportProgress(summary.CountFinished())
+			reportProgress(current.CountFinished())
 			continue
 		}
 		if time.Since(progressedAt) > stallTimeout {
-			return summary, fmt.Errorf("no account has changed for %v: %w", stallTimeout, err)
+			return current.Summary, fmt.Errorf("no progress for %v: %w", stallTimeout, err)
 		}
 		select {
 		case <-time.After(retryDelay):
 		case <-ctx.Done():
 		}
 	}
-	return summary, nil
+	return current.Summary, nil
 }
 
-// sendBatch adds the final results to summary. It returns the other accounts, and the cause for one of them.
-func sendBatch(ctx context.Context, client xrpc.Client, method string, batch moderation.Batch, summary *Summary) (unfinished []string, err error) {
+// sendBatch adds the final results to the summary. It returns the other accounts, and the cause for one of them.
+func (r *run) sendBatch(ctx context.Context, batch moderation.Batch) (unfinished, unarchived []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	var output moderation.BatchOutput
-	if err := client.Procedure(ctx, method, batch, &output); err != nil {
-		return batch.Accounts, err
+	if err := r.client.Procedure(ctx, r.method, batch, &output); err != nil {
+		return batch.Accounts, nil, err
 	}
 	if len(output.Results) != len(batch.Accounts) {
-		return batch.Accounts, fmt.Errorf("%s returned %d results, expected %d", method, len(output.Results), len(batch.Accounts))
+		return batch.Accounts, nil, fmt.Errorf("%s returned %d results, expected %d", r.method, len(output.Results), len(batch.Accounts))
 	}
-	summary.ClosedReportCount += output.ClosedReportCount
+	r.ClosedReportCount = max(r.ClosedReportCount+output.ClosedReportCount, output.RunClosedReportCount)
 	for index, result := range output.Results {
-		switch account := batch.Accounts[index]; {
+		account := batch.Accounts[index]
+		if result.IsTransient {
+			err = fmt.Errorf("%s: %s", account, result.Error)
+		} else {
+			delete(r.unarchived, account)
+		}
+		switch {
+		case result.IsUnarchived:
+			unarchived, r.unarchived[account] = append(unarchived, account), true
 		case result.IsTransient:
-			unfinished, err = append(unfinished, account), fmt.Errorf("%s: %s", account, result.Error)
+			unfinished = append(unfinished, account)
 		case result.Error != "":
-			summary.Failures = append(summary.Failures, Failure{account, result.Error})
+			r.Failures = append(r.Failures, Failure{account, result.Error})
 		case result.IsChanged:
-			summary.Changed = append(summary.Changed, string(result.DID))
+			r.Changed = append(r.Changed, string(result.DID))
+		case result.IsSkipped:
+			r.SkippedCount++
 		default:
-			summary.UnchangedCount++
+			r.UnchangedCount++
 		}
 	}
-	return unfinished, err
+	r.UnarchivedCount = len(r.unarchived)
+	return unfinished, unarchived, err
 }
 
 func isTransient(err error) bool {

@@ -95,3 +95,33 @@ func FuzzParseAccountList(f *testing.F) {
 		}
 	})
 }
+
+// unarchivedHost applies every change, and can archive none.
+type unarchivedHost struct{ isChanged map[string]bool }
+
+func (h unarchivedHost) RoundTrip(r *http.Request) (*http.Response, error) {
+	var batch moderation.Batch
+	if err := json.NewDecoder(r.Body).Decode(&batch); err != nil {
+		return nil, err
+	}
+	var results []map[string]any
+	for _, account := range batch.Accounts {
+		results, h.isChanged[account] = append(results, map[string]any{"changed": true, "error": "not archived", "transient": true, "unarchived": true}), true
+	}
+	response := httptest.NewRecorder()
+	err := xrpc.WriteJSON(response, map[string]any{"results": results})
+	return response.Result(), err
+}
+
+func TestPurgeReachesEveryAccountWithoutTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, request := unarchivedHost{make(map[string]bool)}, moderation.Batch{}
+		for index := range 2500 {
+			request.Accounts = append(request.Accounts, fmt.Sprintf("did:web:%d.test", index))
+		}
+		summary, err := Run(t.Context(), xrpc.Client{HTTP: &http.Client{Transport: host}, BaseURL: "http://host.test"}, moderation.MethodTakeDownAccounts, request, func(int) {})
+		if err == nil || summary.CountFinished() != 0 || len(host.isChanged) != len(request.Accounts) {
+			t.Errorf("%d accounts are changed and %d finished, with error %v; expected 2500, 0 and an error", len(host.isChanged), summary.CountFinished(), err)
+		}
+	})
+}

@@ -67,7 +67,7 @@ func (s *Service) updateAccountEmail(_ http.ResponseWriter, r *http.Request) err
 	if normalizeEmail(input.Email) == "" {
 		return xrpc.InvalidRequest("email is required")
 	}
-	return s.replaceEmail(r, ownership.Confirmation{Account: account}, input.Email)
+	return s.replaceEmail(r, ownership.ConfirmAsOperator(account), input.Email)
 }
 
 // updateAccountPassword also ends every session of the account.
@@ -83,7 +83,7 @@ func (s *Service) updateAccountPassword(_ http.ResponseWriter, r *http.Request) 
 	if _, err := s.Admit(mutation.ByCaller(r, account.DID)); err != nil {
 		return err
 	}
-	return s.replacePassword(r, ownership.Confirmation{Account: account}, input.Password, noSessionID)
+	return s.replacePassword(r, ownership.ConfirmAsOperator(account), input.Password, noSessionID)
 }
 
 func (s *Service) deleteAccountAsAdministrator(_ http.ResponseWriter, r *http.Request) error {

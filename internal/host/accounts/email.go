@@ -78,7 +78,10 @@ func (s *Service) replaceEmail(r *http.Request, confirmation ownership.Confirmat
 	if normalizeEmail(text) == confirmation.Account.Email {
 		_, err := s.Mutate(mutation.ByOwner(r, confirmation.Account), func(change *commit.Change) error {
 			change.IsAssignment = true
-			return s.Redeem(change, confirmation)
+			if err := s.Redeem(change, confirmation); err != nil || change.Current.Email == confirmation.Account.Email {
+				return err
+			}
+			return s.RefuseOvertaken(r) // Only an operator's confirmation outlasts a change of the address.
 		})
 		return err
 	}

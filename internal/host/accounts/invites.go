@@ -128,7 +128,7 @@ func (s *Service) disableInviteCodes(_ http.ResponseWriter, r *http.Request) err
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &input); err != nil {
 		return err
 	}
-	codes, err := s.resolveInviteFingerprints(input.Codes)
+	codes, err := s.resolveInviteCodes(input.Codes)
 	if err != nil {
 		return err
 	}
@@ -147,26 +147,28 @@ func (s *Service) disableInviteCodes(_ http.ResponseWriter, r *http.Request) err
 	return s.Store.Execute(r.Context(), &command)
 }
 
-// resolveInviteFingerprints returns the codes in texts, and the usable codes whose fingerprints are in texts.
-func (s *Service) resolveInviteFingerprints(texts []string) (codes []string, err error) {
-	fingerprints, prefix := make(map[string]bool), state.InviteKey("")
+// resolveInviteCodes returns the code that each of texts is, or is the fingerprint of. It refuses an unknown one, so that
+// an operator who has mistyped a code does not believe that it is disabled.
+func (s *Service) resolveInviteCodes(texts []string) (codes []string, _ error) {
+	codesByText := make(map[string]string)
+	for _, prefix := range [][]byte{state.InviteKey(""), state.InviteDetailsKey("")} {
+		err := store.Scan(s.Store.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {
+			code := string(key[len(prefix):])
+			codesByText[code], codesByText[administration.ComputeInviteFingerprint(code)] = code, code
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	for _, text := range texts {
-		if text = strings.TrimSpace(text); strings.HasPrefix(text, administration.InviteFingerprintPrefix) {
-			fingerprints[text] = true
-		} else {
-			codes = append(codes, text)
+		code, isKnown := codesByText[strings.ToLower(strings.TrimSpace(text))]
+		if !isKnown {
+			return nil, xrpc.NewError(http.StatusBadRequest, "InvalidInviteCode", "this host has no invite code %.100q, so it has disabled none", text)
 		}
+		codes = append(codes, code)
 	}
-	if len(fingerprints) == 0 {
-		return codes, nil
-	}
-	err = store.Scan(s.Store.Group.Reader(), store.PrefixBounds(prefix), func(key, _ []byte) error {
-		if code := string(key[len(prefix):]); fingerprints[administration.ComputeInviteFingerprint(code)] {
-			codes = append(codes, code)
-		}
-		return nil
-	})
-	return codes, err
+	return codes, nil
 }
 
 // listInvites returns every code, with the first uses by accounts that still exist.

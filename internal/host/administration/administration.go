@@ -3,6 +3,7 @@
 package administration
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -61,16 +62,17 @@ func (s *Service) Query(nsid string, role Role, handler xrpc.HandlerFunc) {
 // Procedure registers a handler that requires role, and runs on the leader. It must call Record for each change.
 func (s *Service) Procedure(nsid string, role Role, handler xrpc.HandlerFunc) {
 	withOperator := func(w http.ResponseWriter, r *http.Request) (err error) {
-		current := &operator{name: daemon.RootOperator, clock: s.clock}
-		if isNamedToken(daemon.GetAdminToken(r)) { // It may have been revoked while the request was forwarded.
-			if current.name, err = s.authorize(r, role); err != nil {
-				return err
-			}
+		current := &operator{clock: s.clock}
+		if current.token, err = s.identifyOperator(r, role); err != nil {
+			return err
 		}
 		if current.reason, err = url.PathUnescape(r.Header.Get(ReasonHeader)); err != nil || len(current.reason) > MaxReasonBytes {
 			return xrpc.InvalidRequest("the reason in %s must be percent-encoded, and have at most %d bytes", ReasonHeader, MaxReasonBytes)
 		}
-		return handler(w, r.WithContext(context.WithValue(r.Context(), operatorKey{}, current)))
+		if err = handler(w, r.WithContext(context.WithValue(r.Context(), operatorKey{}, current))); state.IsConflict(err) {
+			return cmp.Or(s.CheckToken(r), err)
+		}
+		return err
 	}
 	s.node.Router.Procedure(nsid, s.dispatchByToken(role, s.store.ServeAdminUpdate(withOperator), s.store.ServeUpdate(withOperator)))
 }
@@ -79,14 +81,14 @@ func (s *Service) Procedure(nsid string, role Role, handler xrpc.HandlerFunc) {
 // treats every forwarded request as authorized.
 func (s *Service) dispatchByToken(role Role, serveRoot, serveNamed xrpc.HandlerFunc) xrpc.HandlerFunc {
 	checkNamed := s.store.ServeRead(func(w http.ResponseWriter, r *http.Request) error {
-		name, err := s.authorize(r, role)
+		token, err := s.authorize(r, role)
 		if err != nil {
 			return err
 		}
 		if forward.IsForwarded(r) { // The member that received it logs it.
 			return serveNamed(w, r)
 		}
-		return s.node.LogOperatorRequest(name, serveNamed)(w, r)
+		return s.node.LogOperatorRequest(token.Name, serveNamed)(w, r)
 	})
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if isNamedToken(daemon.GetAdminToken(r)) {
@@ -96,28 +98,70 @@ func (s *Service) dispatchByToken(role Role, serveRoot, serveNamed xrpc.HandlerF
 	}
 }
 
-// authorize returns the name of the request's named token, if that has role.
-func (s *Service) authorize(r *http.Request, role Role) (name string, _ error) {
+// identifyOperator runs on the leader. The member that has received r has checked the root token, which may be its own.
+// A named token may have been revoked while r was forwarded.
+func (s *Service) identifyOperator(r *http.Request, role Role) (validToken, error) {
+	switch secret := daemon.GetAdminToken(r); {
+	case isNamedToken(secret):
+		return s.authorize(r, role)
+	case secret == "":
+		return validToken{}, xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "the request has reached the leader without its token")
+	}
+	return validToken{Token: Token{Name: daemon.RootOperator, Role: roleRoot}}, nil
+}
+
+// CheckToken fails if the token of a request to a Procedure has been revoked. That explains a state.ErrConflict; see RequireToken.
+func (s *Service) CheckToken(r *http.Request) error {
+	_, err := s.identifyOperator(r, RoleViewer)
+	return err
+}
+
+// authorize returns the request's named token, if that has role.
+func (s *Service) authorize(r *http.Request, role Role) (validToken, error) {
 	token, err := s.findToken(daemon.GetAdminToken(r))
 	if err != nil {
-		return "", err
+		return token, err
 	}
-	if slices.Index(roles, token.Role) < slices.Index(roles, role) {
-		return "", xrpc.NewError(http.StatusForbidden, "Forbidden", "%s requires the role %s, and the token of %s has the role %s",
-			strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix), role, token.Name, token.Role)
+	return token, token.checkRole(role, strings.TrimPrefix(r.URL.Path, xrpc.PathPrefix))
+}
+
+func (t Token) checkRole(role Role, action string) error {
+	if slices.Index(roles, t.Role) < slices.Index(roles, role) {
+		return xrpc.NewError(http.StatusForbidden, "Forbidden", "%s requires the role %s, and the token of %s has the role %s", action, role, t.Name, t.Role)
 	}
-	return token.Name, nil
+	return nil
 }
 
 // operator is the sender of a request to a Procedure.
 type operator struct {
-	name, reason string
-	clock        *commit.Clock
+	token  validToken
+	reason string
+	clock  *commit.Clock
 }
 
 type operatorKey struct{}
 
+// findOperator returns nil unless r is a request to a Procedure.
+func findOperator(r *http.Request) *operator {
+	sender, _ := r.Context().Value(operatorKey{}).(*operator)
+	return sender
+}
+
+// IsOperatorRequest reports whether r is a request to a Procedure, which no credential of an account authorizes.
+func IsOperatorRequest(r *http.Request) bool { return findOperator(r) != nil }
+
 // GetOperatorName returns the name of the token with which a Procedure was called.
-func GetOperatorName(r *http.Request) string {
-	return r.Context().Value(operatorKey{}).(*operator).name
+func GetOperatorName(r *http.Request) string { return findOperator(r).token.Name }
+
+// RequireRole is for an action of a Procedure that needs a higher role than the method does.
+func RequireRole(r *http.Request, role Role, action string) error {
+	return findOperator(r).token.checkRole(role, action)
+}
+
+// RequireToken makes command take effect only if the named token of r has not been revoked by then. A client can delay
+// its request's body for minutes. It does nothing for other requests.
+func RequireToken(r *http.Request, command *state.Command) {
+	if sender := findOperator(r); sender != nil && sender.token.row.Key != nil {
+		command.Require(sender.token.row.Key, sender.token.row.Value)
+	}
 }

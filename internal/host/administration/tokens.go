@@ -58,16 +58,25 @@ func digestToken(secret string) []byte {
 	return digest[:]
 }
 
-func (s *Service) findToken(secret string) (Token, error) {
+// validToken is a token that has been checked against row, which is zero for the root token.
+type validToken struct {
+	Token
+	row state.Row
+}
+
+func (s *Service) findToken(secret string) (token validToken, err error) {
 	name, _, _ := strings.Cut(strings.TrimPrefix(secret, tokenPrefix), ":")
-	var stored storedToken
-	if err := s.store.ReadJSONRow(state.OperatorTokenKey(name), &stored); err != nil {
-		return Token{}, err
+	row, stored := state.Row{Key: state.OperatorTokenKey(name)}, storedToken{}
+	if row.Value, err = s.store.ReadRow(row.Key); row.Value != nil {
+		err = json.Unmarshal(row.Value, &stored)
+	}
+	if err != nil {
+		return token, err
 	}
 	if subtle.ConstantTimeCompare(stored.Digest, digestToken(secret)) != 1 {
-		return Token{}, xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "the token of %.64q is wrong or has been revoked", name)
+		return token, xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "the token of %.64q is wrong or has been revoked", name)
 	}
-	return stored.Token, nil
+	return validToken{stored.Token, row}, nil
 }
 
 // readTokenInput returns the request's token, and its stored row.

@@ -1,6 +1,7 @@
 package identities
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -144,7 +145,7 @@ func (s *Service) changeHandle(r *http.Request, account *state.Repo, text string
 	}
 	defer release()
 	owner := mutation.ByOwner(r, account).AfterAdmission()
-	audited := administration.Entry{Action: "update-handle", Subject: string(account.DID), Detail: handle}
+	audited := newHandleEntry(account.DID, handle)
 	unconfirmed, err := s.readRequestedHandles(account.DID)
 	if err != nil {
 		return err
@@ -156,15 +157,14 @@ func (s *Service) changeHandle(r *http.Request, account *state.Repo, text string
 			requested, err := s.readRequestedHandles(change.DID)
 			requested = append(requested[max(0, len(requested)-maxRequestedHandles+1):], handle)
 			change.Set(buildRequestedHandlesKey(change.DID), []byte(strings.Join(requested, " ")))
-			administration.Record(r, change.Command, audited)
-			return data.WithHandle(handle), err
+			return data.WithHandle(handle), cmp.Or(err, s.Admin.DeferEntry(r, change.Command, audited))
 		})
 		if err != nil {
 			return err
 		}
 		_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 			change.Delete(buildRequestedHandlesKey(change.DID)) // No earlier operation can follow this one.
-			return setHandle(change, handle)
+			return s.setPublishedHandle(change, handle)
 		})
 		return convertErrorAfterEffect(err)
 	}
@@ -178,6 +178,15 @@ func (s *Service) changeHandle(r *http.Request, account *state.Repo, text string
 func setHandle(change *commit.Change, handle string) error {
 	change.Account.Handle, change.AnnounceIdentity = handle, true
 	return nil
+}
+
+func newHandleEntry(did ids.DID, handle string) administration.Entry {
+	return administration.Entry{Action: "update-handle", Subject: string(did), Detail: handle}
+}
+
+// setPublishedHandle also adds the change to the audit log, if an operator has requested it.
+func (s *Service) setPublishedHandle(change *commit.Change, handle string) error {
+	return cmp.Or(setHandle(change, handle), s.Admin.RecordDeferredEntry(change.Command, newHandleEntry(change.DID, handle)))
 }
 
 const maxRequestedHandles = 16
@@ -208,7 +217,7 @@ func (s *Service) completeHandleChange(ctx context.Context, did ids.DID, publish
 			if change.Current.Handle != account.Handle {
 				return state.ErrConflict
 			}
-			return setHandle(change, published)
+			return s.setPublishedHandle(change, published)
 		})
 	}
 	return account, s.updateDocument(ctx, did, mutation.ByHost(did), func(change *commit.Change, data plc.Data) (plc.Data, error) {

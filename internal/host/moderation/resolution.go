@@ -44,8 +44,12 @@ func GetAccount(subject string) string {
 }
 
 // closeReports closes the open reports about subjects, and about the records and blobs of the accounts among them.
-// A closed report stays as evidence until it expires.
-func (s service) closeReports(r *http.Request, subjects map[string]bool, ref string, isDryRun bool) (closedCount int, _ error) {
+// A closed report stays as evidence until it expires. It uses the Ref, IsDryRun and RunID of batch.
+func (s service) closeReports(r *http.Request, subjects map[string]bool, batch Batch) (closedCount int, _ error) {
+	earlier, err := s.readReceipt(batch.RunID, reportsReceiptName)
+	if err != nil {
+		return 0, err
+	}
 	var commands []*state.Command
 	for after := ""; ; {
 		page, err := state.ListExpiring[Report](s.Store, openReportKind, after, maxListLimit, s.Committer.Clock.Now())
@@ -64,15 +68,19 @@ func (s service) closeReports(r *http.Request, subjects map[string]bool, ref str
 				commands = append(commands, &state.Command{Durability: state.AppliedFirst})
 			}
 			closedCount++
-			if err := closeReport(r, commands[len(commands)-1], report, ref); err != nil {
+			if err := closeReport(r, commands[len(commands)-1], report, batch.Ref); err != nil {
 				return 0, err
 			}
 		}
 	}
-	if isDryRun || closedCount == 0 {
+	if batch.IsDryRun || closedCount == 0 {
 		return closedCount, nil
 	}
-	for _, command := range commands {
+	for index, command := range commands {
+		total := receipt{ReportCount: earlier.ReportCount + min((index+1)*maxClosedReportsPerCommand, closedCount)}
+		if err := s.storeReceipt(command, batch.RunID, reportsReceiptName, total); err != nil {
+			return 0, err
+		}
 		if err := s.Store.ApplyCommand(r.Context(), command); err != nil {
 			return 0, err
 		}
@@ -105,7 +113,7 @@ func (s service) resolveReport(w http.ResponseWriter, r *http.Request) (err erro
 		err = s.deleteReport(r, input.ID)
 	} else if input.ID != 0 {
 		err = xrpc.InvalidRequest("the input has both id and subject")
-	} else if input.ClosedReportCount, err = s.closeReports(r, map[string]bool{input.Subject: true}, "", false); err == nil && input.ClosedReportCount == 0 {
+	} else if input.ClosedReportCount, err = s.closeReports(r, map[string]bool{input.Subject: true}, Batch{}); err == nil && input.ClosedReportCount == 0 {
 		err = xrpc.NewError(http.StatusBadRequest, "ReportNotFound", "there is no open report about subject=%.300q", input.Subject)
 	}
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -53,7 +53,8 @@ type selection struct {
 	inviteCodes                 []string
 	networks                    []netip.Prefix
 
-	statuses, takedownRefs, handlePatterns, emailPatterns []string
+	statuses, takedownRefs        []string
+	handlePatterns, emailPatterns []*regexp.Regexp
 }
 
 func parseSelection(query url.Values) (s selection, err error) {
@@ -64,6 +65,9 @@ func parseSelection(query url.Values) (s selection, err error) {
 		if name != "cursor" && slices.ContainsFunc(query[name], func(value string) bool { return strings.TrimSpace(value) == "" }) {
 			return s, xrpc.InvalidRequest("the parameter %s is empty", name)
 		}
+		if strings.HasPrefix(name, "created") && len(query[name]) > 1 {
+			return s, xrpc.InvalidRequest("the parameter %s has %d values, expected one", name, len(query[name]))
+		}
 	}
 	readLowercase := func(name string) (values []string) {
 		for _, value := range query[name] {
@@ -71,14 +75,12 @@ func parseSelection(query url.Values) (s selection, err error) {
 		}
 		return values
 	}
-	s = selection{inviteCodes: readLowercase("inviteCode"), statuses: readLowercase("status"), takedownRefs: query["takedownRef"], emailPatterns: readLowercase("email")}
-	for _, pattern := range readLowercase("handle") {
-		s.handlePatterns = append(s.handlePatterns, strings.TrimPrefix(pattern, "@"))
+	s = selection{inviteCodes: readLowercase("inviteCode"), statuses: readLowercase("status"), takedownRefs: query["takedownRef"]}
+	if s.handlePatterns, err = compilePatterns(query["handle"], "@"); err != nil {
+		return s, err
 	}
-	for _, pattern := range slices.Concat(s.handlePatterns, s.emailPatterns) {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return s, xrpc.InvalidRequest("the pattern %.300q: %v", pattern, err)
-		}
+	if s.emailPatterns, err = compilePatterns(query["email"], ""); err != nil {
+		return s, err
 	}
 	statuses := []string{StatusActive, hostapi.StatusTakendown, hostapi.StatusDeactivated, hostapi.StatusDesynchronized}
 	for _, status := range s.statuses {
@@ -111,13 +113,6 @@ func matchesAny[Condition any](conditions []Condition, matches func(Condition) b
 	return len(conditions) == 0 || slices.ContainsFunc(conditions, matches)
 }
 
-func matchesPattern(patterns []string, text string) bool {
-	return matchesAny(patterns, func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, text) // parseSelection has checked it.
-		return isMatch && text != ""
-	})
-}
-
 // requiresSignup reports whether an account without a state.Signup cannot match.
 func (s selection) requiresSignup() bool {
 	return !s.createdAfter.IsZero() || !s.createdBefore.IsZero() || len(s.inviteCodes)+len(s.networks) > 0
@@ -135,12 +130,12 @@ func (s selection) matchesSignup(signup state.Signup) bool {
 	return slices.ContainsFunc(s.networks, address.Overlaps)
 }
 
-// describeMatch returns nil unless the account meets the conditions other than those of matchesSignup.
-func (s service) describeMatch(selected selection, did ids.DID) (*Account, error) {
-	found := s.Store.GetRepo(did)
+// describeMatch returns nil unless found, which may be nil, meets every condition.
+func (s service) describeMatch(selected selection, found *state.Repo) (*Account, error) {
 	if found == nil || found.IsDeleted() {
 		return nil, nil
 	}
+	did := found.DID
 	account := &Account{DID: did, Handle: found.Handle, Email: found.Email, Status: cmp.Or(found.Status(), StatusActive), RecordCount: found.RecordCount}
 	if !matchesAny(selected.statuses, func(status string) bool { return status == account.Status }) ||
 		!matchesPattern(selected.handlePatterns, account.Handle) || !matchesPattern(selected.emailPatterns, account.Email) {
@@ -158,7 +153,10 @@ func (s service) describeMatch(selected selection, did ids.DID) (*Account, error
 	}
 	var err error
 	account.Signup, err = s.Store.ReadSignup(did)
-	return account, err
+	if err != nil || selected.requiresSignup() && (account.CreatedAt.IsZero() || !selected.matchesSignup(account.Signup)) {
+		return nil, err
+	}
+	return account, nil
 }
 
 func (s service) listAccounts(w http.ResponseWriter, r *http.Request) error {
@@ -171,7 +169,7 @@ func (s service) listAccounts(w http.ResponseWriter, r *http.Request) error {
 	page, scannedCount := AccountPage{Accounts: []Account{}}, 0
 	visit := func(did ids.DID, isCandidate bool) error {
 		if isCandidate {
-			account, err := s.describeMatch(selected, did)
+			account, err := s.describeMatch(selected, s.Store.GetRepo(did))
 			if err != nil {
 				return err
 			}

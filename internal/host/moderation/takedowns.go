@@ -123,6 +123,11 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 	if err := cmp.Or(err, checkRef(takedown.Ref)); err != nil {
 		return err
 	}
+	if input.Deactivated != nil && !input.Deactivated.Applied { // It can publish an account that its owner has hidden.
+		if err := administration.RequireRole(r, administration.RoleAdmin, "activating an account"); err != nil {
+			return err
+		}
+	}
 	subject := formatSubject(t.subject)
 	t.account, err = s.Mutate(mutation.ByCaller(r, t.account.DID), func(change *commit.Change) error {
 		details, err := change.EditDetails()
@@ -144,7 +149,7 @@ func (s service) updateSubjectStatus(w http.ResponseWriter, r *http.Request) err
 		return cmp.Or(s.Store.RequireFormat(state.Format3, "the takedown of a record or blob"), updateTakedowns(details, t, input.Takedown.Applied))
 	})
 	if err == nil && takedown.Applied {
-		_, err = s.closeReports(r, map[string]bool{subject: true}, takedown.Ref, false)
+		_, err = s.closeReports(r, map[string]bool{subject: true}, Batch{Ref: takedown.Ref})
 	}
 	if err != nil {
 		return err
@@ -190,6 +195,8 @@ func isRestriction(input hostapi.SubjectStatus) bool {
 
 func (s service) updateAccountStatus(change *commit.Change, input hostapi.SubjectStatus) error {
 	if input.Takedown != nil {
+		// A decision about this account alone replaces a purge's, so that reversing the purge leaves it taken down.
+		change.Account.Takendown = change.Account.Takendown && !input.Takedown.Applied
 		if err := s.setAccountTakedown(change, input.Takedown.Applied, input.Takedown.Ref); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/auth"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/directoryclient"
@@ -91,6 +92,9 @@ func (m *Mutator) Mutate(principal Principal, modify func(*commit.Change) error)
 				return err
 			}
 		}
+		if principal.request != nil {
+			administration.RequireToken(principal.request, change.Command)
+		}
 		if err := modify(change); err != nil || !principal.changesOnlySessions {
 			return err
 		}
@@ -144,9 +148,9 @@ func (m *Mutator) checkGuards(p Principal, current *state.Repo) (err error) {
 
 // CheckStillAuthorized fails if the session of r has ended since r was authenticated as account. For a request without
 // a session, it fails if the password has changed. A request can wait for its body or for a lock as long as its client likes,
-// so this belongs in the change that takes effect, whose Current is current.
+// so this belongs in the change that takes effect, whose Current is current. An operator's request depends on neither.
 func (m *Mutator) CheckStillAuthorized(r *http.Request, account, current *state.Repo) error {
-	if current.Version == account.Version {
+	if current.Version == account.Version || administration.IsOperatorRequest(r) {
 		return nil
 	}
 	if claims := m.authenticator.FindClaims(r); claims != nil && claims.Subject == account.DID {

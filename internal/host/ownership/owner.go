@@ -51,6 +51,13 @@ func (v Verifier) CountAttempt(r *http.Request, account *state.Repo) error {
 type Confirmation struct {
 	Account *state.Repo
 	code    state.Row
+	// isByOperator marks a confirmation that no change of the account's credentials ends.
+	isByOperator bool
+}
+
+// ConfirmAsOperator stands in for the owner in a request that package administration has authorized.
+func ConfirmAsOperator(account *state.Repo) Confirmation {
+	return Confirmation{Account: account, isByOperator: true}
 }
 
 // CheckCredentialsUnchanged fails if the password or the email address has changed since the owner was confirmed.
@@ -63,6 +70,9 @@ func CheckCredentialsUnchanged(change *commit.Change, confirmed *state.Repo) err
 
 // Redeem makes change depend on a confirmation, and consume its code. So the code of a request that fails stays valid.
 func (v Verifier) Redeem(change *commit.Change, confirmation Confirmation) error {
+	if confirmation.isByOperator {
+		return nil
+	}
 	if code := confirmation.code; code.Key != nil {
 		if row, err := v.Store.ReadRow(code.Key); row == nil {
 			return cmp.Or[error](err, errInvalidCode)
