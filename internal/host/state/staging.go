@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -20,6 +21,8 @@ func (c *Command) ClaimStorage(id StorageID) {
 // It is not safe for concurrent use.
 type Staging struct {
 	Storage StorageID
+	// IgnoresArchive is for contents that a Recoverable command publishes, also during an outage of the archive.
+	IgnoresArchive bool
 
 	store     *Store
 	command   *Command
@@ -31,6 +34,9 @@ const (
 	stagingCommandBytes = 256 << 10
 	// stagingWindow bounds the commands in flight, and so the delay that they add to other writes.
 	stagingWindow = 4
+	// pacedCommandBytes is all the staged data of a host that its archive can lack. Another change waits for the upload of
+	// that much, which takes 3 s at 256 KiB/s.
+	pacedCommandBytes = 768 << 10
 )
 
 // BeginStaging allocates storage. The caller must call Discard unless a command with Publish succeeds.
@@ -50,7 +56,7 @@ func (s *Staging) Add(ctx context.Context, rows ...Row) error {
 	for _, row := range rows {
 		s.byteCount += len(row.Key) + len(row.Value)
 	}
-	if s.byteCount < stagingCommandBytes {
+	if s.byteCount < stagingCommandBytes || s.isPaced() && s.byteCount < pacedCommandBytes {
 		return nil
 	}
 	return s.propose(ctx, stagingWindow)
@@ -59,7 +65,27 @@ func (s *Staging) Add(ctx context.Context, rows ...Row) error {
 // Flush waits until every row is stored.
 func (s *Staging) Flush(ctx context.Context) error { return s.propose(ctx, 0) }
 
+func (s *Staging) isPaced() bool { return s.store.Group.Archive() != nil && !s.IgnoresArchive }
+
+// propose keeps the log from outrunning its upload, because every later change waits for the archive to receive that backlog.
 func (s *Staging) propose(ctx context.Context, maxInFlight int) error {
+	if !s.isPaced() {
+		return s.proposeInWindow(ctx, maxInFlight)
+	}
+	if err := s.store.stagingTurn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.store.stagingTurn.Release(1)
+	if err := s.proposeInWindow(ctx, 0); err != nil {
+		return err
+	}
+	if s.store.Group.WaitUntilArchived(ctx) != nil {
+		return replication.ErrArchiveUnavailable // Nothing has been published.
+	}
+	return nil
+}
+
+func (s *Staging) proposeInWindow(ctx context.Context, maxInFlight int) error {
 	s.inFlight = append(s.inFlight, s.store.Propose(s.command))
 	s.command, s.byteCount = &Command{}, 0
 	s.command.Require(s.Storage.GarbageKey(), present)

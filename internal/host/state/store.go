@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -44,11 +45,12 @@ type Store struct {
 	writable        atomic.Bool
 	archiveActivity archiveActivity
 	summaries       summaryCache
+	stagingTurn     *semaphore.Weighted // Held from the proposal of staged rows until they are archived.
 }
 
 // Open opens the state in the node's data directory.
 func Open(node *daemon.Node, config replication.Config) (*Store, error) {
-	s := &Store{machine: &machine{uncommitted: make(map[ids.DID]encodedRepo)}}
+	s := &Store{machine: &machine{uncommitted: make(map[ids.DID]encodedRepo)}, stagingTurn: semaphore.NewWeighted(1)}
 	var err error
 	s.Group, err = replication.Open(node, config, s.machine)
 	return s, err

@@ -76,7 +76,7 @@ func importArchive(
 	ctx context.Context, b *backend.Backend, did ids.DID, principal mutation.Principal, archive io.Reader,
 	accept func(repo.Head) error, confirm func(*commit.Change, repo.Head) error,
 ) error {
-	return replaceRepo(ctx, b, did, principal, archive, accept, func(change *commit.Change, head repo.Head) error {
+	return replaceRepo(ctx, b, b.Store.BeginStaging(), did, principal, archive, accept, func(change *commit.Change, head repo.Head) error {
 		change.Account.RevisionFloor = cmp.Or(change.Account.RevisionFloor, change.Current.Rev)
 		if err := cmp.Or(checkImportable(change.Current), change.Account.Apply(handover.Deactivated{}), recordPendingImport(b, change, head.CID, 0)); err != nil || confirm == nil {
 			return err
@@ -100,7 +100,9 @@ func recordPendingImport(b *backend.Backend, change *commit.Change, head cid.CID
 // RestoreArchive replaces a repository with a later export of this host, atomically.
 // accept is that of a commit.Replayer. The error for an invalid archive is InvalidRequest.
 func RestoreArchive(ctx context.Context, b *backend.Backend, did ids.DID, archive io.Reader, accept func(*commit.Change, repo.Checked) error) error {
-	return replaceRepo(ctx, b, did, mutation.ByHost(did), archive, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
+	staging := b.Store.BeginStaging()
+	staging.IgnoresArchive = true
+	return replaceRepo(ctx, b, staging, did, mutation.ByHost(did), archive, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
 		if head.Commit.Rev <= change.Current.Rev {
 			return fmt.Errorf("%w: the export has rev=%s, expected above %s", commit.ErrNotReplayable, head.Commit.Rev, change.Current.Rev)
 		}
@@ -113,7 +115,7 @@ func acceptAnyHead(repo.Head) error { return nil }
 
 // replaceRepo stages an archive whose head accept allows, and then switches to it with the change that modify completes.
 func replaceRepo(
-	ctx context.Context, b *backend.Backend, did ids.DID, principal mutation.Principal, archive io.Reader,
+	ctx context.Context, b *backend.Backend, staging *state.Staging, did ids.DID, principal mutation.Principal, archive io.Reader,
 	accept func(repo.Head) error, modify func(*commit.Change, repo.Head) error,
 ) error {
 	snapshot, err := repo.ReadSnapshot(archive, repo.SnapshotOptions{SpoolDirectory: b.DataDir})
@@ -126,7 +128,6 @@ func replaceRepo(
 	if err := accept(snapshot.Head); err != nil {
 		return err
 	}
-	staging := b.Store.BeginStaging()
 	defer staging.Discard()
 	head, err := stageSnapshot(ctx, staging, snapshot)
 	if err != nil {
