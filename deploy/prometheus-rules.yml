@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind."
           runbook: docs/monitoring.md#mumblearchivelagging
+      - alert: MumbleSnapshotsFailing
+        expr: mumble_archive_snapshot_failure_seconds > 1800
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to archive a snapshot for {{ $value | humanizeDuration }}."
+          runbook: docs/monitoring.md#mumblesnapshotsfailing
       - alert: MumbleViewStale
         expr: >-
           max by (job, instance) (sync_staleness_seconds) > 10

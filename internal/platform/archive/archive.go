@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// A request for a whole object may take requestTimeout, plus the time of its upload at minBytesPerSecond.
-	requestTimeout    = time.Minute
-	minBytesPerSecond = 256 << 10
+	// requestTimeout ends a request that has moved no byte for that long.
+	requestTimeout = time.Minute
+	// maxUpdateTime bounds the attempts of an update that keeps meeting other writers'.
+	maxUpdateTime = time.Minute
 	// maxConflictDelay bounds the random wait before an update is repeated after another writer's.
 	maxConflictDelay = 10 * time.Millisecond
 )
@@ -36,9 +37,12 @@ type ObjectInfo struct {
 	ModifiedAt time.Time // By the store's clock.
 }
 
-func withRequestTimeout(ctx context.Context, byteCount int) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, requestTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+func withRequestTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return objectstore.WithStallTimeout(ctx, requestTimeout)
 }
+
+// CheckStore is that of the archive's location.
+func (a *Archive) CheckStore(ctx context.Context) error { return a.location.CheckStore(ctx) }
 
 // Key returns the key of the archive's location.
 func (a *Archive) Key() *Key { return a.location.key }
@@ -56,8 +60,10 @@ func (a *Archive) describeError(name string, err error) error {
 
 func (a *Archive) convertStoreError(name string, err error) error {
 	switch {
-	case errors.Is(err, objectstore.ErrNotFound):
+	case err == objectstore.ErrNotFound:
 		err = ErrNotFound
+	case errors.Is(err, objectstore.ErrNotFound): // It has a reason.
+		err = fmt.Errorf("%w: %w", ErrNotFound, err)
 	case errors.Is(err, objectstore.ErrConditionFailed):
 		err = ErrExists
 	case err != nil:
@@ -73,7 +79,7 @@ func (a *Archive) ReadObject(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (a *Archive) readVersion(ctx context.Context, name string) ([]byte, objectstore.Version, error) {
-	ctx, cancel := withRequestTimeout(ctx, 0)
+	ctx, cancel := withRequestTimeout(ctx)
 	defer cancel()
 	ciphertext, version, err := a.location.store.Read(ctx, a.prefix+name)
 	if err != nil {
@@ -98,7 +104,7 @@ func (a *Archive) swapObject(ctx context.Context, name string, expected objectst
 	if err != nil {
 		return err
 	}
-	ctx, cancel := withRequestTimeout(ctx, len(data))
+	ctx, cancel := withRequestTimeout(ctx)
 	defer cancel()
 	err = a.convertStoreError(name, a.location.store.Swap(ctx, a.prefix+name, expected, ciphertext))
 	if !errors.Is(err, ErrExists) {
@@ -119,7 +125,7 @@ func (a *Archive) swapObject(ctx context.Context, name string, expected objectst
 // object is absent. It runs again after another writer's change, which may already include its own first result. A
 // result that equals the stored data is not written.
 func (a *Archive) UpdateObject(ctx context.Context, name string, update func(stored []byte) ([]byte, error)) ([]byte, error) {
-	ctx, cancel := withRequestTimeout(ctx, 0)
+	ctx, cancel := context.WithTimeout(ctx, maxUpdateTime)
 	defer cancel()
 	for {
 		stored, version, err := a.readVersion(ctx, name)
@@ -155,7 +161,7 @@ func (a *Archive) ListObjects(ctx context.Context, prefix, startAfter string) it
 
 // DeleteObject also succeeds if the object does not exist.
 func (a *Archive) DeleteObject(ctx context.Context, name string) error {
-	ctx, cancel := withRequestTimeout(ctx, 0)
+	ctx, cancel := withRequestTimeout(ctx)
 	defer cancel()
 	return a.convertStoreError(name, a.location.store.Delete(ctx, a.prefix+name))
 }

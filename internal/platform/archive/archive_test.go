@@ -212,3 +212,31 @@ func TestArchivedPoliciesOverrideThoseOfAnOldDisk(t *testing.T) {
 		}
 	}
 }
+
+// refusingStore fails every write that has a version as its condition.
+type refusingStore struct {
+	objectstore.Store
+	err error
+}
+
+func (s refusingStore) Swap(ctx context.Context, key string, expected objectstore.Version, data []byte) error {
+	if expected != objectstore.Absent {
+		return s.err
+	}
+	return s.Store.Swap(ctx, key, expected, data)
+}
+
+func TestStoreThatRefusesValidConditionsIsNoOutage(t *testing.T) {
+	for storeErr, expected := range map[error]error{
+		errors.ErrUnsupported: archive.ErrUnsupportedStore, objectstore.ErrConditionFailed: archive.ErrUnsupportedStore, objectstoretest.ErrInjected: archive.ErrUnavailable,
+	} {
+		expectError(t, storeErr.Error(), openService(refusingStore{objectstoretest.NewMemory(), storeErr}).CheckStore(t.Context()), expected)
+	}
+}
+
+func TestForeignObjectAmongThePoliciesIsIgnored(t *testing.T) {
+	store := objectstoretest.NewMemory()
+	expectError(t, "storing", store.Upload(t.Context(), prefix+"policies/Thumbs.db", strings.NewReader("")), nil)
+	_, err := openService(store).MergePolicies(t.Context(), nil)
+	expectError(t, "merging", err, nil)
+}

@@ -3,6 +3,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -59,7 +60,7 @@ func (l *Location) CheckStore(ctx context.Context) error {
 	if l.isChecked.Load() {
 		return nil
 	}
-	ctx, cancel := withRequestTimeout(ctx, 0)
+	ctx, cancel := withRequestTimeout(ctx)
 	defer cancel()
 	key := "probes/" + rand.Text()
 	err := probeConditions(ctx, l.store, key)
@@ -67,21 +68,37 @@ func (l *Location) CheckStore(ctx context.Context) error {
 	switch {
 	case err == nil:
 		l.isChecked.Store(true)
+	case errors.Is(err, errors.ErrUnsupported):
+		err = fmt.Errorf("%w: %w", ErrUnsupportedStore, err)
 	case !errors.Is(err, ErrUnsupportedStore):
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return err
 }
 
-func probeConditions(ctx context.Context, store objectstore.Store, key string) error {
-	if err := store.Swap(ctx, key, objectstore.Absent, []byte{1}); err != nil {
-		return err
+// swapProbe makes a write whose condition is true, and returns the resulting version. A refusal can be that of a repeated
+// request, or a transient conflict, so only several that leave the object unchanged show a property of the store.
+func swapProbe(ctx context.Context, store objectstore.Store, key string, expected objectstore.Version, data []byte) (objectstore.Version, error) {
+	const maxAttempts = 3
+	for range maxAttempts {
+		swapErr := store.Swap(ctx, key, expected, data)
+		if swapErr != nil && !errors.Is(swapErr, objectstore.ErrConditionFailed) {
+			return objectstore.Absent, swapErr
+		}
+		stored, version, err := store.Read(ctx, key)
+		if swapErr == nil || bytes.Equal(stored, data) || err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+			return version, err
+		}
 	}
-	_, firstVersion, err := store.Read(ctx, key)
+	return objectstore.Absent, fmt.Errorf("%w: it refuses a write whose condition is true", ErrUnsupportedStore)
+}
+
+func probeConditions(ctx context.Context, store objectstore.Store, key string) error {
+	firstVersion, err := swapProbe(ctx, store, key, objectstore.Absent, []byte{1})
 	if err != nil {
 		return err
 	}
-	if err := store.Swap(ctx, key, firstVersion, []byte{2}); err != nil {
+	if _, err := swapProbe(ctx, store, key, firstVersion, []byte{2}); err != nil {
 		return err
 	}
 	for _, outdated := range []objectstore.Version{objectstore.Absent, firstVersion} {

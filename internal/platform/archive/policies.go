@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,8 @@ const (
 	policyShardDigits     = 2
 	maxConcurrentRequests = 16
 )
+
+var shardName = regexp.MustCompile(fmt.Sprintf("^%s[0-9a-f]{%d}$", policyPrefix, policyShardDigits))
 
 // Policies are an operator's decisions, such as takedowns, bans and quotas, by a key of the role's choice. A decision
 // that was reversed keeps its key, with an empty value, so that an old disk cannot bring it back.
@@ -46,7 +49,7 @@ func (a *Archive) MergePolicies(ctx context.Context, local Policies) (Policies, 
 		if err != nil {
 			return nil, err
 		}
-		if shards[object.Name] == nil {
+		if shards[object.Name] == nil && shardName.MatchString(object.Name) { // Tools leave files of their own.
 			shards[object.Name] = Policies{}
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"filippo.io/age"
+
+	"mumble.social/mumble/internal/platform/objectstore"
 )
 
 const (
@@ -16,27 +18,34 @@ const (
 )
 
 // WriteStream creates or replaces an object of any size, atomically and in bounded memory. If content fails, it stores
-// nothing and returns that error.
+// nothing and returns that error. content can be an objectstore.SizedReader.
 func (a *Archive) WriteStream(ctx context.Context, name string, content io.Reader) error {
-	source := &errorRecorder{Reader: content}
+	ctx, timer := objectstore.WithStallTimer(ctx, requestTimeout)
+	defer timer.Close()
+	source := &errorRecorder{Reader: content, timer: timer}
 	ciphertext, err := age.EncryptReader(source, labeledKey{a.location.key, a.prefix + name})
 	if err != nil {
 		return err
 	}
-	err = a.location.store.Upload(ctx, a.prefix+name, ciphertext)
+	sized, _ := content.(objectstore.SizedReader)
+	sized.Reader = ciphertext
+	err = a.location.store.Upload(ctx, a.prefix+name, sized)
 	if source.err != nil {
 		return source.err
 	}
 	return a.convertStoreError(name, err)
 }
 
-// errorRecorder tells a failure of the caller's reader from one of the store.
+// errorRecorder tells a failure of the caller's reader from one of the store, and excludes its time from timer.
 type errorRecorder struct {
 	io.Reader
-	err error
+	timer *objectstore.StallTimer
+	err   error
 }
 
 func (r *errorRecorder) Read(buffer []byte) (int, error) {
+	r.timer.Pause()
+	defer r.timer.Restart()
 	byteCount, err := r.Reader.Read(buffer)
 	if err != nil && err != io.EOF {
 		r.err = err
@@ -55,7 +64,9 @@ type Stream struct {
 
 // OpenStream opens an object. ctx applies to all reads of the result, which the caller closes.
 func (a *Archive) OpenStream(ctx context.Context, name string) (*Stream, error) {
-	source := &storedRange{ctx: ctx, archive: a, name: name}
+	source := &storedRange{archive: a, name: name}
+	source.ctx, source.timer = objectstore.WithStallTimer(ctx, requestTimeout)
+	defer source.timer.Pause()
 	err := source.readHead()
 	var size int64
 	if err == nil {
@@ -63,6 +74,7 @@ func (a *Archive) OpenStream(ctx context.Context, name string) (*Stream, error) 
 	}
 	if err != nil {
 		source.closeBody()
+		source.timer.Close()
 		return nil, source.classifyError(err)
 	}
 	return &Stream{SectionReader: io.NewSectionReader(readerAtFunc(source.readPlaintext), 0, size), source: source}, nil
@@ -71,6 +83,7 @@ func (a *Archive) OpenStream(ctx context.Context, name string) (*Stream, error) 
 // Close ends the request in progress.
 func (s *Stream) Close() error {
 	s.source.closeBody()
+	s.source.timer.Close()
 	return nil
 }
 
@@ -81,6 +94,7 @@ func (f readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) { return 
 // storedRange is the ciphertext of an object as an io.ReaderAt.
 type storedRange struct {
 	ctx       context.Context
+	timer     *objectstore.StallTimer // Of ctx. It runs only during calls.
 	archive   *Archive
 	name      string
 	plaintext io.ReaderAt
@@ -145,6 +159,8 @@ func (s *storedRange) ReadAt(buffer []byte, offset int64) (byteCount int, err er
 }
 
 func (s *storedRange) readPlaintext(buffer []byte, offset int64) (int, error) {
+	s.timer.Restart()
+	defer s.timer.Pause()
 	s.storeErr = nil
 	byteCount, err := s.plaintext.ReadAt(buffer, offset)
 	if err != nil && err != io.EOF {

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -30,6 +31,10 @@ const (
 	lockName           = ".lock"
 	lockRetryInterval  = time.Millisecond
 	syncStepBytes      = 2 << 20
+	// maxConcurrentCalls bounds the threads that an unresponsive file system can block.
+	maxConcurrentCalls = 256
+	// maxReadBytes is the size of one read, after which a transfer counts as making progress.
+	maxReadBytes = 1 << 20
 )
 
 // Directory is a Store with one file for each object. The file system must support hard links and flock.
@@ -37,29 +42,38 @@ type Directory struct {
 	root string
 	// isCreated is set once root has existed. From then on its absence, as after an unmount, is a failure of the store.
 	isCreated atomic.Bool
+	// callSlots has an element for each system call in progress.
+	callSlots chan struct{}
+
+	// CheckCreation, unless it is nil, runs while root is absent or empty. Its error keeps root from being created.
+	// OnOpen, unless it is nil, runs once root is usable. Set both before the first request.
+	CheckCreation func(root string) error
+	OnOpen        func(root string)
 }
 
 // NewDirectory returns the store in root, which its first request creates.
 func NewDirectory(root string) *Directory {
-	return &Directory{root: filepath.Clean(root)}
+	return &Directory{root: filepath.Clean(root), callSlots: make(chan struct{}, maxConcurrentCalls)}
 }
 
 func (d *Directory) getPath(key string) string { return filepath.Join(d.root, filepath.FromSlash(key)) }
 
-// checkRoot returns an error if ctx has ended or the root is unusable.
-func (d *Directory) checkRoot(ctx context.Context) error {
-	if err := context.Cause(ctx); err != nil {
-		return err
-	}
+// checkRoot returns an error if the root is unusable.
+func (d *Directory) checkRoot() error {
 	staging := d.getPath(stagingName)
 	if d.isCreated.Load() {
 		_, err := os.Stat(staging)
 		return err
 	}
+	if err := d.checkCreation(); err != nil {
+		return err
+	}
 	if err := durable.CreateDirectory(vfs.Default, staging); err != nil {
 		return err
 	}
-	d.isCreated.Store(true)
+	if !d.isCreated.Swap(true) && d.OnOpen != nil {
+		d.OnOpen(d.root)
+	}
 	entries, err := os.ReadDir(staging)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedUploadAge {
@@ -69,103 +83,171 @@ func (d *Directory) checkRoot(ctx context.Context) error {
 	return err
 }
 
-func (d *Directory) openFile(ctx context.Context, key string) (*os.File, error) {
-	if err := d.checkRoot(ctx); err != nil {
-		return nil, err
+func (d *Directory) checkCreation() error {
+	if d.CheckCreation == nil {
+		return nil
+	}
+	entries, err := os.ReadDir(d.root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
+		return nil
+	}
+	return d.CheckCreation(d.root)
+}
+
+// openFile returns a file with its size.
+func (d *Directory) openFile(key string) (*os.File, int64, error) {
+	if err := d.checkRoot(); err != nil {
+		return nil, 0, err
 	}
 	file, err := os.Open(d.getPath(key))
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = d.checkRoot(ctx); err == nil {
-			err = ErrNotFound
-		}
+		return nil, 0, cmp.Or(d.checkRoot(), ErrNotFound)
 	}
-	return file, err
-}
-
-// Read implements Store.
-func (d *Directory) Read(ctx context.Context, key string) ([]byte, Version, error) {
-	file, err := d.openFile(ctx, key)
-	if err != nil {
-		return nil, Absent, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	return data, Version(fmt.Sprintf("%x", sha256.Sum256(data))), err
-}
-
-// Open implements Store.
-func (d *Directory) Open(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
-	file, err := d.openFile(ctx, key)
 	if err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
-	if err == nil {
-		_, err = file.Seek(offset, io.SeekStart)
-	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
 	return file, info.Size(), nil
 }
 
+func (d *Directory) readFile(ctx context.Context, key string) ([]byte, error) {
+	file, size, err := d.openFile(key)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, size) // No file is changed in place.
+	for step := range slices.Chunk(data, maxReadBytes) {
+		if _, err := io.ReadFull(file, step); err != nil {
+			return nil, err
+		}
+		getStallTimer(ctx).noteProgress(0)
+	}
+	return data, nil
+}
+
+func computeVersion(data []byte) Version { return Version(fmt.Sprintf("%x", sha256.Sum256(data))) }
+
+// Read implements Store.
+func (d *Directory) Read(ctx context.Context, key string) ([]byte, Version, error) {
+	data, err := runBlocking(ctx, d, func(ctx context.Context) ([]byte, error) { return d.readFile(ctx, key) })
+	if err != nil {
+		return nil, Absent, err
+	}
+	return data, computeVersion(data), nil
+}
+
+// Open implements Store.
+func (d *Directory) Open(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
+	opened, err := runBlocking(ctx, d, func(context.Context) (*timedFile, error) {
+		file, size, err := d.openFile(key)
+		return &timedFile{ctx: ctx, directory: d, file: file, offset: offset, size: size}, err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return opened, opened.size, nil
+}
+
 // Swap implements Store.
 func (d *Directory) Swap(ctx context.Context, key string, expected Version, data []byte) error {
-	return d.writeFile(ctx, key, bytes.NewReader(data), func(staged, path string) error {
-		if expected == Absent {
-			err := os.Link(staged, path)
-			if errors.Is(err, fs.ErrExist) {
-				return ErrConditionFailed
-			}
+	data = bytes.Clone(data)
+	return d.runAction(ctx, func(ctx context.Context) error {
+		file, err := d.createStagedFile(key)
+		if err != nil {
 			return err
 		}
-		// The lock is not held during an fsync, so a slow writer does not block others.
-		lock := flock.New(filepath.Join(filepath.Dir(path), lockName))
-		if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+		defer os.Remove(file.Name())
+		if err := errors.Join(copyAndSync(reportingFile{file, getStallTimer(ctx)}, bytes.NewReader(data)), file.Close(), context.Cause(ctx)); err != nil {
 			return err
 		}
-		defer lock.Close()
-		_, version, err := d.Read(ctx, key)
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return err
-		}
-		if version != expected {
-			return ErrConditionFailed
-		}
-		return os.Rename(staged, path)
+		// A caller whose condition fails goes on to rely on the stored object, so its entry must be durable too.
+		publishErr := d.publishIfExpected(ctx, file.Name(), key, expected)
+		return cmp.Or(durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key))), publishErr)
 	})
 }
 
-// Upload implements Store.
-func (d *Directory) Upload(ctx context.Context, key string, body io.Reader) error {
-	return d.writeFile(ctx, key, body, os.Rename)
+// reportingFile counts each Sync as progress.
+type reportingFile struct {
+	*os.File
+	timer *StallTimer
 }
 
-// writeFile makes body durable in a staged file, and calls publish to give it its path.
-func (d *Directory) writeFile(ctx context.Context, key string, body io.Reader, publish func(staged, path string) error) error {
-	if err := d.checkRoot(ctx); err != nil {
+func (f reportingFile) Sync() error {
+	defer f.timer.noteProgress(0)
+	return f.File.Sync()
+}
+
+func (d *Directory) publishIfExpected(ctx context.Context, staged, key string, expected Version) error {
+	path := d.getPath(key)
+	if expected == Absent {
+		err := os.Link(staged, path)
+		if errors.Is(err, fs.ErrExist) {
+			return ErrConditionFailed
+		}
 		return err
 	}
-	path := d.getPath(key)
-	if _, err := os.Stat(filepath.Dir(path)); err != nil {
-		if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
-			return err
-		}
+	// The lock is not held during an fsync, so a slow writer does not block others.
+	lock := flock.New(filepath.Join(filepath.Dir(path), lockName))
+	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+		return err
 	}
-	file, err := os.CreateTemp(d.getPath(stagingName), "")
+	defer lock.Close()
+	stored, err := d.readFile(ctx, key)
+	if errors.Is(err, ErrNotFound) || err == nil && computeVersion(stored) != expected {
+		return ErrConditionFailed
+	}
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(copyAndSync(file, body), file.Close(), context.Cause(ctx)); err != nil {
+	return os.Rename(staged, path)
+}
+
+// Upload implements Store. It reads body only on the caller's goroutine.
+func (d *Directory) Upload(ctx context.Context, key string, body io.Reader) error {
+	staged, err := runBlocking(ctx, d, func(context.Context) (*timedFile, error) {
+		file, err := d.createStagedFile(key)
+		return &timedFile{ctx: ctx, directory: d, file: file}, err
+	})
+	if err != nil {
 		return err
 	}
-	// A caller whose condition fails goes on to rely on the stored object, so its entry must be durable too.
-	publishErr := publish(file.Name(), path)
-	if err := durable.SyncDirectory(vfs.Default, filepath.Dir(path)); err != nil {
-		return err
+	if err := copyAndSync(staged, body); err != nil {
+		return errors.Join(err, staged.Close())
 	}
-	return publishErr
+	err = d.runAction(ctx, func(context.Context) error {
+		if err := staged.file.Close(); err != nil {
+			return err
+		}
+		if err := os.Rename(staged.file.Name(), d.getPath(key)); err != nil {
+			return err
+		}
+		return durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key)))
+	})
+	if err != nil {
+		return errors.Join(err, staged.Close())
+	}
+	return nil
+}
+
+// createStagedFile also creates the directory of key.
+func (d *Directory) createStagedFile(key string) (*os.File, error) {
+	if err := d.checkRoot(); err != nil {
+		return nil, err
+	}
+	parent := filepath.Dir(d.getPath(key))
+	if _, err := os.Stat(parent); err != nil {
+		if err := durable.CreateDirectory(vfs.Default, parent); err != nil {
+			return nil, err
+		}
+	}
+	return os.CreateTemp(d.getPath(stagingName), "")
 }
 
 // copyAndSync syncs after every syncStepBytes, because the fsync of any log on the same disk waits for all that has been written.
@@ -187,17 +269,17 @@ func copyAndSync(file interface {
 // List implements Store.
 func (d *Directory) List(ctx context.Context, prefix, startAfter string) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		if err := d.checkRoot(ctx); err != nil {
+		if err := d.runAction(ctx, func(context.Context) error { return d.checkRoot() }); err != nil {
 			yield(Info{}, err)
 			return
 		}
-		d.listDirectory(prefix[:strings.LastIndex(prefix, "/")+1], prefix, startAfter, yield)
+		d.listDirectory(ctx, prefix[:strings.LastIndex(prefix, "/")+1], prefix, startAfter, yield)
 	}
 }
 
 // listDirectory lists the keys that start with parent, which is empty or ends with '/'. It returns false to stop.
-func (d *Directory) listDirectory(parent, prefix, startAfter string, yield func(Info, error) bool) bool {
-	entries, err := os.ReadDir(d.getPath(parent))
+func (d *Directory) listDirectory(ctx context.Context, parent, prefix, startAfter string, yield func(Info, error) bool) bool {
+	entries, err := runBlocking(ctx, d, func(context.Context) ([]fs.DirEntry, error) { return os.ReadDir(d.getPath(parent)) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		yield(Info{}, err)
 		return false
@@ -215,12 +297,12 @@ func (d *Directory) listDirectory(parent, prefix, startAfter string, yield func(
 	slices.Sort(keys)
 	for _, key := range keys {
 		if strings.HasSuffix(key, "/") {
-			if !d.listDirectory(key, prefix, startAfter, yield) {
+			if !d.listDirectory(ctx, key, prefix, startAfter, yield) {
 				return false
 			}
 			continue
 		}
-		switch info, err := os.Stat(d.getPath(key)); {
+		switch info, err := runBlocking(ctx, d, func(context.Context) (fs.FileInfo, error) { return os.Stat(d.getPath(key)) }); {
 		case errors.Is(err, fs.ErrNotExist): // It was deleted during the listing.
 		case err != nil:
 			yield(Info{}, err)
@@ -234,15 +316,17 @@ func (d *Directory) listDirectory(parent, prefix, startAfter string, yield func(
 
 // Delete implements Store.
 func (d *Directory) Delete(ctx context.Context, key string) error {
-	if err := d.checkRoot(ctx); err != nil {
-		return err
-	}
-	err := os.Remove(d.getPath(key))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key)))
+	return d.runAction(ctx, func(context.Context) error {
+		if err := d.checkRoot(); err != nil {
+			return err
+		}
+		err := os.Remove(d.getPath(key))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key)))
+	})
 }

@@ -33,8 +33,17 @@ type Info struct {
 	ModifiedAt time.Time // By the store's clock.
 }
 
+// SizedReader is a body of Upload with an estimate of its size, which may be too low by a factor of three.
+type SizedReader struct {
+	io.Reader
+	ExpectedBytes int64
+}
+
 // Store is safe for concurrent use, also by several processes. A write is atomic, and on return it is durable and
 // visible to every later request. After an error other than those above, a write may still take effect.
+//
+// The stores of this package end a request that moves no byte, and continue an interrupted transfer. A caller bounds its
+// wait with WithStallTimeout, and not with a deadline, which a large or slow transfer would never meet.
 //
 // A key has segments of letters, digits, '-', '_' and '.', separated by '/'. No segment starts with '.', and no key is
 // the leading segments of another.
@@ -43,7 +52,7 @@ type Store interface {
 	Read(ctx context.Context, key string) ([]byte, Version, error)
 	// Open returns an object from offset, which is below its size, to its end. size is that of the whole object.
 	Open(ctx context.Context, key string, offset int64) (body io.ReadCloser, size int64, err error)
-	// Swap writes an object if its stored version is expected.
+	// Swap writes an object if its stored version is expected. It returns errors.ErrUnsupported if the store has no such write.
 	Swap(ctx context.Context, key string, expected Version, data []byte) error
 	// Upload creates or replaces an object of any size, in bounded memory. It stores nothing if body fails.
 	Upload(ctx context.Context, key string, body io.Reader) error

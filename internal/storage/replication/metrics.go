@@ -63,6 +63,9 @@ func registerMetrics(g *Group) *metrics {
 		promauto.With(g.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "mumble_archive_lag_seconds", Help: "Age of the oldest change that is not archived, or how long the archive has been unreachable.",
 		}, func() float64 { return g.getArchiveLag().Seconds() })
+		promauto.With(g.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "mumble_archive_snapshot_failure_seconds", Help: "How long this leader has failed to archive a due snapshot, or to delete expired objects.",
+		}, func() float64 { return g.archiver.log.GetSnapshotFailureDuration().Seconds() })
 	}
 	return &metrics{
 		appliedEntries:     newCounter("applied_entries_total", "Log entries applied."),

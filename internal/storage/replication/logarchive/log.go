@@ -12,10 +12,11 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
@@ -23,8 +24,6 @@ import (
 const (
 	segmentPrefix  = "log/"
 	snapshotPrefix = "snapshots/"
-	// A request may take Options.RequestTimeout, plus the time of its transfer at minBytesPerSecond.
-	minBytesPerSecond = 256 << 10
 	// maxSlowAttempts bounds the attempts of one request that fail only after Options.RequestTimeout.
 	maxSlowAttempts = 3
 
@@ -41,7 +40,7 @@ type Options struct {
 	Retention time.Duration
 	// MinLogBytes is the size below which the log does not cause a snapshot. Default: 1 GiB.
 	MinLogBytes int64
-	// RequestTimeout bounds a request, in addition to the time of its transfer. Default: 20 s.
+	// RequestTimeout ends a request that has moved no byte for that long. Default: 20 s.
 	RequestTimeout time.Duration
 	// OnRetry, unless it is nil, gets the failure of each request that is about to be repeated. Calls can be concurrent.
 	OnRetry func(error)
@@ -59,6 +58,9 @@ type Log struct {
 	archive *archive.Archive
 	options Options
 	now     func() time.Time
+
+	snapshotBytes         atomic.Int64 // The largest size that a snapshot is known to have had, also a failed one.
+	snapshotsFailingSince atomic.Pointer[time.Time]
 }
 
 // New sends no request. now is the wall clock, which decides only retention and the times of a restore.
@@ -69,9 +71,8 @@ func New(service *archive.Archive, options Options, now func() time.Time) *Log {
 // Archive returns the service's part of the archive.
 func (l *Log) Archive() *archive.Archive { return l.archive }
 
-func (l *Log) withTimeout(ctx context.Context, byteCount int) (context.Context, context.CancelFunc) {
-	timeout := l.options.RequestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
-	return activetime.WithTimeoutCause(ctx, timeout, fmt.Errorf("no response within %v", timeout))
+func (l *Log) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return objectstore.WithStallTimeout(ctx, l.options.RequestTimeout)
 }
 
 func formatName(prefix string, number uint64) string { return fmt.Sprintf("%s%016d", prefix, number) }
@@ -85,7 +86,7 @@ func parseNumber(prefix, name string) uint64 {
 
 // findNextSegment returns the number after that of the last segment, and at least minimum.
 func (l *Log) findNextSegment(ctx context.Context, minimum uint64) (uint64, error) {
-	ctx, cancel := l.withTimeout(ctx, 0)
+	ctx, cancel := l.withTimeout(ctx)
 	defer cancel()
 	for object, err := range l.archive.ListObjects(ctx, segmentPrefix, formatName(segmentPrefix, minimum-1)) {
 		if err != nil {
@@ -98,7 +99,7 @@ func (l *Log) findNextSegment(ctx context.Context, minimum uint64) (uint64, erro
 
 // readSegment treats a missing segment as damage.
 func (l *Log) readSegment(ctx context.Context, number uint64) (*segment, error) {
-	ctx, cancel := l.withTimeout(ctx, maxSegmentBytes)
+	ctx, cancel := l.withTimeout(ctx)
 	defer cancel()
 	name := formatName(segmentPrefix, number)
 	encoded, err := l.archive.ReadObject(ctx, name)
@@ -119,7 +120,7 @@ func (l *Log) createSegment(ctx context.Context, number uint64, content *segment
 	buffers := segmentBufferPool.Get().(*segmentBuffers)
 	defer segmentBufferPool.Put(buffers)
 	encoded := content.encode(buffers)
-	ctx, cancel := l.withTimeout(ctx, len(encoded))
+	ctx, cancel := l.withTimeout(ctx)
 	defer cancel()
 	return l.archive.CreateObject(ctx, formatName(segmentPrefix, number), encoded)
 }

@@ -105,7 +105,7 @@ func (m *Manifest) encode(record *archive.Record) error {
 
 // ReadManifest returns archive.ErrNotFound for a service that has not registered.
 func (l *Log) ReadManifest(ctx context.Context) (Manifest, error) {
-	ctx, cancel := l.withTimeout(ctx, 0)
+	ctx, cancel := l.withTimeout(ctx)
 	defer cancel()
 	record, err := l.archive.ReadRecord(ctx)
 	if err != nil {
@@ -126,7 +126,7 @@ func (l *Log) FetchManifest(ctx context.Context) (manifest Manifest, err error) 
 // UpdateManifest changes an existing manifest atomically, and writes nothing if update changes nothing.
 // update may run again on its own result.
 func (l *Log) UpdateManifest(ctx context.Context, update func(*Manifest) error) (manifest Manifest, err error) {
-	ctx, cancel := l.withTimeout(ctx, 0)
+	ctx, cancel := l.withTimeout(ctx)
 	defer cancel()
 	_, err = l.archive.UpdateRecord(ctx, func(record *archive.Record) (err error) {
 		if manifest, err = decodeManifest(record); err == nil {

@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
@@ -20,8 +19,6 @@ import (
 const (
 	maxConcurrentReads = 16
 	maxFences          = 16
-	// maxStall is how long the transfer of a snapshot may make no progress.
-	maxStall = time.Minute
 )
 
 // Target is the disk that a restore brings up to date.
@@ -84,8 +81,6 @@ func (r *Restore) Download(ctx context.Context) error {
 func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
 func (r *Restore) installSnapshot(ctx context.Context, snapshot Snapshot) error {
-	ctx, progress := newProgressMonitor(ctx)
-	defer progress.stop()
 	var stream *archive.Stream
 	defer func() {
 		if stream != nil {
@@ -96,8 +91,7 @@ func (r *Restore) installSnapshot(ctx context.Context, snapshot Snapshot) error 
 		if stream, err = r.log.archive.OpenStream(ctx, snapshot.Name); err != nil {
 			return nil, err
 		}
-		progress.expectedBytes = stream.Size()
-		return io.TeeReader(stream, progress), nil
+		return stream, nil
 	})
 }
 
@@ -286,33 +280,4 @@ func (r *Restore) writeFence(ctx context.Context) (number uint64, err error) {
 		}
 	}
 	return number, err
-}
-
-// progressMonitor counts the bytes of a transfer, and ends its context if they stall.
-type progressMonitor struct {
-	timer         *activetime.Timer
-	cancel        context.CancelCauseFunc
-	byteCount     int64
-	expectedBytes int64 // If known.
-}
-
-func newProgressMonitor(ctx context.Context) (context.Context, *progressMonitor) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := activetime.NewTimer(func() { cancel(fmt.Errorf("%w: a transfer made no progress for %v", archive.ErrUnavailable, maxStall)) })
-	timer.Reset(maxStall)
-	return ctx, &progressMonitor{timer: timer, cancel: cancel}
-}
-
-func (p *progressMonitor) Write(data []byte) (int, error) {
-	if p.byteCount += int64(len(data)); p.byteCount == p.expectedBytes {
-		p.timer.Stop()
-	} else {
-		p.timer.Reset(maxStall)
-	}
-	return len(data), nil
-}
-
-func (p *progressMonitor) stop() {
-	p.timer.Stop()
-	p.cancel(nil)
 }

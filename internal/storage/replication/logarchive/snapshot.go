@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
@@ -22,27 +23,35 @@ const (
 
 // uploadSnapshot stores the leader's state, which is at or beyond end. No manifest lists it yet.
 func (u *Uploader) uploadSnapshot(ctx context.Context, number uint64, end Position, afterSeq int64, paced pacer) (Snapshot, error) {
-	ctx, progress := newProgressMonitor(ctx)
-	defer progress.stop()
+	var size byteCounter
 	snapshot := Snapshot{Position: end, Number: number, Name: formatName(snapshotPrefix, number) + "-" + rand.Text()}
 	reader, writer := io.Pipe()
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
 		var err error
-		snapshot.ID, snapshot.TakenAt, err = u.source.WriteSnapshot(ctx, io.MultiWriter(writer, progress, paced), afterSeq)
+		snapshot.ID, snapshot.TakenAt, err = u.source.WriteSnapshot(ctx, io.MultiWriter(writer, &size, paced), afterSeq)
 		writer.CloseWithError(err)
 	}()
-	err := u.archive.WriteStream(ctx, snapshot.Name, reader)
+	err := u.archive.WriteStream(ctx, snapshot.Name, objectstore.SizedReader{Reader: reader, ExpectedBytes: u.snapshotBytes.Load()})
 	reader.Close()
 	<-written
-	snapshot.SizeBytes, snapshot.HasEarlierData = progress.byteCount, snapshot.ID != end.ID && end.ID.Index > 0 || afterSeq != math.MaxInt64
+	u.snapshotBytes.Store(max(u.snapshotBytes.Load(), int64(size)))
+	snapshot.SizeBytes, snapshot.HasEarlierData = int64(size), snapshot.ID != end.ID && end.ID.Index > 0 || afterSeq != math.MaxInt64
 	return snapshot, err
+}
+
+type byteCounter int64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
 }
 
 // addSnapshot uploads a snapshot and lists it. With startsTimeline, the log continues from it and not from end.
 func (u *Uploader) addSnapshot(ctx context.Context, manifest *Manifest, end Position, afterSeq int64, startsTimeline bool) (Manifest, error) {
 	lastTimeline := manifest.getLastTimeline().Number
+	u.snapshotBytes.Store(max(u.snapshotBytes.Load(), manifest.getLastSnapshot().SizeBytes))
 	var paced pacer
 	if !startsTimeline {
 		paced = newSnapshotPacer(ctx, manifest.getLastSnapshot().SizeBytes)
@@ -80,7 +89,7 @@ func (u *Uploader) addSnapshot(ctx context.Context, manifest *Manifest, end Posi
 }
 
 func (u *Uploader) deleteSnapshot(ctx context.Context, snapshot Snapshot) error {
-	ctx, cancel := u.withTimeout(ctx, 0)
+	ctx, cancel := u.withTimeout(ctx)
 	defer cancel()
 	return u.archive.DeleteObject(ctx, snapshot.Name)
 }
@@ -98,6 +107,9 @@ func (u *Uploader) Register(ctx context.Context, origin string, mayReplace bool)
 	if nextSegment > 1 && !mayReplace {
 		return errors.New("the archive has a log of this service, but its record is missing; put the record back, or use another --archive")
 	}
+	if err := u.archive.CheckStore(ctx); err != nil { // No data goes to a store that cannot hold the record.
+		return err
+	}
 	snapshot, err := u.uploadSnapshot(ctx, 1, Position{Segment: nextSegment}, math.MaxInt64, pacer{})
 	if snapshot.Timeline = 1; err != nil {
 		return err
@@ -111,7 +123,7 @@ func (u *Uploader) Register(ctx context.Context, origin string, mayReplace bool)
 		return errors.Join(err, ErrChanged)
 	}
 	err = u.retryRequest(ctx, func() error {
-		ctx, cancel := u.withTimeout(ctx, 0)
+		ctx, cancel := u.withTimeout(ctx)
 		defer cancel()
 		_, err := u.archive.UpdateRecord(ctx, func(record *archive.Record) error {
 			if _, err := decodeManifest(record); !errors.Is(err, archive.ErrNotFound) {
@@ -129,6 +141,7 @@ func (u *Uploader) Register(ctx context.Context, origin string, mayReplace bool)
 
 // maintainSnapshots takes the snapshots that are due, and deletes what retention no longer needs.
 func (u *Uploader) maintainSnapshots(ctx context.Context) error {
+	defer u.snapshotsFailingSince.Store(nil) // The next leader reports its own attempts.
 	var manifest *Manifest
 	hasGarbage := true
 	olderSeq := u.source.Describe().NextSeq - 1
@@ -152,7 +165,9 @@ func (u *Uploader) maintainSnapshots(ctx context.Context) error {
 		updated, err := u.updateSnapshots(ctx, *manifest, end, afterSeq, &hasGarbage)
 		if err == nil {
 			manifest, retryDelay = &updated, 1
+			u.snapshotsFailingSince.Store(nil)
 		} else if ctx.Err() == nil {
+			u.snapshotsFailingSince.CompareAndSwap(nil, new(time.Now()))
 			u.logger.Warn("a snapshot or the deletion of old objects in the archive failed, and will be repeated", "error", err)
 			retryPoll, retryDelay = pollCount+retryDelay, min(2*retryDelay, maxSnapshotRetryPolls)
 			if updated, err = u.ReadManifest(ctx); err == nil && updated.Incarnation == manifest.Incarnation {
@@ -161,6 +176,15 @@ func (u *Uploader) maintainSnapshots(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// GetSnapshotFailureDuration returns for how long this leader has failed to take a due snapshot or to delete expired
+// objects, or 0.
+func (l *Log) GetSnapshotFailureDuration() time.Duration {
+	if since := l.snapshotsFailingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 // updateSnapshots sends no request while nothing is due.
