@@ -119,6 +119,24 @@ func TestProxiedReadWaitsForTheCallersLatestCommit(t *testing.T) {
 	f.expectError(waiting.Query(t.Context(), nsid, nil, nil), "NotYet")
 }
 
+func TestProxiedReadKeepsItsMinimumRevisionForTheWholeWindow(t *testing.T) {
+	for _, status := range []int{http.StatusPreconditionFailed, http.StatusServiceUnavailable} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			f := newFixtureWithView(t, func(r *http.Request) (object, error) {
+				if r.Header.Get("Mumble-Min-Rev") != "" {
+					return nil, xrpc.NewError(status, "NotYet", "the node is stopping")
+				}
+				return object{}, nil
+			})
+			sentAt := time.Now()
+			f.post(f.alice)
+			if f.query(f.alice.Client, "app.bsky.feed.getTimeline", nil); time.Since(sentAt) < 2*time.Second {
+				t.Errorf("the host served an older state %v after the write, expected at least 2 s", time.Since(sentAt))
+			}
+		})
+	}
+}
+
 func TestUnreadCountOfAnAccountWithMutes(t *testing.T) {
 	const mutedDID = "did:web:muted.test"
 	for name, test := range map[string]struct {

@@ -3,7 +3,9 @@ package view
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,12 +24,14 @@ import (
 type exportServer struct {
 	routing *viewstate.Routing
 	labels  *labels.Set
+	// catchUp makes the node's reads include the present state of the partition of a DID.
+	catchUp func(context.Context, ids.DID) error
 	// requests divides remote.MaxExports among the clients. One can have half.
 	requests *scheduler.Budget
 }
 
-func registerExportEndpoints(node *daemon.Node, routing *viewstate.Routing, labelSet *labels.Set) {
-	s := &exportServer{routing: routing, labels: labelSet, requests: scheduler.NewBudget(remote.MaxExports)}
+func registerExportEndpoints(node *daemon.Node, routing *viewstate.Routing, labelSet *labels.Set, catchUp func(context.Context, ids.DID) error) {
+	s := &exportServer{routing: routing, labels: labelSet, catchUp: catchUp, requests: scheduler.NewBudget(remote.MaxExports)}
 	node.Router.Query("com.atproto.sync.getRepo", s.admit(s.serveRepo))
 	node.Router.Procedure(hostapi.MethodGetHeads, s.admit(s.serveHeads))
 }
@@ -67,7 +71,39 @@ func (s *exportServer) serveRepo(w http.ResponseWriter, r *http.Request) error {
 	if err := s.labels.WaitUntilForwarded(ctx, partition.Slots()); err != nil {
 		return err
 	}
-	return remote.ServeExport(w, r, partition.(remote.Exporter), did)
+	return remote.ServeExport(w, r, monotonicExporter{partition.(remote.Exporter), s.catchUp}, did)
+}
+
+// monotonicExporter reveals a state of a partition only once the node's reads include it.
+type monotonicExporter struct {
+	remote.Exporter
+	catchUp func(context.Context, ids.DID) error
+}
+
+// GetHeads requires at least one DID.
+func (e monotonicExporter) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.SignedHead, error) {
+	heads, err := e.Exporter.GetHeads(ctx, dids)
+	if err != nil {
+		return nil, err
+	}
+	return heads, e.catchUp(ctx, dids[0])
+}
+
+func (e monotonicExporter) WriteExport(ctx context.Context, did ids.DID, output io.Writer) error {
+	return e.Exporter.WriteExport(ctx, did, gatedWriter{output, sync.OnceValue(func() error { return e.catchUp(ctx, did) })})
+}
+
+// gatedWriter writes only after open has succeeded.
+type gatedWriter struct {
+	io.Writer
+	open func() error
+}
+
+func (w gatedWriter) Write(data []byte) (int, error) {
+	if err := w.open(); err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(data)
 }
 
 func (s *exportServer) serveHeads(w http.ResponseWriter, r *http.Request) error {
@@ -99,7 +135,7 @@ func (s *exportServer) serveHeads(w http.ResponseWriter, r *http.Request) error 
 			for _, index := range indexes {
 				dids = append(dids, input.DIDs[index])
 			}
-			heads, err := partition.(remote.Exporter).GetHeads(ctx, dids)
+			heads, err := monotonicExporter{partition.(remote.Exporter), s.catchUp}.GetHeads(ctx, dids)
 			for position := range min(len(heads), len(indexes)) {
 				output.Heads[indexes[position]] = heads[position]
 			}

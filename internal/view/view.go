@@ -142,7 +142,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	inspection.RegisterEndpoints(node, view)
 	view.registerAdminEndpoints(node)
 	if !config.Collections.IsPartial() {
-		registerExportEndpoints(node, view.routing, view.labels)
+		registerExportEndpoints(node, view.routing, view.labels, server.CatchUp)
 	}
 	return view, nil
 }

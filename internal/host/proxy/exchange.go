@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -66,22 +67,35 @@ func (x exchange) sendAsAccount(ctx context.Context, request *http.Request, body
 // ownWriteWindow is how long after an account's commit its reads wait for a view to have it. A healthy network needs less.
 const ownWriteWindow = 2 * time.Second
 
+// ownWriteRetryDelay precedes the second and last attempt of such a read.
+const ownWriteRetryDelay = 100 * time.Millisecond
+
 // sendAfterOwnWrite lets a client that sets no minimum revision read its latest commit. If the view lacks that commit at
 // the end of ownWriteWindow, the response is from the older state.
 func (x exchange) sendAfterOwnWrite(ctx context.Context, request *http.Request, body []byte, token string) (*http.Response, error) {
 	authorization := []string{"Bearer " + token}
-	timeout := min(ownWriteWindow, x.account.Rev.Time().Add(ownWriteWindow).Sub(x.Committer.Clock.Now()))
+	deadline := time.Now().Add(min(ownWriteWindow, x.account.Rev.Time().Add(ownWriteWindow).Sub(x.Committer.Clock.Now())))
 	hasOwnMinimum := request.Header[minRevHeader] != nil || request.Header[minRevTimeoutHeader] != nil
-	if timeout > 0 && request.Method == http.MethodGet && x.service.isMumbleView && !hasOwnMinimum && x.account.CheckReadable() == nil {
+	if request.Method != http.MethodGet || !x.service.isMumbleView || hasOwnMinimum || x.account.CheckReadable() != nil {
+		deadline = time.Time{}
+	}
+	// A query node that stops ends the wait early, and one that has too many waiting reads responds with 503.
+	for attemptCount := 1; time.Until(deadline) > 0; attemptCount++ {
 		response, err := x.sendRequest(ctx, request, body, http.Header{
 			"Authorization": authorization, minRevHeader: {string(x.account.DID) + "=" + x.account.Rev.String()},
-			minRevTimeoutHeader: {strconv.FormatInt(timeout.Milliseconds(), 10)},
+			minRevTimeoutHeader: {strconv.FormatInt(max(time.Until(deadline).Milliseconds(), 0), 10)},
 		})
-		// A view that has too many waiting reads responds with 503.
 		if err != nil || response.StatusCode != http.StatusPreconditionFailed && response.StatusCode != http.StatusServiceUnavailable {
 			return response, err
 		}
 		xrpc.DiscardBody(response)
+		delay := time.Until(deadline)
+		if attemptCount == 1 { // Further attempts would add to an overload.
+			delay = min(delay, ownWriteRetryDelay)
+		}
+		if err := syncutil.Sleep(ctx, delay, nil); err != nil {
+			return nil, err
+		}
 	}
 	return x.sendRequest(ctx, request, body, http.Header{"Authorization": authorization})
 }

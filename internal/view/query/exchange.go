@@ -109,7 +109,7 @@ func (x *exchange) release() {
 
 // respond produces the response. The revisions are set even if it returns an error.
 func (x *exchange) respond(ctx context.Context) error {
-	err := x.parseAndRespond(ctx)
+	err := x.respondAtMinPosition(ctx)
 	if x.identityAge < 0 {
 		x.identityAge = x.server.cache.IdentityAge()
 	}

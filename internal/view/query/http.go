@@ -32,6 +32,7 @@ const (
 
 func (s *Server) registerEndpoint(method endpoint.Endpoint) {
 	handler := s.newHandler(method)
+	s.endpointPaths[xrpc.PathPrefix+method.NSID] = true
 	s.node.Router.FrequentQuery(method.NSID, func(w http.ResponseWriter, r *http.Request) error {
 		handler(w, r)
 		return nil

@@ -3,7 +3,6 @@ package query
 import (
 	"bytes"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"mumble.social/mumble/internal/view/bsky"
@@ -29,13 +28,6 @@ func (s *Server) AuthorizeMedia(r *http.Request, blob media.Blob) (hostURL strin
 		hostURL = strings.Clone(record.Author.Account.Host)
 		return nil
 	}}
-	anonymous := r.WithContext(r.Context())
-	anonymous.URL, anonymous.Header = new(url.URL), http.Header{"X-Forwarded-For": r.Header["X-Forwarded-For"]}
-	x, err := s.admitExchange(anonymous, &method)
-	if err != nil {
-		return "", err
-	}
-	defer x.release()
-	err = x.respond(r.Context())
+	err = s.readAnonymously(r, &method)
 	return hostURL, err
 }

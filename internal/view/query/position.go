@@ -11,6 +11,22 @@ import (
 	"mumble.social/mumble/internal/view/query/cache"
 )
 
+// respondAtMinPosition repeats a read with a minimum position during which a feed has started.
+func (x *exchange) respondAtMinPosition(ctx context.Context) error {
+	if x.request.minPosition == "" {
+		return x.parseAndRespond(ctx)
+	}
+	for {
+		unstarted := x.server.cache.GetUnstartedFeeds()
+		err := x.parseAndRespond(ctx)
+		if unstarted.IsEmpty() || !x.hasReachedPosition || unstarted == x.server.cache.GetUnstartedFeeds() {
+			return err
+		}
+		x.endTurn()
+		x.minRevs, x.hasReachedPosition = x.minRevs[:0], false
+	}
+}
+
 // awaitMinPosition returns once the cache has reached the request's position token, if it has one.
 func (x *exchange) awaitMinPosition(ctx context.Context) (err error) {
 	token := strings.TrimSpace(x.request.minPosition)

@@ -62,6 +62,8 @@ type Config struct {
 
 // Server is a query node. It implements daemon.Service.
 type Server struct {
+	endpointPaths map[string]bool // Constant after Open.
+
 	node *daemon.Node
 	// handle is that of the view as the creator of its own feeds.
 	handle string
@@ -96,14 +98,15 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 	}
 	tokenCacheBytes, segmentCacheBytes := config.CacheBytes/tokenCacheDivisor, min(config.CacheBytes/segmentCacheDivisor, maxSegmentCacheBytes)
 	s := &Server{
-		node:         node,
-		routing:      config.Routing,
-		handle:       identity.DeriveHandleDomain(node.PublicURL),
-		serviceIDs:   slices.Concat(standardServiceIDs, config.Apps.ListServiceIDs()),
-		hostStatuses: newHostStatuses(config.FetchHostStatus),
-		compression:  config.Compression,
-		labels:       cmp.Or(config.Labels, new(labels.Set)),
-		generators:   feedgen.NewClient(node.Network, config.Resolver),
+		node:          node,
+		endpointPaths: make(map[string]bool),
+		routing:       config.Routing,
+		handle:        identity.DeriveHandleDomain(node.PublicURL),
+		serviceIDs:    slices.Concat(standardServiceIDs, config.Apps.ListServiceIDs()),
+		hostStatuses:  newHostStatuses(config.FetchHostStatus),
+		compression:   config.Compression,
+		labels:        cmp.Or(config.Labels, new(labels.Set)),
+		generators:    feedgen.NewClient(node.Network, config.Resolver),
 		cache: cache.New(cache.Config{
 			Routing:              config.Routing,
 			Indexes:              config.Apps.Indexes(),
@@ -129,6 +132,7 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		s.registerEndpoint(restrictEndpoint(method, config.Collections))
 	}
 	s.registerEndpoint(restrictEndpoint(endpoint.NewGetRecord(node.DID), config.Collections))
+	node.Router.AddGuard(s.awaitMinimumState)
 	node.Router.Procedure("app.bsky.notification.updateSeen", rejectUpdateSeen)
 	node.Router.HandleFunc("GET /.well-known/did.json", s.serveDIDDocument)
 	node.Router.HandleFunc("GET /.well-known/atproto-did", s.serveOwnDID)

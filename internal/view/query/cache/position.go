@@ -59,18 +59,41 @@ func (x *instance) formatToken(state *snapshot) string {
 func (x *instance) findTarget(index int, position Position) (target viewstate.FeedPosition, state *feedState, isReached bool) {
 	feed, element := x.feeds[index], position[min(index*elementBytes, len(position)):]
 	state = feed.state.Load()
-	if state.position.IsZero() {
-		// The feed will start at the partition's current state.
+	if state.position.IsZero() && x.latest.Load().feeds[index].position.IsZero() { // A snapshot precedes the state that describes it.
+		// A read that needs no such feed must not wait for it. Any other is repeated; see UnstartedFeeds.
 		return target, state, true
 	}
-	if len(element) == 0 || binary.BigEndian.Uint32(element) != feed.getFeedTag(state.position) {
+	if state.position.IsZero() || len(element) == 0 || binary.BigEndian.Uint32(element) != feed.getFeedTag(state.position) {
 		return target, state, false
 	}
 	target = viewstate.FeedPosition{FeedID: state.position.FeedID, Offset: int64(binary.BigEndian.Uint64(element[4:]))}
 	return target, state, state.position.Offset >= target.Offset
 }
 
-// HasReached reports whether every later read sees position or a later state.
+// UnstartedFeeds identifies the feeds that have no position. Such a feed can start at a state that its partition chose
+// before a read began. So a read has met a position only if this value was empty before the check of that position,
+// or is unchanged after the read, which then has used none of those feeds.
+type UnstartedFeeds struct {
+	instance   *instance
+	count      int
+	versionSum uint64 // It changes if one feed starts and another is reset.
+}
+
+// IsEmpty reports whether every feed has a position.
+func (u UnstartedFeeds) IsEmpty() bool { return u.count == 0 }
+
+// GetUnstartedFeeds returns the current UnstartedFeeds.
+func (c *Cache) GetUnstartedFeeds() UnstartedFeeds {
+	unstarted := UnstartedFeeds{instance: c.current.Load()}
+	for _, feed := range unstarted.instance.latest.Load().feeds {
+		if unstarted.versionSum += uint64(feed.startVersion); feed.position.IsZero() {
+			unstarted.count++
+		}
+	}
+	return unstarted
+}
+
+// HasReached reports whether every later read sees position or a later state, apart from UnstartedFeeds.
 func (c *Cache) HasReached(position Position) bool {
 	current := c.current.Load()
 	for index := range current.feeds {
@@ -115,6 +138,19 @@ func (c *Cache) WaitForFeed(ctx context.Context, partition viewstate.Partition, 
 	defer cancel()
 	_, err := feed.waitForPosition(ctx, position, nil)
 	return err
+}
+
+// CatchUp returns nil once every later read sees the present state of the partition of did, or a later one.
+func (c *Cache) CatchUp(ctx context.Context, did ids.DID) error {
+	ctx, cancel := activetime.WithTimeoutCause(ctx, ReadTimeout, errReadTimeout)
+	defer cancel()
+	return c.retryIfSuperseded(func(current *instance) error {
+		owner, err := current.findFeed(did)
+		if err != nil {
+			return err
+		}
+		return owner.catchUp(ctx)
+	})
 }
 
 // catchUp waits for every change of the partition that any reader could have seen before the call.
