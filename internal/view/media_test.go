@@ -12,7 +12,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -188,4 +191,35 @@ func TestOutputAndFailureOfFFmpegAreServed(t *testing.T) {
 		t.Errorf("the playlist is %q and the stream %q, expected the output of the stub", playlist, stream)
 	}
 	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa3", "video/mp4", []byte("damaged")).Text("playlist"), http.StatusUnprocessableEntity)
+}
+
+func TestPlaylistOmitsTrimmedFrames(t *testing.T) {
+	ffmpegPath, err := exec.LookPath("ffmpeg")
+	if err != nil {
+		t.Skip("requires ffmpeg, which scripts/test installs")
+	}
+	directory := t.TempDir()
+	runFFmpeg := func(arguments string) []byte {
+		command := exec.CommandContext(t.Context(), ffmpegPath, strings.Fields("-loglevel error "+arguments)...)
+		command.Dir = directory
+		output, err := command.Output()
+		if err != nil {
+			t.Fatalf("ffmpeg %s: %v", arguments, err)
+		}
+		return output
+	}
+	runFFmpeg("-f lavfi -i color=black:size=64x64:duration=1 -f lavfi -i color=white:size=64x64:duration=2 -filter_complex [0][1]concat -pix_fmt yuv420p -sc_threshold 0 whole.mp4")
+	runFFmpeg("-ss 1.5 -i whole.mp4 -c copy trimmed.mp4")
+	trimmed, err := os.ReadFile(filepath.Join(directory, "trimmed.mp4"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, alice := startMediaView(t, ffmpegPath, func(*http.Request) int { return 0 })
+	streamURL := strings.Replace(v.postMedia(alice, "3kaaaaaaaaaa2", "video/mp4", trimmed).Text("playlist"), "playlist.m3u8", "stream.mp4", 1)
+	if err := os.WriteFile(filepath.Join(directory, "stream.mp4"), waitForMedia(t, streamURL, http.StatusOK), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if pixels := runFFmpeg("-i stream.mp4 -f rawvideo -pix_fmt gray -"); len(pixels) == 0 || slices.Min(pixels) < 200 {
+		t.Errorf("the stream has %d pixels, expected only white ones", len(pixels))
+	}
 }

@@ -43,6 +43,9 @@ type storedFile struct {
 	usedAt    time.Time
 	// checkedAt is when the blob's host last had it, or was last asked.
 	checkedAt time.Time
+	// verifyOnce compares the checksum of a file from before the start. Its size alone says nothing, because it was read from the disk.
+	verifyOnce sync.Once
+	wasIntact  bool
 }
 
 // openFileStore creates the directory only when it is needed. A file counts as last used when it was written.
@@ -88,7 +91,8 @@ func (s *fileStore) addFile(name, path string) error {
 	if err := errors.Join(err, readErr, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	stored := &storedFile{name: name, checksum: checksum, sizeBytes: info.Size(), usedAt: time.Now(), checkedAt: time.Now()}
+	stored := &storedFile{name: name, checksum: checksum, sizeBytes: info.Size(), usedAt: time.Now(), checkedAt: time.Now(), wasIntact: true}
+	stored.verifyOnce.Do(func() {})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.remove(name)
@@ -111,12 +115,14 @@ func computeChecksum(file *os.File) (string, error) {
 }
 
 // isIntact compares the size of file, and with readsContent also its checksum.
+// After a start, every caller waits for the first comparison of the checksum.
 func (f *storedFile) isIntact(file *os.File, readsContent bool) bool {
-	if info, err := file.Stat(); err != nil || info.Size() != f.sizeBytes {
-		return false
-	} else if !readsContent {
-		return true
-	}
+	f.verifyOnce.Do(func() { f.wasIntact, readsContent = f.hasChecksum(file), false })
+	info, err := file.Stat()
+	return f.wasIntact && err == nil && info.Size() == f.sizeBytes && (!readsContent || f.hasChecksum(file))
+}
+
+func (f *storedFile) hasChecksum(file *os.File) bool {
 	checksum, err := computeChecksum(file)
 	return err == nil && checksum == f.checksum
 }

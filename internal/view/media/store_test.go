@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -97,4 +98,28 @@ func TestStoreDropsDamagedFiles(t *testing.T) {
 			expectFiles(t, files)
 		})
 	}
+}
+
+func TestNoConcurrentCallerGetsAFileThatWasDamagedBeforeARestart(t *testing.T) {
+	files, err := openFileStore(t.TempDir(), 64<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	addBlockFile(t, files, "image")
+	paths, _ := filepath.Glob(filepath.Join(files.directory, "image*"))
+	if err = os.Truncate(paths[0], 32<<20); err == nil { // The checksum takes long enough for the callers to overlap.
+		files, err = openFileStore(files.directory, 64<<20)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var callers sync.WaitGroup
+	for range 8 {
+		callers.Go(func() {
+			if file, _ := files.openFile("image", time.Hour); file != nil {
+				t.Errorf("openFile returned a damaged file, expected none (closing it: %v)", file.Close())
+			}
+		})
+	}
+	callers.Wait()
 }

@@ -1,12 +1,15 @@
 package media
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -65,21 +68,49 @@ func (s *Server) newOriginalRecipe() recipe {
 	}}
 }
 
-// produceHLS copies the first video and audio streams into one fragmented MP4, without transcoding.
+// produceHLS copies the first video and audio streams into one fragmented MP4. HLS has no edit lists, so a copy would show
+// the frames that the author has trimmed. Such a video is transcoded, to at most 1,280 pixels on a side so that it takes seconds.
 func (s *Server) produceHLS(ctx context.Context, blob hostedBlob, workspace string) error {
-	return s.runFFmpeg(ctx, blob, workspace, "-map", "0:v:0", "-map", "0:a:0?", "-map_metadata", "-1", "-c", "copy", "-f", "hls",
-		"-hls_playlist_type", "vod", "-hls_time", "4", "-hls_segment_type", "fmp4", "-hls_flags", "single_file", "-hls_segment_filename", mediaurl.StreamFile, mediaurl.PlaylistFile)
+	isTrimmed, err := s.hasHiddenFrames(ctx, blob, workspace)
+	if err != nil {
+		return err
+	}
+	codecArgs := []string{"-c", "copy"}
+	if isTrimmed {
+		codecArgs = []string{
+			"-c:v", "libx264", "-preset", "ultrafast", "-threads", "1", "-filter_threads", "1", "-pix_fmt", "yuv420p", "-c:a", "aac", "-force_key_frames", "expr:gte(t,n_forced*4)",
+			"-vf", "scale='min(1280,iw)':'min(1280,ih)':force_original_aspect_ratio=decrease:force_divisible_by=2",
+		}
+	}
+	return s.runFFmpeg(ctx, blob, workspace, nil, slices.Concat([]string{"-map", "0:v:0", "-map", "0:a:0?", "-map_metadata", "-1"}, codecArgs, []string{"-f", "hls",
+		"-hls_playlist_type", "vod", "-hls_time", "4", "-hls_segment_type", "fmp4", "-hls_flags", "single_file", "-hls_segment_filename", mediaurl.StreamFile, mediaurl.PlaylistFile})...)
+}
+
+// discardedPacketPattern matches the flags of a packet that is decoded but not displayed (AV_PKT_FLAG_DISCARD, 4), in the format framecrc.
+var discardedPacketPattern = regexp.MustCompile(`F=0x[[:xdigit:]]*[4-7C-F]\b`)
+
+// hasHiddenFrames lists the video's packets without decoding them.
+func (s *Server) hasHiddenFrames(ctx context.Context, blob hostedBlob, workspace string) (bool, error) {
+	packets, output := io.Pipe()
+	isFound := make(chan bool, 1)
+	go func() {
+		isFound <- discardedPacketPattern.MatchReader(bufio.NewReader(packets))
+		_, _ = io.Copy(io.Discard, packets) // It ends when output is closed.
+	}()
+	err := s.runFFmpeg(ctx, blob, workspace, output, "-map", "0:v:0", "-c", "copy", "-f", "framecrc", "-")
+	_ = output.Close() // It cannot fail.
+	return <-isFound, err
 }
 
 func (s *Server) producePoster(ctx context.Context, blob hostedBlob, workspace string) error {
-	if err := s.runFFmpeg(ctx, blob, workspace, "-map", "0:v:0", "-frames:v", "1", "-q:v", "2", "-threads", "1", "-f", "mjpeg", mediaurl.PosterFile); err != nil {
+	if err := s.runFFmpeg(ctx, blob, workspace, nil, "-map", "0:v:0", "-frames:v", "1", "-q:v", "2", "-threads", "1", "-f", "mjpeg", mediaurl.PosterFile); err != nil {
 		return err
 	}
 	return s.convertImage(ctx, blob, filepath.Join(workspace, mediaurl.PosterFile), presets[mediaurl.Thumbnail])
 }
 
 // runFFmpeg reads the original as an MP4 whatever its content, because other formats can name further files and URLs.
-func (s *Server) runFFmpeg(ctx context.Context, blob hostedBlob, workspace string, outputArgs ...string) error {
+func (s *Server) runFFmpeg(ctx context.Context, blob hostedBlob, workspace string, stdout io.Writer, outputArgs ...string) error {
 	original, _, err := s.openFile(ctx, blob, s.newOriginalRecipe(), mediaurl.OriginalFile)
 	if err != nil {
 		return err
@@ -93,7 +124,7 @@ func (s *Server) runFFmpeg(ctx context.Context, blob hostedBlob, workspace strin
 	defer cancel()
 	inputArgs := []string{"-nostdin", "-loglevel", "quiet", "-protocol_whitelist", "file", "-threads", "1", "-max_pixels", fmt.Sprint(resize.MaxPixels), "-f", "mov", "-i", "/dev/fd/3"}
 	command := exec.CommandContext(ctx, s.config.FFmpegPath, slices.Concat(inputArgs, outputArgs)...)
-	command.Dir, command.ExtraFiles = workspace, []*os.File{original}
+	command.Dir, command.ExtraFiles, command.Stdout = workspace, []*os.File{original}, stdout
 	command.Env = []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")} // The node's environment can have credentials.
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start ffmpeg: %w", err)
