@@ -38,6 +38,12 @@ var ElementNoLostAccounts = NewHostElement(NewHostID("no lost accounts"), KindUn
 // NewHostElement returns the element for the accounts of a host that kind selects.
 func NewHostElement(hostID HostID, kind uint64) uint64 { return uint64(hostID)&^kindMask | kind }
 
+// NewReversalElement stands for no account. It makes AddsStaleHost true when single accounts are unconfirmed again,
+// because their host is no longer declared gone.
+func NewReversalElement(hostURL string) uint64 {
+	return NewHostElement(NewHostID("reversal for "+hostURL), KindStaleHost)
+}
+
 // NewAccountElement returns the element for one account.
 func NewAccountElement(did ids.DID) uint64 {
 	return NewHostElement(NewHostID(string(did)), kindAccount)

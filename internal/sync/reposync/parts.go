@@ -62,7 +62,7 @@ func (e *Engine) startParts() {
 	e.audit.Start()
 	e.env.Spawn(e.readiness.Run)
 	if len(e.env.NamedViews) > 0 {
-		importer := &namedviews.Importer{Env: e.env, Peers: e.peers, Repos: e.repos, Output: e.output, Confirmations: e.readiness}
+		importer := &namedviews.Importer{Env: e.env, Peers: e.peers, Repos: e.repos, Output: e.output, Repairs: e.repairs, Confirmations: e.readiness}
 		for _, viewURL := range e.env.NamedViews {
 			importer.Views = append(importer.Views, e.repairs.StartNamedView(viewURL))
 		}

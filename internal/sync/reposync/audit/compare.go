@@ -284,6 +284,9 @@ func (a *auditor) keepUnresolved(listed *hostapi.Head, cause error, span *resume
 
 // ObserveListing gives a listed head to its machine, and finishes claim with the result.
 func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head *hostapi.Head, token resumestate.Token, now time.Time) {
+	if !listing.IsStandard || !head.Active { // The cursor passes this head, so the host must answer the check that it causes.
+		entry.NamedView.Host = nil
+	}
 	observe := entry.ObserveListing
 	if h := u.Peers.ByURL[entry.GetHostURL()]; h == listing && h.IsStandard {
 		observe = entry.ObserveStandardListing

@@ -32,6 +32,8 @@ type Transport struct {
 	base        http.RoundTripper
 	ByteCount   prometheus.Counter
 	SharedCount *atomic.Int64 // If set, it counts the bytes too.
+	// HeaderTimeout, if it is above StallTimeout, replaces that until the response's header has arrived.
+	HeaderTimeout time.Duration
 	// AcquireProcessor, if set, renews the permit that the calling goroutine holds.
 	AcquireProcessor func() scheduler.Ticket
 	Permit           scheduler.Ticket
@@ -58,7 +60,7 @@ func (t *Transport) RoundTrip(request *http.Request) (response *http.Response, e
 	ctx, cancel := context.WithCancelCause(request.Context())
 	body := &meteredBody{transport: t, cancel: cancel, allowance: StallTimeout}
 	body.timer = activetime.NewTimer(func() { cancel(errStalled) })
-	body.timer.Reset(StallTimeout)
+	body.timer.Reset(max(StallTimeout, t.HeaderTimeout))
 	t.WithoutProcessor(func() {
 		request = request.Clone(ctx)
 		netclient.MarkRepeatable(request) // The engine only reads from hosts.

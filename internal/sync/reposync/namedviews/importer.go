@@ -1,12 +1,14 @@
-// Package namedviews fills a view from the exports of the views that its operator names, for the hosts that are down or
+// Package namedviews fills a view from the exports of the views that its operator names, for the hosts that fail or
 // answer only one request at a time. It selects each account's highest revision. Package repair fetches and verifies that
 // like a host's answer, and the audit compares it with the host once that answers. See journal/decisions/named-views.md.
+//
+// The importer keeps no list of work. Each round derives the unconfirmed accounts from the directory and the sink, so no
+// outage, refusal or restart can make it forget one.
 package namedviews
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,28 +16,31 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
-	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/env"
-	"mumble.social/mumble/internal/sync/reposync/hostclient"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
-	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
 
 const (
-	// A batch waits for a view that fails during this many attempts, and then takes the answers of the others.
-	minAttempts  = 6
-	pollInterval = 20 * time.Millisecond
-	// scanPauseFactor keeps the scans of the directory to a twentieth of one processor.
-	scanPauseFactor = 19
+	// pauseFactor keeps the scans of the directory, and the repeated requests for heads, to a twentieth of the time.
+	pauseFactor = 19
+	// The delay between a host's rounds doubles from minRoundDelay to maxRoundDelay while accounts remain unconfirmed.
+	minRoundDelay, maxRoundDelay = time.Second, 16 * time.Second
+	// idleRoundDelay follows a round that has found every account confirmed.
+	idleRoundDelay = 5 * time.Minute
 )
 
 // Confirmations is the part of readiness.Tracker that takes the results.
 type Confirmations interface {
 	FinishImport(hostURL string, hasAccounts bool)
 	RecordLateImport(hostURL string)
-	NoteImportProgress()
+	NoteImportProgress(accountCount int, scanTime time.Duration)
+}
+
+// Repairs is the part of repair.Repairer that names the repairs which a host fails.
+type Repairs interface {
+	ListFailed(h *peer.Host) map[*repotable.Entry]struct{}
 }
 
 // Importer runs the imports of one engine.
@@ -44,177 +49,180 @@ type Importer struct {
 	Peers         *peer.Table
 	Repos         *repotable.Table
 	Output        *output.Writer
+	Repairs       Repairs
 	Confirmations Confirmations
 	// Views are served by package repair like hosts, and are not in Peers.
 	Views []*peer.Host
 
-	retries []*retry // Only Run uses it.
+	schedules map[string]*hostSchedule // By URL, for the hosts that fail. Only Run uses it.
+}
+
+// hostSchedule is the state of one failing host between rounds.
+type hostSchedule struct {
+	dueAt time.Time
+	delay time.Duration
+	// comparesAll includes the confirmed accounts. It is set from the host's first import until every view has answered in one round.
+	comparesAll bool
+	// isUnlisted says that the host has not said which of its accounts a view of selected collections needs.
+	isUnlisted bool
 }
 
 // importedHost is a host of the current round.
 type importedHost struct {
-	*peer.Host
-	hasAccounts bool // A view has one.
+	*hostSchedule
+	isFirstImport  bool // Readiness waits for it.
+	isScanned      bool // Otherwise the host lists its accounts, and only those in round.failedDIDs are requested.
+	candidateCount int
+	hasAccounts    bool // A view has one.
 }
 
-// offer is the best answer of the views about one account. Its view is nil if none has the account.
-type offer struct {
-	hostapi.Head
-	view          *peer.Host
-	isUnconfirmed bool // A view has the account, but has not confirmed it.
+// round is one pass over the unconfirmed accounts of some hosts.
+type round struct {
+	*Importer
+	hosts          map[string]*importedHost
+	failedDIDs     []ids.DID
+	hasFirstImport bool
+	failedViews    map[*peer.Host]bool // They are asked again only if no other view answers.
+	// scanTime is that of reading the directory and the sink, and requestTime that of the answered requests for heads.
+	scanTime, requestTime time.Duration
 }
 
-// Run imports the accounts of each host that awaits it, until ctx ends.
+// Run imports the unconfirmed accounts of each host that fails, until ctx ends.
 func (i *Importer) Run(ctx context.Context) error {
+	i.schedules = make(map[string]*hostSchedule)
 	for delay := env.TickInterval; syncutil.Sleep(ctx, delay, nil) == nil; {
-		if err := i.runDueRetries(ctx); err != nil {
+		r := &round{Importer: i, hosts: make(map[string]*importedHost), failedViews: make(map[*peer.Host]bool)}
+		i.Env.WithLock(func() { r.selectHosts(time.Now()) })
+		if err := r.importHosts(ctx); err != nil {
 			return err
 		}
-		hosts := make(map[string]*importedHost)
-		i.Env.WithLock(func() {
-			for _, h := range i.Peers.ByURL {
-				if h.NeedsImport() {
-					hosts[h.URL] = &importedHost{Host: h}
-				}
-			}
-		})
-		if delay = env.TickInterval; len(hosts) == 0 {
-			continue
-		}
-		scanTime, err := i.importHosts(ctx, hosts)
-		if err != nil {
-			return err
-		}
-		delay += scanPauseFactor * scanTime
-		i.Env.WithLock(func() {
-			for _, h := range hosts {
-				i.Confirmations.FinishImport(h.URL, h.hasAccounts)
-			}
-		})
+		i.Env.WithLock(func() { r.finishHosts(time.Now()) })
+		delay = env.TickInterval + pauseFactor*r.scanTime
 	}
 	return ctx.Err()
 }
 
-// importHosts also returns the time for which it has read the directory.
-func (i *Importer) importHosts(ctx context.Context, hosts map[string]*importedHost) (scanTime time.Duration, err error) {
-	var batch []ids.DID
-	startedAt, importTime := time.Now(), time.Duration(0)
-	err = i.Env.ScanIdentities(ctx, func(identities []identity.Identity) error {
-		for _, id := range identities {
-			if hosts[id.Host] != nil && !id.Tombstoned {
-				batch = append(batch, id.DID)
-			}
-		}
-		i.Env.WithLock(i.Confirmations.NoteImportProgress)
-		defer func(pageEnd time.Time) { importTime += time.Since(pageEnd) }(time.Now())
-		for ; len(batch) >= hostapi.MaxBatchSize; batch = batch[hostapi.MaxBatchSize:] {
-			if err := i.importBatch(ctx, batch[:hostapi.MaxBatchSize], hosts); err != nil {
-				return err
-			}
-		}
-		return nil
+// selectHosts is called with the engine's mutex held.
+func (r *round) selectHosts(now time.Time) {
+	maps.DeleteFunc(r.schedules, func(hostURL string, _ *hostSchedule) bool {
+		return r.Peers.ByURL[hostURL] == nil && !r.Peers.IsDormant(hostURL)
 	})
-	if scanTime = time.Since(startedAt) - importTime; err == nil && len(batch) > 0 {
-		err = i.importBatch(ctx, batch, hosts)
+	for hostURL := range r.Peers.ListDormant() {
+		r.addHostIfDue(hostURL, true, now)
 	}
-	return scanTime, err
-}
-
-// importBatch returns once each account is at least at its offer, or has been left to its host.
-func (i *Importer) importBatch(ctx context.Context, dids []ids.DID, hosts map[string]*importedHost) error {
-	offers, err := i.collectOffers(ctx, dids)
-	if err != nil {
-		return err
-	}
-	i.scheduleRetry(dids, offers, hosts, 0)
-	err = i.Repos.Update(dids, func(index int, entry *repotable.Entry, now time.Time) {
-		if h, offered := hosts[entry.GetHostURL()], &offers[index]; h != nil && offered.view != nil {
-			if h.hasAccounts = true; h.NeedsImport() && !offered.isReachedBy(&entry.Head) {
-				i.startRepair(entry, h.Host, offered, now)
-			}
-		}
-	})
-	if err == nil {
-		err = i.waitForRepairs(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return i.Repos.Update(dids, func(index int, entry *repotable.Entry, now time.Time) {
-		if h := hosts[entry.GetHostURL()]; h != nil && h.Confirmation.IsStale && entry.Head.Exists() && !offers[index].isReachedBy(&entry.Head) {
-			i.Repos.Unconfirmed[entry.DID] = struct{}{}
-			entry.RequestCheck(now, true)
-		}
-	})
-}
-
-func (i *Importer) waitForRepairs(ctx context.Context) (err error) {
-	for isRepairing := true; isRepairing && err == nil; err = syncutil.Sleep(ctx, pollInterval, nil) {
-		i.Env.WithLock(func() {
-			isRepairing = slices.ContainsFunc(i.Views, func(view *peer.Host) bool { return view.Repairs.Count > 0 })
-		})
-	}
-	return err
-}
-
-func (o *offer) isReachedBy(stored *repostate.Head) bool {
-	if o.view == nil || !stored.Exists() || !o.Active {
-		return o.view != nil && stored.Exists() && !stored.Active() && (stored.Rev >= o.Rev || stored.State == repostate.AwaitingHost)
-	}
-	return stored.Active() && stored.State != repostate.AwaitingHost && stored.Rev >= o.Rev
-}
-
-// startRepair is called with the engine's mutex held.
-func (i *Importer) startRepair(entry *repotable.Entry, h *peer.Host, offered *offer, now time.Time) {
-	if !h.IsStandard && !h.Audit.NeedsRelisting { // The repair can end one that the host's cursor has already passed.
-		h.Audit.NeedsRelisting = true
-		i.Output.Finish(resumestate.Token{Span: h.Audit.Cursor.OpenSpan("")})
-	}
-	entry.NamedView = repotable.NamedView{Host: offered.view, Epoch: entry.Identity.Epoch, IsHeadUnconfirmed: h.Confirmation.IsStale}
-	if offered.Active && !entry.Head.Exists() && entry.GetAttempts() == 0 {
-		entry.ObserveStandardListing(repostate.StatusActive, offered.Rev, offered.Commit, now)
-	} else {
-		entry.RetryNow(now)
-	}
-}
-
-// collectOffers waits until some view answers.
-func (i *Importer) collectOffers(ctx context.Context, dids []ids.DID) ([]offer, error) {
-	offers, unanswered := make([]offer, len(dids)), slices.Clone(i.Views)
-	for attempt := 0; ; attempt++ {
-		var failures []error
-		unanswered = slices.DeleteFunc(unanswered, func(view *peer.Host) bool {
-			transport := &hostclient.Transport{ByteCount: i.Env.Metrics.FetchedBytes.WithLabelValues("listing")}
-			heads, err := hostapi.NewClient(hostclient.New(i.Env.Network, transport), view.URL).GetHeads(ctx, dids)
-			if err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", view.URL, err))
-				return false
-			}
-			for index, head := range heads {
-				if IsUsable(head) && (offers[index].view == nil || head.Rev > offers[index].Rev || head.Rev == offers[index].Rev && !head.Active) {
-					offers[index] = offer{Head: head.Head, view: view}
-				} else if head.Status == hostapi.StatusDesynchronized {
-					offers[index].isUnconfirmed = true
+	for _, h := range r.Peers.ByURL {
+		switch {
+		case h.IsUnused || h.Policy.Banned:
+			delete(r.schedules, h.URL)
+		case h.NeedsImport():
+			r.schedules[h.URL] = &hostSchedule{comparesAll: true, isUnlisted: true}
+			r.hosts[h.URL], r.hasFirstImport = &importedHost{hostSchedule: r.schedules[h.URL], isFirstImport: true, isScanned: true}, true
+		case h.Audit.LastError != nil:
+			r.addHostIfDue(h.URL, true, now)
+		case len(r.Repairs.ListFailed(h)) > 0:
+			if r.addHostIfDue(h.URL, false, now) {
+				for entry := range r.Repairs.ListFailed(h) {
+					if _, isUnconfirmed := r.Repos.Unconfirmed[entry.DID]; isUnconfirmed || !entry.Head.Exists() {
+						r.failedDIDs, r.hosts[h.URL].candidateCount = append(r.failedDIDs, entry.DID), r.hosts[h.URL].candidateCount+1
+					}
 				}
 			}
-			return true
-		})
-		if attempt == minAttempts && len(failures) > 0 {
-			i.Env.Logger.Warn("a view of --import-from does not answer", "error", errors.Join(failures...))
-		}
-		if len(unanswered) == 0 || attempt >= minAttempts && len(unanswered) < len(i.Views) {
-			return offers, nil
-		}
-		if err := syncutil.Sleep(ctx, syncutil.ComputeRetryDelay(attempt, hostclient.MaxHostRetryDelay), nil); err != nil {
-			return nil, err
+		case h.Audit.HasAnswered:
+			delete(r.schedules, h.URL)
 		}
 	}
 }
 
-// IsUsable reports whether a view's answer says what the account's host last said.
-func IsUsable(head hostapi.SignedHead) bool {
-	if head.Active {
-		return head.Block != nil
+func (r *round) addHostIfDue(hostURL string, isScanned bool, now time.Time) (isDue bool) {
+	schedule := r.schedules[hostURL]
+	if schedule == nil {
+		h := r.Peers.ByURL[hostURL]
+		schedule = &hostSchedule{dueAt: now.Add(minRoundDelay), isUnlisted: h == nil || h.Confirmation.ComparedAt.IsZero()}
+		r.schedules[hostURL] = schedule
 	}
-	return head.Status != hostapi.StatusNotFound && head.Status != hostapi.StatusDesynchronized
+	if isDue = !now.Before(schedule.dueAt); isDue {
+		r.hosts[hostURL] = &importedHost{hostSchedule: schedule, isScanned: isScanned}
+	}
+	return isDue
+}
+
+// finishHosts is called with the engine's mutex held.
+func (r *round) finishHosts(now time.Time) {
+	for hostURL, h := range r.hosts {
+		if h.isFirstImport {
+			r.Confirmations.FinishImport(hostURL, h.hasAccounts)
+		} else if h.hasAccounts && h.isScanned {
+			r.Confirmations.RecordLateImport(hostURL)
+		}
+		h.comparesAll = h.comparesAll && (len(r.failedViews) > 0 || !h.isScanned)
+		switch h.delay = min(max(2*h.delay, minRoundDelay), maxRoundDelay); {
+		case h.isFirstImport:
+			h.dueAt = now.Add(h.delay)
+		case h.isScanned && h.candidateCount == 0:
+			h.dueAt = now.Add(idleRoundDelay)
+		default:
+			h.dueAt = now.Add(h.delay + pauseFactor*r.requestTime)
+		}
+	}
+}
+
+func (r *round) importHosts(ctx context.Context) error {
+	pending := r.failedDIDs
+	importPending := func(minCount int) error {
+		for len(pending) >= minCount {
+			batch := pending[:min(len(pending), hostapi.MaxBatchSize)]
+			if err := r.importBatch(ctx, batch); err != nil {
+				return err
+			}
+			pending = pending[len(batch):]
+		}
+		return nil
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(r.hosts)), func(h *importedHost) bool { return h.isScanned }) {
+		pageStart := time.Now()
+		if err := r.Env.ScanIdentities(ctx, func(identities []identity.Identity) error {
+			candidates, err := r.selectCandidates(identities)
+			if err != nil {
+				return err
+			}
+			pageTime := time.Since(pageStart)
+			r.Env.WithLock(func() { r.noteProgress(len(candidates), pageTime) })
+			pending, r.scanTime = append(pending, candidates...), r.scanTime+pageTime
+			defer func() { pageStart = time.Now() }()
+			return importPending(hostapi.MaxBatchSize)
+		}); err != nil {
+			return err
+		}
+	}
+	return importPending(1)
+}
+
+// noteProgress is called with the engine's mutex held.
+func (r *round) noteProgress(accountCount int, scanTime time.Duration) {
+	if r.hasFirstImport {
+		r.Confirmations.NoteImportProgress(accountCount, scanTime)
+	}
+}
+
+// selectCandidates returns the accounts that the views are asked about.
+func (r *round) selectCandidates(identities []identity.Identity) (candidates []ids.DID, err error) {
+	for _, id := range identities {
+		h := r.hosts[id.Host]
+		if h == nil || !h.isScanned || id.Tombstoned || !r.Env.Slots.Contains(id.DID.Slot()) || !h.isUnlisted && !r.Env.Selection.Contains(id.DID) {
+			continue
+		}
+		isCandidate := h.comparesAll
+		if !isCandidate {
+			stored, err := r.Env.LoadHead(id.DID)
+			if err != nil {
+				return nil, err
+			}
+			r.Env.WithLock(func() { _, isCandidate = r.Repos.Unconfirmed[id.DID] })
+			isCandidate = isCandidate || !stored.Exists()
+		}
+		if isCandidate {
+			candidates, h.candidateCount = append(candidates, id.DID), h.candidateCount+1
+		}
+	}
+	return candidates, nil
 }

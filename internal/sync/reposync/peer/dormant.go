@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"iter"
+	"maps"
 	"time"
 )
 
@@ -34,6 +36,9 @@ func (t *Table) IsDormant(hostURL string) bool {
 	_, isDormant := t.dormant.suspendedAt[hostURL]
 	return isDormant
 }
+
+// ListDormant yields the URLs for which IsDormant is true.
+func (t *Table) ListDormant() iter.Seq[string] { return maps.Keys(t.dormant.suspendedAt) }
 
 // probeDormantHosts follows the next ones again. Each is suspended again if its first request fails.
 func (t *Table) probeDormantHosts(now time.Time) {

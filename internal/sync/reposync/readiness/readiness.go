@@ -66,18 +66,20 @@ type Tracker struct {
 	uncertainHosts   map[repostate.HostID]time.Time // The dormant hosts whose accounts are unconfirmed, until that wall time.
 	importedHosts    map[string]bool                // By URL: the named views have been asked for their accounts.
 	restoredHosts    map[repostate.HostID]bool      // Those of ConfirmHost.
+	goneAccounts     map[ids.DID]bool               // Those of Repos.Unconfirmed that the set has omitted because their host was declared gone.
 	importProgressAt time.Time
-	wasReady         bool      // An earlier engine became ready with this sink.
-	mayBeOld         bool      // The hosts that are added before the catch-up ends are stale.
-	needsRelayHosts  bool      // No relay had listed its hosts for this sink at the start.
-	waitStart        time.Time // When readiness last waited for anything but hosts.
-	isCaughtUp       bool      // All that readiness needs is applied, but perhaps not stored.
-	reason           error     // Nil once the engine is ready.
+	importTime       time.Duration // What readiness gives the named views beyond its base time.
+	wasReady         bool          // An earlier engine became ready with this sink.
+	mayBeOld         bool          // The hosts that are added before the catch-up ends are stale.
+	needsRelayHosts  bool          // No relay had listed its hosts for this sink at the start.
+	waitStart        time.Time     // When readiness last waited for anything but hosts.
+	isCaughtUp       bool          // All that readiness needs is applied, but perhaps not stored.
+	reason           error         // Nil once the engine is ready.
 }
 
 // NewTracker continues from the resume state. isSinkCurrent says that the sink is known not to come from an old disk.
 func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent bool) (*Tracker, error) {
-	r := &Tracker{Dependencies: dependencies, env: environment, staleGoneHosts: make(map[string]bool), importedHosts: make(map[string]bool), restoredHosts: make(map[repostate.HostID]bool)}
+	r := &Tracker{Dependencies: dependencies, env: environment, importedHosts: make(map[string]bool), restoredHosts: make(map[repostate.HostID]bool)}
 	var values [3]string
 	for index, key := range []string{repostate.UnconfirmedKey, repostate.ReadyKey, resumestate.DirectoryCursorKey} {
 		var err error
@@ -89,16 +91,12 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 	r.queued, r.reason = r.inherited, errors.New("waiting for the directory")
 	r.stored.Store(new(r.inherited))
 	r.needsRelayHosts = len(r.env.Relays) > 0 && (!r.wasReady || r.inherited.HasElement(repostate.ElementRelayHosts))
-	err := r.env.ScanResumeState(resumestate.StaleGonePrefix, func(hostURL string, _ []byte) error {
-		r.staleGoneHosts[hostURL] = true
-		return nil
-	})
-	if err = errors.Join(err, r.loadOutages()); err != nil || !r.inherited.HasAccounts() {
+	if err := errors.Join(r.loadGoneState(), r.loadOutages()); err != nil || !r.inherited.HasAccounts() && len(r.goneAccounts) == 0 {
 		return r, err
 	}
 	return r, r.env.ScanResumeState(resumestate.MarkerPrefix, func(name string, _ []byte) error {
 		_, text, _ := strings.Cut(name, "/")
-		if did := ids.DID(text); r.inherited.HasElement(repostate.NewAccountElement(did)) && r.env.Slots.Contains(did.Slot()) {
+		if did := ids.DID(text); (r.goneAccounts[did] || r.inherited.HasElement(repostate.NewAccountElement(did))) && r.env.Slots.Contains(did.Slot()) {
 			r.Repos.Unconfirmed[did] = struct{}{}
 		}
 		return nil
@@ -187,17 +185,6 @@ func (r *Tracker) confirmHost(h *peer.Host) {
 	}
 }
 
-// storeStaleness keeps what a reversal of Policy.Gone needs after a restart.
-func (r *Tracker) storeStaleness(h *peer.Host) {
-	if isStored := r.staleGoneHosts[h.URL]; !isStored && h.Confirmation.IsStale && h.Policy.Gone {
-		r.staleGoneHosts[h.URL] = true
-		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.StaleGonePrefix + h.URL, Value: []byte{1}}, nil)
-	} else if isStored && !h.Confirmation.IsStale {
-		delete(r.staleGoneHosts, h.URL)
-		r.Output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.StaleGonePrefix + h.URL}, nil)
-	}
-}
-
 func updateBehindAt(h *peer.Host, now time.Time) {
 	audit, state := &h.Audit, &h.Confirmation
 	if audit.IsFailing(now) || audit.HasDroppedAccounts {
@@ -223,9 +210,7 @@ func (r *Tracker) collectUnconfirmed(wallTime time.Time) repostate.Unconfirmed {
 			elements, hasUnfetched = append(elements, repostate.NewHostElement(hostID, repostate.KindUnlistedHost)), true
 		}
 	}
-	for did := range r.Repos.Unconfirmed {
-		elements = append(elements, repostate.NewAccountElement(did))
-	}
+	elements = r.appendUnconfirmedAccounts(elements)
 	for did := range r.Unresolved {
 		elements = append(elements, repostate.NewAccountElement(did))
 	}

@@ -40,8 +40,11 @@ func (r *Tracker) ListReachableHosts(now time.Time) map[repostate.HostID]bool {
 	return hostIDs
 }
 
-// NoteImportProgress keeps readiness waiting for the named views. The engine's mutex is held.
-func (r *Tracker) NoteImportProgress() { r.importProgressAt = time.Now() }
+// NoteImportProgress keeps readiness waiting for the named views. Only the accounts of the directory, and the time of
+// this node's scan for them, extend its deadline. The engine's mutex is held.
+func (r *Tracker) NoteImportProgress(accountCount int, scanTime time.Duration) {
+	r.importProgressAt, r.importTime = time.Now(), r.importTime+time.Duration(accountCount)*readinessTimePerAccount+scanTime
+}
 
 // FinishImport confirms a host whose accounts match the named views, or are in Repos.Unconfirmed. Those that no view
 // has stay unknown, like sign-ups during an outage. The engine's mutex is held.
@@ -59,8 +62,8 @@ func (r *Tracker) FinishImport(hostURL string, hasAccounts bool) {
 
 // RecordLateImport counts a host as listed if a view has supplied an account of it after FinishImport. The engine's mutex is held.
 func (r *Tracker) RecordLateImport(hostURL string) {
+	r.storeListed(hostURL)
 	if h := r.Peers.ByURL[hostURL]; h != nil && !h.Confirmation.IsListed {
-		r.storeListed(hostURL)
 		h.Confirmation.IsListed, h.Confirmation.BehindAt = true, time.Now()
 	}
 }
@@ -74,5 +77,5 @@ func (r *Tracker) storeListed(hostURL string) {
 
 // isImportAwaited reports whether readiness waits for the named views in place of h.
 func (r *Tracker) isImportAwaited(h *peer.Host, now time.Time, timeout time.Duration) bool {
-	return h.NeedsImport() && now.Sub(syncutil.SelectLatest(r.waitStart, r.importProgressAt, r.Repairs.GetRepairedAt())) <= timeout
+	return h.NeedsImport() && now.Sub(syncutil.SelectLatest(r.waitStart, r.importProgressAt)) <= timeout && now.Sub(r.waitStart) <= timeout+r.importTime
 }

@@ -58,6 +58,9 @@ func (p *Repairer) dispatchRepairs(h *hostQueues, now time.Time) time.Time {
 					if request.route = h.findRoute(jobs[0].entry); request.route != nil {
 						request.baseURL = request.route.memberURLs[request.route.failureCount%len(request.route.memberURLs)]
 					}
+					if h.isNamedView && kind == kindDownload {
+						request.headerTimeout = jobs[0].entry.NamedView.HeaderTimeout
+					}
 					h.requests[request], request.endExchange = struct{}{}, p.Peers.BeginExchange(h.Host)
 					p.env.Spawn(request.run)
 				}

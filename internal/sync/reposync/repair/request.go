@@ -59,6 +59,8 @@ type repairRequest struct {
 	requestKind requestKind
 	priority    priority
 	isStandard  bool
+	// headerTimeout is that of hostclient.Transport.
+	headerTimeout time.Duration
 	// jobs[:deliveredCount] have been given to their machines, and jobs[:answeredCount] have an outcome.
 	jobs                          []*repairJob
 	deliveredCount, answeredCount int
@@ -77,7 +79,7 @@ type repairRequest struct {
 func (r *repairRequest) run(ctx context.Context) error {
 	p := r.owner
 	r.runCtx = ctx
-	r.transport = &hostclient.Transport{ByteCount: p.env.Metrics.FetchedBytes.WithLabelValues(r.jobs[0].token.Step.String())}
+	r.transport = &hostclient.Transport{ByteCount: p.env.Metrics.FetchedBytes.WithLabelValues(r.jobs[0].token.Step.String()), HeaderTimeout: r.headerTimeout}
 	r.client = hostapi.NewClient(hostclient.New(p.env.Network, r.transport), r.baseURL)
 	class := scheduler.Repair
 	if r.priority == priorityUrgent || r.requestKind.fetchesHeads() {
@@ -275,8 +277,8 @@ func (r *repairRequest) deliverAnswer(job *repairJob, now time.Time) {
 	if job.export != nil {
 		entry.ChargeQuotas(r.host.Host, hostpolicy.MaxExportBytes-job.export.N, now)
 	}
-	if r.host.isNamedView {
-		entry.NamedView.AnswerCount++
+	if view := &entry.NamedView; view.Host == r.host.Host {
+		view.AnswerCount, view.HasFailed = view.AnswerCount+1, view.HasFailed || job.failure != nil
 	}
 	p.Repos.RefreshIdentity(entry, now)
 	if r.route != nil && !r.route.coversEntry(entry) {

@@ -26,7 +26,7 @@ const (
 	maxBatchedAttempts = 2
 	// Readiness waits for a repair until it has failed once, or this often if the repository is not stored yet.
 	minBackfillAttempts = 5
-	// A repair returns to the account's host after this many answers or failures of a named view.
+	// A repair returns to the account's host after a failure of a named view, or after this many answers or refusals.
 	maxNamedViewAnswers = 12
 )
 
@@ -120,10 +120,13 @@ func (p *Repairer) ScheduleRepair(entry *repotable.Entry, now time.Time) (suspen
 	if entry.BehindSince = (time.Time{}); previous != nil {
 		p.unschedule(previous)
 	}
-	if view := &entry.NamedView; view.Host != nil && (!entry.IsRepairActive() || view.Epoch != entry.Identity.Epoch || view.AnswerCount >= maxNamedViewAnswers) {
-		*view = repotable.NamedView{}
+	if view := &entry.NamedView; view.Host != nil && (!entry.IsRepairActive() || view.HasFailed || view.Epoch != entry.Identity.Epoch || view.AnswerCount >= maxNamedViewAnswers) {
+		if view.Host = nil; view.NeedsHostCheck {
+			entry.RequestCheck(now, true)
+		}
 	}
 	if !entry.IsRepairActive() {
+		entry.NamedView = repotable.NamedView{}
 		entry.IsPrioritized = entry.IsPrioritized && previous != nil
 		return nil, false
 	}

@@ -36,7 +36,7 @@ type Entry struct {
 	IsMarked   bool
 	MarkedHost repostate.HostID
 
-	NamedView NamedView // Zero while the repair asks the account's host.
+	NamedView NamedView
 
 	IsPrioritized     bool
 	IsLarge           bool // The host refused to export it in a batch.
@@ -50,10 +50,14 @@ type Entry struct {
 
 // NamedView is a view that answers the steps of one repair in place of the account's host.
 type NamedView struct {
-	Host              *peer.Host
-	Epoch             cid.CID // It answers for no other.
-	IsHeadUnconfirmed bool    // That of repostate.HostHead.
+	Host              *peer.Host // Nil while the repair asks the account's host.
+	Epoch             cid.CID    // It answers for no other.
+	IsHeadUnconfirmed bool       // That of repostate.HostHead.
+	NeedsHostCheck    bool       // No listing will compare the result with the host.
+	HeaderTimeout     time.Duration
 	AnswerCount       int
+	HasFailed         bool
+	StartCount        int // How often the repair has been given to a view.
 }
 
 // SetStoredHead takes a head that was read while the entry existed.

@@ -18,6 +18,7 @@ const (
 	UnresolvedPrefix   = "n/"               // + DID: decimal HostID of a host that listed it while its identity was unavailable.
 	ListedPrefix       = "l/"               // + URL: present once the host's accounts have been backfilled.
 	StaleGonePrefix    = "g/"               // + URL: present if the host was declared gone before it had confirmed an old disk.
+	GoneAccountPrefix  = "a/"               // + DID: the same for one account.
 	OutagePrefix       = "o/"               // + URL: since when the host fails, and whether it is dormant, as JSON.
 	ComparedPrefix     = "k/"               // + URL: a confirmationState.ComparedAt, in decimal Unix microseconds.
 	MarkerPrefix       = "r/"               // + HostID + "/" + DID: the repository needs a repair.
