@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -62,6 +63,8 @@ type collectionCursor struct {
 type collectionLister struct {
 	client   *http.Client
 	listings *scheduler.Budget
+	// network, if set, is that of client, and has the hosts' rate limits.
+	network *netclient.Client
 
 	mutex sync.Mutex
 	// searches has the pages that found no account in collectionPageTime, so it gains at most maxCollectionListings in that time.
@@ -253,12 +256,15 @@ func (p *collectionPage) addAnswer(answer hostPage) error {
 func (p *collectionPage) fetchHostPage(ctx context.Context, position hostPosition, limit int) (answer hostPage) {
 	ctx, cancel := context.WithTimeout(ctx, collectionHostTimeout)
 	defer cancel()
+	if answer.err = p.checkQuota(position.URL); answer.err != nil {
+		return answer
+	}
 	host := hostapi.NewClient(p.client, position.URL)
 	if !position.IsProbed {
 		answer.CollectionRepos, answer.err = host.ListReposByCollection(ctx, p.collection, position.Cursor, limit)
 	}
 	if answer.isProbed = position.IsProbed || position.Cursor == "" && hostapi.IsUnsupported(answer.err); answer.isProbed {
-		answer.CollectionRepos, answer.err = probeHost(ctx, host, p.collection, position.Cursor, min(limit, probedPageLength))
+		answer.CollectionRepos, answer.err = p.probeHost(ctx, host, position.Cursor, min(limit, probedPageLength))
 	}
 	const maxHostCursorBytes = 128
 	if len(answer.Repos) > limit || len(answer.Cursor) > maxHostCursorBytes {
@@ -274,8 +280,19 @@ func (p *collectionPage) fetchHostPage(ctx context.Context, position hostPositio
 	return answer
 }
 
+// checkQuota fails while the rest of a host's rate limit is reserved for takedowns and repairs. Anyone can request a listing.
+func (l *collectionLister) checkQuota(hostURL string) error {
+	if l.network == nil {
+		return nil
+	}
+	if resumeAt := l.network.GetResumeTime(hostURL, netclient.QuotaGeneral, netclient.BackgroundReservedPercent); time.Now().Before(resumeAt) {
+		return xrpc.Unavailable("the rate limit of host=%s allows no listing for %s", hostURL, time.Until(resumeAt).Round(time.Second))
+	}
+	return nil
+}
+
 // probeHost builds a page from one of listRepos.
-func probeHost(ctx context.Context, host hostapi.Client, collection, cursor string, limit int) (page hostapi.CollectionRepos, err error) {
+func (p *collectionPage) probeHost(ctx context.Context, host hostapi.Client, cursor string, limit int) (page hostapi.CollectionRepos, err error) {
 	listed, err := host.ListRepos(ctx, cursor, limit)
 	if err != nil || len(listed.Repos) == 0 {
 		return page, err
@@ -288,7 +305,9 @@ func probeHost(ctx context.Context, host hostapi.Client, collection, cursor stri
 	for index, repo := range listed.Repos {
 		if repo.ToHead().Active {
 			probes.Go(func() (err error) {
-				isHolder[index], err = host.MayHaveCollections(ctx, repo.DID, []string{collection})
+				if err = p.checkQuota(host.XRPC.BaseURL); err == nil {
+					isHolder[index], err = host.MayHaveCollections(ctx, repo.DID, []string{p.collection})
+				}
 				return err
 			})
 		}

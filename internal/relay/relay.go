@@ -186,7 +186,9 @@ func (r *Relay) registerEndpoints() {
 	router.Query("com.atproto.sync.listHosts", r.serveOnLeader(requirePolicies((*session).handleListHosts)))
 	router.Query("com.atproto.sync.getHostStatus", r.serveOnLeader(requirePolicies((*session).handleGetHostStatus)))
 	router.Query("com.atproto.sync.listRepos", r.serveOnLeader(requireReady((*session).handleListRepos)))
-	router.Query(hostapi.MethodListReposByCollection, r.serveOnLeader(requireReady(newCollectionLister(r.node.Network.HTTP()).serveListing)))
+	collections := newCollectionLister(r.node.Network.HTTP())
+	collections.network = r.node.Network
+	router.Query(hostapi.MethodListReposByCollection, r.serveOnLeader(requireReady(collections.serveListing)))
 	router.Query("com.atproto.sync.getRepoStatus", r.serveOnLeader(requireReady((*session).handleGetRepoStatus)))
 	router.Query("com.atproto.sync.getLatestCommit", r.serveOnLeader(requireReady((*session).handleGetLatestCommit)))
 	router.Query("com.atproto.sync.getRepo", r.serveOnLeader((*session).redirectToHost))

@@ -20,6 +20,9 @@ const (
 	ReorderTimeout = 300 * time.Millisecond
 	// maxBufferedCommits bounds one repository's reorder buffer.
 	maxBufferedCommits = 1024
+	// maxBufferedDuringSnapshot replaces that while an export is in flight. The commits that it lacks would otherwise
+	// need another export, without end if the account keeps writing. The caller bounds their memory.
+	maxBufferedDuringSnapshot = 1 << 20
 )
 
 // SignedCommit is a commit object whose signature was verified with the key of the current epoch.
@@ -387,7 +390,7 @@ func (m *Machine) bufferCommit(commit *ProvenCommit) {
 			return
 		}
 	}
-	if len(m.buffered) < maxBufferedCommits {
+	if len(m.buffered) < maxBufferedCommits || m.repair.inFlight == StepSnapshot && len(m.buffered) < maxBufferedDuringSnapshot {
 		m.buffered = slices.Insert(m.buffered, index, commit)
 		m.bufferedBytes, commit.PreparedOps = m.bufferedBytes+commit.SizeBytes, nil // SizeBytes does not include those.
 	}

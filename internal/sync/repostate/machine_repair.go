@@ -110,6 +110,10 @@ func (m *Machine) ObserveListing(status AccountStatus, rev ids.TID, commitCID ci
 // account then takes only one: the export has its signed head. Any failure leads to the usual steps.
 func (m *Machine) ObserveStandardListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
 	switch {
+	case !m.Head.Exists() && m.repair.isActive() && status == StatusActive && rev != 0:
+		// Its backfill will probably reach rev. An unconditional check would follow that, with the priority of a stored account.
+		m.repair.expectRev(rev, now)
+		m.repair.isRequired = true
 	case m.Head.Exists() || m.repair.isActive() || m.repair.recordsLocked || status != StatusActive || rev == 0:
 		m.ObserveListing(status, rev, commitCID, now)
 	case m.storesRecords:
@@ -441,7 +445,8 @@ func (m *Machine) ObserveSnapshot(token StepToken, commit *SignedCommit, prepare
 // Settle applies what has become applicable, and ends the repair if nothing is left to do.
 func (m *Machine) Settle(now time.Time) {
 	repair := &m.repair
-	if len(m.buffered) > 0 {
+	// A pass over a larger buffer for each further commit would take quadratic time. The end of the step makes one.
+	if len(m.buffered) > 0 && (len(m.buffered) <= maxBufferedCommits || repair.inFlight != StepSnapshot) {
 		m.drainBuffered()
 	}
 	if repair.expectedRev <= m.Head.Rev && m.Head.State != AwaitingHost {
@@ -460,6 +465,12 @@ func (m *Machine) Settle(now time.Time) {
 		next.State = Synchronized
 		m.emit(Transition{}, next)
 	}
+}
+
+// IsOnlyRevHinted reports whether the repair has no other reason than ObserveRevHint, and has not started.
+func (m *Machine) IsOnlyRevHinted() bool {
+	repair := &m.repair
+	return repair.inFlight == StepNone && repair.fetchStep == StepNone && !repair.isRequired && !repair.isCheckRequested && !repair.hasGap() && len(m.buffered) == 0
 }
 
 // SuspendRepair forgets a repair that has no step in flight, to free its memory. It reports

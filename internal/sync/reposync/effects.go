@@ -16,6 +16,9 @@ import (
 // and its repair marker. The mutex is held.
 func (e *Engine) applyEffects(entry *repotable.Entry, now time.Time) {
 	suspendedAt, isSuspended := e.repairs.ScheduleRepair(entry, now)
+	if !entry.Head.Exists() && entry.IsRepairActive() { // From its first request on, a change of its status must not be filtered out.
+		e.env.Selection.AddAccount(entry.DID)
+	}
 	for _, found := range entry.Findings {
 		e.recordFinding(entry, found, now)
 	}

@@ -66,6 +66,8 @@ type Config struct {
 	// IsSinkCurrent says that the sink is known not to come from an old disk. Otherwise its accounts are
 	// Unconfirmed until their host has confirmed them.
 	IsSinkCurrent bool
+	// KnownHosts are those of which an earlier disk of the sink had accounts. They count as having answered.
+	KnownHosts map[repostate.HostID]bool
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool

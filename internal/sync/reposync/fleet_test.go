@@ -218,3 +218,74 @@ func TestDeadHostStaysUnconfirmedInAnEmptySinkUnlessARelayListsItsHosts(t *testi
 		})
 	}
 }
+
+func TestReadersLeaveAHostsRateLimitToTakedownsAndRepairs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		h, limiter := s.addLimitedHost(true, 10)
+		accounts := s.addAccountsAtOnce(h, 200)
+		time.Sleep(time.Minute)
+		for range 10 {
+			for _, account := range accounts {
+				s.engine.Prioritize(account.DID)
+			}
+			time.Sleep(3 * time.Second)
+		}
+		accounts[1].commit(newPost())
+		s.publish(accounts[0].setStatus(hostapi.StatusTakendown), accounts[1].commit(newPost()))
+		time.Sleep(5 * time.Second)
+		s.expectTakedown(accounts[0])
+		s.expectStored(accounts[1])
+		if _, refusalCount := limiter.takeCounts(); refusalCount > 0 {
+			t.Errorf("the host has refused %d requests, expected 0", refusalCount)
+		}
+	})
+}
+
+func TestListingsThatOverlapABackfillCauseNoChecks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		h, _ := s.addLimitedHost(true, 1)
+		h.delayRequests(func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".getRepo") }, 8*time.Second)
+		headFetches := s.engine.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String())
+		earlierCount, accounts := readCounter(headFetches), s.addAccountsAtOnce(h, 20)
+		time.Sleep(2 * time.Minute)
+		s.expectStored(accounts...)
+		if headCount := readCounter(headFetches) - earlierCount; headCount > 0 {
+			t.Errorf("%d heads were fetched, expected one export for each account and nothing else", headCount)
+		}
+	})
+}
+
+func TestCommitsThatArriveDuringAnExportAreNotFetched(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		h := s.serveHost()
+		var account *hostedRepo
+		var writeOnce sync.Once
+		h.replaceResponse = func(r *http.Request, body []byte) []byte {
+			if isExportRequest(r) {
+				writeOnce.Do(func() {
+					for number := range 3500 {
+						if s.publish(account.commit(repotest.Put("app.bsky.feed.post/a", map[string]any{"number": number}))); number%10 == 0 {
+							time.Sleep(20 * time.Millisecond)
+						}
+					}
+					time.Sleep(time.Second)
+				})
+			}
+			return body
+		}
+		account = h.addRepo(repotest.NewNamed("busy"))
+		account.commit(newPost())
+		s.directory.add(identity.Identity{DID: account.DID, Epoch: cid.SumCBOR(nil), SigningKey: account.Key.Public(), Host: h.url})
+		time.Sleep(time.Minute)
+		s.expectStored(account)
+		if commitCount, exportCount := account.getFetchCounts(); commitCount != 0 || exportCount != 1 {
+			t.Errorf("fetched commits %d times and exports %d times, expected 0 and 1", commitCount, exportCount)
+		}
+	})
+}

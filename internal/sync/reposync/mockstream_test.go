@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -177,9 +178,10 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, resetCount, 
 type mockRelay struct {
 	mockStream
 	url          string
-	hosts        []map[string]any // The answer of listHosts.
-	serveMembers xrpc.HandlerFunc // Optional.
-	fetchDelay   atomic.Int64     // The time.Duration that each getFrames waits.
+	hosts        []map[string]any     // The answer of listHosts.
+	serveMembers xrpc.HandlerFunc     // Optional.
+	fetchDelay   atomic.Int64         // The time.Duration that each getFrames waits.
+	failsFetch   func(seq int64) bool // Optional. A getFrames request for such a frame gets 502. It runs with the mutex.
 }
 
 func newMockRelay() (*mockRelay, http.Handler) {
@@ -201,7 +203,11 @@ func newMockRelay() (*mockRelay, http.Handler) {
 		relay.mu.Lock()
 		frames, alter, trimmedSeq := relay.frames, relay.alterFetched, relay.trimmedSeq
 		w.Header().Set(stream.ExpiringSeqHeader, strconv.FormatInt(relay.expiringSeq, 10))
-		relay.mu.Unlock()
+		hasFailed := relay.failsFetch != nil && slices.ContainsFunc(input.Seqs, relay.failsFetch)
+		if relay.mu.Unlock(); hasFailed {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
 		for index, seq := range input.Seqs {
 			var frame []byte
 			if seq > trimmedSeq {

@@ -48,7 +48,7 @@ func (e *Engine) createParts(node *daemon.Node) (err error) {
 		Peers: e.peers, Repos: e.repos, Output: e.output, Limiter: e.limiter, Directory: e.directory, Detector: detector, Repairs: e.repairs,
 	}, e.config.AuditGateway)
 	e.readiness, err = readiness.NewTracker(e.env, readiness.Dependencies{
-		Peers: e.peers, Repos: e.repos, Output: e.output, Repairs: e.repairs, Unresolved: e.directory.Unresolved.ListUnconfirmed,
+		Peers: e.peers, Repos: e.repos, Output: e.output, Repairs: e.repairs, Unresolved: e.directory.Unresolved.ListUnconfirmed, KnownHosts: e.config.KnownHosts,
 	}, e.config.IsSinkCurrent)
 	return err
 }
@@ -71,7 +71,7 @@ func (e *Engine) startParts() {
 	e.env.Spawn(e.peers.RunOmissionChecks)
 	e.spawnPeriodic(env.TickInterval, func(now time.Time) {
 		e.repos.ExpireUsage(now)
-		e.peers.SampleLoad(now)
+		e.peers.SampleLoad(e.backlog.HasReadyFrames(), now)
 		e.ingest.SelectBlockSources(now)
 	})
 	e.spawnPeriodic(e.env.Timing.SampleInterval, func(now time.Time) {

@@ -9,12 +9,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
@@ -24,34 +22,6 @@ type limitedProxy struct {
 	limit, remaining int
 	sendsHeaders     bool
 	refusalCount     int
-	// Once holdsListings is set, a listing sends on heldListings, and is answered if the test then sends on admittedListings.
-	holdsListings                  atomic.Bool
-	heldListings, admittedListings chan struct{}
-}
-
-// runBeforeLastListing calls prepare, which must be brief, while no listing is in progress. The proxy then answers one listing, and no other.
-func (p *limitedProxy) runBeforeLastListing(prepare func()) {
-	p.heldListings, p.admittedListings = make(chan struct{}, 1), make(chan struct{})
-	p.holdsListings.Store(true)
-	<-p.heldListings
-	prepare()
-	p.admittedListings <- struct{}{}
-}
-
-func (p *limitedProxy) admitListing(r *http.Request) bool {
-	if !p.holdsListings.Load() || !strings.HasSuffix(r.URL.Path, ".listRepos") || r.URL.Query().Get("cursor") != "" {
-		return true
-	}
-	select {
-	case p.heldListings <- struct{}{}:
-	default:
-	}
-	select {
-	case <-p.admittedListings:
-		return true
-	case <-r.Context().Done():
-		return false
-	}
 }
 
 func (p *limitedProxy) startWindow(limit int) {
@@ -80,9 +50,6 @@ func (p *limitedProxy) wrap(t testing.TB, h *mockHost) {
 	target, _ := url.Parse(h.url)
 	forward := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !p.admitListing(r) {
-			return
-		}
 		if strings.Contains(r.URL.RawQuery, "did=") && !p.admit(w.Header()) {
 			w.WriteHeader(http.StatusTooManyRequests)
 			return
@@ -102,20 +69,9 @@ func TestStoredAccountsOvertakeTheBackfillOfARateLimitedHost(t *testing.T) {
 				proxy.startWindow(windowLimit)
 				n, accounts := startWithAccounts(t, 3, role, withStandardHosts, func(n *testNetwork) { proxy.wrap(t, n.hosts[0]) })
 				takenDown, deleted, damaged, h := accounts[0], accounts[1], accounts[2], n.hosts[0]
-				var backfilled []*repotest.Repo
-				for index := range backfillCount {
-					id := n.directory.CreateAccount(fmt.Sprintf("backfilled%d.test", index), h.url)
-					source := repotest.New(id.DID, id.SigningKey)
-					source.NullPrev = h.isStandard
-					source.Apply(newPost())
-					backfilled = append(backfilled, source)
+				for range backfillCount {
+					n.createAccount(h)
 				}
-				// A listing that overlaps an account's download causes a check of that account, which rightly uses the reserve.
-				proxy.runBeforeLastListing(func() {
-					for _, source := range backfilled {
-						h.addRepo(source)
-					}
-				})
 				n.waitUntil("the backfill has used its part of the window", func() error {
 					proxy.mu.Lock()
 					defer proxy.mu.Unlock()

@@ -128,12 +128,17 @@ type virtualDirectory struct {
 	mu         sync.Mutex
 	identities map[ids.DID]identity.Identity
 	downUntil  time.Time
+	// log has the identities in the order of their addition. It stays empty unless hasLog is set.
+	log    []identity.Identity
+	hasLog bool
 }
 
 func (d *virtualDirectory) add(id identity.Identity) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.identities[id.DID] = id
+	if d.identities[id.DID] = id; d.hasLog {
+		d.log = append(d.log, id)
+	}
 }
 
 func (d *virtualDirectory) Lookup(did ids.DID) (identity.Identity, bool) {
@@ -145,8 +150,11 @@ func (d *virtualDirectory) Lookup(did ids.DID) (identity.Identity, bool) {
 
 func (d *virtualDirectory) FormerKeys(ids.DID) []signing.PublicKey { return nil }
 
-func (d *virtualDirectory) ChangesSince(int64, int) ([]identity.Identity, int64, error) {
-	return nil, 0, nil
+func (d *virtualDirectory) ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	end := min(int(afterSeq)+limit, len(d.log))
+	return d.log[afterSeq:end:end], int64(end), nil
 }
 
 func (d *virtualDirectory) StoreWebIdentity(identity.Identity) error { return nil }
@@ -163,7 +171,11 @@ func (d *virtualDirectory) LastBarrierStart() time.Time { return time.Now().Add(
 
 func (d *virtualDirectory) MayLag() bool { return false }
 
-func (d *virtualDirectory) Seq() int64 { return 0 }
+func (d *virtualDirectory) Seq() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return int64(len(d.log))
+}
 
 func (d *virtualDirectory) CountAccountsByHost() map[string]int64 {
 	d.mu.Lock()

@@ -26,22 +26,29 @@ const (
 	maxRecordedHosts = 4096
 	// noDigests replaces the digests of a record, whereas "" keeps those of the same position.
 	noDigests = "none"
+	// withheldDigest names a host whose accounts the partition has had, without confirming any disk.
+	withheldDigest = 1
 )
 
 // hostDigests follows the heads that a session has submitted, which include all that it has served. It is safe for concurrent use.
 type hostDigests struct {
-	mutex    sync.Mutex
-	sums     map[repostate.HostID]uint64 // Of hashHead.
-	isLoaded bool                        // Until then, sums has only the session's changes.
-	recorded map[repostate.HostID]uint64
-	awaited  map[repostate.HostID]uint64 // Those of recorded that sums has not reached yet.
+	mutex sync.Mutex
+	sums  map[repostate.HostID]uint64 // Of hashHead.
+	// knownHosts are those that the record named at the start. It does not change.
+	knownHosts map[repostate.HostID]bool
+	isLoaded   bool // Until then, sums has only the session's changes.
+	recorded   map[repostate.HostID]uint64
+	awaited    map[repostate.HostID]uint64 // Those of recorded that sums has not reached yet.
 }
 
 func newHostDigests(recorded string) *hostDigests {
-	d := &hostDigests{sums: make(map[repostate.HostID]uint64), recorded: make(map[repostate.HostID]uint64)}
+	d := &hostDigests{sums: make(map[repostate.HostID]uint64), recorded: make(map[repostate.HostID]uint64), knownHosts: make(map[repostate.HostID]bool)}
 	if entries, err := base64.StdEncoding.DecodeString(recorded); recorded != noDigests && err == nil && len(entries)%digestEntryBytes == 0 {
 		for entry := range slices.Chunk(entries, digestEntryBytes) {
-			d.recorded[repostate.HostID(binary.BigEndian.Uint64(entry))] = binary.BigEndian.Uint64(entry[digestEntryBytes/2:])
+			hostID, sum := repostate.HostID(binary.BigEndian.Uint64(entry)), binary.BigEndian.Uint64(entry[digestEntryBytes/2:])
+			if d.knownHosts[hostID] = true; sum != withheldDigest {
+				d.recorded[hostID] = sum
+			}
 		}
 	}
 	d.awaited = maps.Clone(d.recorded)
@@ -101,10 +108,12 @@ func (d *hostDigests) addToSum(reached []repostate.HostID, hostID repostate.Host
 }
 
 // encode returns the value for the record, which is empty until loadHeads has ended. An unconfirmed host keeps its recorded digest.
+// The other hosts of which the partition has or has had accounts get withheldDigest, so that an empty disk waits for them.
 func (d *hostDigests) encode(unconfirmed, omitted map[repostate.HostID]bool) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var entries []byte
+	withheld := maps.Clone(d.knownHosts)
 	for _, hostID := range slices.Sorted(maps.Keys(d.sums)) {
 		sum := d.sums[hostID]
 		if unconfirmed[hostID] {
@@ -112,14 +121,22 @@ func (d *hostDigests) encode(unconfirmed, omitted map[repostate.HostID]bool) str
 		} else {
 			delete(d.recorded, hostID) // It would be outdated if the host became unconfirmed again.
 		}
-		if d.isLoaded && sum != 0 && !omitted[hostID] && len(entries) < maxRecordedHosts*digestEntryBytes {
+		if withheld[hostID] = sum == 0 || omitted[hostID]; !withheld[hostID] {
 			entries = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, uint64(hostID)), sum)
 		}
 	}
-	if d.isLoaded && len(entries) == 0 {
+	for _, hostID := range slices.Sorted(maps.Keys(withheld)) {
+		if withheld[hostID] {
+			entries = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, uint64(hostID)), withheldDigest)
+		}
+	}
+	switch {
+	case !d.isLoaded:
+		return ""
+	case len(entries) == 0:
 		return noDigests
 	}
-	return base64.StdEncoding.EncodeToString(entries)
+	return base64.StdEncoding.EncodeToString(entries[:min(len(entries), maxRecordedHosts*digestEntryBytes)])
 }
 
 // finalDigests are the digests of a session that has ended, and the offset up to which they are known to hold.

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 func TestReplayConfirmsAnOldDiskOnlyIfItRestoresEveryHead(t *testing.T) {
@@ -115,5 +116,20 @@ func TestRecordOfARunningPartitionConfirmsOnlyAHostThatWasDown(t *testing.T) {
 				t.Fatalf("isUnconfirmed = %t with error %v, expected %t", isUnconfirmed, err, !wasHostDown)
 			}
 		})
+	}
+}
+
+func TestRecordKeepsNamingTheHostsOfALostDisk(t *testing.T) {
+	reachable, failing := repostate.NewHostID("reachable"), repostate.NewHostID("failing")
+	digests := newHostDigests("")
+	digests.isLoaded, digests.sums = true, map[repostate.HostID]uint64{reachable: 7, failing: 8}
+	encoded := digests.encode(nil, map[repostate.HostID]bool{reachable: true})
+	for lossCount := range 2 {
+		digests = newHostDigests(encoded)
+		if _, canConfirm := digests.awaited[reachable]; canConfirm || !digests.knownHosts[reachable] || !digests.knownHosts[failing] {
+			t.Fatalf("after loss %d, knownHosts=%v and awaited=%v; expected both hosts, and no digest of the reachable one", lossCount, digests.knownHosts, digests.awaited)
+		}
+		digests.isLoaded = true
+		encoded = digests.encode(nil, nil)
 	}
 }

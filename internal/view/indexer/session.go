@@ -152,6 +152,9 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	config.IsSinkUnread = func() bool { return !x.isCurrent.Load() }
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent, config.NamedViews = s.diskAge == diskCurrent, x.config.NamedViews
+	if s.digests != nil {
+		config.KnownHosts = s.digests.knownHosts
+	}
 	config.CheckGrowth = x.group.CheckGrowth
 	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
 	var err error

@@ -144,7 +144,7 @@ func (u *Audit) RunHost(ctx context.Context, h *peer.Host) error {
 	transport := &hostclient.Transport{ByteCount: u.env.Metrics.FetchedBytes.WithLabelValues("listing")}
 	a := &auditor{owner: u, host: h, cursor: cursor, storedCursor: cursor, isBackfill: cursor == "", changedAt: time.Now()}
 	a.lister = auditgateway.Lister{Gateway: u.auditGateway, Host: hostapi.NewClient(hostclient.New(u.env.Network, transport), h.URL), Slots: u.env.Slots}
-	a.selected = selection.Lister{Selection: u.env.Selection, Host: a.lister.Host, Slots: u.env.Slots}
+	a.selected = selection.Lister{Selection: u.env.Selection, Host: a.lister.Host, Network: u.env.Network, Slots: u.env.Slots}
 	u.env.WithLock(func() {
 		h.Audit.ProgressAt, a.isResumed = time.Now(), h.Confirmation.IsListed
 		a.isSinkUnconfirmed = h.Confirmation.IsStale && u.env.Role.StoresRecords()

@@ -60,6 +60,7 @@ func (d *LossDetector) classifyDelivery(h *peer.Host, missing *missingCommit, no
 		Commit: missing.Commit, Streams: streams[:0], ResumedAt: h.Audit.ResumedAt, OverdueAt: h.Audit.OverdueAt,
 		IsRefused:    h.Source == nil && (h.Policy.Banned || missing.CreatedAt.Before(h.UnbannedAt)),
 		IsInPipeline: d.isInPipeline(missing, now), IsSuspended: d.peers.IsSuspended(now),
+		IsExpired: d.peers.Deadline.HasExpired(syncutil.SelectLatest(missing.CreatedAt, h.Audit.ResumedAt)),
 	}
 	if entry := d.repos.Entries[missing.did]; entry != nil {
 		observation.IsDeferred = d.backlog.HasCommit(entry, missing.rev, missing.cid, now)

@@ -40,7 +40,7 @@ var errSilentRelay = errors.New("the relay has sent nothing, and another has the
 type prefetchState struct {
 	// The requests from failingSince to FailedAt have all failed, in ways that may pass. A success resets both.
 	failingSince, failedAt time.Time
-	// delay is the time, up to delayedUntil, in which some request was overdue.
+	// delay is the time, up to delayedUntil, in which some request was overdue or has failed.
 	delay        time.Duration
 	delayedUntil time.Time
 	readBytes    atomic.Int64 // Of all requests, which share one link. It needs no lock.
@@ -54,8 +54,12 @@ func (s *prefetchState) isFailing(now time.Time) bool {
 func (s *prefetchState) recordResult(request *prefetchRequest, err error, now time.Time) (mayRetry bool) {
 	startedAt := syncutil.SelectLatest(request.startedAt, now.Add(-time.Duration(request.intervalCount+1)*silenceTimeout))
 	dueAt := startedAt.Add(time.Second + time.Duration(request.byteCount)*time.Second/minPrefetchBytesPerSecond)
-	if delay := now.Sub(syncutil.SelectLatest(dueAt, s.delayedUntil)); delay > 0 {
-		s.delay, s.delayedUntil = s.delay+delay, now
+	delayEnd := now
+	if err != nil { // However quickly it has failed, its frames have lost all of its time and the pause before the next one.
+		dueAt, delayEnd = startedAt, now.Add(prefetchRetryDelay)
+	}
+	if delay := delayEnd.Sub(syncutil.SelectLatest(dueAt, s.delayedUntil)); delay > 0 {
+		s.delay, s.delayedUntil = s.delay+delay, delayEnd
 	}
 	if err == nil {
 		s.failingSince, s.failedAt = time.Time{}, time.Time{}
@@ -65,7 +69,12 @@ func (s *prefetchState) recordResult(request *prefetchRequest, err error, now ti
 		s.failingSince = startedAt
 	}
 	s.failedAt = now
-	return !errors.Is(err, stream.ErrFrameNotServed) && !hostapi.IsUnsupported(err) && now.Sub(s.failingSince) < hostclient.StallTimeout
+	failedTime := now.Sub(s.failingSince)
+	for _, run := range request.runs { // The success of other requests gives these frames no more time.
+		failedTime = max(failedTime, run.queue.failedTime)
+		run.queue.failedTime += delayEnd.Sub(startedAt)
+	}
+	return !errors.Is(err, stream.ErrFrameNotServed) && !hostapi.IsUnsupported(err) && failedTime < hostclient.StallTimeout
 }
 
 // prefetcher fetches one relay's referenced frames for one work queue. The engine's mutex guards it.

@@ -26,6 +26,11 @@ func (d *Backlog) IsFull(src *peer.Source, entry *repotable.Entry) bool {
 // IsCongested reports whether so many small commits wait that a further one would miss the freshness target.
 func (d *Backlog) IsCongested() bool { return d.live.waiting.Len() >= MaxLiveQueue }
 
+// HasReadyFrames reports whether a frame waits only for a worker or for the sink.
+func (d *Backlog) HasReadyFrames() bool {
+	return d.live.waiting.Len()+d.bulk.waiting.Len() > 0 || d.backgroundWeight > 0 || d.output.CountLiveItems() >= MaxLiveQueue
+}
+
 // GetResidentBytes returns the size of the deferred frames of src that are in memory.
 func (d *Backlog) GetResidentBytes(src *peer.Source) int { return d.sources[src].residentBytes }
 

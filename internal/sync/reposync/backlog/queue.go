@@ -62,9 +62,10 @@ type deferredQueue struct {
 	source        *sourceBacklog
 	frames        syncutil.Queue[deferredFrame]
 	removedCount  int
-	reservedBytes int  // The memory budget of frames.
-	isSuspect     bool // Its last run did not advance the head.
-	isBacklog     bool // Its source's copier gets each new frame.
+	reservedBytes int           // The memory budget of frames.
+	isSuspect     bool          // Its last run did not advance the head.
+	failedTime    time.Duration // Spent on the failed requests for its next frame.
+	isBacklog     bool          // Its source's copier gets each new frame.
 }
 
 // deferredRepo is the deferred work of one repository. Its methods accept a nil receiver, which has none.

@@ -134,6 +134,7 @@ func (d *Backlog) resumeSource(src *sourceBacklog) {
 func (d *Backlog) removeFrame(pending *deferredQueue) deferredFrame {
 	frame, src := pending.frames.Pop(), pending.source
 	pending.removedCount, pending.reservedBytes = pending.removedCount+1, pending.reservedBytes-frame.token.ByteCount
+	pending.failedTime = 0
 	if src.deferredCount--; frame.prefetcher == nil {
 		src.residentBytes -= len(frame.data)
 	} else {

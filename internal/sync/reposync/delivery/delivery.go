@@ -22,7 +22,7 @@ const (
 	Deferred                   // It has arrived, and waits in this node's backlog.
 	Refused                    // The host was banned, so any copy was discarded.
 	Skipped                    // A stream has passed it, and none is expected to deliver it.
-	Overdue                    // Every stream is down or has stopped advancing.
+	Overdue                    // Every stream is down or has stopped advancing, or the Deadline has passed.
 )
 
 func (s State) String() string {
@@ -78,6 +78,7 @@ type Observation struct {
 	IsRefused    bool // Its host has been banned since its creation.
 	IsDeferred   bool // A copy from a reliable source is in this node's backlog.
 	IsInPipeline bool // Such a copy waits for verification or for its identity barrier.
+	IsExpired    bool // The Deadline for it has passed.
 	IsSuspended  bool // This node has applied nothing recently, because it was paused or without the directory.
 
 	ResumedAt time.Time // When the host last answered after a failure or a long wait.
@@ -91,6 +92,8 @@ func Classify(timing *Timing, o *Observation, now time.Time) State {
 		return Refused
 	case o.IsDeferred:
 		return Deferred
+	case o.IsExpired && !o.IsSuspended:
+		return Overdue
 	case o.isBehindAccount(timing, now):
 		return BehindAccount
 	case o.IsInPipeline || o.IsSuspended:

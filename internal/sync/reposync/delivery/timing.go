@@ -46,7 +46,7 @@ type Timing struct {
 	MinAdvance, AdvanceTimeout time.Duration
 	// AccountBacklogTimeout is how long a relay may pause within the backlog of one account (10 s).
 	AccountBacklogTimeout time.Duration
-	// BacklogTimeout bounds the wait for a stream that is advancing, because it can feign a backlog (2 min).
+	// BacklogTimeout bounds the wait for a stream that is advancing, because it can feign a backlog. It is also that of Deadline (2 min).
 	BacklogTimeout time.Duration
 	// FrameFetchTimeout bounds the wait for a relay that has referenced a frame, but serves it slowly or forges it (90 s).
 	FrameFetchTimeout time.Duration

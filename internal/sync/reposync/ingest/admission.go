@@ -21,11 +21,19 @@ const inputOverheadBytes = 1 << 10
 // receiveFrames puts a batch of frames into the pipeline. It blocks, and with it the connection, while
 // the source has its share of the memory budget or is being slowed down.
 func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames [][]byte) error {
+	penalty, err := g.receiveBatch(ctx, src, frames)
+	if err == nil && penalty > 0 { // It is the source's own delay, so it is outside the batch that src.Load measures.
+		return syncutil.Sleep(ctx, penalty, nil)
+	}
+	return err
+}
+
+func (g *Pipeline) receiveBatch(ctx context.Context, src *subscription, frames [][]byte) (penalty time.Duration, err error) {
 	batch := g.peekFrames(frames)
 	src.Load.BeginBatch(time.Now())
 	defer func() { src.Load.EndBatch(batch.newCommitCount, len(frames), time.Now()) }()
 	if err := g.env.Memory.Acquire(ctx, src.URL, int64(batch.byteCount)); err != nil {
-		return err
+		return 0, err
 	}
 	admitted := g.admitFrames(src, &batch)
 	if admitted.writeOverflow != nil {
@@ -33,7 +41,7 @@ func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames 
 		g.env.WithLock(func() { g.barriers.push(admitted.pendingBarrier) })
 	}
 	if batch.streamError != nil {
-		return batch.streamError
+		return 0, batch.streamError
 	}
 	if admitted.isPaused {
 		select {
@@ -41,10 +49,7 @@ func (g *Pipeline) receiveFrames(ctx context.Context, src *subscription, frames 
 		case <-ctx.Done():
 		}
 	}
-	if admitted.penalty > 0 {
-		return syncutil.Sleep(ctx, admitted.penalty, nil)
-	}
-	return context.Cause(ctx)
+	return admitted.penalty, context.Cause(ctx)
 }
 
 // admission is what a source's reader has to do about a batch once it has released the engine's mutex.
@@ -91,6 +96,9 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 			}
 		}
 		entry, token := g.repos.Acquire(event.Summary.DID), remainder.Split(len(event.Frame)+inputOverheadBytes)
+		if event.IsCommit() {
+			batch.newCommitCount++
+		}
 		if event.IsCommit() && src.Host == nil {
 			g.peers.RecordLaggingAccount(src.Source, position, &event.Summary, max(len(event.Frame), event.ReferencedBytes), now)
 		}
@@ -119,7 +127,6 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 		}
 	}
 	g.env.Metrics.Duplicates.Add(float64(duplicateCount))
-	batch.newCommitCount = batch.commitCount - duplicateCount
 	src.isPaused = g.isAhead(src, g.GetPacingLimit())
 	admitted.isPaused, admitted.penalty, src.Health.Penalty = src.isPaused, src.Health.Penalty, 0
 	return admitted

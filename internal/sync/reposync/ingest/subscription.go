@@ -186,7 +186,7 @@ type receivedFrames struct {
 	lastSeq        int64
 	newestRev      ids.TID
 	commitCount    int
-	newCommitCount int // Those that admitFrames did not drop as duplicates.
+	newCommitCount int // Those that admitFrames did not drop as duplicates or as unselected.
 	byteCount      int // The events' reservation of the memory budget.
 	malformed      []error
 	isOutdated     bool

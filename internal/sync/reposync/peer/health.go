@@ -63,8 +63,12 @@ func (src *Source) IsDelivering(now time.Time) bool {
 	return now.Sub(syncutil.SelectLatest(src.Health.ReceivedAt, src.DelayedAt)) < LagWindow
 }
 
-// IsCatchingUp reports whether a relay is still delivering what this node missed before its start, and none has finished.
+// IsCatchingUp reports whether a relay is still delivering what this node missed before its start, none has finished,
+// and the Deadline has not passed.
 func (t *Table) IsCatchingUp(now time.Time) bool {
+	if t.Deadline.HasExpired(t.env.StartedAt) {
+		return false
+	}
 	hasBacklog := false
 	for src := range t.ListStreams(nil) {
 		if src.hasAppliedBacklog() {
@@ -96,7 +100,7 @@ func (t *Table) IsConnecting() bool {
 		}
 		isAttempting = isAttempting || !src.Health.HasAttempted
 	}
-	return isAttempting
+	return isAttempting && !t.Deadline.HasExpired(t.env.StartedAt)
 }
 
 // PenalizeSource slows down a source that delivered invalid data.

@@ -44,9 +44,11 @@ func (l *readerLoad) EndBatch(newCommitCount, frameCount int, now time.Time) {
 	l.busyTime.Add(int64(now.Sub(*l.batchStart.Swap(nil))) * int64(newCommitCount) / int64(frameCount))
 }
 
+func (l *readerLoad) isMostlyValid() bool { return l.rejectedCount <= l.appliedCount }
+
 // sample reports whether the reader was busy with valid data for most of the last TickInterval.
 func (l *readerLoad) sample(now time.Time) bool {
-	busyTime, isValid := time.Duration(l.busyTime.Swap(0)), l.rejectedCount <= l.appliedCount
+	busyTime, isValid := time.Duration(l.busyTime.Swap(0)), l.isMostlyValid()
 	if start := l.batchStart.Load(); start != nil {
 		busyTime += now.Sub(*start)
 	}
@@ -113,11 +115,24 @@ func (t *Table) SamplePositions(now time.Time) {
 	}
 }
 
-// SampleLoad finds the sources that this node delays. It is called once in each TickInterval.
-func (t *Table) SampleLoad(now time.Time) {
+// SampleLoad finds the sources that this node delays, and advances t.Deadline. It is called once in each TickInterval.
+// hasWaitingCommits says that received commits wait for this node's processors or disk.
+func (t *Table) SampleLoad(hasWaitingCommits bool, now time.Time) {
+	load := delivery.LoadNormal
 	for _, src := range t.Sources {
-		if src.Load.sample(now) && now.Sub(src.PrefetchFailedAt) >= UnhealthyPeriod {
+		isValid := src.Load.isMostlyValid() && !src.Health.HasSentInvalidData(now)
+		isDelayed := src.Load.sample(now) && now.Sub(src.PrefetchFailedAt) >= UnhealthyPeriod
+		if isDelayed {
 			src.DelayedAt = now
 		}
+		isLate := src.Cursor.Spans.Len() > 0 && now.Sub(src.Cursor.Spans.Front().OpenedAt) > delivery.FreshnessTarget
+		// A relay paces its hosts, so their commits wait in their own logs.
+		if isValid && hasWaitingCommits && isLate || isDelayed && src.Host != nil {
+			load = delivery.LoadOverloaded
+		}
 	}
+	if t.IsSuspended(now) {
+		load = delivery.LoadSuspended
+	}
+	t.Deadline.Advance(t.env.Timing, load, now)
 }

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
@@ -32,10 +33,11 @@ type Table struct {
 	ByID               map[repostate.HostID]*Host
 	Sources            map[string]*Source
 	MeanAccountCount   int64
-	HasHosts           bool      // The directory's hosts have been added once.
-	HasUnfollowedHosts bool      // The table is full.
-	HasRelayHosts      bool      // A relay has listed its hosts since the start.
-	ConfirmedAt        time.Time // When a periodic identity barrier last completed.
+	HasHosts           bool              // The directory's hosts have been added once.
+	HasUnfollowedHosts bool              // The table is full.
+	HasRelayHosts      bool              // A relay has listed its hosts since the start.
+	ConfirmedAt        time.Time         // When a periodic identity barrier last completed.
+	Deadline           delivery.Deadline // For every wait for a source.
 	rejections         rejectionLog
 	dormant            dormantHosts
 

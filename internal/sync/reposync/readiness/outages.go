@@ -28,6 +28,8 @@ type storedOutage struct {
 	IsDormant         bool  `json:"dormant,omitempty"`
 	// IsUncertain says that the host was failing when the sink was empty, and no relay lists its hosts. The sink may replace one that had its accounts.
 	IsUncertain bool `json:"uncertain,omitempty"`
+	// IsKnown says that an earlier disk had its accounts. A relay that has lost its disk too does not list it.
+	IsKnown bool `json:"known,omitempty"`
 }
 
 func (r *Tracker) loadOutages() error {
@@ -81,13 +83,13 @@ func (r *Tracker) updateOutage(h *peer.Host, now, wallTime time.Time) {
 		return
 	}
 	duration := wallTime.Sub(state.OutageStart)
-	outage := storedOutage{StartMicroseconds: state.OutageStart.UnixMicro(), IsUncertain: r.outages[h.URL].IsUncertain}
+	outage := storedOutage{StartMicroseconds: state.OutageStart.UnixMicro(), IsUncertain: r.outages[h.URL].IsUncertain, IsKnown: r.outages[h.URL].IsKnown || r.KnownHosts[h.ID]}
 	// A full table has no room to wait for each.
-	if outage.IsDormant = !r.isSeen(h) && (duration >= UnseenHostTimeout || r.Peers.HasUnfollowedHosts); outage.IsDormant {
+	if outage.IsDormant = !outage.IsKnown && !r.isSeen(h) && (duration >= UnseenHostTimeout || r.Peers.HasUnfollowedHosts); outage.IsDormant {
 		outage.IsUncertain = (outage.IsUncertain || state.IsInitial || state.IsStale) && !r.Peers.HasRelayListing()
 	}
 	state.IsPresumedGone = duration >= SeenHostTimeout || outage.IsDormant && !outage.IsUncertain
-	if outage.IsDormant || duration >= minStoredOutage {
+	if outage.IsDormant || outage.IsKnown && !state.IsListed || duration >= minStoredOutage {
 		r.storeOutage(h.URL, outage)
 	}
 	if state.IsInitial = state.IsInitial && !outage.IsDormant; outage.IsDormant && audit.LastError != nil && h.Repairs.Count == 0 && !h.Repairs.IsResuming && h.Policy == (hostpolicy.Policy{}) {

@@ -51,6 +51,8 @@ type Dependencies struct {
 	Repairs Repairs
 	// Unresolved yields the listed accounts that are not stored because their identity is unavailable.
 	Unresolved iter.Seq[ids.DID]
+	// KnownHosts is that of reposync.Config.
+	KnownHosts map[repostate.HostID]bool
 }
 
 // Tracker maintains the set of unconfirmed accounts. The engine's mutex guards it, apart from stored.

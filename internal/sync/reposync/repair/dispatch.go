@@ -97,6 +97,13 @@ func (p *Repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 	for len(jobs) < limit && queue.Len() > 0 && !queue.tasks[0].dueAt.After(now) {
 		task := queue.tasks[0]
 		entry := task.entry
+		if entry.IsPrioritized && p.isQuotaReserved(task.host.Host, now) {
+			if entry.IsPrioritized = false; entry.IsOnlyRevHinted() {
+				entry.SuspendRepair()
+			}
+			p.Repos.Flush(entry, now)
+			continue
+		}
 		step, _ := entry.GetNextStep()
 		isRestricted := (step == repostate.StepCommits || step == repostate.StepSnapshot) && task.host.GetRestriction(&entry.Usage, now) != ""
 		if isRestricted || p.isWaitingForInput(entry) || p.isWaitingForStream(task, now) {
@@ -118,7 +125,7 @@ func (p *Repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 			limit = 1
 		}
 		entry.PinCount, task.postponedAt = entry.PinCount+1, time.Time{}
-		jobs = append(jobs, &repairJob{entry: entry, token: entry.StartStep(now), key: entry.Identity.SigningKey})
+		jobs = append(jobs, &repairJob{entry: entry, token: entry.StartStep(now), key: entry.Identity.SigningKey, isLarge: entry.IsLarge})
 		p.Repos.Flush(entry, now)
 	}
 	return jobs
@@ -142,6 +149,9 @@ func (p *Repairer) isWaitingForInput(entry *repotable.Entry) bool {
 func (p *Repairer) isWaitingForStream(task *repairTask, now time.Time) bool {
 	entry := task.entry
 	step, _ := entry.GetNextStep()
+	if entry.IsRepairRequired() && !task.postponedAt.IsZero() && p.Peers.Deadline.HasExpired(task.postponedAt) {
+		return false // A relay can announce the target again whenever its frame has been refused.
+	}
 	if target := entry.GetTarget(); target != nil && len(entry.ListBuffered()) == 0 && entry.Head.State != repostate.AwaitingHost {
 		if p.Backlog.HasCommit(entry, target.Rev, target.CID, now) {
 			return true

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// A repository that lacks more commits or bytes than these is repaired from a snapshot.
+	// A repository that lacks more commits or bytes than these is repaired from a snapshot. One that is known
+	// to be large may lack as many commits as a host returns.
 	maxFetchedCommits     = 2000
 	maxFetchedCommitBytes = 64 << 20
 	// A request holds this much of fetched commits without the memory budget, so that small repairs never wait for it.
@@ -174,6 +175,8 @@ func (r *repairRequest) fetchCommits(ctx context.Context) error {
 	batch := hostapi.CommitBatch{Repos: make([]hostapi.CommitRange, len(r.jobs)), MaxCommits: maxFetchedCommits}
 	if r.requestKind == kindHistory {
 		batch.MaxCommits = maxHistoryCommits
+	} else if r.jobs[0].isLarge { // It is alone in its request.
+		batch.MaxCommits = hostapi.MaxCommitsPerRepo
 	}
 	for i, job := range r.jobs {
 		batch.Repos[i] = hostapi.CommitRange{DID: job.entry.DID, Since: job.token.Head.Rev}

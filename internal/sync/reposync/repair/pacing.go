@@ -35,6 +35,13 @@ func (p *Repairer) getResumeTime(h *hostQueues, priority priority, kind requestK
 	return resumeAt
 }
 
+// isQuotaReserved reports whether h has no request to spare for a reader. Anyone can wait for a revision that does not
+// exist, so readers get no more of a rate limit than a backfill. Their repairs then keep the priority that they have anyway.
+func (p *Repairer) isQuotaReserved(h *peer.Host, now time.Time) bool {
+	isRefusing := p.hosts[h].isBackfillPaced && h.Repairs.RetryAt.After(now)
+	return isRefusing || p.env.Network.GetResumeTime(h.URL, netclient.QuotaGeneral, reservedPercent[priorityBackfill]).After(now)
+}
+
 // GetBackfillResumeTime returns the time until which the rate limit of h keeps its backfill waiting, or the zero time.
 func (p *Repairer) GetBackfillResumeTime(h *peer.Host) time.Time {
 	return syncutil.SelectLatest(

@@ -47,6 +47,9 @@ func (p *Repairer) runPrioritizer(ctx context.Context) error {
 			dids = append(dids, <-p.prioritized)
 		}
 		err := p.Repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
+			if h := p.Peers.ByURL[entry.GetHostURL()]; h != nil && p.isQuotaReserved(h, now) {
+				return
+			}
 			if !entry.IsRepairActive() && !p.Backlog.HasFrames(entry) && !p.Peers.IsCatchingUp(now) {
 				entry.ObserveRevHint(entry.Head.Rev+1, now)
 			}

@@ -46,6 +46,7 @@ type repairJob struct {
 	snapshot      *output.PreparedSnapshot
 	export        *io.LimitedReader // Set once its export is being read.
 	isExportStale bool              // The export is older than the head that the host has named.
+	isLarge       bool              // That of the entry.
 	hasLock       bool              // The job has locked the entry's records.
 }
 

@@ -1,15 +1,23 @@
 package selection
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"hash/maphash"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -17,6 +25,8 @@ const (
 	maxConcurrentProbes = 8
 	// maxOptionalProbes bounds those for one page of a repeated sweep, so that they do not use up the host's rate limit.
 	maxOptionalProbes = 100
+	// maxProbeAttempts is how often the probe of one account may fail, each time after a listing has succeeded.
+	maxProbeAttempts = 3
 	// maxProbedAccounts take about 100 MB. Further accounts of a host are probed in each sweep.
 	maxProbedAccounts = 1 << 22
 )
@@ -27,9 +37,11 @@ var probeSeed = maphash.MakeSeed()
 type Lister struct {
 	Selection *Selection
 	Host      hostapi.Client
+	Network   *netclient.Client // That of Host.
 	Slots     ids.SlotRange
 	// probedRevs has, by a hash of the DID, the revision at which an account had no selected record.
-	probedRevs map[uint64]ids.TID
+	probedRevs    map[uint64]ids.TID
+	failureCounts map[uint64]int // Of the probes of each account, by the same hash.
 }
 
 // ListChanges returns a page of listChangedRepos with the heads of the tracked accounts, and of those with selected records.
@@ -80,33 +92,64 @@ func (l *Lister) FilterHeads(ctx context.Context, heads []hostapi.Head, isComple
 		rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		candidates = candidates[:min(len(candidates), maxOptionalProbes)]
 	}
-	holders, err := l.probeAccounts(ctx, candidates)
+	holders, err := l.probeAccounts(ctx, candidates, isComplete)
 	if !isComplete {
 		err = nil
 	}
 	return append(selected, holders...), err
 }
 
-// probeAccounts also returns the holders that it has found before an error.
-func (l *Lister) probeAccounts(ctx context.Context, heads []hostapi.Head) (holders []hostapi.Head, err error) {
-	results := make([]struct{ isAnswered, isHolder bool }, len(heads))
-	probes, ctx := errgroup.WithContext(ctx)
+var errQuotaReserved = errors.New("the rest of the host's rate limit is reserved for takedowns and repairs")
+
+// probeAccounts also returns the holders that it has found despite an error. An account that has failed maxProbeAttempts
+// probes counts as one, so that it cannot block its page. If isComplete is set, it waits for the host's rate limit.
+func (l *Lister) probeAccounts(ctx context.Context, heads []hostapi.Head, isComplete bool) (holders []hostapi.Head, err error) {
+	results := make([]struct {
+		isStarted, isHolder, isRateLimited bool
+		err                                error
+	}, len(heads))
+	var probes errgroup.Group
+	var hostFailureCount atomic.Int64 // Probes that were not answered, or were rate-limited.
 	probes.SetLimit(maxConcurrentProbes)
-	for index, head := range heads {
-		probes.Go(func() (err error) {
-			results[index].isHolder, err = l.Host.MayHaveCollections(ctx, head.DID, l.Selection.collections)
-			results[index].isAnswered = err == nil
-			return err
-		})
+	for index := 0; index < len(heads) && err == nil && hostFailureCount.Load() < maxConcurrentProbes; index++ {
+		if results[index].isHolder = l.failureCounts[maphash.String(probeSeed, string(heads[index].DID))] >= maxProbeAttempts; results[index].isHolder {
+			continue
+		}
+		if resumeAt := l.Network.GetResumeTime(l.Host.XRPC.BaseURL, netclient.QuotaGeneral, netclient.BackgroundReservedPercent); time.Now().Before(resumeAt) {
+			if err = errQuotaReserved; isComplete {
+				err = syncutil.Sleep(ctx, time.Until(resumeAt), nil)
+			}
+		}
+		if result := &results[index]; err == nil {
+			result.isStarted = true
+			probes.Go(func() error {
+				result.isHolder, result.err = l.Host.MayHaveCollections(ctx, heads[index].DID, l.Selection.collections)
+				response, isResponse := errors.AsType[*xrpc.Error](result.err)
+				if result.isRateLimited = isResponse && response.Status == http.StatusTooManyRequests; result.isRateLimited || result.err != nil && !isResponse {
+					hostFailureCount.Add(1)
+				}
+				return result.err
+			})
+		}
 	}
-	if err = probes.Wait(); l.probedRevs == nil {
-		l.probedRevs = make(map[uint64]ids.TID)
+	probeError := probes.Wait()
+	if l.probedRevs == nil {
+		l.probedRevs, l.failureCounts = make(map[uint64]ids.TID), make(map[uint64]int)
 	}
 	for index, head := range heads {
-		if results[index].isHolder {
+		result, key := &results[index], maphash.String(probeSeed, string(head.DID))
+		if result.err != nil && !result.isRateLimited && len(l.failureCounts) < maxProbedAccounts {
+			l.failureCounts[key]++
+		}
+		switch {
+		case result.isHolder || l.failureCounts[key] >= maxProbeAttempts:
 			holders = append(holders, head)
-		} else if results[index].isAnswered && len(l.probedRevs) < maxProbedAccounts {
-			l.probedRevs[maphash.String(probeSeed, string(head.DID))] = head.Rev
+		case result.err != nil || !result.isStarted:
+			err = cmp.Or(err, result.err, probeError)
+		default:
+			if delete(l.failureCounts, key); len(l.probedRevs) < maxProbedAccounts {
+				l.probedRevs[key] = head.Rev
+			}
 		}
 	}
 	return holders, err
