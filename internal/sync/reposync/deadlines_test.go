@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
+	"mumble.social/mumble/internal/sync/reposync/hostclient"
 )
 
 // maxWaitTime is the deadline of a wait, and the time for the listing and the repair that follow it.
@@ -71,6 +72,9 @@ var relayBehaviors = map[string]func(s *overloadSimulation) (afterStart func()){
 			time.Sleep(200 * time.Millisecond)
 		}
 		time.Sleep(time.Hour)
+		for _, relay := range s.relays {
+			relay.update(func() { relay.hasExtensions = false }) // It does not say where its backlog ends.
+		}
 		s.repeat(100*time.Millisecond, func() {
 			if s.publish(backlog[0]); s.random.IntN(5) == 0 && len(backlog) > 1 {
 				backlog = backlog[1:]
@@ -80,34 +84,31 @@ var relayBehaviors = map[string]func(s *overloadSimulation) (afterStart func()){
 	},
 	"failing to serve one frame": func(s *overloadSimulation) func() {
 		return func() {
-			event := s.subjects[2].commit(newBulkWrites(0)...)
-			for _, relay := range s.relays {
-				relay.update(func() {
-					failingSeq := int64(len(relay.frames) + 1)
-					relay.announces, relay.failsFetch = true, func(seq int64) bool { return seq == failingSeq }
-				})
-			}
-			s.publish(event)
+			relay := s.relays[0]
+			relay.update(func() {
+				failingSeq := int64(len(relay.frames) + 1)
+				relay.announces, relay.failsFetch = true, func(seq int64) bool { return seq == failingSeq }
+			})
+			relay.publish(s.subjects[2].commit(newBulkWrites(0)...))
 			s.repeat(time.Second, func() {
 				event := s.users[0].commit(newPost())
 				time.Sleep(time.Second) // A late commit is only announced.
-				s.publish(event)
+				relay.publish(event)
 			})
 		}
 	},
 	"serving each frame after failures": func(s *overloadSimulation) func() {
 		return func() {
-			for _, relay := range s.relays {
-				failureCount := 0
-				relay.update(func() {
-					firstSeq := int64(len(relay.frames) + 1)
-					relay.announces, relay.failsFetch = true, func(seq int64) bool {
-						failureCount++
-						return seq >= firstSeq && failureCount%2000 > 100
+			relay, servedAt := s.relays[0], time.Now()
+			relay.update(func() {
+				relay.announces, relay.failsFetch = true, func(int64) bool {
+					if time.Since(servedAt) > hostclient.StallTimeout*8/10 {
+						servedAt = time.Now()
 					}
-				})
-			}
-			s.publish(s.subjects[2].commitLargeRecords(16 << 20)...)
+					return time.Since(servedAt) > 0
+				}
+			})
+			relay.publish(s.subjects[2].commitLargeRecords(48 << 20)...)
 		}
 	},
 }

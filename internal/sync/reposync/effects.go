@@ -65,7 +65,7 @@ func (e *Engine) queueTransition(entry *repotable.Entry, step *repostate.Transit
 		e.limiter.CountChange(entry, &step.Change)
 	}
 	if h != nil && h.Audit.NewAccounts != nil && !step.Previous.Exists() {
-		h.Audit.NewAccounts[entry.DID] = true
+		h.Audit.NewAccounts[entry.DID] = h.Audit.ListingCount
 	}
 	if !step.Previous.Exists() {
 		e.env.Selection.AddAccount(entry.DID)

@@ -1,11 +1,14 @@
 package reposync
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -243,18 +246,26 @@ func TestReadersLeaveAHostsRateLimitToTakedownsAndRepairs(t *testing.T) {
 	})
 }
 
-func TestListingsThatOverlapABackfillCauseNoChecks(t *testing.T) {
+func TestAccountThatIsBackfilledDuringTheScanOfAnEarlierListingIsNotChecked(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := newOverloadSimulation(t, 0)
+		s := newOverloadSimulation(t, 0, func(s *overloadSimulation) { s.directory.hasLog = true })
+		s.stop()
 		h, _ := s.addLimitedHost(true, 1)
-		h.delayRequests(func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".getRepo") }, 8*time.Second)
-		headFetches := s.engine.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String())
-		earlierCount, accounts := readCounter(headFetches), s.addAccountsAtOnce(h, 20)
+		accounts := s.addAccountsAtOnce(h, 2) // The host never lists the second, so each sweep needs a scan.
+		clear(h.repos)
+		var isScanHeld atomic.Bool
+		s.sink.beforeLoad = func(did ids.DID) {
+			if did == accounts[0].DID && bytes.Contains(debug.Stack(), []byte("checkOmitted")) && !isScanHeld.Swap(true) {
+				accounts[0].update(func() { h.repos[did] = accounts[0] })
+				time.Sleep(time.Minute)
+			}
+		}
+		s.startEngine(true)
 		time.Sleep(2 * time.Minute)
-		s.expectStored(accounts...)
-		if headCount := readCounter(headFetches) - earlierCount; headCount > 0 {
-			t.Errorf("%d heads were fetched, expected one export for each account and nothing else", headCount)
+		s.expectStored(accounts[0])
+		if headCount := readCounter(s.engine.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String())); headCount > 0 {
+			t.Errorf("%d heads were fetched, expected one export and nothing else", headCount)
 		}
 	})
 }

@@ -150,12 +150,15 @@ var importScenarios = map[string]func(s *importSimulation){
 		s.expectStored(s.accounts...)
 	},
 	"host fails after its listing": func(s *importSimulation) {
-		s.host.beforeRequest = func(r *http.Request) {
-			if isExportRequest(r) {
-				s.host.setDown(true)
-			}
-		}
+		s.host.refuseExports(http.StatusBadGateway)
+		s.views[0].setDown(true)
+		s.views[1].setDown(true)
 		s.startEngine(false)
+		s.waitUntilReady()
+		s.host.setDown(true)
+		time.Sleep(time.Minute)
+		s.restart(true)
+		s.views[0].setDown(false)
 		time.Sleep(time.Minute)
 		s.expectStored(s.accounts...)
 	},

@@ -63,7 +63,9 @@ func (a *auditor) finishListed(listed accountSet, isPartial bool) {
 		// The count may lack the latest sign-ups, so it spares only a listing that will be repeated.
 		if state.HasPartialSweep = isPartial; isPartial || int64(len(listed)) != a.host.AccountCount || !a.host.IsStandard || a.host.Confirmation.IsStale {
 			audit.listings[a.host], state.HasOmissions = listed, state.HasOmissions || !state.IsComplete
-			state.NewAccounts = make(map[ids.DID]bool)
+			if state.ListingCount++; state.NewAccounts == nil { // Otherwise the scan of an earlier listing may still need them.
+				state.NewAccounts = make(map[ids.DID]int)
+			}
 			span := state.Cursor.OpenSpan(a.storedCursor)
 			span.OpenedAt, state.RetainedSpans = state.CompletedAt, append(state.RetainedSpans, span)
 			audit.listingsWake.Notify()
@@ -87,6 +89,7 @@ func (u *Audit) runOmissionScans(ctx context.Context) error {
 			for h, listed := range u.listings {
 				hosts, listings[h.URL] = append(hosts, h), listed
 				maps.DeleteFunc(h.Audit.CheckedOmissions, func(did ids.DID, _ struct{}) bool { return listed.contains(did) })
+				maps.DeleteFunc(h.Audit.NewAccounts, func(_ ids.DID, listingCount int) bool { return listingCount < h.Audit.ListingCount })
 				spans, h.Audit.RetainedSpans = append(spans, h.Audit.RetainedSpans...), nil
 			}
 			clear(u.listings)
@@ -140,7 +143,7 @@ func (u *Audit) recordOmission(entry *repotable.Entry) bool {
 	}
 	head, h := &entry.Head, u.Peers.ByID[entry.Head.Host]
 	switch {
-	case h != nil && h.Audit.NewAccounts[entry.DID]:
+	case h != nil && h.Audit.NewAccounts[entry.DID] > 0:
 		return false
 	case !head.Exists() || head.Active():
 		return head.Exists()

@@ -55,8 +55,10 @@ type auditState struct {
 	HasPartialSweep bool // The last sweep ended at a failing page, so it may have omitted any account.
 	// RetainedSpans keep the cursor from passing the complete listings that wait for a scan.
 	RetainedSpans []*resumestate.Span
-	// NewAccounts has those first stored since a complete listing ended, which it cannot have omitted. It is nil unless one waits for a scan.
-	NewAccounts map[ids.DID]bool
+	// ListingCount numbers the complete listings that have needed a scan. NewAccounts has its value when each account was
+	// first stored, so no listing up to that number can have omitted the account. It is nil unless one waits for a scan.
+	ListingCount int
+	NewAccounts  map[ids.DID]int
 	// CheckedOmissions are the inactive accounts that were checked after a sweep omitted them.
 	CheckedOmissions map[ids.DID]struct{}
 	// HasDroppedAccounts says that unresolved accounts were forgotten since the last complete listing began.
