@@ -25,6 +25,20 @@ their heads, and points each account's repair at the view with the highest revis
   The complete listing also corrects a takedown that was only the other operator's.
 - An old disk's account that no named view confirms stays unconfirmed by itself, and its host's other accounts are served.
 
+## Rounds
+
+The design above was one pass with retries for one kind of failure. Independent tests found five ways to lose an account from it, and each had the same form: an event was missed, and nothing remembered the work.
+
+| Option | Why not |
+|---|---|
+| Retry more kinds of failure | The list is in memory, and a host that dies after its listing never enters it. |
+| Store the list | It repeats what the sink knows: an account is in the directory, and is not stored or is unconfirmed. |
+| Compare every account of a failing host in each round | A brief failure of a large host would cost the named view millions of heads, and would import the other operator's takedowns. |
+| **Derive the unconfirmed accounts in each round** (chosen) | It scans the directory, for at most a twentieth of the time. |
+
+Rounds follow after 1 s, doubling to 16 s, and after 5 minutes once nothing is left. A repair returns from a view at its first failure, and goes to the next view with the same revision.
+A lower revision is never taken because the highest is refused: it would bring deleted posts back. If a view was silent during a host's first import, all accounts are compared until it has answered.
+
 ## Tests
 
 `TestNewViewImportsTheHighestRevisionsOfADeadHostAndComparesThemOnItsReturn`, `TestNamedViewConfirmsAnOldDisk`, `TestAlteredExportOfANamedViewIsNotImported`.

@@ -48,7 +48,7 @@ func (e *Engine) UpdateHost(ctx context.Context, update hostpolicy.Update) (host
 	}
 	e.env.Lock()
 	defer e.env.Unlock()
-	if plainURL := "http://" + netclient.Hostname(hostURL); e.peers.ByURL[hostURL] == nil && e.peers.ByURL[plainURL] != nil {
+	if plainURL := "http://" + netclient.Hostname(hostURL); e.peers.ByURL[hostURL] == nil && (e.peers.ByURL[plainURL] != nil || e.peers.IsDormant(plainURL)) {
 		hostURL = plainURL
 	}
 	if err := hostpolicy.CheckTarget(update.Hostname, hostURL, maps.Keys(e.peers.ByURL)); err != nil {
@@ -74,8 +74,8 @@ func (e *Engine) storeHostPolicy(ctx context.Context, hostURL string, policy hos
 	if err != nil {
 		return err
 	}
-	if e.peers.HostPolicies[hostURL] = policy; e.peers.ByURL[hostURL] != nil {
-		e.peers.SetPolicy(e.peers.ByURL[hostURL], policy)
+	if e.peers.HostPolicies[hostURL] = policy; e.peers.ByURL[hostURL] != nil || e.peers.IsDormant(hostURL) {
+		e.peers.SetPolicy(e.peers.FindHost(hostURL), policy) // A host with a policy is followed.
 	}
 	isStored := false
 	e.output.QueueAfterAll(repostate.ResumeStateEntry{Key: resumestate.PolicyPrefix + hostURL, Value: value}, func() { isStored = true })

@@ -213,6 +213,47 @@ var importScenarios = map[string]func(s *importSimulation){
 		time.Sleep(time.Minute)
 		s.expectUnconfirmed(false)
 	},
+	"dormant host is declared gone": func(s *importSimulation) {
+		s.host.setDown(true)
+		s.config.NamedViews = nil
+		s.network.refusesListHosts.Store(true)
+		s.startEngine(false)
+		time.Sleep(readiness.UnseenHostTimeout * 3 / 2)
+		s.expectUnconfirmed(true)
+		s.declareGone(true)
+		s.expectUnconfirmed(false)
+		s.restart(true)
+		s.waitUntilReady()
+		s.expectUnconfirmed(false)
+	},
+	"old disk with a host that was declared gone and has returned": func(s *importSimulation) {
+		s.config.NamedViews = nil
+		s.startEngine(false)
+		s.waitUntilReady()
+		s.declareGone(true)
+		s.stop()
+		s.accounts[0].commit(newPost())
+		s.host.delayRequests(func(r *http.Request) bool { return r.Method == http.MethodPost }, 9*time.Second)
+		s.startEngine(false)
+		s.waitUntilReady()
+		s.expectUnconfirmed(true)
+		time.Sleep(time.Minute)
+		s.expectUnconfirmed(false)
+	},
+	"views are behind an old disk": func(s *importSimulation) {
+		for _, account := range s.accounts {
+			account.commit(newPost())
+		}
+		s.startEngine(false)
+		s.waitUntilReady()
+		s.host.setDown(true)
+		s.restart(false)
+		s.waitUntilReady()
+		s.expectUnconfirmed(true)
+		s.copyToViews(s.views[0])
+		time.Sleep(time.Minute)
+		s.expectUnconfirmed(false)
+	},
 	"host that only an earlier disk has seen": func(s *importSimulation) {
 		s.host.setDown(true)
 		s.config.NamedViews, s.config.KnownHosts = nil, map[repostate.HostID]bool{repostate.NewHostID(s.host.url): true}

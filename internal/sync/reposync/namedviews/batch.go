@@ -36,7 +36,7 @@ func (r *round) importBatch(ctx context.Context, dids []ids.DID) error {
 			if h, offered := r.hosts[entry.GetHostURL()], &offers[index]; h != nil && len(offered.views) > 0 {
 				if h.hasAccounts = true; r.needsOffer(entry, h, offered) {
 					r.startRepair(entry, offered, now)
-					started = append(started, entry.DID)
+					started, offered.isImported = append(started, entry.DID), offered.isImported || entry.Head.Rev <= offered.Rev
 				}
 			}
 		})
@@ -52,7 +52,9 @@ func (r *round) importBatch(ctx context.Context, dids []ids.DID) error {
 	}
 	return r.Repos.Update(dids, func(index int, entry *repotable.Entry, now time.Time) {
 		imported, h := r.hosts[entry.GetHostURL()], r.Peers.ByURL[entry.GetHostURL()]
-		if imported != nil && imported.isFirstImport && h != nil && h.Confirmation.IsStale && entry.Head.Exists() && !offers[index].isReachedBy(&entry.Head) {
+		// A view that is behind an old disk is not current either.
+		isConfirmed := offers[index].isReachedBy(&entry.Head) && (!offers[index].Active || offers[index].Rev == entry.Head.Rev || offers[index].isImported)
+		if imported != nil && imported.isFirstImport && h != nil && h.Confirmation.IsStale && entry.Head.Exists() && !isConfirmed {
 			r.Repos.Unconfirmed[entry.DID] = struct{}{}
 			entry.RequestCheck(now, true)
 		}

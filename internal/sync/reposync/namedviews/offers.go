@@ -25,6 +25,8 @@ const (
 type offer struct {
 	hostapi.Head
 	views []*peer.Host // Those that have given it. It is empty if none has the account.
+	// isImported says that the stored head was not ahead of it. An export can be later than the answer.
+	isImported bool
 }
 
 // addAnswer keeps the highest revision. At the same revision an inactive status wins, because it can be the later one.

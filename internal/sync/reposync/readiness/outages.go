@@ -40,7 +40,7 @@ func (r *Tracker) loadOutages() error {
 			return fmt.Errorf("outage of host=%s: %w", hostURL, err)
 		}
 		outage.StartMicroseconds = min(outage.StartMicroseconds, r.env.WallClock().UnixMicro())
-		if r.outages[hostURL] = outage; outage.IsDormant {
+		if r.outages[hostURL] = outage; outage.IsDormant && r.Peers.GetPolicy(hostURL) == (hostpolicy.Policy{}) {
 			r.suspendHost(hostURL, r.env.StartedAt)
 		}
 		return nil

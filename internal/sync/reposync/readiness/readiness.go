@@ -219,7 +219,7 @@ func (r *Tracker) collectUnconfirmed(wallTime time.Time) repostate.Unconfirmed {
 	for _, h := range r.Peers.ByURL {
 		state := &h.Confirmation
 		switch {
-		case h.Policy.Gone:
+		case h.CountsAsGone():
 		case state.IsStale:
 			elements, hasUnfetched = append(elements, repostate.NewHostElement(h.ID, repostate.KindStaleHost)), hasUnfetched || !h.IsUnused
 			hasLostAccounts = hasLostAccounts || !h.IsUnused
@@ -278,8 +278,10 @@ func (r *Tracker) isAwaited(h *peer.Host, now time.Time) bool {
 	switch {
 	case r.isImportAwaited(h, now, baseTime):
 		return true
-	case state.IsCaughtUp || h.Policy.Banned || h.Policy.Gone || state.IsPresumedGone || h.IsUnused:
+	case state.IsCaughtUp || h.Policy.Banned || state.IsPresumedGone || h.IsUnused:
 		return false
+	case h.CountsAsGone(): // It may have returned.
+		return audit.LastError == nil && now.Sub(r.waitStart) <= unseenHostTime
 	case r.wasReady && !state.IsListed && !audit.HasAnswered && now.Sub(r.waitStart) > unseenHostTime:
 		return false
 	case now.Sub(r.waitStart) > baseTime+time.Duration(h.AccountCount)*readinessTimePerAccount || now.Sub(progressAt) > baseTime:
