@@ -181,8 +181,11 @@ func (d *Directory) waitUntilLatest(ctx context.Context) error {
 			return err
 		}
 		// A member with an empty disk learns of a rebuild only during the barrier.
-		if err := d.ReadBarrier(ctx); err != nil || d.isCurrent() {
+		if err := d.ReadBarrier(ctx); err != nil {
 			return err
+		}
+		if d.isCurrent() {
+			return d.CheckNotReplaced(ctx)
 		}
 	}
 }

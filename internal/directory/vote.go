@@ -9,6 +9,9 @@ import (
 
 // readVote returns this member's part of a quorum read, or its answer as a witness.
 func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
+	if err := d.CheckNotReplaced(ctx); err != nil {
+		return plc.ExportPage{}, err
+	}
 	if local, err := d.readLocalPage(request); err == nil && local.witnessed.getMode() == witnessesOn {
 		if page, err := d.readVoteAfter(ctx, d.WaitForElectorate, request); err != nil || page.Vote.IsSufficient {
 			return page, err
@@ -18,7 +21,11 @@ func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (pl
 }
 
 func (d *Directory) readVoteAfter(ctx context.Context, wait func(context.Context) (replication.Electorate, error), request plc.ExportRequest) (page plc.ExportPage, err error) {
+	wasCurrent := d.isCurrent()
 	electorate, err := wait(ctx)
+	if err == nil && !wasCurrent && d.isCurrent() { // The recovery may have committed entries during the wait.
+		electorate, err = wait(ctx)
+	}
 	if err != nil {
 		return page, err
 	}

@@ -51,6 +51,9 @@ func (g *Group) registerAdminRoutes() {
 	g.node.Router.Procedure(AddMemberNSID, g.ServeAdminOnLeader(g.newMemberHandler(g.addMember)))
 	g.node.Router.Procedure(RemoveMemberNSID, g.ServeAdminOnLeader(g.newMemberHandler(g.removeMember)))
 	g.node.Router.Query(GetBackupNSID, g.node.RequireAdmin(g.serveBackup))
+	if g.archiver.log != nil {
+		g.node.Router.HandleFunc("GET "+identityPath, g.serveServiceIdentity)
+	}
 }
 
 // ServeAdminOnLeader is ForwardToLeader for a handler that requires the administration token.

@@ -38,6 +38,7 @@ type archiver struct {
 	service      atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
 	prepared     preparedQueue
 	run          runState
+	replacement  replacementCheck
 	uploader     *logarchive.Uploader       // Of the last leadership.
 	hasLed       bool                       // Set under Group.mutex. A leadership can end before runArchiver has seen it.
 	hasLaterCopy func(context.Context) bool // From SetDiskCheck; may be nil.
@@ -218,7 +219,7 @@ func (s archiveSource) Describe() logarchive.Member {
 }
 
 func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, error) {
-	failure := recordFailure{since: time.Now()}
+	failure, readAt := recordFailure{since: time.Now()}, readClocks()
 	manifest, err := s.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {
 		return manifest.Reconcile(new(s.Describe())) // After the read, so the record has nothing later from this process.
 	})
@@ -227,6 +228,7 @@ func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, err
 	}
 	if failure.err = err; err == nil {
 		s.archiver.recordFailure.Store(nil)
+		s.extendLease(readAt)
 	} else if ctx.Err() == nil {
 		s.archiver.recordFailure.Store(&failure)
 	}
