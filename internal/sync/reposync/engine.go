@@ -68,6 +68,8 @@ type Config struct {
 	IsSinkCurrent bool
 	// KnownHosts are those of which an earlier disk of the sink had accounts. They count as having answered.
 	KnownHosts map[repostate.HostID]bool
+	// IsSinkAtRecord says that the sink can lack only its last commits, so a relay's replay also confirms its accounts.
+	IsSinkAtRecord bool
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool

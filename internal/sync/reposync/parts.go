@@ -50,6 +50,9 @@ func (e *Engine) createParts(node *daemon.Node) (err error) {
 	e.readiness, err = readiness.NewTracker(e.env, readiness.Dependencies{
 		Peers: e.peers, Repos: e.repos, Output: e.output, Repairs: e.repairs, Unresolved: e.directory.Unresolved.ListUnconfirmed, KnownHosts: e.config.KnownHosts,
 	}, e.config.IsSinkCurrent)
+	if err == nil && e.config.IsSinkAtRecord {
+		e.readiness.ExpectReplay()
+	}
 	return err
 }
 

@@ -133,3 +133,60 @@ func TestRecordKeepsNamingTheHostsOfALostDisk(t *testing.T) {
 		encoded = digests.encode(nil, nil)
 	}
 }
+
+// The record has the disk's position in every case, and the host is down at the boot.
+func TestDiskAtTheRecordedPositionIsConfirmedOnlyByAReplay(t *testing.T) {
+	for _, isDiskOld := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDiskOld=", isDiskOld), func(t *testing.T) {
+			view, store := newArchivedView(t)
+			source := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+				return relay.Open(node, relay.Config{DirectoryURL: view.Directory.URL, HostURLs: []string{view.Host.URL}, CacheBytes: 16 << 20})
+			})
+			member := view.newStandalone()
+			member.Open = func(node *daemon.Node) (*Indexer, error) {
+				config := view.newConfig(ids.AllSlots)
+				config.Relays = []string{source.URL}
+				return Open(node, config)
+			}
+			member.Start()
+			view.CreateAccounts(1)
+			writeRelayedCommit := func() {
+				daemontest.WaitUntil(t, "the relay has delivered a commit", func() error {
+					earlierCount := sumCounter(t, member.Node, "sync_commits_total")
+					view.WriteCommits(1)
+					if view.waitUntilMatching(member.Service); sumCounter(t, member.Node, "sync_commits_total") == earlierCount {
+						return errors.New("the partition has fetched it")
+					}
+					return nil
+				})
+			}
+			writeRelayedCommit()
+			daemontest.WaitUntil(t, "the record has a position", func() error {
+				if recorded, err := member.Service.readRecordedPosition(t.Context()); recorded.FeedID == 0 {
+					return errors.Join(err, errors.New("it has none"))
+				}
+				return nil
+			})
+			store.SetFault(objectstoretest.Fault{IsRefused: true})
+			requireNoError(t, member.Stop())
+			disk := copyDisk(t, member)
+			if isDiskOld {
+				member.Start()
+				member.WaitUntilReady()
+				writeRelayedCommit()
+				requireNoError(t, member.Stop())
+			}
+			requireNoError(t, view.Host.Stop(), source.Stop())
+			store.SetFault(objectstoretest.Fault{})
+			member.Config.DataDir = disk
+			member.SimulateReboot()
+			member.Start()
+			member.WaitUntilReady()
+			if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed {
+				t.Fatalf("the account is confirmed without a relay or its host; error = %v", err)
+			}
+			source.Start()
+			daemontest.WaitUntil(t, "the replay has confirmed the account", func() error { return view.CheckPartition(member.Service) })
+		})
+	}
+}

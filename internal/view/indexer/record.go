@@ -15,8 +15,8 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// A partition writes its feed position to its record in the archive. A disk that contains that position is current, also after
-// a reboot, and one that does not is old, whatever its witness says. See journal/decisions/view-record-in-the-archive.md.
+// A partition writes its feed position to its record in the archive. A disk that does not contain that position is old,
+// whatever its witness says. One that does may still be a copy from after the last write of the record. See journal/decisions/view-record-in-the-archive.md.
 
 const (
 	recordSection  = "partition"
@@ -36,6 +36,8 @@ type recordedPosition struct {
 	Time   int64  `json:"time"` // Of the writer's clock, in Unix microseconds.
 	// HostDigests, if set, is from hostDigests.encode, for this position or a later one.
 	HostDigests string `json:"hostDigests,omitempty"`
+	// IsStopped means that a shutdown has written the position, so the partition has served nothing beyond it.
+	IsStopped bool `json:"stopped,omitempty"`
 }
 
 // isContainedIn reports whether the feed of metadata, which ends at lastOffset, has every change up to r.
@@ -48,6 +50,7 @@ type diskAge uint8
 
 const (
 	diskCurrent    diskAge = iota
+	diskAtRecord           // It has the archived position, but no witness. It can lack only what a relay's replay brings back.
 	diskUnverified         // It may be an old copy, or the machine may only have rebooted.
 	diskOld
 )
@@ -57,8 +60,10 @@ func assessDisk(continuity replication.Continuity, recorded recordedPosition, me
 	switch {
 	case !recorded.isContainedIn(metadata, lastOffset):
 		return diskOld
-	case recorded.FeedID != 0 || continuity == replication.StateCurrent:
+	case continuity == replication.StateCurrent || recorded.IsStopped:
 		return diskCurrent
+	case recorded.FeedID != 0:
+		return diskAtRecord
 	case continuity == replication.StateRestored:
 		return diskOld
 	}
@@ -128,7 +133,7 @@ func (s *session) restorePolicies(ctx context.Context, metadata *repostore.Metad
 	if x.archive == nil || x.isCaughtUp() || !s.isRecordChecked {
 		return nil
 	}
-	isCurrent := s.diskAge == diskCurrent && metadata.IsPublished
+	isCurrent := (s.diskAge == diskCurrent || s.diskAge == diskAtRecord) && metadata.IsPublished
 	if !isCurrent && x.viewArchive != nil {
 		if _, err := x.awaitArchive(ctx, false, s.policies.inheritPolicies); err != nil {
 			return err
@@ -182,7 +187,8 @@ func (s *session) updateArchive(ctx context.Context, written *recordedPosition) 
 	if position.HostDigests = s.encodeDigests(false); position != *written {
 		// A record of another history is replaced, because this state has caught up from its sources since.
 		if err := x.writeRecord(ctx, metadata, position, func(stored recordedPosition) bool {
-			return stored.FeedID != position.FeedID || stored.Offset < position.Offset || stored.Offset == position.Offset && position.HostDigests != "" && stored.HostDigests != position.HostDigests
+			hasOtherDigests := position.HostDigests != "" && stored.HostDigests != position.HostDigests
+			return stored.FeedID != position.FeedID || stored.Offset < position.Offset || stored.Offset == position.Offset && (hasOtherDigests || stored.IsStopped)
 		}); err != nil {
 			return err
 		}
@@ -199,7 +205,7 @@ func (x *Indexer) writeFinalRecord() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), archiveGraceTime)
 	defer cancel()
-	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}
+	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq(), IsStopped: true}
 	if final := x.finalDigests.Load(); final != nil && final.offset == position.Offset {
 		position.HostDigests = final.encoded
 	}

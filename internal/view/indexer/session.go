@@ -155,6 +155,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	if s.digests != nil {
 		config.KnownHosts = s.digests.knownHosts
 	}
+	config.IsSinkAtRecord = s.diskAge == diskAtRecord
 	config.CheckGrowth = x.group.CheckGrowth
 	config.RetainsSpool = len(x.config.Replication.Members) == 0 // In a group, another member continues.
 	var err error

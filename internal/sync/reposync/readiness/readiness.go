@@ -69,6 +69,7 @@ type Tracker struct {
 	importedHosts    map[string]bool                // By URL: the named views have been asked for their accounts.
 	restoredHosts    map[repostate.HostID]bool      // Those of ConfirmHost.
 	goneAccounts     map[ids.DID]bool               // Those of Repos.Unconfirmed that the set has omitted because their host was declared gone.
+	awaitsReplay     map[string]bool                // By URL: the stale hosts that a relay's replay confirms. Nil without ExpectReplay.
 	importProgressAt time.Time
 	importTime       time.Duration // What readiness gives the named views beyond its base time.
 	wasReady         bool          // An earlier engine became ready with this sink.
@@ -107,7 +108,11 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 
 // AddHost sets what is unconfirmed of a new host. The engine's mutex is held.
 func (r *Tracker) AddHost(h *peer.Host) {
-	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || r.staleGoneHosts[h.URL] || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
+	wasStale := r.staleGoneHosts[h.URL] || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
+	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || wasStale
+	if r.awaitsReplay != nil && h.Confirmation.IsStale && !wasStale {
+		r.awaitsReplay[h.URL] = true
+	}
 	wasUnlisted := r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindUnlistedHost))
 	if wasUnlisted {
 		h.Confirmation.BehindAt = r.env.StartedAt
@@ -145,6 +150,7 @@ func (r *Tracker) Run(ctx context.Context) error {
 func (r *Tracker) Update(now time.Time) {
 	wallTime := r.env.WallClock()
 	for _, h := range r.Peers.ByURL {
+		r.confirmByRecord(h, now)
 		r.confirmHost(h)
 		r.storeStaleness(h)
 		if updateBehindAt(h, now); r.env.Role.StoresRecords() {
@@ -168,9 +174,6 @@ func (r *Tracker) Update(now time.Time) {
 // confirmHost confirms h once its listing has revealed all damage, and each repair has been tried.
 func (r *Tracker) confirmHost(h *peer.Host) {
 	state := &h.Confirmation
-	if state.IsStale && h.Audit.LastError != nil && r.restoredHosts[h.ID] {
-		state.IsStale = false
-	}
 	isCompared := h.Audit.IsComplete && h.Audit.DeferredCount == 0 && !(h.Audit.HasOmissions && state.IsStale) && (h.Source == nil || h.Source.Health.HasAttempted)
 	if state.IsCaughtUp || !isCompared || !h.HasTriedRepairs() {
 		return
