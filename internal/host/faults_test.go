@@ -243,8 +243,20 @@ func TestOldDiskWithoutRelayResetsAuditCursors(t *testing.T) {
 	if page := f.listChanges(lateCursor, 0, ids.AllSlots); !page.Reset || len(page.Repos) != 2 {
 		t.Errorf("a cursor from the lost history gave %+v, expected a reset and both repositories", page)
 	}
-	if page := f.listChanges(earlyCursor, 0, ids.AllSlots); page.Reset || len(page.Repos) != 1 {
-		t.Errorf("a cursor from the kept history gave %+v, expected one repository", page)
+	if page := f.listChanges(earlyCursor, 0, ids.AllSlots); !page.Reset || len(page.Repos) != 2 { // Its owner may have the lost commit from a relay.
+		t.Errorf("a cursor from the kept history gave %+v, expected a reset and both repositories", page)
+	}
+}
+
+func TestRestartOnAProvenDiskKeepsAuditCursors(t *testing.T) {
+	f := newFixture(t)
+	bob := f.host.CreateAccount("bob")
+	f.restartWith(f.host.SimulateReboot)
+	cursor := f.listChanges("", 0, ids.AllSlots).Cursor
+	f.host.Restart()
+	f.post(bob)
+	if page := f.listChanges(cursor, 0, ids.AllSlots); page.Reset || len(page.Repos) != 1 {
+		t.Errorf("the cursor gave %+v, expected one repository", page)
 	}
 }
 

@@ -5,9 +5,14 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
@@ -53,4 +58,121 @@ func TestCommitThatAnUndetectedOldDiskSkipsIsListedAndNotYet(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rebootOnOldDisk returns an acknowledged post of alice that the host's disk and the archive lack. The relay has it if
+// isAtRelay, and then answers the host with 503 until intercept is cleared.
+func (f *restoreFixture) rebootOnOldDisk(isAtRelay bool) (lost hosttest.WriteResult) {
+	f.Helper()
+	diskCopy := f.TempDir()
+	f.resetPasswords(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.waitUntilArchived()
+	f.cutArchive()
+	f.restartWith(func() { f.check(os.CopyFS(diskCopy, os.DirFS(f.host.Config.DataDir))) })
+	if !isAtRelay {
+		f.check(f.relayInstance.Stop())
+	}
+	if lost = f.post(f.alice); isAtRelay {
+		f.waitForRelay(f.relay, f.alice.DID, lost.Commit.CID)
+		f.intercept.Store(new(func(w http.ResponseWriter, _ *http.Request) bool {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return true
+		}))
+	}
+	f.loseMachines()
+	if f.host.Config.DataDir = diskCopy; !isAtRelay {
+		f.relayInstance.Start()
+	}
+	f.cluster.Start()
+	return lost
+}
+
+func TestRestoreKeepsTheComparisonThatARebootHasLeftPending(t *testing.T) {
+	f := newRestoreFixture(t, 1, withAsyncArchive)
+	lost := f.rebootOnOldDisk(true)
+	f.waitForRelay(f.relay, f.alice.DID, f.post(f.alice).Commit.CID)
+	f.waitUntilArchived()
+	f.loseMachines()
+	f.intercept.Store(nil)
+	f.restoreArchive(f.host.Config.DataDir, time.Time{})
+	f.cluster.Start()
+	f.waitForLostCommits(f.alice.DID, lost)
+}
+
+func TestRevisionThatNoPeerHasReceivedIsNotMetAfterRebootsOnAnOldDisk(t *testing.T) {
+	f := newRestoreFixture(t, 1, withAsyncArchive)
+	lost := f.rebootOnOldDisk(false)
+	last := f.post(f.alice)
+	for range 9 { // The host keeps 8 ranges.
+		f.restartWith(f.host.SimulateReboot)
+		last = f.post(f.alice)
+	}
+	viewClient := f.startView()
+	readAtRevision := func(rev ids.TID) error {
+		viewClient.XRPC.Header = http.Header{"Mumble-Min-Rev": {fmt.Sprintf("%s=%s", f.alice.DID, rev)}, "Mumble-Min-Rev-Timeout-Ms": {"0"}}
+		return viewClient.XRPC.Query(t.Context(), "app.bsky.feed.getAuthorFeed", url.Values{"actor": {string(f.alice.DID)}}, nil)
+	}
+	daemontest.WaitUntil(t, "the view meets the last revision", func() error { return readAtRevision(last.Commit.Rev) })
+	if err := readAtRevision(lost.Commit.Rev); !xrpc.HasErrorName(err, "NotYet") {
+		t.Errorf("a read at the lost revision gives the error %v, expected NotYet", err)
+	}
+}
+
+func TestClaimDoesNotSupersedeTheCommitOfAConfiguredRelay(t *testing.T) {
+	f := newRestoreFixture(t, 1, withAsyncArchive)
+	lost := f.rebootOnOldDisk(true)
+	_, err := hostapi.NewClient(&http.Client{}, f.cluster.URL).GetHeads(t.Context(), []ids.DID{f.alice.DID}, hostapi.KnownRev{DID: f.alice.DID, Rev: lost.Commit.Rev})
+	f.check(err)
+	for deadline := time.Now().Add(16 * time.Second); ; time.Sleep(time.Second) { // A removed relay gets 15 s.
+		isLast := time.Now().After(deadline)
+		if f.check(f.host.Service.CompleteRecovery(t.Context())); isLast {
+			break
+		}
+	}
+	f.intercept.Store(nil)
+	f.waitForLateComparisons()
+	f.expectRecordCount(f.alice, 2)
+}
+
+func TestUnsignedRevisionOfALateRelayIsListedOnlyForAHostedAccount(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	bob, _ := f.signUpWithKey("bob")
+	f.saveBackup()
+	lost := f.post(f.alice)
+	f.waitForRelay(f.relay, f.alice.DID, lost.Commit.CID)
+	otherHost := hosttest.Start(t, f.directory.URL, func(other *hosttest.Host) { other.HostConfig.RelayURLs = []string{f.relayInstance.URL} })
+	moved := f.completeMove(bob, f.createIncomingAccount(bob, otherHost))
+	f.simulateStandardRelay()
+	f.waitForRelay(f.relay, bob.DID, f.post(moved).Commit.CID)
+	f.replaceDisks()
+	f.isRelayRemoved = true
+	f.cluster.Start()
+	f.waitForLostCommits(f.alice.DID, lost)
+	f.waitForLateComparisons()
+	if report := f.getRecoveryReport(); len(report.LostCommits) != 1 || len(report.IncompleteAccounts) != 0 {
+		t.Errorf("report = %+v, expected nothing of %s", report, bob.DID)
+	}
+}
+
+func TestUnsignedRevisionDoesNotFenceAHeadSignedSinceTheRestore(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.replaceDisks()
+	f.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool { xrpc.AbortResponse(); return true }))
+	f.isRelayRemoved = true
+	f.cluster.Start()
+	bob := f.host.CreateAccount("bob")
+	kept := f.post(bob)
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, "social.mumble.") {
+			http.NotFound(w, r)
+			return true
+		}
+		status := object{"did": r.URL.Query().Get("did"), "active": true, "rev": "7zzzzzzzzzzzz"}
+		return strings.HasSuffix(r.URL.Path, "getRepoStatus") && xrpc.WriteJSON(w, status) == nil
+	}))
+	f.waitForLateComparisons()
+	f.expectHead(bob, kept)
+	f.post(bob)
 }

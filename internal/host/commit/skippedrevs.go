@@ -6,10 +6,10 @@ import (
 	"mumble.social/mumble/internal/host/state"
 )
 
-// A restore can lose commits that no peer has received, so nothing names their accounts. Each account's first commit after
-// it therefore declares the revisions that it skips: by its marker to the views that apply it, and in getHeads to the others.
+// A restore or an old disk can lose commits that no peer has received, so nothing names their accounts. Each account's first
+// commit after a start without a proof therefore declares the revisions that it skips: by its marker to the views that apply it, and in getHeads to the others.
 
-// SetRestoreStart declares the lowest revision that follows the last restore, or 0 if there has been none.
+// SetRestoreStart declares the lowest revision that follows the last such start, or 0 if there has been none.
 func (c *Committer) SetRestoreStart(start ids.TID) { c.restoreStart.Store(int64(start)) }
 
 // markIfFirstAfterRestore returns the revision for the child of baseRev, which is at least rev.

@@ -31,8 +31,8 @@ const (
 	// lateComparisonPeriod is how long after a recovery its missing peers are asked. It exceeds a relay's default retention.
 	lateComparisonPeriod = 7 * 24 * time.Hour
 	maxLateRetryDelay    = time.Minute
-	// cursorGracePeriod is how long an unreachable relay has to respond after a cursor from the lost history has arrived.
-	// The cursor may be that relay's own, and a new signature makes its commits unrecoverable.
+	// cursorGracePeriod is how long a removed relay, or the view, has to respond after a cursor from the lost history has
+	// arrived. The cursor may be that peer's own, and a new signature makes its commits unrecoverable.
 	cursorGracePeriod = 15 * time.Second
 	lostCursorPath    = "/_host/lost-cursor"
 )
@@ -70,7 +70,7 @@ func (s *Service) CompleteRecovery(ctx context.Context) error {
 	return errors.Join(lateErr, err)
 }
 
-// compareLatePeers also reports whether a relay that responds, or a peer within cursorGracePeriod, has not been compared yet.
+// compareLatePeers also reports whether a relay that is configured or responds, or a peer within cursorGracePeriod, has not been compared yet.
 func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayReturnCommits bool, err error) {
 	age := s.Committer.Clock.Now().Sub(stored.StartedAt)
 	isUrgent := stored.Unreturned.IsSeen || stored.Unreturned.contains(stored.Unreturned.Cursor) || len(stored.ClaimedRevs) > 0
@@ -85,9 +85,11 @@ func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayRetur
 	s.lateAttemptedAt = time.Now()
 	relayURLs := stored.listUncompared(joinURLs(s.relayURLs, stored.FormerRelayURLs))
 	s.Network.Trust(relayURLs...) // The operator has configured each of them.
+	isConfiguredRelayDown := false
 	for _, status := range relays.FetchStatuses(ctx, s.Node, relayURLs, nil) {
 		if status.Error != "" {
 			mayReturnCommits = mayReturnCommits || time.Since(s.cursorSeenAt) < cursorGracePeriod
+			isConfiguredRelayDown = isConfiguredRelayDown || slices.Contains(s.relayURLs, status.URL)
 			continue
 		}
 		if s.lateWaiter.checkServed(status, stored.Unreturned.Before) != nil {
@@ -101,7 +103,8 @@ func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayRetur
 		err = s.compareLatePeer(ctx, relays.Status{URL: s.viewURL}, func(c *comparison) error { return c.readView(ctx, s.viewURL) })
 		mayReturnCommits = err != nil && len(stored.ClaimedRevs) > 0 && time.Since(s.cursorSeenAt) < cursorGracePeriod // The claims may be the view's own.
 	}
-	return mayReturnCommits, err
+	// Anyone can send a cursor or a claim, so only the operator gives up a relay's commits, by removing its --relay.
+	return mayReturnCommits || isConfiguredRelayDown, err
 }
 
 func (s *Service) compareLatePeer(ctx context.Context, status relays.Status, read func(*comparison) error) error {

@@ -175,10 +175,11 @@ const maxEarlierStarts = 64
 // getLastLostRev returns the highest revision that precedes the recovery.
 func (r record) getLastLostRev() ids.TID { return ids.NewTID(r.StartedAt, 0) - 1 }
 
-// getRestoreStart returns the first revision after the last recovery whose state was old, or 0 if there has been none.
+// getRestoreStart returns the first revision after the last start at which the state may have been old, or 0 if there has
+// been none. A reboot counts, because nothing shows the loss of a commit that only its client has seen.
 func (r record) getRestoreStart() ids.TID {
 	startedAt := r.LostBefore
-	if r.Cause.isKnownOld() {
+	if r.Cause != "" {
 		startedAt = r.StartedAt
 	}
 	if startedAt.IsZero() {
@@ -280,6 +281,9 @@ func (s *Service) updateRecord(ctx context.Context, command *state.Command, tran
 	}
 	command = cmp.Or(command, new(state.Command))
 	command.Set(recordKey, row)
+	if !next.StartedAt.Equal(stored.StartedAt) && !next.StartedAt.IsZero() {
+		command.SetListingEpoch(ids.NewTID(next.StartedAt, 0))
+	}
 	command.Durability = state.Recoverable // The next restore begins from whichever record it finds.
 	return next, s.Store.Execute(ctx, command)
 }

@@ -243,8 +243,12 @@ func (r *recoveryRun) attempt(ctx context.Context) error {
 	var command state.Command
 	seals.EndMerge(&command)
 	_, err = r.updateRecord(ctx, &command, func(next record) record {
+		pendingURLs := next.listUncompared(r.relayURLs)
 		for _, status := range statuses {
 			next = next.noteCompared(status.URL, status.Seq)
+		}
+		if len(next.EarlierStarts) > 0 { // Only a late comparison finds the commits that an earlier start has skipped.
+			next.ComparedURLs = slices.DeleteFunc(next.ComparedURLs, func(relayURL string) bool { return slices.Contains(pendingURLs, relayURL) })
 		}
 		next.ComparedURLs, next.MergesSeals = joinURLs(next.ComparedURLs, comparedURLs), false
 		return next

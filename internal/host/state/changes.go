@@ -75,16 +75,16 @@ func (m *accountTable) findTermID(seq int64) int64 {
 
 const cursorFormat = "%x-%d"
 
-// A cursor's ID is that of its seq's term, with a hash of the incarnation above the low cursorTermBits. A restore thus resets
-// every listing: a consumer can have a lost commit from a relay while its cursor is still before that commit.
+// A cursor's ID is that of its seq's term, with a hash of the listing epoch above the low cursorTermBits. A start that may have
+// lost commits thus resets every listing: a consumer can have a lost commit from a relay while its cursor is still before that commit.
 const cursorTermBits = 32
 
-func computeCursorID(termID int64, incarnation ids.TID) int64 {
+func computeCursorID(termID int64, epoch ids.TID) int64 {
 	const hashModulus = 1<<(63-cursorTermBits) - 1
-	return termID ^ int64(incarnation%hashModulus)<<cursorTermBits
+	return termID ^ int64(epoch%hashModulus)<<cursorTermBits
 }
 
-// HasCursorTerm reports whether the result of ParseCursor names the term that has assigned seq, in any incarnation.
+// HasCursorTerm reports whether the result of ParseCursor names the term that has assigned seq, in any listing epoch.
 func (s *Store) HasCursorTerm(cursorID, seq int64) bool {
 	s.machine.mutex.RLock()
 	defer s.machine.mutex.RUnlock()
@@ -105,11 +105,11 @@ func ParseCursor(cursor string) (cursorID, seq int64, err error) {
 // ListChanges returns the heads in slots that changed after cursor, or all heads if it is empty.
 func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (hostapi.ChangedRepos, error) {
 	cursorID, seq, cursorErr := ParseCursor(cursor)
-	incarnation, err := s.ReadIncarnation()
+	epoch, err := s.readListingEpoch()
 	if err := cmp.Or(cursorErr, err); err != nil {
 		return hostapi.ChangedRepos{}, err
 	}
-	page, selected := s.machine.selectChanges(incarnation, cursorID, seq, limit, slots)
+	page, selected := s.machine.selectChanges(epoch, cursorID, seq, limit, slots)
 	page.Repos = make([]hostapi.Head, len(selected))
 	for index, changed := range selected {
 		page.Repos[index] = s.summaries.summarize(changed)
@@ -118,10 +118,10 @@ func (s *Store) ListChanges(cursor string, limit int, slots ids.SlotRange) (host
 }
 
 // selectChanges returns a page without its heads, and their rows. It takes the mutex.
-func (m *accountTable) selectChanges(incarnation ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []changedRepo) {
+func (m *accountTable) selectChanges(epoch ids.TID, cursorID, seq int64, limit int, slots ids.SlotRange) (page hostapi.ChangedRepos, selected []changedRepo) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if termID := m.findTermID(seq); seq != 0 && (termID == 0 || cursorID != computeCursorID(termID, incarnation)) {
+	if termID := m.findTermID(seq); seq != 0 && (termID == 0 || cursorID != computeCursorID(termID, epoch)) {
 		page.Reset, seq = true, 0
 	}
 	for index, next := range m.changeList.changes[m.changeList.findAfter(seq):] {
@@ -133,6 +133,6 @@ func (m *accountTable) selectChanges(incarnation ids.TID, cursorID, seq int64, l
 			selected = append(selected, changedRepo{seq, m.repos[next.repoIndex]})
 		}
 	}
-	page.Cursor = fmt.Sprintf(cursorFormat, computeCursorID(m.findTermID(seq), incarnation), seq)
+	page.Cursor = fmt.Sprintf(cursorFormat, computeCursorID(m.findTermID(seq), epoch), seq)
 	return page, selected
 }
