@@ -2,24 +2,15 @@ package replication_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"mumble.social/mumble/internal/platform/archive/archivetest"
-	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
-	"mumble.social/mumble/internal/storage/replication"
-	"mumble.social/mumble/internal/storage/replication/logarchive"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // earlyReadStore answers the first read of each key as if it had preceded the registration.
@@ -68,71 +59,53 @@ func TestEmptyMemberThatHasPolledAFormerDiskJoinsTheRestoredGroup(t *testing.T) 
 	requireList(t, waiting.listInstance, "a", "1")
 }
 
-func TestKnownIssueDelayedUploadStopsAGroupOnOldDisks(t *testing.T) {
-	service := startArchivedService(t, 3)
-	service.commitArchived("a=1")
-	service.waitUntilArchived()
-	earlierKeys, oldDisks, delayedSegments := service.listObjects("/log/"), []*vfs.MemFS{}, map[string][]byte{}
-	for _, member := range service.members {
-		oldDisks = append(oldDisks, member.copyDisk())
-	}
-	service.commitArchived("a=2")
-	service.cutPower()
-	for _, key := range service.listObjects("/log/") {
-		if !slices.Contains(earlierKeys, key) {
-			data, _, err := service.store.Read(t.Context(), key)
-			requireNoError(t, errors.Join(err, service.store.Delete(t.Context(), key)))
-			delayedSegments[key] = data
-		}
-	}
-	var hasRefusedUpload atomic.Bool
-	for index, member := range service.members {
-		member.mountDisk(oldDisks[index])
-		member.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
-			isUpload := request.IsWrite() && strings.Contains(request.Key, "/log/")
-			hasRefusedUpload.CompareAndSwap(false, isUpload)
-			return objectstoretest.Fault{IsRefused: isUpload}
+// The upload arrives after the start has read the end of the log: either before its first segment, or after it.
+func TestDelayedUploadDoesNotStopAServiceOnOldDisks(t *testing.T) {
+	for _, isUploadFirst := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isUploadFirst=%t", isUploadFirst), func(t *testing.T) {
+			forEachSize(t, []int{0, 3}, func(t *testing.T, memberCount int) {
+				service := startArchivedService(t, memberCount)
+				service.commitArchived("a=1")
+				service.waitUntilArchived()
+				requireSameEvents(t, service.Members)
+				earlierKeys, oldDisks := service.listObjects("/log/"), service.copyDisks()
+				service.commitArchived("a=2")
+				service.cutPower()
+				delayedKeys := service.listObjects("/log/")[len(earlierKeys):]
+				delayed, _, err := service.store.Read(t.Context(), delayedKeys[0])
+				requireNoError(t, err)
+				for _, key := range delayedKeys {
+					requireNoError(t, service.store.Delete(t.Context(), key))
+				}
+				deliverUpload := sync.OnceValue(func() error { return service.store.Swap(t.Context(), delayedKeys[0], "", delayed) })
+				for index, member := range service.members {
+					member.mountDisk(oldDisks[index])
+					member.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+						if isUploadFirst && request.IsWrite() && strings.Contains(request.Key, "/log/") {
+							_ = deliverUpload() // It is checked below.
+						}
+						return objectstoretest.Fault{}
+					})
+				}
+				service.start(service.members...)
+				expected := "13"
+				if err := deliverUpload(); isUploadFirst != (err == nil) {
+					t.Fatalf("the delayed upload has the error %v", err)
+				} else if isUploadFirst {
+					expected = "123"
+				}
+				service.commitArchived("a=3")
+				requireList(t, service.Members[0], "a", expected)
+
+				service.cutPower()
+				for _, member := range service.members {
+					member.loseDisk()
+				}
+				_, err = service.restoreArchive(service.members[0], time.Time{})
+				requireNoError(t, err)
+				service.start(service.members...)
+				requireList(t, service.Members[0], "a", expected)
+			})
 		})
-		member.Start()
 	}
-	daemontest.WaitUntil(t, "a leader has committed an entry of its term", func() error {
-		if !hasRefusedUpload.Load() {
-			return errors.New("no member has uploaded a segment")
-		}
-		return nil
-	})
-	first := service.members[0]
-	for key, data := range delayedSegments {
-		requireNoError(t, service.store.Swap(t.Context(), key, "", data))
-	}
-	service.setFault(objectstoretest.Fault{})
-	var violation error
-	daemontest.WaitUntil(t, "a member has exited, or the group has recovered", func() error {
-		for _, member := range service.members {
-			select {
-			case <-member.Exited():
-				violation = fmt.Errorf("%s has exited: %w", member.URL, member.Stop())
-				return nil
-			default:
-			}
-		}
-		if first.Service.Continuity() != replication.StateCurrent {
-			return errors.New("the group has not recovered")
-		}
-		return first.Service.Ready()
-	})
-	if violation != nil { // The workaround.
-		if !errors.Is(violation, logarchive.ErrBehind) {
-			t.Fatalf("%v, expected ErrBehind", violation)
-		}
-		for _, member := range service.members {
-			_ = member.Stop() // Each later leader exits with the same error.
-			member.loseDisk()
-		}
-		_, err := service.restoreArchive(first, time.Time{})
-		requireNoError(t, err)
-		service.start(service.members...)
-		requireList(t, first.listInstance, "a", "12")
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -40,6 +40,7 @@ type runState struct {
 	isBegun bool
 	// skipsDiskCheck means that the record has shown this process to be the only one.
 	skipsDiskCheck bool
+	needsFence     bool           // This sole voter has taken the lease with a disk that may be old.
 	challenge      *archive.Lease // The lease after this process's last challenge has ended.
 
 	pendingRead chan *startup.Archive // Of a read of the archive that is in progress.
@@ -237,15 +238,17 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 	if state.Err != nil || state.Manifest.Lease.Holder == run.id {
 		return nil
 	}
-	isProven := g.IsDiskCurrent()
 	if err := g.beginRun(state); err != nil {
 		return err
 	}
-	if !isProven {
-		g.mutex.Lock()
+	g.mutex.Lock()
+	// A restored state serves nothing before it has reached the archive, so its recorded shutdown is never outdated.
+	isRestored := run.isProven.Load() && g.rollbacks.record.GetContinuity() == StateRestored
+	if !g.witness.IsDiskCurrent() && !isRestored {
+		run.needsFence = true
 		g.suspectRollback(true)
-		g.mutex.Unlock()
 	}
+	g.mutex.Unlock()
 	term := g.log.HardState.Term
 	_, err := g.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {
 		if manifest.Incarnation != state.Manifest.Incarnation || manifest.Lease.Holder != run.id && !manifest.HasLease(state.Manifest.Lease) {
@@ -297,18 +300,13 @@ func (g *Group) leaveArchive(isClean bool) error {
 	if !run.isBegun || !g.archiver.service.Load().IsRegistered {
 		return nil
 	}
-	if isClean = isClean && g.clock != nil && g.witness.floor == (entryID{}); isClean {
-		if err := g.saveRunFile(runFile{IDs: run.file.IDs, IsStopped: true}); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := activetime.WithTimeout(context.Background(), archiveGracePolls*g.config.Archive.PollInterval)
 	defer cancel()
 	var err error
 	if g.archiver.hasLed {
 		err = cmp.Or(g.archiver.uploader, g.newUploader()).Flush(ctx)
 	}
-	if isClean {
+	if isClean && g.clock != nil && g.witness.floor == (entryID{}) {
 		_, updateErr := g.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {
 			if member := new(archiveSource{g}.Describe()); manifest.Reconcile(member) == nil && manifest.Runs[member.URL].ID == run.id {
 				manifest.SetRun(member.URL, logarchive.Run{ID: run.id, IsStopped: true})
@@ -318,6 +316,9 @@ func (g *Group) leaveArchive(isClean bool) error {
 		})
 		if !errors.Is(updateErr, errNotRecorded) && errors.Join(err, updateErr) != nil {
 			g.logger.Warn("the archive does not have this shutdown, and may lack the last commits", "error", errors.Join(err, updateErr))
+		}
+		if updateErr == nil { // So only a disk whose mark can count has to withdraw it.
+			return g.saveRunFile(runFile{IDs: run.file.IDs, IsStopped: true})
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 
@@ -91,8 +92,7 @@ func (g *Group) mergeGenerations(poll pollResult) error {
 		for url, generation := range status.Generations {
 			if url == g.config.MemberURL && generation > g.witness.generations.getAll()[url] && g.IsDiskCurrent() {
 				g.logger.Warn("this member has run with another disk since it last used this one", "reportedBy", peerURL)
-				g.archiver.run.isProven.Store(false)
-				if err := g.witness.Revoke(); err != nil {
+				if err := errors.Join(g.revokeShutdownMark(), g.witness.Revoke()); err != nil {
 					return err
 				}
 			}

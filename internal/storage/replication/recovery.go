@@ -123,16 +123,33 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	if assessment.WaitReason != nil {
 		return errors.Join(assessment.WaitReason, poll.joinFailures())
 	}
-	if r.id != standaloneID && !r.hasNewGeneration && !r.IsDiskCurrent() { // The next poll stores it, here and on the peers.
-		r.hasNewGeneration = true
-		r.witness.generations.raise(r.config.MemberURL, r.witness.generations.getAll()[r.config.MemberURL]+1)
-		return errDecideAgain
+	if r.id != standaloneID && !r.hasNewGeneration && !r.IsDiskCurrent() {
+		return r.raiseGeneration()
+	}
+	if err := r.withdrawShutdownMark(ctx, state, poll, current.listVoterURLs()); err != nil {
+		return err
+	}
+	if (assessment.SuspectsRollback || r.archiver.run.needsFence) && state != nil && state.Err == nil {
+		if err := r.archiver.log.WriteStartFence(ctx, &state.Manifest, state.End); err != nil {
+			return err
+		}
 	}
 	if err := r.enterRecord(ctx, state); err != nil {
 		return err
 	}
+	r.archiver.run.needsFence = false
 	r.adoptAssessment(assessment, poll, current, decision.Action != startup.StartUnverified)
 	return nil
+}
+
+// raiseGeneration returns errDecideAgain, because the next poll takes the new generation to the peers.
+func (r *recovery) raiseGeneration() error {
+	r.hasNewGeneration = true
+	r.witness.generations.raise(r.config.MemberURL, r.witness.generations.getAll()[r.config.MemberURL]+1)
+	if err := r.witness.generations.save(); err != nil {
+		return conflictError{err}
+	}
+	return errDecideAgain
 }
 
 // forgetReplacedGroup makes a member with an empty disk drop the membership that an earlier poll has returned, unless the
@@ -297,7 +314,8 @@ func (g *Group) buildAssessmentInput(poll pollResult, current membership, knownU
 	defer g.mutex.Unlock()
 	input := rollback.Input{
 		URL: g.config.MemberURL, LastID: g.lastID, IsDiskCurrent: g.IsDiskCurrent(), TrustDisk: g.config.TrustDisk,
-		VoterURLs: current.listVoterURLs(), KnownURLs: knownURLs, Peers: make(map[string]rollback.Peer),
+		ReliesOnRecord: g.reliesOnRecord() && len(current.listVoterURLs()) > 1, // takeLease has assessed a sole voter.
+		VoterURLs:      current.listVoterURLs(), KnownURLs: knownURLs, Peers: make(map[string]rollback.Peer),
 		HaveOldVotesExpired: elapsed > g.getVoteLifetime(), AwaitsCallers: g.initial.Membership.GroupID != "" && elapsed < callerTimeout,
 	}
 	if g.id == standaloneID {
@@ -305,7 +323,8 @@ func (g *Group) buildAssessmentInput(poll pollResult, current membership, knownU
 	}
 	for url, status := range poll.statuses {
 		input.Peers[url] = rollback.Peer{
-			Term: status.Term, LastID: status.LastID, IsLeader: status.IsLeader, IsRecovered: status.IsRecovered, IsDiskCurrent: status.IsDiskCurrent,
+			Term: status.Term, LastID: status.LastID, IsLeader: status.IsLeader, IsRecovered: status.IsRecovered,
+			IsDiskCurrent: status.IsDiskCurrent && !status.ReliesOnRecord,
 		}
 	}
 	return input
@@ -321,14 +340,18 @@ func (g *Group) adoptAssessment(assessment rollback.Assessment, poll pollResult,
 	if assessment.SuspectsRollback {
 		g.suspectRollback(isVerifiedByArchive)
 	}
+	state := &g.log.HardState
+	state.Term = max(state.Term, poll.getHighestTerm())
+	// Another disk, or the archive, may have other entries with the next IDs.
+	if assessment.SuspectsRollback && len(current.listVoterURLs()) > 1 {
+		state.Term = rollback.GetNextRangeStart(state.Term, g.node.Now())
+	} else if assessment.SuspectsRollback && g.archiver.service.Load().IsRegistered {
+		state.Term = rollback.GetNextRangeStart(state.Term+1, g.node.Now())
+	}
 	if g.id == standaloneID {
 		return
 	}
-	state := &g.log.HardState
-	state.Term, state.Vote = max(state.Term, poll.getHighestTerm()), g.id // The vote stands for any that this member may have cast in that term.
-	if assessment.SuspectsRollback && len(current.listVoterURLs()) > 1 {
-		state.Term = rollback.GetNextRangeStart(state.Term, g.node.Now())
-	}
+	state.Vote = g.id // The vote stands for any that this member may have cast in that term.
 	if g.election.voteFloor.IsBefore(assessment.VoteFloor) {
 		g.election.voteFloor = assessment.VoteFloor
 	}

@@ -35,12 +35,14 @@ type memberStatus struct {
 	LastID     entryID    `json:"lastId"` // Its last durable or committed entry.
 	IsLeader   bool       `json:"leader"`
 	// IsRecovered is true once its own log has reached its vote floor.
-	IsRecovered   bool              `json:"recovered"`
-	IsDiskCurrent bool              `json:"diskCurrent,omitempty"`
-	IsDiskOld     bool              `json:"diskOld,omitempty"`
-	CommittedID   entryID           `json:"committedId,omitzero"` // Membership is as of this entry.
-	Generations   map[string]uint64 `json:"generations,omitempty"`
-	Service       serviceState      `json:"service,omitzero"` // As of its last entry.
+	IsRecovered           bool              `json:"recovered"`
+	IsDiskCurrent         bool              `json:"diskCurrent,omitempty"`
+	IsDiskOld             bool              `json:"diskOld,omitempty"`
+	ReliesOnRecord        bool              `json:"reliesOnRecord,omitempty"` // See Group.reliesOnRecord.
+	CommittedID           entryID           `json:"committedId,omitzero"`     // Membership is as of this entry.
+	Generations           map[string]uint64 `json:"generations,omitempty"`
+	HasUnsavedGenerations bool              `json:"unsavedGenerations,omitempty"`
+	Service               serviceState      `json:"service,omitzero"` // As of its last entry.
 }
 
 func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
@@ -78,19 +80,21 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	}
 	committed := g.getCommittedState()
 	status := memberStatus{
-		announcement:  g.buildAnnouncement(),
-		MemberURL:     g.config.MemberURL,
-		IsDiskCurrent: g.IsDiskCurrent(),
-		IsDiskOld:     g.isDiskOld(),
-		Service:       *g.archiver.service.Load(),
-		Generations:   g.witness.generations.getAll(),
-		Membership:    committed.membership,
-		CommittedID:   committed.id,
-		Term:          max(g.startup.term, g.status.GetTerm()),
-		LastID:        g.log.GetDurableID(),
-		IsLeader:      g.status.RaftState == raft.StateLeader,
-		IsRecovered:   g.isRecovered(),
+		announcement:   g.buildAnnouncement(),
+		MemberURL:      g.config.MemberURL,
+		IsDiskCurrent:  g.IsDiskCurrent(),
+		IsDiskOld:      g.isDiskOld(),
+		ReliesOnRecord: g.reliesOnRecord(),
+		Service:        *g.archiver.service.Load(),
+		Generations:    g.witness.generations.getAll(),
+		Membership:     committed.membership,
+		CommittedID:    committed.id,
+		Term:           max(g.startup.term, g.status.GetTerm()),
+		LastID:         g.log.GetDurableID(),
+		IsLeader:       g.status.RaftState == raft.StateLeader,
+		IsRecovered:    g.isRecovered(),
 	}
+	status.HasUnsavedGenerations = !g.witness.generations.isSaved()
 	if g.committedID.Index > status.LastID.Index { // Followers can commit an entry before their leader has synced it.
 		status.LastID = g.committedID
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 
 	"mumble.social/mumble/internal/platform/activetime"
@@ -11,8 +12,9 @@ import (
 )
 
 // Disks that have the archive's end, but no proof of being current, may be copies from the last second before a crash.
-// That is a suspected rollback which the leader resolves before its Lead function runs: it asks the role whether another
-// service is ahead, which waits for none that is down, and skips the sequence numbers that may have been published.
+// That is a suspected rollback. Before Raft starts, each such member fences the archive's log, and takes a new term range.
+// The leader then resolves it before its Lead function runs: it asks the role whether another service is ahead, which waits
+// for none that is down, skips the sequence numbers that may have been published, and releases the archived commands.
 
 // startCheck is the replicated result of the last such check.
 type startCheck struct {
@@ -61,6 +63,9 @@ func (g *Group) checkUnprovenStart(ctx context.Context) error {
 		if logarchive.IsFatal(err) {
 			return err
 		}
+		if err == nil {
+			err = g.releaseArchivedCommands(ctx)
+		}
 		if err != nil {
 			continue // The uploader reports an outage.
 		}
@@ -73,6 +78,20 @@ func (g *Group) checkUnprovenStart(ctx context.Context) error {
 		})
 		return g.saveRollbacks()
 	}
+}
+
+// releaseArchivedCommands applies the prepared commands that the archive has. Old disks can lack the release of one that
+// was acknowledged, so the state is not current before.
+func (g *Group) releaseArchivedCommands(ctx context.Context) error {
+	archivedIndex := g.archiver.progress.GetArchivedIndex()
+	g.mutex.Lock()
+	isPending := g.archiver.prepared.hasCommandThrough(archivedIndex)
+	g.mutex.Unlock()
+	if !isPending {
+		return nil
+	}
+	_, err := g.enqueueProposal(&Proposal{entryType: entryRelease, command: binary.BigEndian.AppendUint64(nil, archivedIndex)}).Wait(ctx)
+	return err
 }
 
 // skipReservedSeqs returns once the result of the check is archived, and with it a new reservation.

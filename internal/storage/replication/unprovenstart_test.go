@@ -26,8 +26,8 @@ func TestSecondSuspicionKeepsTheResultOfAnUnfinishedCheck(t *testing.T) {
 		opened.SetDiskCheck(func(context.Context) bool { return checkCount.Add(1) == 1 }) // Later, the other service is down.
 		return opened, err
 	}
-	member.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
-		return objectstoretest.Fault{IsRefused: request.IsWrite() && strings.Contains(request.Key, "/log/")}
+	member.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault { // It passes the fence, which precedes Raft.
+		return objectstoretest.Fault{IsRefused: request.IsWrite() && strings.Contains(request.Key, "/log/") && member.Service.GetTerm() > 0}
 	})
 	member.Start()
 	daemontest.WaitUntil(t, "the first check is committed", func() error {

@@ -132,6 +132,8 @@ type End struct {
 	IsFenced bool
 	// IsRestorePoint means that the last timeline is that of a restore, and has no entries.
 	IsRestorePoint bool
+	// followsStartFence means that the last segment is from WriteStartFence.
+	followsStartFence bool
 }
 
 // FindEnd returns the end of the log of manifest. After archive.ErrDamaged, only its Segment is valid.
@@ -156,6 +158,7 @@ func (l *Log) FindEnd(ctx context.Context, manifest *Manifest) (end End, err err
 			end.IsFenced = true
 			continue
 		}
+		end.followsStartFence = last.isStartFence()
 		if id := raftlog.GetEntryID(last.entries[len(last.entries)-1]); id.Index > end.ID.Index { // A deposed leader can be behind a snapshot.
 			end.ID, end.Offset, end.IsRestorePoint = id, last.offset, false
 		}

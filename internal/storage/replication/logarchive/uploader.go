@@ -205,9 +205,9 @@ func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Po
 	return next, nil
 }
 
-// Flush uploads the remaining entries after Run has returned. That is valid until a restore has fenced the log.
+// Flush uploads the remaining entries after Run has returned. That is valid until a restore or a start has fenced the log.
 func (u *Uploader) Flush(ctx context.Context) error {
-	manifest, _ := u.getPosition()
+	manifest, known := u.getPosition()
 	if manifest == nil { // The leadership has ended before its first upload.
 		stored, err := u.ReadManifest(ctx)
 		if err != nil || len(stored.ListSnapshots(time.Time{})) == 0 {
@@ -222,6 +222,9 @@ func (u *Uploader) Flush(ctx context.Context) error {
 	}
 	end, err := u.FindEnd(ctx, manifest)
 	for err == nil && !end.IsFenced && end.ID.Index < u.source.Describe().AppliedIndex {
+		if end.followsStartFence && end.Segment > known.Segment { // Another process may have started without these entries.
+			return fmt.Errorf("%w: a start has fenced the log at segment %d", ErrChanged, end.Segment-1)
+		}
 		var entries []*raftpb.Entry
 		if entries, err = u.source.ReadEntries(ctx, end.ID, maxSegmentBytes); err == nil {
 			end.Position, err = u.appendSegment(ctx, manifest, end.Position, entries)

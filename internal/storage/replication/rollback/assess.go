@@ -30,7 +30,9 @@ type Input struct {
 	LastID raftlog.EntryID
 	// IsDiskCurrent means that the witness or the archive proves the disk to have all that the previous process stored.
 	IsDiskCurrent bool
-	TrustDisk     bool // The operator's flag.
+	// ReliesOnRecord means that the proof is a recorded shutdown, which holds only unless the peers' disks are old too.
+	ReliesOnRecord bool
+	TrustDisk      bool // The operator's flag.
 	// VoterURLs is the newest membership that anyone reports. KnownURLs are the members that the flags or the machine name.
 	VoterURLs, KnownURLs []string
 	Peers                map[string]Peer // Those that have answered, by URL.
@@ -52,8 +54,11 @@ type Assessment struct {
 
 // Assess returns whether, and under which restrictions, a member may start Raft.
 func Assess(in Input) Assessment {
-	if err := in.checkAnswers(); err != nil || in.IsDiskCurrent {
+	if err := in.checkAnswers(); err != nil {
 		return Assessment{WaitReason: err}
+	}
+	if in.IsDiskCurrent {
+		return Assessment{SuspectsRollback: in.ReliesOnRecord && !in.excludesRollback()}
 	}
 	assessment := Assessment{SuspectsRollback: !in.excludesRollback()}
 	// Only a voter can lead, so no log would reach a floor beyond all of theirs. The role recovers such entries from its copies.

@@ -173,6 +173,11 @@ func (in Input) decideWithoutArchive() Decision {
 	return decide(Wait, "only the archive can show that this node's data is current: %w", in.Archive.Err)
 }
 
+// errNeverArchived gives only advice that loses nothing, because either of the two may have the only copy of a change.
+var errNeverArchived = errors.New("the archive holds another service with this public URL, or an earlier upgrade of this one that was rolled back; " +
+	"this data directory has never had an archive, and may have changes that the archive lacks. To keep them, start every member " +
+	"with an unused --archive location. To go back to the archive's state, move the data directory away and keep it")
+
 // checkLineage returns an error unless the disk is empty, or from the present line of incarnations of the service.
 func (in Input) checkLineage() error {
 	disk, manifest := in.Disk, &in.Archive.Manifest
@@ -182,8 +187,11 @@ func (in Input) checkLineage() error {
 	case disk.isEmpty() && in.Flags.MemberCount == 0 && len(manifest.Voters) > 1:
 		return fmt.Errorf("this service is the group of %v; pass --member to join it, or replace it with `mumble restore --archive`", manifest.Voters)
 	case disk.isEmpty():
+	case disk.ServiceID == "" && !in.mayPrecedeRegistration():
+		return errNeverArchived
 	case !isRelated:
-		return errors.New("the archive holds another service with this public URL; empty the data directory to restore that one, or use another --archive")
+		return errors.New("the archive holds another service with this public URL; to keep this one, correct --archive, " +
+			"and to restore that one, move the data directory away")
 	case disk.Incarnation > manifest.Incarnation:
 		return fmt.Errorf("the archive has incarnation %d of this service and the data directory has %d, so the archive is an old copy; correct --archive",
 			manifest.Incarnation, disk.Incarnation)
@@ -197,6 +205,19 @@ func (in Input) checkLineage() error {
 		return fmt.Errorf("this data directory is from before the service became the group of %v; start the member with an empty one", manifest.Voters)
 	}
 	return nil
+}
+
+// mayPrecedeRegistration reports whether a disk without a service ID may continue with the archive's history. Its entries'
+// IDs prove nothing: without an archive, a rolled-back service writes other entries with the same IDs.
+func (in Input) mayPrecedeRegistration() bool {
+	disk, manifest := in.Disk, &in.Archive.Manifest
+	if disk.IsBackup { // Its file remains, and a snapshot replaces all of its state.
+		return disk.Incarnation <= manifest.Incarnation &&
+			!slices.ContainsFunc(manifest.Snapshots, func(snapshot logarchive.Snapshot) bool { return snapshot.ID.Index <= disk.LastID.Index })
+	}
+	// A member can lag behind its group, whose term ranges show a divergence.
+	hasRegisteredPeer := slices.ContainsFunc(in.Peers, func(peer Member) bool { return peer.ServiceID == manifest.ServiceID })
+	return disk.GroupID != "" && disk.GroupID == manifest.GroupID && (hasRegisteredPeer || len(in.listVoters()) < len(in.Voters))
 }
 
 func (in Input) decideForSoleVoter() Decision {
@@ -247,6 +268,8 @@ func (in Input) decideForGroup() Decision {
 		}
 	}
 	switch {
+	case restorer.URL == in.Disk.URL && restorer.ServiceID == "" && !restorer.isEmpty():
+		return Decision{Refuse, errNeverArchived}
 	case restorer.isEmpty():
 		return decide(Wait, "the archive has this service, and no member has formed a group with its data; "+
 			"if every disk is lost, run `mumble restore --archive` for one member")
