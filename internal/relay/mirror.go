@@ -115,7 +115,8 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	defer m.window.Store(nil)
-	request := stream.Request{URL: m.relayURL, Cursor: new(m.log.AppendedSeq()), OnConnect: func(window *stream.Window) {
+	cursor := m.log.AppendedSeq()
+	request := stream.Request{URL: m.relayURL, Cursor: new(cursor), OnConnect: func(window *stream.Window) {
 		if err := m.adoptWindow(window); err != nil {
 			fail(err)
 		}
@@ -127,7 +128,7 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 		}
 		defer func() { m.log.Publish(m.log.AppendedSeq()) }()
 		for _, frame := range frames {
-			if err := m.appendFrame(frame); err != nil {
+			if err := m.appendFrame(frame, cursor); err != nil {
 				return err
 			}
 		}
@@ -150,12 +151,24 @@ func (m *Mirror) adoptWindow(window *stream.Window) error {
 	return nil
 }
 
-func (m *Mirror) appendFrame(frame []byte) error {
+// appendFrame takes a frame of the subscription that began at cursor.
+func (m *Mirror) appendFrame(frame []byte, cursor int64) error {
 	summary, err := firehose.Peek(frame)
+	if err == nil && summary.Type == firehose.TypeInfo && m.log.AppendedSeq() == cursor && isOutdatedCursor(frame) {
+		// The relay has lost the log's last events, and will repeat or omit their changes. Its numbers jump after a loss, so
+		// cursor+1 names no event. Trimming through it gives every subscriber the same notice.
+		return m.log.Reset(cursor + 1)
+	}
 	if err != nil || summary.Seq == 0 {
 		return nil // An #info or error frame concerns this connection only, and a malformed one would arrive again.
 	}
 	return m.log.Append(eventlog.Event{Seq: summary.Seq, Tag: uint16(summary.DID.Slot()), Payload: frame})
+}
+
+func isOutdatedCursor(frame []byte) bool {
+	event, _ := firehose.Decode(frame)
+	info, isInfo := event.(*firehose.Info)
+	return isInfo && info.Name == "OutdatedCursor"
 }
 
 // waitForRelay returns once the log has every event that the relay had
@@ -163,21 +176,22 @@ func (m *Mirror) appendFrame(frame []byte) error {
 func (m *Mirror) waitForRelay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, mirrorBarrierTimeout)
 	defer cancel()
-	lastSeq, err := m.fetchRelaySeq(ctx)
+	lastSeq, err := m.fetchRelaySeq(ctx, new(int64(firehose.MaxSeq)))
 	if err != nil {
 		return err
 	}
 	return m.log.WaitForEvent(ctx, lastSeq-1)
 }
 
-// fetchRelaySeq reads the relay's last published seq from a new handshake.
-func (m *Mirror) fetchRelaySeq(ctx context.Context) (int64, error) {
+// fetchRelaySeq reads the relay's last published seq from a new handshake. Without a cursor, a member that is behind
+// reports its own. A cursor above that makes it catch up with its leader first.
+func (m *Mirror) fetchRelaySeq(ctx context.Context, cursor *int64) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, mirrorBarrierTimeout)
 	defer cancel()
 	handshakeCtx, endHandshake := context.WithCancel(ctx)
 	defer endHandshake()
 	var relayWindow *stream.Window
-	request := stream.Request{URL: m.relayURL, OnConnect: func(window *stream.Window) { relayWindow = window; endHandshake() }}
+	request := stream.Request{URL: m.relayURL, Cursor: cursor, OnConnect: func(window *stream.Window) { relayWindow = window; endHandshake() }}
 	if err := stream.Subscribe(handshakeCtx, m.node.Network, request, func([][]byte) error { return nil }); relayWindow == nil {
 		return 0, xrpc.Unavailable("the relay did not report its position: %v", err)
 	}

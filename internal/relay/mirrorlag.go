@@ -58,7 +58,7 @@ func (m *Mirror) probeLag(ctx context.Context) error {
 		case <-time.After(lagProbeInterval):
 		}
 		startedAt := time.Now()
-		if lastSeq, err := m.fetchRelaySeq(ctx); err == nil {
+		if lastSeq, err := m.fetchRelaySeq(ctx, nil); err == nil {
 			m.lag.measureWait(func() { _ = m.log.WaitForEvent(ctx, lastSeq-1) }) // expireEvents reports a failure of the log.
 		} else {
 			m.lag.markPending(startedAt) // The relay may have published anything since, or lack what hosts have.

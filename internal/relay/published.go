@@ -1,29 +1,60 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
-const publishedObjectName = "published"
+// Objects in the archive.
+const (
+	publishedObjectName = "published"
+	throttledObjectName = "throttled-hosts"
+)
+
+// maxHostClockLead is the ordinary difference between the clocks of a host and a relay.
+const maxHostClockLead = time.Second
 
 // publishedRevs has the newest revision that the relay has published from each host. A relay that has lost its disk
 // fetches every repository's recent history again, and uses these to publish only what its subscribers have missed.
 type publishedRevs struct {
-	// beforeLoss is nil unless the session started with an empty disk. It does not change once the engine runs.
-	beforeLoss map[repostate.HostID]ids.TID
+	// lossRecord is empty unless the state began with an empty disk. It does not change once the engine runs.
+	lossRecord
+	// savedThrottled is a part of the archive's set. It belongs to the caller of saveThrottled.
+	savedThrottled map[repostate.HostID]bool
 
 	mutex   sync.Mutex
 	unsaved map[repostate.HostID]ids.TID
+}
+
+// lossRecord is what the archive had when the relay started with an empty disk. The state keeps it, because a host can
+// stay unreachable for several sessions.
+type lossRecord struct {
+	beforeLoss map[repostate.HostID]ids.TID
+	// wasThrottled has the hosts of which an account limit has ever excluded accounts. Any of their accounts may be
+	// unpublished, whatever its revision.
+	wasThrottled map[repostate.HostID]bool
+}
+
+// storedLossRecord is the JSON form of lossRecord.
+type storedLossRecord struct {
+	Revs      *map[repostate.HostID]ids.TID `json:"revs"`
+	Throttled *map[repostate.HostID]bool    `json:"throttled"`
+}
+
+func (r *lossRecord) bindStored() *storedLossRecord {
+	return &storedLossRecord{&r.beforeLoss, &r.wasThrottled}
 }
 
 // isRepeated reports whether the commit of change is history that the relay had published before it lost its disk.
@@ -35,6 +66,7 @@ func (p *publishedRevs) isRepeated(change *repostate.Change) bool {
 
 // removeRepeated returns batch without the commits that isRepeated selects, and without the events that introduce their
 // accounts. The #account and #identity events of a stored account remain: they supersede what this process has published.
+// An account that may never have been published keeps those events too, and gets a #sync in place of its commits.
 func (p *publishedRevs) removeRepeated(batch *repostate.Batch) *repostate.Batch {
 	filtered := batch
 	for index := range batch.Changes {
@@ -46,40 +78,83 @@ func (p *publishedRevs) removeRepeated(batch *repostate.Batch) *repostate.Batch 
 			filtered = new(*batch)
 			filtered.Changes = slices.Clone(batch.Changes)
 		}
-		filtered.Changes[index].Frames = slices.DeleteFunc(slices.Clone(change.Frames), func(frame []byte) bool {
+		mayBeNew := p.wasThrottled[change.Head.Host]
+		frames := slices.DeleteFunc(slices.Clone(change.Frames), func(frame []byte) bool {
 			summary, _ := firehose.Peek(frame)
-			return !change.Previous.Exists() || summary.Type == firehose.TypeCommit || summary.Type == firehose.TypeSync
+			return !change.Previous.Exists() && !mayBeNew || summary.Type == firehose.TypeCommit || summary.Type == firehose.TypeSync
 		})
+		if mayBeNew && !p.isFollowedByRepeatedCommit(batch.Changes, index) {
+			if head, err := repo.DecodeHead(change.Block); err == nil { // A change without a block has no commit.
+				frames = append(frames, head.NewSyncEvent(1, time.Now()).Append(nil)) // The sink replaces the sequence number.
+			}
+		}
+		filtered.Changes[index].Frames = frames
 	}
 	return filtered
 }
 
-// addChanges takes changes whose frames are published.
-func (p *publishedRevs) addChanges(changes []repostate.Change) {
+func (p *publishedRevs) isFollowedByRepeatedCommit(changes []repostate.Change, index int) bool {
+	if index+1 == len(changes) {
+		return false
+	}
+	next := &changes[index+1]
+	return next.DID == changes[index].DID && next.Block != nil && p.isRepeated(next)
+}
+
+// addChanges takes changes whose frames are published. It ignores a revision that is ahead of now, because the later
+// commits of the host's other accounts can be below that.
+func (p *publishedRevs) addChanges(changes []repostate.Change, now time.Time) {
+	maxRev := ids.NewTID(now.Add(maxHostClockLead), 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.unsaved == nil {
 		p.unsaved = make(map[repostate.HostID]ids.TID)
 	}
 	for index := range changes {
-		if head := &changes[index].Head; head.Rev > p.unsaved[head.Host] {
+		if head := &changes[index].Head; head.Rev > p.unsaved[head.Host] && head.Rev < maxRev {
 			p.unsaved[head.Host] = head.Rev
 		}
 	}
 }
 
-func (p *publishedRevs) load(ctx context.Context, source *archive.Archive, isDiskEmpty bool) error {
-	if !isDiskEmpty {
+// readLossRecord returns the value of lossRecordKey for a state that starts empty.
+func (p *publishedRevs) readLossRecord(ctx context.Context, source *archive.Archive) ([]byte, error) {
+	readObject := func(name string, value any) error {
+		encoded, err := source.ReadObject(ctx, name)
+		if errors.Is(err, archive.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return json.Unmarshal(encoded, value)
+	}
+	if err := cmp.Or(readObject(publishedObjectName, &p.beforeLoss), readObject(throttledObjectName, &p.wasThrottled)); err != nil {
+		return nil, err
+	}
+	return json.Marshal(p.bindStored())
+}
+
+// saveThrottled adds hosts to the archive's set. It sends no request unless one is new.
+func (p *publishedRevs) saveThrottled(ctx context.Context, target *archive.Archive, hosts []repostate.HostID) error {
+	if !slices.ContainsFunc(hosts, func(host repostate.HostID) bool { return !p.savedThrottled[host] }) {
 		return nil
 	}
-	encoded, err := source.ReadObject(ctx, publishedObjectName)
-	if errors.Is(err, archive.ErrNotFound) {
-		return nil
+	var throttled map[repostate.HostID]bool
+	_, err := target.UpdateObject(ctx, throttledObjectName, func(encoded []byte) ([]byte, error) {
+		if throttled = make(map[repostate.HostID]bool); encoded != nil {
+			if err := json.Unmarshal(encoded, &throttled); err != nil {
+				return nil, err
+			}
+		}
+		for _, host := range hosts {
+			throttled[host] = true
+		}
+		return json.Marshal(throttled)
+	})
+	if err == nil {
+		p.savedThrottled = throttled
 	}
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(encoded, &p.beforeLoss)
+	return err
 }
 
 // save sends no request if nothing was published since the last one.

@@ -55,3 +55,19 @@ func TestReplacedRelayOmitsOnlyTheEventsThatItsSubscribersHave(t *testing.T) {
 		})
 	}
 }
+
+func TestRevisionFromTheFutureDoesNotCountAsTheHostsPosition(t *testing.T) {
+	s, now := openTestStorage(t, vfs.NewMem(), time.Now()), time.Now()
+	frames := [][]byte{(&firehose.Identity{Seq: 1, DID: testDID, Time: now}).Append(nil)}
+	var batch repostate.Batch
+	for _, revTime := range []time.Time{now, now.Add(4 * time.Minute)} {
+		batch.Changes = append(batch.Changes, repostate.Change{DID: testDID, Head: repostate.Head{Epoch: cid.SumCBOR(nil), Rev: ids.NewTID(revTime, 0)}, Frames: frames})
+	}
+	wait, err := s.Submit(t.Context(), &batch)
+	if err != nil || wait(t.Context()) != nil {
+		t.Fatal("the batch was not stored:", err)
+	}
+	if actual, expected := s.published.unsaved[0], ids.NewTID(now, 0); actual != expected {
+		t.Errorf("the host's published revision is %s, expected %s", actual, expected)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 )
 
 const (
@@ -42,6 +44,7 @@ type recordKeeper struct {
 	reservedSeq int64 // As this disk last wrote it to the record, or zero.
 	isCurrent   bool  // The disk is known not to be old or empty.
 	isMerged    bool  // The disk has the archive's policies.
+	isReserved  bool  // This session has seen reservedSeq in the archive, which may have been replaced since an earlier one.
 }
 
 func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, isCurrent bool) (_ *recordKeeper, err error) {
@@ -51,7 +54,8 @@ func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, isCurrent
 		k.laggingSince.Store(new(time.Now()))
 	}
 	k.reservedSeq, err = sink.loadInteger(reservedSeqKey)
-	return k, err
+	_, recordError := sink.group.View([]byte(lossRecordKey), func(value []byte) error { return json.Unmarshal(value, sink.published.bindStored()) })
+	return k, cmp.Or(err, recordError)
 }
 
 func (k *recordKeeper) measureLagSeconds() float64 {
@@ -111,8 +115,14 @@ func (k *recordKeeper) adoptRecord(ctx context.Context, clockSeq int64) (nextSeq
 	if err := k.mergePolicies(ctx); err != nil {
 		return 0, err
 	}
-	if err := k.sink.published.load(ctx, k.archive, k.sink.isEmpty()); err != nil {
-		return 0, err
+	if k.sink.isEmpty() {
+		encoded, err := k.sink.published.readLossRecord(ctx, k.archive)
+		if err == nil {
+			err = k.sink.writeRow(lossRecordKey, encoded)
+		}
+		if err != nil {
+			return 0, err
+		}
 	}
 	err = k.reserveSeqs(ctx, func(reservedSeq int64) int64 { nextSeq = k.selectNextSeq(reservedSeq, clockSeq); return nextSeq })
 	return nextSeq, err
@@ -137,7 +147,7 @@ func (k *recordKeeper) reserveSeqs(ctx context.Context, selectFirst func(reserve
 	if err != nil {
 		return err
 	}
-	k.reservedSeq = record.ReservedSeq
+	k.reservedSeq, k.isReserved = record.ReservedSeq, true
 	return k.sink.writeRow(reservedSeqKey, binary.AppendVarint(nil, k.reservedSeq))
 }
 
@@ -170,7 +180,14 @@ func (k *recordKeeper) run(ctx context.Context) error {
 }
 
 func (k *recordKeeper) writeChanges(ctx context.Context) error {
-	if lastSeq := k.sink.group.GetNextSeq() - 1; k.reservedSeq-lastSeq < reservedSeqCount-reservedSeqCount/8 {
+	if !k.isReserved {
+		record, err := k.archive.ReadRecord(ctx)
+		if err != nil && !errors.Is(err, archive.ErrNotFound) {
+			return err
+		}
+		k.isReserved = err == nil && record.ReservedSeq >= k.reservedSeq
+	}
+	if lastSeq := k.sink.group.GetNextSeq() - 1; !k.isReserved || k.reservedSeq-lastSeq < reservedSeqCount-reservedSeqCount/8 {
 		if err := k.reserveSeqs(ctx, func(int64) int64 { return lastSeq }); err != nil {
 			return err
 		}
@@ -183,5 +200,18 @@ func (k *recordKeeper) writeChanges(ctx context.Context) error {
 			return err
 		}
 	}
+	// A revision is saved only after the hosts for which it proves nothing.
+	if err := k.sink.published.saveThrottled(ctx, k.archive, k.listThrottledHosts()); err != nil {
+		return err
+	}
 	return k.sink.published.save(ctx, k.archive)
+}
+
+func (k *recordKeeper) listThrottledHosts() (hosts []repostate.HostID) {
+	for _, source := range k.hosts.engine.ListSources() {
+		if source.Throttled {
+			hosts = append(hosts, repostate.NewHostID(source.URL))
+		}
+	}
+	return hosts
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -45,7 +46,7 @@ func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.C
 	return func(ctx context.Context) error {
 		err := wait(ctx)
 		if err == nil {
-			s.published.addChanges(batch.Changes)
+			s.published.addChanges(batch.Changes, time.Now())
 		}
 		return err
 	}, nil

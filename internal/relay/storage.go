@@ -29,6 +29,7 @@ const (
 	// copiedCommitPrefix is commitPrefix for the heads of e71e2c6, whose commits 68e91c97 has copied from their hosts.
 	copiedCommitPrefix = "K"
 	reservedSeqKey     = "R" // recordKeeper.reservedSeq.
+	lossRecordKey      = "L" // A storedLossRecord.
 )
 
 const (
