@@ -239,19 +239,19 @@ func TestGreedyClientDelaysOnlyItself(t *testing.T) {
 	}
 }
 
-// The gate refuses at random, and the goodput of one run varies from 0.70 to 0.94. So the limit applies to the median.
+// The gate refuses at random, so a short window's goodput varies.
 func TestClientsThatRetryAtOnceLeaveMostOfTheGoodput(t *testing.T) {
-	goodputs := make([]float64, 11)
-	for index := range goodputs {
-		runModel(t, func(n *modelNode) {
-			client := n.startClient(&modelClient{connectionCount: 2000, tenantCount: 100_000}, 10*second)
-			n.clients.Wait()
-			goodputs[index] = client.summarize(2*tolerance, 10*second).goodput
-		})
-	}
-	if slices.Sort(goodputs); goodputs[len(goodputs)/2] < 0.75 {
-		t.Errorf("the goodputs are %.2f of the capacity, expected a median of at least 0.75", goodputs)
-	}
+	const start, window, end = 4 * second, 6 * second, 64 * second
+	runModel(t, func(n *modelNode) {
+		client := n.startClient(&modelClient{connectionCount: 2000, tenantCount: 100_000}, end)
+		n.clients.Wait()
+		all := client.summarize(start, end)
+		n.expect("all", all, all.goodput >= 0.75)
+		for from := start; from < end; from += window {
+			part := client.summarize(from, from+window)
+			n.expect("from "+from.String(), part, part.goodput >= 0.65)
+		}
+	})
 }
 
 func TestFewConnectionsThatSaturateANodeAreNotRefused(t *testing.T) {
