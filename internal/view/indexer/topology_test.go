@@ -77,14 +77,13 @@ func (v *testView) handOver(source *testGroup, targets ...*testGroup) {
 	connector := source.Members[0].Service.newConnector()
 	done := make(chan error, 1)
 	go func() { done <- connector.HandOver(v.t.Context(), source.URL, targetURLs, func(string) {}) }()
-	// A handover ends only if the targets import faster than the host writes, so the writes take a falling share of the time.
+	// A handover ends only if the targets import faster than the host writes, so a fixed rate follows the burst.
+	rounds := time.NewTicker(500 * time.Millisecond)
+	defer rounds.Stop()
 	for startedAt := time.Now(); len(done) == 0; {
-		roundStartedAt := time.Now()
 		v.CreateAccounts(1)
-		v.WriteCommits(20)
-		resumeAt := time.Now().Add(time.Since(roundStartedAt) * (time.Since(startedAt) / unthrottledDuration))
-		for len(done) == 0 && time.Now().Before(resumeAt) {
-			time.Sleep(5 * time.Millisecond)
+		if v.WriteCommits(20); time.Since(startedAt) > unthrottledDuration {
+			<-rounds.C
 		}
 	}
 	if err := <-done; err != nil {

@@ -33,3 +33,14 @@ func TestSourceRetiresUnderContinuousWritesOnlyAtABoundedLag(t *testing.T) {
 		})
 	}
 }
+
+func TestHandoverReportsALagAboveItsLimit(t *testing.T) {
+	var state catchUp
+	startedAt := time.Now()
+	for _, elapsed := range []time.Duration{0, maxHandoverLag, maxHandoverLag + time.Second} {
+		state.observeOffsets(1, 1000, startedAt.Add(elapsed))
+		if warning := state.describeLag(startedAt.Add(elapsed)); (warning != "") != (elapsed > maxHandoverLag) {
+			t.Errorf("after %v the warning is %q, expected one only above %v", elapsed, warning, maxHandoverLag)
+		}
+	}
+}

@@ -170,6 +170,9 @@ func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
 			h.report(fmt.Sprintf("slots %s: %d records copied", successor.Slots, status.RecordCount))
 		}
 	}
+	if warning := h.catchUp.describeLag(time.Now()); isReportDue && warning != "" {
+		h.report(warning)
+	}
 	_, source, err := h.DescribeAny(ctx, h.source.Members)
 	return err == nil && h.catchUp.observeOffsets(importedOffset, source.Offset, time.Now()), err
 }
@@ -184,6 +187,16 @@ type catchUp struct {
 	startedAt         time.Time // Zero before the first round.
 	pollCount         int
 	previousPollCount int // Zero in the first round.
+}
+
+// describeLag returns "" unless the lag is what keeps the source from retiring.
+func (c *catchUp) describeLag(now time.Time) string {
+	lag := now.Sub(c.startedAt)
+	if c.startedAt.IsZero() || lag <= maxHandoverLag {
+		return ""
+	}
+	return fmt.Sprintf("the new partitions are over %v behind, and take over at %v; if that does not fall, give them more processors or faster disks",
+		lag.Truncate(time.Second), maxHandoverLag)
 }
 
 // observeOffsets takes one poll, and reports whether the source may retire. importedOffset is -1 until every copy is complete.
