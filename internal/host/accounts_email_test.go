@@ -154,12 +154,24 @@ func startMailboxGroup(t *testing.T) (f *fixture, members []*hosttest.Host) {
 	t.Parallel()
 	f = &fixture{TB: t, directory: identitytest.Start(t)}
 	group := replicationtest.Start(t, "host", 3, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
-		config.ElectionTimeout = 2 * time.Second // Its tests repeat no request, and are not about failover.
 		return host.Open(node, host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, LocalMailbox: true, CacheBytes: 16 << 20, Replication: config})
 	})
 	for _, instance := range group.Members {
 		members = append(members, hosttest.Wrap(t, instance))
 	}
+	t.Cleanup(func() {
+		if !t.Failed() {
+			return
+		}
+		for _, member := range members {
+			metrics, _ := member.Node.Metrics.Gather()
+			for _, metric := range metrics {
+				if name := metric.GetName(); strings.HasSuffix(name, "_term") || strings.Contains(name, "leader") {
+					t.Logf("%s: %s = %v", member.URL, name, metric.GetMetric())
+				}
+			}
+		}
+	})
 	f.host = members[0]
 	f.alice, _ = f.signUpWithKey("alice")
 	return f, members

@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/moderation"
+	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
@@ -116,26 +117,20 @@ func TestForeignServiceGetsNoHeaderOfTheGroup(t *testing.T) {
 }
 
 func TestOperatorResetsAPasswordWhileTheCredentialsChange(t *testing.T) {
-	f := newFixtureWithPassword(t)
-	committer, done := f.host.Service.GetBackend().Committer, make(chan struct{})
-	var attacker sync.WaitGroup
-	defer attacker.Wait()
-	defer close(done)
-	attacker.Go(func() { // These changes ignore a request's reservation, so there are fewer than a request has attempts.
-		for index := 0; index < 20; index++ {
-			_, _ = committer.Update(f.alice.DID, func(change *commit.Change) error {
-				change.Account.Email = fmt.Sprintf("other%d@example.test", index)
-				return nil
-			})
-			select {
-			case <-done:
-			case <-time.After(5 * time.Millisecond):
-			}
-		}
-	})
-	for range 3 {
-		f.check(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": "the operator's password"}))
-	}
+	f, store := newFixtureWithFaultyArchive(t)
+	store.SetFault(objectstoretest.Fault{Delay: 500 * time.Millisecond}) // The reset reads the account before the change is applied.
+	isProposed, changed := make(chan struct{}), make(chan error, 1)
+	go func() {
+		_, err := f.host.Service.GetBackend().Committer.Update(f.alice.DID, func(change *commit.Change) error {
+			change.Account.Email = "hijacker@example.test"
+			close(isProposed)
+			return nil
+		})
+		changed <- err
+	}()
+	<-isProposed
+	f.check(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateAccountPassword", object{"did": f.alice.DID, "password": "the operator's password"}))
+	f.check(<-changed)
 	_, err := f.signIn(f.alice.Handle, "the operator's password")
 	f.check(err)
 }

@@ -3,16 +3,21 @@ package host_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/forward"
 	"mumble.social/mumble/internal/storage/replication/replicationtest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -92,4 +97,26 @@ func TestFailoverAndEmptyDiskLoseNothing(t *testing.T) {
 	if pages[0].Reset || !reflect.DeepEqual(pages[0], pages[1]) || !reflect.DeepEqual(pages[0], pages[2]) {
 		t.Errorf("the members list the changes %+v, expected the same page without a reset", pages)
 	}
+}
+
+func TestSignInIsRepeatedIfItsResponseFromTheLeaderIsLost(t *testing.T) {
+	t.Parallel()
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
+	var losesResponse atomic.Bool
+	cluster := replicationtest.Start(t, "host", 3, func(node *daemon.Node, config replication.Config) (*host.Host, error) {
+		node.Router.AddGuard(func(r *http.Request) error {
+			if forward.IsForwarded(r) && strings.HasSuffix(r.URL.Path, ".createSession") && losesResponse.Swap(false) {
+				xrpc.AbortResponse()
+			}
+			return nil
+		})
+		return host.Open(node, host.Config{DirectoryURL: f.directory.URL, OpenSignup: true, CacheBytes: 16 << 20, Replication: config})
+	})
+	_, followers := cluster.WaitForLeader()
+	f.host = hosttest.Wrap(t, followers[0])
+	alice, err := f.signUp(object{"handle": f.host.FormatHandle("alice"), "password": testPassword})
+	f.check(err)
+	losesResponse.Store(true)
+	_, err = f.signIn(alice.Handle, testPassword)
+	f.check(err)
 }

@@ -42,7 +42,7 @@ func Register(b *backend.Backend, openSignup bool) *Service {
 	s, read, update := &Service{ownership.Verifier{Backend: b}, openSignup}, b.Store.ServeRead, b.Store.ServeUpdate
 	b.Router.Query("com.atproto.server.describeServer", s.describeServer)
 	b.Router.Procedure("com.atproto.server.createAccount", update(s.createAccount))
-	b.Router.Procedure("com.atproto.server.createSession", update(s.createSession))
+	b.Router.Procedure("com.atproto.server.createSession", b.Store.ServeRepeatableUpdate(s.createSession)) // No client has the first session's tokens.
 	b.Router.Procedure("com.atproto.server.refreshSession", update(s.refreshSession))
 	b.Router.Procedure("com.atproto.server.deleteSession", update(s.deleteSession))
 	b.Router.Query("com.atproto.server.getSession", read(s.getSession))

@@ -190,6 +190,11 @@ func (s *Store) ServeUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return s.ServeWrite(s.ServeRead(handler))
 }
 
+// ServeRepeatableUpdate is ServeUpdate for a request that may take effect twice, and so need not fail with its leader.
+func (s *Store) ServeRepeatableUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.Group.ForwardRepeatable(s.requireTerm(s.ServeRead(handler)))
+}
+
 // ServeAdminUpdate is ServeUpdate for a handler that requires the administration token.
 func (s *Store) ServeAdminUpdate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return s.Group.ServeAdminOnLeader(s.requireTerm(s.ServeRead(handler)))

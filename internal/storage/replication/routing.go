@@ -45,6 +45,22 @@ type responseHeaders struct {
 // repeated otherwise: if the leader fails during it, the response is ErrOutcomeUnknown.
 // The returned handler must be registered on the node's router, under the same route on every member.
 func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return g.forwardToLeader(handler, func(err error) error { return err })
+}
+
+// ForwardRepeatable is ForwardToLeader for a request that may take effect twice. It also repeats one whose outcome is unknown.
+func (g *Group) ForwardRepeatable(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	allowRepetition := func(err error) error {
+		if errors.Is(err, ErrOutcomeUnknown) {
+			return ErrNotLeader
+		}
+		return err
+	}
+	return g.forwardToLeader(func(w http.ResponseWriter, r *http.Request) error { return allowRepetition(handler(w, r)) }, allowRepetition)
+}
+
+// forwardToLeader applies convertError to the result of each attempt.
+func (g *Group) forwardToLeader(handler xrpc.HandlerFunc, convertError func(error) error) xrpc.HandlerFunc {
 	window := new(leaderWindow)
 	return g.guardResponse(func(w http.ResponseWriter, r *http.Request) error {
 		if forward.IsForwarded(r) {
@@ -65,7 +81,7 @@ func (g *Group) ForwardToLeader(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 			}
 			attempt := r.WithContext(r.Context())
 			attempt.Body = body.NewReader()
-			err := g.runOnLeader(handler, window, w, attempt, ticket)
+			err := convertError(g.runOnLeader(handler, window, w, attempt, ticket))
 			if !errors.Is(err, ErrNotLeader) || !body.CanReplay() {
 				return err
 			}
