@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,9 +15,13 @@ import (
 
 const (
 	unconfirmedLifetime = time.Hour
-	maxUnconfirmedCount = 1000
+	maxUnconfirmedCount = 100_000
 	clockIDCount        = 1024
 )
+
+// ErrTooManyUnconfirmedWrites means that a write was not sent, because 100,000 others are in progress or have failed with
+// ErrOutcomeUnknown within the last hour. Repeating those makes room.
+var ErrTooManyUnconfirmedWrites = errors.New("too many writes are unconfirmed; repeat those first")
 
 var recordKeyClock = syntax.NewTIDClock(rand.UintN(clockIDCount))
 
@@ -59,40 +62,61 @@ func WithResultHandler(ctx context.Context, handleResult func(WriteResult) error
 	return context.WithValue(ctx, resultHandlerKey{}, handleResult)
 }
 
+// Session.UnconfirmedWrites is a list of "DIGEST:KEY", oldest first and separated by spaces. An entry leaves it only when its
+// outcome is known or it has expired. It is searched as text, because splitting a long list for each write would be slow.
+
 // reserveKey returns the key of an unconfirmed write with digest that no other call is using, or else a new one.
 func (c *Client) reserveKey(digest string) (key syntax.TID, isRepeated bool, err error) {
-	err = c.updateUnconfirmedWrites(func(entries []string) []string {
-		entries = slices.DeleteFunc(entries, func(entry string) bool {
-			_, text, _ := strings.Cut(entry, ":")
-			return time.Since(syntax.TID(text).Time()) >= unconfirmedLifetime
-		})
-		for _, entry := range entries {
-			if text, matches := strings.CutPrefix(entry, digest); matches {
-				if _, isInFlight := c.keysInFlight.LoadOrStore(syntax.TID(text), true); !isInFlight {
-					key, isRepeated = syntax.TID(text), true
+	err = c.updateUnconfirmedWrites(func(entries string) string {
+		for entries != "" {
+			oldest, rest, _ := strings.Cut(entries, " ")
+			if _, text, _ := strings.Cut(oldest, ":"); !isExpired(syntax.TID(text)) {
+				break
+			}
+			entries = rest
+		}
+		for _, rest, isFound := strings.Cut(entries, digest); isFound; _, rest, isFound = strings.Cut(rest, digest) {
+			text, _, _ := strings.Cut(rest, " ")
+			if stored := syntax.TID(strings.Clone(text)); !isExpired(stored) {
+				if _, isInFlight := c.keysInFlight.LoadOrStore(stored, true); !isInFlight {
+					key, isRepeated = stored, true
 					return entries
 				}
 			}
 		}
+		if strings.Count(entries, ":") >= maxUnconfirmedCount {
+			return entries
+		}
 		key = recordKeyClock.Next()
 		c.keysInFlight.Store(key, true)
-		return append(entries[max(0, len(entries)+1-maxUnconfirmedCount):], digest+key.String())
+		return strings.TrimSpace(entries + " " + digest + key.String())
 	})
+	if err == nil && key == "" {
+		err = ErrTooManyUnconfirmedWrites
+	}
 	return key, isRepeated, err
 }
 
+func isExpired(key syntax.TID) bool { return time.Since(key.Time()) >= unconfirmedLifetime }
+
 // forgetKey makes a later write with the same content a new record.
 func (c *Client) forgetKey(recordKey string) error {
-	return c.updateUnconfirmedWrites(func(entries []string) []string {
-		return slices.DeleteFunc(entries, func(entry string) bool { return strings.HasSuffix(entry, ":"+recordKey) })
+	return c.updateUnconfirmedWrites(func(entries string) string {
+		before, after, isFound := strings.Cut(entries, ":"+recordKey+" ")
+		if !isFound {
+			if before, isFound = strings.CutSuffix(entries, ":"+recordKey); !isFound {
+				return entries
+			}
+		}
+		return strings.TrimSpace(before[:strings.LastIndexByte(before, ' ')+1] + after)
 	})
 }
 
-func (c *Client) updateUnconfirmedWrites(change func(entries []string) []string) error {
+func (c *Client) updateUnconfirmedWrites(change func(entries string) string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	update := func(stored string) string {
-		c.session.UnconfirmedWrites = strings.Join(change(strings.Fields(stored)), " ")
+		c.session.UnconfirmedWrites = change(stored)
 		return c.session.UnconfirmedWrites
 	}
 	if c.options.UpdateUnconfirmedWrites != nil {

@@ -19,9 +19,11 @@ type Profile struct {
 	FollowsCount   int64  `json:"followsCount,omitempty"`
 	PostsCount     int64  `json:"postsCount,omitempty"`
 	// LacksCounts is set by GetProfile if the view has omitted a count, as it does while a partition is unavailable.
-	LacksCounts bool   `json:"-"`
-	RepoRev     string `json:"repoRev,omitempty"` // The revision of the account's repository that this reflects.
-	Viewer      struct {
+	LacksCounts bool `json:"-"`
+	// Omissions is set by GetProfile.
+	Omissions Omissions `json:"-"`
+	RepoRev   string    `json:"repoRev,omitempty"` // The revision of the account's repository that this reflects.
+	Viewer    struct {
 		Following  string `json:"following,omitempty"` // The URI of the reader's follow record.
 		FollowedBy string `json:"followedBy,omitempty"`
 	} `json:"viewer,omitzero"`
@@ -89,6 +91,8 @@ type FeedItem struct {
 type Feed struct {
 	Items  []FeedItem `json:"feed"`
 	Cursor string     `json:"cursor,omitempty"` // Empty on the last page.
+	// Omissions is not zero if the page is incomplete. The cursor passes the omitted items.
+	Omissions Omissions `json:"-"`
 	// Raw is the whole response, with the fields that these types omit.
 	Raw json.RawMessage `json:"-"`
 }
@@ -116,7 +120,7 @@ func (c *Client) getFeed(ctx context.Context, nsid string, params url.Values, pa
 	if page.Limit != 0 {
 		params.Set("limit", strconv.Itoa(page.Limit))
 	}
-	if err := c.QueryView(ctx, nsid, params, &feed.Raw); err != nil {
+	if feed.Omissions, err = c.QueryViewWithOmissions(ctx, nsid, params, &feed.Raw); err != nil {
 		return Feed{}, err
 	}
 	if err := json.Unmarshal(feed.Raw, &feed); err != nil {
@@ -130,8 +134,12 @@ func (c *Client) GetPost(ctx context.Context, uri string) (Post, error) {
 	var output struct {
 		Posts []Post `json:"posts"`
 	}
-	if err := c.QueryView(ctx, "app.bsky.feed.getPosts", url.Values{"uris": {uri}}, &output); err != nil {
+	omissions, err := c.QueryViewWithOmissions(ctx, "app.bsky.feed.getPosts", url.Values{"uris": {uri}}, &output)
+	if err != nil {
 		return Post{}, err
+	}
+	if len(output.Posts) == 0 && omissions.Records {
+		return Post{}, fmt.Errorf("the view cannot show the post %.300q now; try again later", uri)
 	}
 	if len(output.Posts) == 0 {
 		return Post{}, fmt.Errorf("the view has no post %.300q", uri)
@@ -142,7 +150,7 @@ func (c *Client) GetPost(ctx context.Context, uri string) (Post, error) {
 // GetProfile returns the account with the given handle or DID.
 func (c *Client) GetProfile(ctx context.Context, actor string) (profile Profile, err error) {
 	var text json.RawMessage
-	if err := c.QueryView(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {normalizeActor(actor)}}, &text); err != nil {
+	if profile.Omissions, err = c.QueryViewWithOmissions(ctx, "app.bsky.actor.getProfile", url.Values{"actor": {normalizeActor(actor)}}, &text); err != nil {
 		return profile, err
 	}
 	var counts struct{ FollowersCount, FollowsCount, PostsCount *int64 }

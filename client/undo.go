@@ -4,11 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
+	"github.com/bluesky-social/indigo/atproto/atdata"
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
@@ -53,6 +57,9 @@ func (c *Client) deleteReactions(ctx context.Context, collection, postURI string
 
 // maxTakedownReads is the number of taken-down records that an undo reads one by one. With more, it lists their collection.
 const maxTakedownReads = 20
+
+// maxProofBytes exceeds the largest record together with its tree nodes.
+const maxProofBytes = 8 << 20
 
 // waitsForWritesKey marks a context whose reads must include the last write despite Options.AllowStaleReads.
 type waitsForWritesKey struct{}
@@ -104,7 +111,10 @@ func (c *Client) deleteTakenDownRecords(ctx context.Context, collection, subject
 		if err == nil && readSubject(record.Value) == subject {
 			result, err = c.DeleteRecord(ctx, record.URI)
 		}
-		if err != nil && !HasErrorName(err, "RecordNotFound") && !HasErrorName(err, "RecordTakendown") {
+		if HasErrorName(err, "RecordTakendown") {
+			result, err = c.deleteHiddenRecord(ctx, collection, recordKey, subject, result)
+		}
+		if err != nil && !HasErrorName(err, "RecordNotFound") {
 			return result, err
 		}
 	}
@@ -155,6 +165,7 @@ func (c *Client) deleteListedRecords(ctx context.Context, collection, subject st
 				URI   string
 				Value json.RawMessage
 			}
+			Takendown []syntax.ATURI
 		}
 		if err := c.Query(ctx, "com.atproto.repo.listRecords", params, xrpc.RequireFields(&page, "records")); err != nil {
 			return result, err
@@ -168,11 +179,40 @@ func (c *Client) deleteListedRecords(ctx context.Context, collection, subject st
 				return result, err
 			}
 		}
+		for _, uri := range page.Takendown {
+			var err error
+			if result, err = c.deleteHiddenRecord(ctx, collection, uri.RecordKey().String(), subject, result); err != nil {
+				return result, err
+			}
+		}
 		if page.Cursor == "" || page.Cursor == params.Get("cursor") {
 			return result, nil
 		}
 		params.Set("cursor", page.Cursor)
 	}
+}
+
+// deleteHiddenRecord deletes a record that the host has taken down, if it is about subject. Only its proof has its content.
+func (c *Client) deleteHiddenRecord(ctx context.Context, collection, recordKey, subject string, result WriteResult) (WriteResult, error) {
+	did, path := c.Session().DID, collection+"/"+recordKey
+	response, err := c.Send(ctx, Request{NSID: "com.atproto.sync.getRecord", Params: url.Values{"did": {did}, "collection": {collection}, "rkey": {recordKey}}})
+	if err != nil {
+		return result, err
+	}
+	defer response.Body.Close()
+	proof, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxProofBytes))
+	if err != nil {
+		return result, err
+	}
+	_, block, err := repo.CheckRecordProof(proof, path)
+	if err != nil || block == nil {
+		return result, err
+	}
+	record, _ := atdata.UnmarshalCBOR(block) // A malformed record names no subject.
+	if encoded, _ := json.Marshal(record); readSubject(encoded) != subject {
+		return result, nil
+	}
+	return c.DeleteRecord(ctx, "at://"+did+"/"+path)
 }
 
 // readSubject returns "" for a record that names no subject.

@@ -230,3 +230,29 @@ func TestUndoFailsAtAFormerHost(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoDeletesARecordThatTheHostHasTakenDown(t *testing.T) {
+	const subject, otherSubject = "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa", "did:plc:bbbbbbbbbbbbbbbbbbbbbbbb"
+	view := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		xrpc.WriteError(w, xrpc.NewError(http.StatusBadRequest, "AccountDeactivated", "the account is deactivated"))
+	}))
+	defer view.Close()
+	host := hosttest.Start(t, identitytest.Start(t).URL)
+	alice, admin := signUp(t, host, client.Options{ViewURL: view.URL}), host.NewAdminClient()
+	var keptURI string
+	for _, did := range []string{subject, otherSubject} {
+		follow, err := alice.Follow(t.Context(), did)
+		reference := map[string]string{"$type": "com.atproto.repo.strongRef", "uri": follow.URI, "cid": follow.CID}
+		input := map[string]any{"subject": reference, "takedown": map[string]bool{"applied": true}}
+		if err := errors.Join(err, admin.Procedure(t.Context(), "com.atproto.admin.updateSubjectStatus", input, nil)); err != nil {
+			t.Fatal(err)
+		}
+		keptURI = follow.URI
+	}
+	_, undoErr := alice.Unfollow(t.Context(), subject)
+	var page struct{ Takendown []string }
+	err := alice.Query(t.Context(), "com.atproto.repo.listRecords", url.Values{"repo": {alice.Session().DID}, "collection": {"app.bsky.graph.follow"}}, &page)
+	if !slices.Equal(page.Takendown, []string{keptURI}) {
+		t.Errorf("the follows are %v, error %v, expected only %s", page.Takendown, errors.Join(undoErr, err), keptURI)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,7 +31,26 @@ type serviceToken struct {
 
 // QueryView calls a GET method of the view as this account. If the view lacks
 // the client's last write for five seconds, the error has the name "NotYet".
+// Use QueryViewWithOmissions for a method whose response can lack items.
 func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, output any) error {
+	_, err := c.QueryViewWithOmissions(ctx, nsid, params, output)
+	return err
+}
+
+// Omissions says what a view has left out of a response because it lacks it for now. The zero value is a complete response.
+type Omissions struct {
+	Records bool `json:"records,omitempty"` // Items may be missing.
+	Counts  bool `json:"counts,omitempty"`  // Count fields are missing.
+	Totals  bool `json:"totals,omitempty"`  // A count may differ from the length of its list.
+}
+
+func parseOmissions(header http.Header) Omissions {
+	marks := strings.FieldsFunc(strings.Join(header.Values("Mumble-Incomplete"), ","), func(r rune) bool { return r == ',' || r == ' ' })
+	return Omissions{Records: slices.Contains(marks, "records"), Counts: slices.Contains(marks, "counts"), Totals: slices.Contains(marks, "totals")}
+}
+
+// QueryViewWithOmissions is QueryView, and also returns the response's Mumble-Incomplete.
+func (c *Client) QueryViewWithOmissions(ctx context.Context, nsid string, params url.Values, output any) (Omissions, error) {
 	session := c.Session()
 	request := Request{NSID: nsid, Params: params, Header: http.Header{}}
 	waitsForWrites := !c.options.AllowStaleReads || ctx.Value(waitsForWritesKey{}) != nil
@@ -40,16 +60,16 @@ func (c *Client) QueryView(ctx context.Context, nsid string, params url.Values, 
 	}
 	response, err := c.sendToView(ctx, request)
 	if err != nil {
-		return err
+		return Omissions{}, err
 	}
 	c.mutex.Lock()
 	c.viewPosition = mergePositions(c.viewPosition, response.Header.Get("Mumble-Position"))
 	c.mutex.Unlock()
 	if needsRevision && !strings.Contains(response.Header.Get("Mumble-Repo-Rev"), session.DID+"=") {
 		xrpc.DiscardBody(response)
-		return fmt.Errorf("%s: %w", nsid, ErrUnconfirmedRevision)
+		return Omissions{}, fmt.Errorf("%s: %w", nsid, ErrUnconfirmedRevision)
 	}
-	return xrpc.DecodeResponse(response, output)
+	return parseOmissions(response.Header), xrpc.DecodeResponse(response, output)
 }
 
 // requireHostHead makes later reads include the host's latest commit, whichever device wrote it.

@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -122,11 +123,23 @@ func printTimeline(ctx context.Context, command *cli.Command, session *client.Cl
 	} else {
 		feed, err = session.GetTimeline(ctx, page)
 	}
+	if feed.Omissions.Records {
+		newWarningPrinter(command)("the view lacks some accounts for now, so this page may omit posts; try again later")
+	}
 	switch {
 	case err != nil:
 		return err
-	case command.Bool("json"):
+	case command.Bool("json") && feed.Omissions == client.Omissions{}:
 		return printJSON(command, feed.Raw)
+	case command.Bool("json"):
+		fields := make(map[string]json.RawMessage)
+		if err := json.Unmarshal(feed.Raw, &fields); err != nil || fields == nil {
+			return fmt.Errorf("the view's response is not an object: %.100q", feed.Raw)
+		}
+		fields["incomplete"], _ = json.Marshal(feed.Omissions) // It has only booleans.
+		return printJSON(command, fields)
+	case len(feed.Items) == 0 && feed.Cursor == "" && feed.Omissions.Records:
+		return printResult(command, nil, "No posts can be shown now.")
 	case len(feed.Items) == 0 && feed.Cursor == "":
 		return printResult(command, nil, "No posts. Try `mumble post \"Hello\"` or `mumble follow HANDLE`.")
 	}
