@@ -62,9 +62,9 @@ type SignedHead struct {
 	Block Bytes `json:"block,omitempty"`
 	// HasArrived, which a host sends in getHeads for an inactive account, says that no move to this host is pending.
 	HasArrived bool `json:"hasArrived,omitempty"`
-	// LastImport is sent by a host in getHeads, for an active account.
+	// LastImport is sent by a host in getHeads.
 	LastImport Import `json:"lastImport,omitzero"`
-	// LostRevs, which a host sends in getHeads, holds revisions that it may have signed, and has skipped since a restore.
+	// LostRevs, which a host or a view sends in getHeads, holds revisions that a restore or an earlier move has skipped.
 	LostRevs []RevRange `json:"lostRevs,omitempty"`
 	// IsProvisional, which a host sends in getHeads, says that it may have lost the request's KnownRev. It will recover
 	// that commit or sign above it, so the caller must not go back to this head.

@@ -1,10 +1,11 @@
 // Package backup copies an account between a host and a local directory,
 // through standard endpoints only:
 //
-//	repo.car          the signed repository
-//	preferences.json  the private preferences
-//	deactivated       empty, and present only for a deactivated account
-//	blobs/CID         each blob, with its MIME type in blobs/CID.type
+//	repo.car             the signed repository
+//	preferences.json     the private preferences
+//	lost-revisions.json  the revisions that restores and recoveries have lost, if any
+//	deactivated          empty, and present only for a deactivated account
+//	blobs/CID            each blob, with its MIME type in blobs/CID.type
 //
 // Every file is verified before it atomically replaces the last, so an
 // interrupted backup stays usable. One process at a time may write a directory.
@@ -28,6 +29,9 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
@@ -58,8 +62,16 @@ type Backup struct {
 	KeepsLaterRevision bool
 	// IncludesStatus makes Update record a deactivation. A migration does not, because it deactivates copies itself.
 	IncludesStatus bool
-	// HTTP is required with IncludesStatus, for requests without a session.
+	// HTTP sends the requests without a session. It is required with IncludesStatus, and to learn of lost revisions.
 	HTTP *http.Client
+	// History, if known, shows which revisions a move to a standard host has lost.
+	History plc.History
+	// RetainedDirectory, if set, receives what Update would otherwise refuse to replace.
+	RetainedDirectory string
+	// RetainsEveryRevision makes Update retain any repository that it replaces.
+	RetainsEveryRevision bool
+	// ReportWarning is told of each retained copy. It is required to update an existing backup.
+	ReportWarning func(warning string)
 }
 
 // Summary describes a backup.
@@ -80,7 +92,7 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 	}
 	b.TruncatedBlobs = cmp.Or(b.TruncatedBlobs, new(sync.Map))
 	for range maxUpdateCount {
-		repository, err := b.updateRepository(ctx, host)
+		repository, lostRevs, err := b.updateRepository(ctx, host)
 		if err != nil || repository.Commit == summary.Commit {
 			return summary, err
 		}
@@ -90,7 +102,11 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 				return summary, err
 			}
 		}
-		if err := b.UpdatePreferences(ctx, host); err != nil {
+		knownRevs, _ := b.ReadLostRevs() // A damaged file is replaced.
+		if err := b.updatePreferences(ctx, host, !slices.Equal(hostapi.MergeRevRanges(knownRevs, lostRevs), knownRevs)); err != nil {
+			return summary, err
+		}
+		if err := b.writeLostRevs(lostRevs); err != nil {
 			return summary, err
 		}
 		summary.BlobCount, summary.MissingBlobs, err = b.transferBlobs("Downloading", repository.listBlobs(), func(blob cid.CID) error {
@@ -114,38 +130,34 @@ func (b Backup) Inspect() (Repository, error) {
 	return verifyRepository(file, b.Keys)
 }
 
-func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repository, error) {
+// updateRepository also returns the revisions that the host has lost.
+func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repository, []hostapi.RevRange, error) {
 	session := host.Session()
 	stored, err := ReadHead(b.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return DownloadRepository(ctx, host, b.locateRepository(), b.Keys, b.ReportProgress)
+		return b.replaceRepository(ctx, host, b.locateRepository(), nil)
 	}
 	if err != nil {
-		return Repository{}, err
+		return Repository{}, nil, err
 	}
 	if string(stored.Commit.DID) != session.DID {
-		return Repository{}, fmt.Errorf("%s holds a backup of %s, not of %s; use another directory", b.Directory, stored.Commit.DID, session.DID)
+		return Repository{}, nil, fmt.Errorf("%s holds a backup of %s, not of %s; use another directory", b.Directory, stored.Commit.DID, session.DID)
 	}
 	latest, err := FetchLatestCommit(ctx, host)
 	if err != nil {
-		return Repository{}, err
+		return Repository{}, nil, err
 	}
-	isHostBehind := latest.Rev < stored.Commit.Rev
-	if isHostBehind && !b.KeepsLaterRevision {
-		return Repository{}, fmt.Errorf("%s is at revision %s, which is older than revision %s in %s; keep that backup, and use another directory",
-			session.Host, latest.Rev, stored.Commit.Rev, b.Directory)
-	}
-	if isHostBehind || latest.CID == stored.CID {
+	if latest.Rev < stored.Commit.Rev && b.KeepsLaterRevision || latest.CID == stored.CID {
 		if repository, err := b.Inspect(); err == nil {
-			return repository, nil
+			lostRevs, err := b.FetchLostRevs(ctx, session.Host, ids.DID(session.DID))
+			return repository, lostRevs, err
 		}
 	}
-	return DownloadRepository(ctx, host, b.locateRepository(), b.Keys, b.ReportProgress)
+	return b.replaceRepository(ctx, host, b.locateRepository(), &stored)
 }
 
-// RestoreBlobs uploads the blobs that the host's records refer to and the host lacks. It returns those that the
-// backup lacks too, or that are skipped.
-func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBlobs ...cid.CID) (missingBlobs []cid.CID, err error) {
+// ListMissingBlobs returns the blobs that the host's records refer to and the host lacks.
+func ListMissingBlobs(ctx context.Context, host *client.Client) ([]cid.CID, error) {
 	listPage := func(params url.Values) (blobs []cid.CID, cursor string, err error) {
 		var page struct {
 			Blobs []struct {
@@ -159,7 +171,12 @@ func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBl
 		}
 		return blobs, page.Cursor, err
 	}
-	blobs, err := listAllBlobs(listPage)
+	return listAllBlobs(listPage)
+}
+
+// RestoreBlobs uploads the result of ListMissingBlobs. It returns those that the backup lacks too, or that are skipped.
+func (b Backup) RestoreBlobs(ctx context.Context, host *client.Client, skippedBlobs ...cid.CID) (missingBlobs []cid.CID, err error) {
+	blobs, err := ListMissingBlobs(ctx, host)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -245,5 +246,13 @@ func (b Backup) uploadBlob(ctx context.Context, host *client.Client, blob cid.CI
 			return errBlobUnavailable // The reference PDS has no error name for the case.
 		}
 		return err
+	})
+}
+
+// HasAnyBlob reports whether the backup has a file for one of blobs.
+func (b Backup) HasAnyBlob(blobs []cid.CID) bool {
+	return slices.ContainsFunc(blobs, func(blob cid.CID) bool {
+		_, err := os.Stat(b.locateBlob(blob))
+		return err == nil
 	})
 }

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,11 +28,71 @@ type Preferences struct {
 	Items []json.RawMessage `json:"preferences"`
 }
 
+// derivedPreferenceType is computed by the host, and not stored.
+const derivedPreferenceType = "app.bsky.actor.defs#declaredAgePref"
+
+// indexTypes returns the type of each stored item, by its JSON with sorted keys.
+func (p Preferences) indexTypes() map[string]string {
+	typeByItem := make(map[string]string)
+	for _, item := range p.Items {
+		var fields map[string]any
+		if json.Unmarshal(item, &fields) == nil {
+			item, _ = json.Marshal(fields) // Decoded JSON always encodes.
+		}
+		if itemType, _ := fields["$type"].(string); itemType != derivedPreferenceType {
+			typeByItem[string(item)] = itemType
+		}
+	}
+	return typeByItem
+}
+
+// Contains reports whether p has every item of other.
+func (p Preferences) Contains(other Preferences) bool {
+	ownItems := p.indexTypes()
+	for item := range other.indexTypes() {
+		if _, isPresent := ownItems[item]; !isPresent {
+			return false
+		}
+	}
+	return true
+}
+
+func (p Preferences) hasTypesOf(other Preferences) bool {
+	isOwnType := make(map[string]bool)
+	for _, itemType := range p.indexTypes() {
+		isOwnType[itemType] = true
+	}
+	for _, itemType := range other.indexTypes() {
+		if !isOwnType[itemType] {
+			return false
+		}
+	}
+	return true
+}
+
 // UpdatePreferences downloads the preferences.
 func (b Backup) UpdatePreferences(ctx context.Context, host *client.Client) error {
+	return b.updatePreferences(ctx, host, false)
+}
+
+// updatePreferences first copies the stored preferences if the host may have lost some of them. They have no revision, so the
+// evidence is that a restore or a move has happened, or, between the owner's backups, that a whole type is gone.
+func (b Backup) updatePreferences(ctx context.Context, host *client.Client, followsLoss bool) error {
 	var preferences json.RawMessage
 	if err := host.Query(ctx, "app.bsky.actor.getPreferences", nil, xrpc.RequireFields(&preferences, "preferences")); err != nil {
 		return err
+	}
+	var received Preferences
+	if err := json.Unmarshal(preferences, &received); err != nil {
+		return err
+	}
+	stored, _ := b.ReadPreferences() // A damaged file is replaced.
+	if (followsLoss || b.RetainsEveryRevision) && !received.Contains(stored) || b.IncludesStatus && !received.hasTypesOf(stored) {
+		path, err := WritePreferencesCopy(cmp.Or(b.RetainedDirectory, b.Directory), stored)
+		if err != nil {
+			return err
+		}
+		b.ReportWarning(fmt.Sprintf("%s lacks preferences or drafts of the earlier copy; to restore them, send %s to putPreferences", host.Session().Host, path))
 	}
 	path := filepath.Join(b.Directory, preferencesFileName)
 	if err := renameio.WriteFile(path, preferences, 0o600); err != nil {
@@ -39,6 +101,19 @@ func (b Backup) UpdatePreferences(ctx context.Context, host *client.Client) erro
 	_ = os.Chtimes(path, time.Time{}, time.Now()) // Only refines the file system's coarser timestamp.
 	return nil
 }
+
+// WritePreferencesCopy writes preferences to a file in directory that is named by its content, and returns its path.
+func WritePreferencesCopy(directory string, preferences Preferences) (string, error) {
+	content, err := xrpc.MarshalUnescaped(preferences)
+	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, fmt.Sprintf("preferences-%.8x.json", sha256.Sum256(content)))
+	return path, renameio.WriteFile(path, content, 0o600)
+}
+
+// HasPreferences is false for a backup that was made from an export.
+func (b Backup) HasPreferences() bool { return b.HasPreferencesSince(time.Time{}) }
 
 // HasPreferencesSince reports whether the file of preferences was written at or after instant.
 func (b Backup) HasPreferencesSince(instant time.Time) bool {

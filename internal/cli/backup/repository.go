@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -41,32 +42,59 @@ type Repository struct {
 
 func (r Repository) listBlobs() []cid.CID { return slices.Collect(maps.Keys(r.recordPathByBlob)) }
 
+func (r Repository) getCommit() hostapi.LatestCommit {
+	return hostapi.LatestCommit{CID: r.Commit, Rev: r.Rev}
+}
+
 // FetchLatestCommit returns the head of the account's repository, also while the account is deactivated.
 func FetchLatestCommit(ctx context.Context, host *client.Client) (latest hostapi.LatestCommit, err error) {
 	err = host.Query(ctx, "com.atproto.sync.getLatestCommit", url.Values{"did": {host.Session().DID}}, xrpc.RequireFields(&latest, "cid", "rev"))
 	return latest, err
 }
 
-// DownloadRepository writes the account's export to path, once it is known to
-// be complete and signed by one of keys.
-func DownloadRepository(ctx context.Context, host *client.Client, path string, keys []signing.PublicKey, reportProgress func(string)) (repository Repository, err error) {
+// DownloadRepository writes the account's export to the file path. It refuses to replace an export with other or lost writes.
+func (b Backup) DownloadRepository(ctx context.Context, host *client.Client, path string) (repository Repository, err error) {
+	var stored *repo.Head
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if head, err := readFileHead(path); err == nil {
+			stored = &head
+		}
+	}
+	if did := host.Session().DID; stored != nil && string(stored.Commit.DID) != did {
+		return repository, fmt.Errorf("%s is an export of %s, not of %s; use another name", path, stored.Commit.DID, did)
+	}
+	b.Directory = path // Only errors use it.
+	repository, _, err = b.replaceRepository(ctx, host, path, stored)
+	return repository, err
+}
+
+// replaceRepository writes the account's export to path, whose head is stored unless that is nil, once the export is known to
+// be complete and signed by one of Keys.
+func (b Backup) replaceRepository(ctx context.Context, host *client.Client, path string, stored *repo.Head) (repository Repository, lostRevs []hostapi.RevRange, err error) {
 	session := host.Session()
 	export, err := openExport(ctx, host)
 	if err != nil {
-		return repository, err
+		return repository, nil, err
 	}
 	defer export.Close()
-	body := io.TeeReader(export, &progressWriter{report: reportProgress})
+	body := io.TeeReader(export, &progressWriter{report: b.ReportProgress})
 	err = downloadFile(path, body, func(archive io.Reader) (err error) {
-		if repository, err = verifyRepository(archive, keys); err == nil && string(repository.DID) != session.DID {
-			err = fmt.Errorf("it belongs to %s", repository.DID)
+		if repository, err = verifyRepository(archive, b.Keys); err != nil {
+			return err
 		}
-		return err
+		if string(repository.DID) != session.DID {
+			return fmt.Errorf("it belongs to %s", repository.DID)
+		}
+		// This follows the export, so it has every loss that precedes the export's head.
+		if lostRevs, err = b.FetchLostRevs(ctx, session.Host, repository.DID); err != nil || stored == nil {
+			return err
+		}
+		return b.protectStored(*stored, repository.getCommit(), lostRevs, session.Host)
 	})
 	if err != nil {
-		return repository, fmt.Errorf("download the repository of %s from %s: %w", session.DID, session.Host, err)
+		return repository, nil, fmt.Errorf("download the repository of %s from %s: %w", session.DID, session.Host, err)
 	}
-	return repository, nil
+	return repository, lostRevs, nil
 }
 
 func openExport(ctx context.Context, host *client.Client) (io.ReadCloser, error) {
@@ -98,7 +126,16 @@ func ReadExportHead(archive io.Reader) (repo.Head, error) {
 
 // ReadHead returns the commit of the backup in directory, unverified.
 func ReadHead(directory string) (repo.Head, error) {
-	path := Backup{Directory: directory}.locateRepository()
+	return readFileHead(Backup{Directory: directory}.locateRepository())
+}
+
+// IsRepositoryOfBackup reports whether path is the repository in a backup's directory.
+func IsRepositoryOfBackup(path string) bool {
+	info, err := os.Stat(filepath.Join(filepath.Dir(path), blobDirectoryName))
+	return filepath.Base(path) == repoFileName && err == nil && info.IsDir()
+}
+
+func readFileHead(path string) (repo.Head, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return repo.Head{}, err

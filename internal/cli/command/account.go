@@ -126,7 +126,7 @@ func exportAccount(ctx context.Context, command *cli.Command, manager *useraccou
 
 func backUpAccount(ctx context.Context, command *cli.Command, manager *useraccount.Manager) error {
 	directory := command.Args().First()
-	summary, err := manager.UpdateBackup(ctx, directory)
+	summary, err := manager.UpdateBackup(ctx, directory, newWarningPrinter(command))
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/credentials"
 	"mumble.social/mumble/internal/cli/migration"
+	"mumble.social/mumble/internal/cli/terminal"
 	"mumble.social/mumble/internal/cli/useraccount"
 )
 
@@ -33,6 +34,10 @@ func newMigrateCommand() *cli.Command {
 	}, 0, migrateAccount)
 }
 
+func newWarningPrinter(command *cli.Command) func(warning string) {
+	return func(warning string) { fmt.Fprintln(command.Root().ErrWriter, "Warning: "+terminal.Escape(warning)) }
+}
+
 func migrateAccount(ctx context.Context, command *cli.Command, manager *useraccount.Manager) error {
 	if path := command.String("rotation-key-file"); path != "" {
 		if err := manager.ImportRotationKey(path); err != nil {
@@ -40,9 +45,7 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 		}
 	}
 	if command.Bool("abort") {
-		hostURL, err := manager.AbortMigration(ctx, command.String("plc-token"), func(warning string) {
-			fmt.Fprintln(command.Root().ErrWriter, "Warning: "+warning)
-		})
+		hostURL, err := manager.AbortMigration(ctx, command.String("plc-token"), newWarningPrinter(command))
 		if err != nil {
 			return err
 		}
@@ -50,14 +53,12 @@ func migrateAccount(ctx context.Context, command *cli.Command, manager *useracco
 	}
 	request := useraccount.MigrationRequest{
 		DestinationURL: getURL(command, "to"), InviteCode: command.String("invite-code"), PLCToken: command.String("plc-token"),
-		ViewURLs: getURLs(command, "from-view"), LateWrites: migration.LateWritePolicy(command.String("late-writes")),
+		LateWrites: migration.LateWritePolicy(command.String("late-writes")),
 		MigrationOptions: credentials.MigrationOptions{
-			BackupDirectory: command.String("from-backup"), Handle: command.String("handle"), Email: command.String("email"),
+			BackupDirectory: command.String("from-backup"), ViewURLs: getURLs(command, "from-view"),
+			Handle: command.String("handle"), Email: command.String("email"),
 			KeptRotationKeys: command.StringSlice("keep-rotation-key"), SkipOversizedBlobs: command.Bool("skip-oversized-blobs"),
 		},
-	}
-	if len(request.ViewURLs) > 0 && request.BackupDirectory != "" {
-		return newUsageError("--from-view and --from-backup exclude each other")
 	}
 	if policy := request.LateWrites; policy != "" && policy != migration.LateWritesKeep && policy != migration.LateWritesDiscard {
 		return newUsageError("--late-writes is %.100q, expected keep or discard", policy)

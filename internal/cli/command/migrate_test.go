@@ -5,17 +5,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/useraccount"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -243,6 +246,13 @@ func TestReplacedRotationKeyCannotUndoItsReplacement(t *testing.T) {
 
 func TestAbortFailsAfterARecoveryHasChangedTheDirectory(t *testing.T) {
 	u := startMovingUser(t)
+	var hasRefused atomic.Bool
+	u.hosts[1].Node.Router.AddGuard(func(r *http.Request) error { // An earlier release accepts no token of a rotation key.
+		if strings.HasSuffix(r.URL.Path, ".createAccount") && !hasRefused.Swap(true) {
+			return xrpc.NewError(http.StatusUnauthorized, "BadJwtSignature", "the token is not signed by the signing key")
+		}
+		return nil
+	})
 	u.expect(exitFailure, "--handle", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", u.takeBackup(), "--handle", "admin") // Only createAccount refuses a reserved name.
 	u.expect(exitFailure, "can only be completed", "account", "migrate", "--abort")
 	u.expect(0, "is now", "account", "migrate", "--handle", "alice")

@@ -42,7 +42,9 @@ type Account struct {
 // MigrationOptions are the arguments of a migration that also hold for the runs that resume it.
 type MigrationOptions struct {
 	// BackupDirectory, if set, is the absolute path of a backup that replaces the old host as the source.
-	BackupDirectory    string   `json:"backupDirectory,omitempty"`
+	BackupDirectory string `json:"backupDirectory,omitempty"`
+	// ViewURLs, if set, supply a repository too. Each run asks them again, until the identity has changed.
+	ViewURLs           []string `json:"viewUrls,omitempty"`
 	Handle             string   `json:"handle,omitempty"`
 	Email              string   `json:"email,omitempty"`
 	KeptRotationKeys   []string `json:"keptRotationKeys,omitempty"` // As did:key.

@@ -6,6 +6,7 @@ import (
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/cli/backup"
 )
 
@@ -67,11 +68,16 @@ func (m *migration) requestActivation(ctx context.Context) error {
 		m.addWarning("the account stays deactivated until you reactivate it on the new host")
 	}
 	if isMumble {
+		lostRevs, err := m.openBackup().ReadLostRevs()
+		if err != nil {
+			return err
+		}
 		// The new host has every acknowledged write, so it must take nothing more from the old one.
 		input := struct {
 			handover.Precondition
-			SkipPreviousHost bool `json:"skipPreviousHost"`
-		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev, KeepDeactivated: m.state.IsDeactivated}, true}
+			SkipPreviousHost bool               `json:"skipPreviousHost"`
+			LostRevs         []hostapi.RevRange `json:"lostRevs,omitempty"`
+		}{handover.Precondition{Operation: m.observation.History.Head().CID, MinRev: m.state.ImportedRev, KeepDeactivated: m.state.IsDeactivated}, true, lostRevs}
 		return m.destination.Procedure(ctx, activateAccountNSID, input, nil)
 	}
 	if m.state.IsDeactivated {

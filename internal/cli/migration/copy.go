@@ -17,7 +17,17 @@ import (
 var ErrOversizedBlob = errors.New("a blob exceeds the new host's limit")
 
 func (m *migration) openBackup() backup.Backup {
-	return backup.Backup{Directory: m.BackupDirectory, Keys: ListSigningKeys(m.observation.History), ReportProgress: m.ReportProgress, TruncatedBlobs: &m.truncatedBlobs}
+	return backup.Backup{
+		Directory: m.BackupDirectory, RetainedDirectory: m.OtherCopyDirectory, Keys: ListSigningKeys(m.observation.History), HTTP: m.HTTP,
+		TruncatedBlobs: &m.truncatedBlobs, ReportProgress: m.ReportProgress, ReportWarning: func(warning string) { m.addWarning("%s", warning) },
+	}
+}
+
+// openOtherCopy returns the backup in Config.OtherCopyDirectory, whose earlier content may be the last copy of an earlier migration's writes.
+func (m *migration) openOtherCopy() backup.Backup {
+	other := m.openBackup()
+	other.Directory, other.RetainsEveryRevision = m.OtherCopyDirectory, true
+	return other
 }
 
 // copyData brings the new host up to date with the old one, or with the backup.
@@ -44,7 +54,7 @@ func (m *migration) downloadData(ctx context.Context) (skippedBlobs []cid.CID, e
 		// An old host below the download's revision has lost commits in a restore, and has signed none since. So the
 		// download has every write that it has acknowledged.
 		download := m.openBackup()
-		download.KeepsLaterRevision = true
+		download.KeepsLaterRevision, download.History = true, m.observation.History
 		if _, err := download.Update(ctx, m.Source); err != nil {
 			return nil, err
 		}
@@ -109,7 +119,9 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 			return err
 		}
 		if len(omittedTypes) > 0 {
-			m.addWarning("the new host accepts only preferences of app.bsky, so those of the types %.300q were not moved", omittedTypes)
+			if err := m.saveOmittedPreferences(omittedTypes); err != nil {
+				return err
+			}
 		}
 	}
 	return m.uploadBlobs(ctx, isMumble, skippedBlobs)

@@ -33,6 +33,7 @@ var (
 	ErrAlreadyThere  = errors.New("the account is already on that host")
 	ErrHandleTaken   = errors.New("another account on the new host has the handle")
 	ErrHandleRefused = errors.New("the new host would refuse the handle")
+	ErrEmailRequired = errors.New("a standard host can refuse an account without an email address, and would do so only after the identity has changed")
 )
 
 var errOtherPassword = errors.New("the password is not that account's")
@@ -157,6 +158,9 @@ func (m *migration) checkRecovery() error {
 	if err == nil {
 		_, err = m.openBackup().ReadPreferences()
 	}
+	if err == nil {
+		_, err = m.openBackup().ReadLostRevs()
+	}
 	if err != nil {
 		return fmt.Errorf("backup in %s: %w", m.BackupDirectory, err)
 	}
@@ -192,19 +196,9 @@ func (m *migration) signUp(ctx context.Context, history plc.History, server host
 		return nil, err
 	}
 	if m.Source == nil {
-		if err := m.checkHandleDomain(ctx, input.Handle, server); err != nil {
-			return nil, err
-		}
+		return m.signUpForRecovery(ctx, history, server, input)
 	}
-	if m.Source != nil {
-		input.ServiceToken, err = m.Source.GetServiceToken(ctx, server.DID, createAccountNSID)
-	} else if err = m.revokeOldHost(ctx, history); err == nil {
-		now := time.Now()
-		input.ServiceToken, err = servicetoken.Sign(servicetoken.Claims{
-			Issuer: m.DID, Audience: server.DID, Method: createAccountNSID, IssuedAt: now.Unix(), ExpiresAt: now.Add(recoveryTokenLifetime).Unix(),
-		}, m.deriveInterimKey())
-	}
-	if err != nil {
+	if input.ServiceToken, err = m.Source.GetServiceToken(ctx, server.DID, createAccountNSID); err != nil {
 		return nil, err
 	}
 	created, err := client.SignUp(ctx, m.state.Destination.Host, input, m.getDestinationOptions())
@@ -215,6 +209,45 @@ func (m *migration) signUp(ctx context.Context, history plc.History, server host
 		}
 	}
 	return created, err
+}
+
+// signUpForRecovery changes the identity only after the new host has created the account, if that host accepts the rotation
+// key as proof. Otherwise the identity must first name the interim key, and so names a host that lacks the account meanwhile.
+func (m *migration) signUpForRecovery(ctx context.Context, history plc.History, server hostapi.ServerDescription, input client.SignUpInput) (*client.Client, error) {
+	if err := m.checkHandleDomain(ctx, input.Handle, server); err != nil {
+		return nil, err
+	}
+	hostURL := m.state.Destination.Host
+	signUpWithKey := func(key signing.PrivateKey) (_ *client.Client, err error) {
+		now := time.Now()
+		input.ServiceToken, err = servicetoken.Sign(servicetoken.Claims{
+			Issuer: m.DID, Audience: server.DID, Method: createAccountNSID, IssuedAt: now.Unix(), ExpiresAt: now.Add(recoveryTokenLifetime).Unix(),
+		}, key)
+		if err != nil {
+			return nil, err
+		}
+		return client.SignUp(ctx, hostURL, input, m.getDestinationOptions())
+	}
+	if !isHost(history.Head().Data, hostURL) {
+		isMumble, err := isMumbleHost(ctx, m.HTTP, client.Session{Host: hostURL, DID: string(m.DID)})
+		if err != nil {
+			return nil, err
+		}
+		if isMumble {
+			created, err := signUpWithKey(m.RotationKey)
+			if err == nil {
+				return created, m.revokeOldHost(ctx, history)
+			} else if !client.HasErrorName(err, "BadJwtSignature") { // The answer of an earlier release.
+				return nil, err
+			}
+		} else if input.Email == "" {
+			return nil, ErrEmailRequired
+		}
+	}
+	if err := m.revokeOldHost(ctx, history); err != nil {
+		return nil, err
+	}
+	return signUpWithKey(m.deriveInterimKey())
 }
 
 // renameExistingAccount replaces the handle that the account had during an earlier stay on the new host.

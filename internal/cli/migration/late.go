@@ -87,9 +87,7 @@ func (m *migration) copyLateWrites(ctx context.Context) error {
 
 // saveLateWrites keeps the old host's repository without moving it.
 func (m *migration) saveLateWrites(ctx context.Context) error {
-	other := m.openBackup()
-	other.Directory = m.OtherCopyDirectory
-	summary, err := other.Update(ctx, m.Source)
+	summary, err := m.openOtherCopy().Update(ctx, m.Source)
 	if err != nil {
 		return fmt.Errorf("saving the writes that the old host has signed since the last copy: %w", err)
 	}

@@ -2,24 +2,11 @@ package migration
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
 )
-
-// derivedPreferenceType is computed by the reference PDS, and not stored.
-const derivedPreferenceType = "app.bsky.actor.defs#declaredAgePref"
 
 // keepLaterPreferences sets State.HasLaterPreferences if the new host may have received other preferences after the
 // backup's were downloaded. That compares two clocks, so the backup's may still be later, and are saved.
@@ -29,11 +16,11 @@ func (m *migration) keepLaterPreferences(ctx context.Context, status accountStat
 		return nil // saveReplacedPreferences applies.
 	}
 	stored, local, err := m.readBothPreferences(ctx)
-	if err != nil || len(stored.Items) == 0 || maps.Equal(buildPreferenceSet(stored), buildPreferenceSet(local)) {
+	if err != nil || len(stored.Items) == 0 || stored.Contains(local) && local.Contains(stored) {
 		return err
 	}
 	if local.Items != nil {
-		path, err := m.writePreferencesCopy(local)
+		path, err := backup.WritePreferencesCopy(m.OtherCopyDirectory, local)
 		if err != nil {
 			return err
 		}
@@ -55,29 +42,15 @@ func (s accountStatus) parsePreferencesTime() (time.Time, error) {
 // saveReplacedPreferences writes the new host's preferences to Config.OtherCopyDirectory if the backup lacks any of them.
 func (m *migration) saveReplacedPreferences(ctx context.Context) error {
 	stored, local, err := m.readBothPreferences(ctx)
-	if err != nil || local.Items == nil {
+	if err != nil || local.Items == nil || local.Contains(stored) {
 		return err
 	}
-	replacedItems, localItems := buildPreferenceSet(stored), buildPreferenceSet(local)
-	if maps.DeleteFunc(replacedItems, func(item string, _ bool) bool { return localItems[item] }); len(replacedItems) == 0 {
-		return nil
-	}
-	path, err := m.writePreferencesCopy(stored)
+	path, err := backup.WritePreferencesCopy(m.OtherCopyDirectory, stored)
 	if err != nil {
 		return err
 	}
 	m.addWarning("the backup replaced other preferences and drafts on the new host, which may be later; to restore them, send %s to putPreferences", path)
 	return m.SaveState(m.state)
-}
-
-// writePreferencesCopy writes preferences to a file in Config.OtherCopyDirectory, and returns its path.
-func (m *migration) writePreferencesCopy(preferences backup.Preferences) (string, error) {
-	content, err := xrpc.MarshalUnescaped(preferences)
-	if err := errors.Join(err, os.MkdirAll(m.OtherCopyDirectory, 0o700)); err != nil {
-		return "", err
-	}
-	path := filepath.Join(m.OtherCopyDirectory, fmt.Sprintf("preferences-%.8x.json", sha256.Sum256(content)))
-	return path, renameio.WriteFile(path, content, 0o600)
 }
 
 // readBothPreferences returns the preferences of the new host and those of the backup.
@@ -88,17 +61,15 @@ func (m *migration) readBothPreferences(ctx context.Context) (stored, local back
 	return stored, local, err
 }
 
-// buildPreferenceSet returns the JSON of each item, with sorted keys.
-func buildPreferenceSet(preferences backup.Preferences) map[string]bool {
-	items := make(map[string]bool)
-	for _, item := range preferences.Items {
-		var fields map[string]any
-		if json.Unmarshal(item, &fields) == nil {
-			item, _ = json.Marshal(fields) // Decoded JSON always encodes.
-		}
-		if fields["$type"] != derivedPreferenceType {
-			items[string(item)] = true
-		}
+// saveOmittedPreferences keeps the backup's preferences, since the end of the migration deletes its download.
+func (m *migration) saveOmittedPreferences(omittedTypes []string) error {
+	local, err := m.openBackup().ReadPreferences()
+	if err != nil {
+		return err
 	}
-	return items
+	path, err := backup.WritePreferencesCopy(m.OtherCopyDirectory, local)
+	if err == nil {
+		m.addWarning("the new host accepts only preferences of app.bsky, so those of the types %.300q were not moved; they are saved in %s", omittedTypes, path)
+	}
+	return err
 }

@@ -90,8 +90,7 @@ func (m *migration) saveCopyAboveIncompleteSource(ctx context.Context) (err erro
 
 // saveNewerCopy downloads the new host's copy, and returns ErrNewerCopy if its revision is above that of head.
 func (m *migration) saveNewerCopy(ctx context.Context, head repo.Head) error {
-	retained := m.openBackup()
-	retained.Directory = m.OtherCopyDirectory
+	retained := m.openOtherCopy()
 	summary, err := retained.Update(ctx, m.destination)
 	if err != nil {
 		return fmt.Errorf("the new host has a revision above %s, which could not be saved: %w", head.Commit.Rev, err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -62,7 +61,14 @@ func (m *Manager) AbortMigration(ctx context.Context, plcToken string, reportWar
 	if err != nil {
 		return "", err
 	}
-	return hostURL, os.RemoveAll(m.locateMigrationData(account))
+	if hostURL != account.Host {
+		config.Source = nil // A former host erases its copy.
+	}
+	err = m.discardDownload(ctx, account, config.Source)
+	for _, warning := range m.warnings {
+		reportWarning(warning)
+	}
+	return hostURL, err
 }
 
 // chooseAbortKey prefers the key that signed the move, which the user may have replaced since.

@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"net/url"
-	"os"
 	"path/filepath"
 
 	"mumble.social/mumble/client"
@@ -27,18 +24,20 @@ type MigrationRequest struct {
 	DestinationURL string
 	// BackupDirectory, if set, also selects the account.
 	credentials.MigrationOptions
-	// ViewURLs, if set, supply the repository in place of a backup.
-	ViewURLs             []string
 	InviteCode, PLCToken string
 	LateWrites           migration.LateWritePolicy
 }
+
+func (r MigrationRequest) isRecovery() bool { return r.BackupDirectory != "" || len(r.ViewURLs) > 0 }
 
 // mergeOptions returns saved with the options that the request sets.
 func (r MigrationRequest) mergeOptions(saved credentials.MigrationOptions) credentials.MigrationOptions {
 	if len(r.KeptRotationKeys) > 0 {
 		saved.KeptRotationKeys = r.KeptRotationKeys
 	}
-	saved.BackupDirectory = cmp.Or(r.BackupDirectory, saved.BackupDirectory)
+	if r.isRecovery() {
+		saved.BackupDirectory, saved.ViewURLs = r.BackupDirectory, r.ViewURLs
+	}
 	saved.Handle, saved.Email = cmp.Or(r.Handle, saved.Handle), cmp.Or(r.Email, saved.Email)
 	saved.SkipOversizedBlobs = saved.SkipOversizedBlobs || r.SkipOversizedBlobs
 	return saved
@@ -63,23 +62,16 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		return MigrationResult{}, err
 	}
 	defer lock.Close()
-	if request.BackupDirectory, err = m.resolveBackupDirectory(ctx, request); err != nil {
-		return MigrationResult{}, err
-	}
-	if request.BackupDirectory != "" {
-		if request.BackupDirectory, err = filepath.Abs(request.BackupDirectory); err != nil {
-			return MigrationResult{}, err
-		}
-	}
-	account, err := m.findMigratingAccount(request.BackupDirectory)
+	account, err := m.findMigratingAccount(ctx, &request)
 	if err != nil {
 		return MigrationResult{}, err
 	}
-	if saved := account.Migration; saved != nil {
+	saved, namesSource := account.Migration, request.isRecovery()
+	if saved != nil {
 		request.DestinationURL = cmp.Or(request.DestinationURL, saved.Destination.Host)
 	}
 	isDeactivated := false // A recovery that starts over keeps the status, unless the account has moved elsewhere.
-	if saved := account.Migration; saved != nil && request.BackupDirectory != "" {
+	if saved != nil && namesSource {
 		if saved.IsDeactivated {
 			head, err := m.getDirectory(account).FetchHead(ctx, ids.DID(account.DID))
 			if err != nil {
@@ -106,7 +98,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		request.MigrationOptions = request.mergeOptions(account.MigrationOptions)
 	}
 	var source *client.Client
-	if request.BackupDirectory == "" {
+	if !request.isRecovery() {
 		if source, err = m.resumeSession(account); err != nil && !m.isPublished(ctx, account) {
 			return MigrationResult{}, err
 		}
@@ -119,8 +111,8 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 			return result, m.checkNothingToRecover(ctx, account)
 		}
 	}
-	if request.BackupDirectory != "" {
-		if request.BackupDirectory, err = m.selectNewerBackup(account, request.BackupDirectory); err != nil {
+	if request.isRecovery() {
+		if request.BackupDirectory, err = m.prepareRecoverySource(ctx, account, saved, request, namesSource); err != nil {
 			return MigrationResult{}, err
 		}
 	}
@@ -138,6 +130,9 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	}
 	if preferences, err := (backup.Backup{Directory: config.BackupDirectory}).ReadPreferences(); err == nil && preferences.Items == nil && source == nil && request.BackupDirectory != "" {
 		state.Warnings = append(state.Warnings, "the copy has no preferences, so settings, mutes, bookmarks and drafts were not recovered")
+		if len(request.ViewURLs) == 0 && !state.IsDeactivated {
+			state.Warnings = append(state.Warnings, "an export does not show whether the account was deactivated, so it is active now")
+		}
 	}
 	result := MigrationResult{FormerHost: account.Host, MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}
 	if state.UnmovedRev != 0 {
@@ -153,42 +148,17 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err != nil {
 		return result, err
 	}
-	return result, errors.Join(os.RemoveAll(m.locateMigrationData(account)), os.RemoveAll(m.locateExport(account)))
+	if err := m.discardWorkingCopies(account, backup.Backup{Directory: config.BackupDirectory}, state); err != nil {
+		m.addWarning(fmt.Sprintf("the move's files in %s were not deleted: %v", filepath.Dir(m.locateMigrationData(account)), err))
+	}
+	result.Warnings = append(result.Warnings, m.warnings...)
+	return result, nil
 }
 
 // isPublished reports whether an unfinished migration has changed the directory, and so can end without the old host.
 func (m *Manager) isPublished(ctx context.Context, account *credentials.Account) bool {
 	hostURL, _, err := m.locateAccount(ctx, account, account.DID)
 	return err == nil && account.Migration != nil && hostURL == account.Migration.Destination.Host && account.Migration.HasPublished()
-}
-
-func (m *Manager) findMigratingAccount(backupDirectory string) (*credentials.Account, error) {
-	if backupDirectory == "" {
-		return m.findAccount()
-	}
-	head, err := backup.ReadHead(backupDirectory)
-	if err != nil {
-		return nil, fmt.Errorf("--from-backup must name a directory written by `mumble account backup`: %w", err)
-	}
-	return m.findOrDescribeAccount(head.Commit.DID)
-}
-
-// selectNewerBackup prefers what an interrupted move has downloaded to an earlier backup, which then completes it.
-func (m *Manager) selectNewerBackup(account *credentials.Account, backupDirectory string) (string, error) {
-	download := backup.Backup{Directory: m.locateMigrationData(account)}
-	downloaded, err := backup.ReadHead(download.Directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return backupDirectory, nil
-	}
-	head, backupErr := backup.ReadHead(backupDirectory)
-	if err = errors.Join(err, backupErr); err != nil || head.Commit.Rev > downloaded.Commit.Rev {
-		return backupDirectory, err
-	}
-	if head.Commit.Rev == downloaded.Commit.Rev && !download.HasLaterPreferences(backup.Backup{Directory: backupDirectory}) {
-		return backupDirectory, nil
-	}
-	m.ReportProgress("Using the copy that an interrupted move has downloaded, at revision " + downloaded.Commit.Rev.String())
-	return download.Directory, download.AddMissingFiles(backupDirectory)
 }
 
 func selectMigrationState(account *credentials.Account, destinationURL string) (migration.State, error) {
@@ -292,13 +262,4 @@ func (m *Manager) chooseMigrationKey(ctx context.Context, account *credentials.A
 		file.RotationKeys = append(file.RotationKeys, key.Multibase())
 		file.EnsureAccount(account.DID).PendingRotationKey = key.Multibase()
 	})
-}
-
-func (m *Manager) locateMigrationData(account *credentials.Account) string {
-	return filepath.Join(m.Store.Directory, "migrations", url.QueryEscape(account.DID)+".backup")
-}
-
-// locateOtherCopy returns a directory that no command deletes.
-func (m *Manager) locateOtherCopy(account *credentials.Account) string {
-	return m.locateMigrationData(account) + "-retained"
 }

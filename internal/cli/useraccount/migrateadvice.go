@@ -22,6 +22,8 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 		return fmt.Errorf("%w; sign in with `mumble account login`", err)
 	case errors.Is(err, migration.ErrOversizedBlob):
 		return fmt.Errorf("%w\nchoose another host, delete those records, or save the blobs with `mumble account backup` and add --skip-oversized-blobs", err)
+	case errors.Is(err, migration.ErrEmailRequired):
+		return fmt.Errorf("%w; add --email", err)
 	case errors.Is(err, migration.ErrHandleTaken):
 		return fmt.Errorf("%w; choose another with --handle", err)
 	case errors.Is(err, migration.ErrLateWrites):

@@ -43,7 +43,11 @@ type Manager struct {
 	// ReadPassword is called only if a password is needed.
 	ReadPassword   func(prompt string) (string, error)
 	ReportProgress func(status string)
+
+	warnings []string // For the command's result.
 }
+
+func (m *Manager) addWarning(warning string) { m.warnings = append(m.warnings, warning) }
 
 // Description is the public part of a stored account.
 type Description struct {

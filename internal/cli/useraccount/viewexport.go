@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
@@ -19,26 +20,7 @@ import (
 	"mumble.social/mumble/internal/cli/migration"
 )
 
-// An export becomes a backup without preferences and blobs, in a directory that the end of the move deletes.
-
-func (m *Manager) locateExport(account *credentials.Account) string {
-	return m.locateMigrationData(account) + "-export"
-}
-
-// resolveBackupDirectory returns the directory from which a request recovers, or "" for a move from the old host.
-func (m *Manager) resolveBackupDirectory(ctx context.Context, request MigrationRequest) (string, error) {
-	if len(request.ViewURLs) > 0 {
-		return m.downloadFromViews(ctx, request)
-	}
-	if info, err := os.Stat(request.BackupDirectory); err == nil && info.Mode().IsRegular() {
-		directory, err := m.copyExportFile(ctx, request.BackupDirectory)
-		if err != nil {
-			return "", fmt.Errorf("--from-backup %s is neither a directory of `mumble account backup` nor a valid export: %w", request.BackupDirectory, err)
-		}
-		return directory, nil
-	}
-	return request.BackupDirectory, nil
-}
+// An export becomes a backup without preferences and blobs, in a working copy.
 
 func (m *Manager) copyExportFile(ctx context.Context, path string) (directory string, err error) {
 	file, err := os.Open(path)
@@ -50,7 +32,7 @@ func (m *Manager) copyExportFile(ctx context.Context, path string) (directory st
 	if err != nil {
 		return "", err
 	}
-	account, err := m.findOrDescribeAccount(head.Commit.DID)
+	account, err := m.findNamedAccount(ctx, head.Commit.DID)
 	if err != nil {
 		return "", err
 	}
@@ -58,48 +40,47 @@ func (m *Manager) copyExportFile(ctx context.Context, path string) (directory st
 	if _, seekErr := file.Seek(0, io.SeekStart); err != nil || seekErr != nil {
 		return "", cmp.Or(err, seekErr)
 	}
-	export := backup.Backup{Directory: m.locateExport(account), Keys: migration.ListSigningKeys(history)}
+	export := m.openWorkingCopy(account, m.locateExport(account))
+	export.Keys = migration.ListSigningKeys(history)
 	return export.Directory, export.StoreExport(head.Commit.DID, file)
+}
+
+// viewRefusal is a view's refusal of an export, and the head that this view has.
+type viewRefusal struct {
+	err  error
+	head hostapi.SignedHead
 }
 
 // downloadFromViews keeps the highest revision that is signed with the identity's current key. An old revision is
 // validly signed too, so a view that does not answer fails the command.
-func (m *Manager) downloadFromViews(ctx context.Context, request MigrationRequest) (directory string, err error) {
-	account, err := m.findAccountAtView(ctx, request.ViewURLs[0])
+func (m *Manager) downloadFromViews(ctx context.Context, account *credentials.Account, history plc.History, request MigrationRequest) (refusals []viewRefusal, err error) {
+	did, export := ids.DID(account.DID), m.openWorkingCopy(account, m.locateExport(account))
+	key, err := signing.ParseDIDKey(history.Head().Data.SigningKey())
 	if err != nil {
-		return "", err
-	}
-	did, export := ids.DID(account.DID), backup.Backup{Directory: m.locateExport(account), ReportProgress: m.ReportProgress}
-	head, err := m.getDirectory(account).FetchHead(ctx, did)
-	if err != nil {
-		return "", err
-	}
-	// Once the recovery has changed the identity, views withhold the account.
-	isPublished := head.Data.Host() == request.DestinationURL || account.Migration != nil && head.Data.Host() == account.Migration.Destination.Host
-	if _, err := backup.ReadHead(export.Directory); err == nil && isPublished {
-		return export.Directory, nil
-	}
-	key, err := signing.ParseDIDKey(head.Data.SigningKey())
-	if err != nil {
-		return "", fmt.Errorf("the directory has no usable signing key of %s: %w", did, err)
+		return nil, fmt.Errorf("the directory has no usable signing key of %s: %w", did, err)
 	}
 	export.Keys = []signing.PublicKey{key}
-	var refusals []error
+	var failures []error
 	for _, viewURL := range request.ViewURLs {
-		err := export.DownloadExport(ctx, hostapi.NewClient(m.Network.HTTP(), viewURL), did)
+		view := hostapi.NewClient(m.Network.HTTP(), viewURL)
+		err := export.DownloadExport(ctx, view, did)
 		if err == nil {
 			continue
 		}
 		err = fmt.Errorf("download the repository of %s from the view %s: %w", did, viewURL, err)
 		if response, isResponse := errors.AsType[*xrpc.Error](err); !isResponse || response.Status != http.StatusBadRequest {
-			return "", err
+			return nil, err
 		}
-		refusals = append(refusals, err)
+		heads, headErr := view.GetHeads(ctx, []ids.DID{did})
+		if headErr != nil {
+			return nil, errors.Join(err, headErr)
+		}
+		failures, refusals = append(failures, err), append(refusals, viewRefusal{err, heads[0]})
 	}
-	if len(refusals) == len(request.ViewURLs) {
-		return "", errors.Join(refusals...)
+	if len(failures) == len(request.ViewURLs) && request.BackupDirectory == "" {
+		return nil, errors.Join(failures...)
 	}
-	return export.Directory, nil
+	return refusals, nil
 }
 
 // findAccountAtView also accepts an account that the credentials file lacks, by its DID or by a handle that the view knows.
@@ -124,14 +105,8 @@ func (m *Manager) findAccountAtView(ctx context.Context, viewURL string) (*crede
 			return nil, err
 		}
 	}
-	return m.findOrDescribeAccount(did)
-}
-
-// findOrDescribeAccount returns an account that is not stored if the credentials file lacks did.
-func (m *Manager) findOrDescribeAccount(did ids.DID) (*credentials.Account, error) {
-	file, err := m.Store.Read()
-	if err != nil {
-		return nil, err
+	if account, err = m.findNamedAccount(ctx, did); err != nil {
+		return nil, fmt.Errorf("the account that %s names: %w", viewURL, err)
 	}
-	return file.EnsureAccount(string(did)), nil
+	return account, nil
 }

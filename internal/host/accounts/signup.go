@@ -118,7 +118,7 @@ func newAccountExists(did ids.DID) error {
 	return xrpc.NewError(http.StatusBadRequest, "AccountExists", "this host already has an account for %s; sign in to it", did)
 }
 
-// authenticateExistingIdentity checks that the service token encoded is signed by the current key of didText.
+// authenticateExistingIdentity checks that the service token encoded is signed by the owner of didText.
 // It returns the zero Identity if didText is empty.
 func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, encoded string) (identity.Identity, error) {
 	var none identity.Identity
@@ -139,7 +139,7 @@ func (s *Service) authenticateExistingIdentity(ctx context.Context, didText, enc
 	if err != nil {
 		return none, err
 	}
-	if err := token.VerifySignature(existing.SigningKey); err != nil {
+	if err := s.verifyTokenOfOwner(ctx, token, existing.SigningKey); err != nil {
 		return none, err
 	}
 	if current := s.Store.GetRepo(existing.DID); current != nil && !current.IsDeleted() && !isReturnable(current) {

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -68,7 +70,7 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 	if data, key := input.Operation.Data, selectOfferedKey(account).DIDKey(); !s.namesThisHost(data) || data.SigningKey() != key {
 		return xrpc.InvalidRequest("the operation must name the host %s and the signing key %s, as getRecommendedDidCredentials does", s.PublicURL, key)
 	}
-	isFinal, err := s.catchUp(r.Context(), account, input.migrationOptions, input.Operation)
+	fetched, err := s.catchUp(r.Context(), account, input.migrationOptions, input.Operation)
 	if err != nil {
 		return err
 	}
@@ -79,7 +81,7 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 		return convertErrorAfterEffect(err)
 	}
 	_, err = s.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
-		if change.AnnounceIdentity = true; !isFinal { // The activation then asks the previous host again.
+		if change.AnnounceIdentity = true; !fetched.IsFinal { // The activation then asks the previous host again.
 			return nil
 		}
 		return change.Account.Apply(handover.PreviousHostFinished{})
@@ -88,16 +90,15 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 }
 
 // catchUp fetches the previous host's last commits, or fails. operation is the move that is about to be published, or nil.
-// isFinal is false if that host may still accept writes.
-func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migrationOptions, operation *plc.Operation) (isFinal bool, err error) {
+func (s *Service) catchUp(ctx context.Context, account *state.Repo, options migrationOptions, operation *plc.Operation) (fetched transfer.FetchResult, err error) {
 	if options.SkipPreviousHost || account.OtherHost() == "" || account.OtherHost() == s.PublicURL {
-		return true, nil
+		return transfer.FetchResult{IsFinal: true}, nil
 	}
 	move := transfer.Move{Host: account.OtherHost(), Key: account.OtherKey()}
 	if account.DID.IsPLC() {
 		history, err := s.FetchHistory(ctx, account.DID)
 		if err != nil {
-			return false, err
+			return fetched, err
 		}
 		move = s.findMove(account, history, operation)
 	}
@@ -145,10 +146,12 @@ func readOptionalJSON(r *http.Request, input any) error {
 	return nil
 }
 
-func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, account *state.Repo) (err error) {
+func (s *Service) activateAccount(w http.ResponseWriter, r *http.Request, account *state.Repo) (err error) {
 	var input struct {
 		migrationOptions
 		handover.Precondition
+		// LostRevs are the revisions that the source of the import has reported as lost.
+		LostRevs []hostapi.RevRange `json:"lostRevs"`
 	}
 	if err := readOptionalJSON(r, &input); err != nil {
 		return err
@@ -176,9 +179,10 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 			return err
 		}
 	}
+	var fetched transfer.FetchResult
 	// A recovery operation that restores the old key also disowns what the other host has written.
 	if isRecovery := account.PendingSigningKey().Defined() && key != account.PendingSigningKey(); o.IsNamed && !isRecovery {
-		if _, err := s.catchUp(r.Context(), account, input.migrationOptions, nil); err != nil {
+		if fetched, err = s.catchUp(r.Context(), account, input.migrationOptions, nil); err != nil {
 			return err
 		}
 	}
@@ -212,6 +216,9 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		if err := cmp.Or(recordWebOrigin(change), s.RetainRecentOperations(change.Command, account.Account, o.History)); err != nil {
 			return err
 		}
+		if err := transfer.InheritLostRevs(s.Store, change, input.LostRevs); err != nil {
+			return err
+		}
 		change.ClearIncomplete()
 		preferences.ClearMovers(change)
 		change.IsAssignment = true
@@ -220,7 +227,10 @@ func (s *Service) activateAccount(_ http.ResponseWriter, r *http.Request, accoun
 		change.SignHead = change.Current.IsFenced() || change.Current.RevisionFloor != 0
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, key, input.Precondition) })
 	})
-	return err
+	if err != nil || fetched.OmittedRev == 0 {
+		return err
+	}
+	return xrpc.WriteJSON(w, map[string]ids.TID{"omittedRev": fetched.OmittedRev})
 }
 
 // revokeFormerAccess ends the app passwords of an account that returns, and every session but that of r. Its owner may

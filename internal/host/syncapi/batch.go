@@ -151,11 +151,14 @@ func (s service) writeHeads(w http.ResponseWriter, input hostapi.DIDBatch) error
 		head, repo := &output.Heads[index], s.Store.GetRepo(did)
 		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
 			head.HasArrived = !repo.IsFenced()
-		} else if head.Active {
-			var err error
+		}
+		var err error
+		if head.Active {
 			if head.IsProvisional, err = s.losses.MayLackRev(repo, knownRevs[did]); err != nil {
 				return err
 			}
+		}
+		if repo != nil && !repo.IsDeleted() { // An inactive account can be backed up or moved.
 			if head.LastImport, err = s.Store.ReadLastImport(did); err != nil {
 				return err
 			}
@@ -166,7 +169,11 @@ func (s service) writeHeads(w http.ResponseWriter, input hostapi.DIDBatch) error
 			if err != nil {
 				return err
 			}
-			head.LostRevs = append(head.LostRevs, skipped...)
+			inherited, err := s.Store.ReadInheritedRevs(did)
+			if err != nil {
+				return err
+			}
+			head.LostRevs = append(append(inherited, head.LostRevs...), skipped...)
 		}
 	}
 	return xrpc.WriteJSON(w, output)

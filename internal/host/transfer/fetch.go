@@ -78,56 +78,69 @@ type fetcher struct {
 	move   Move
 }
 
+// FetchResult describes the previous host after FetchRemainingCommits.
+type FetchResult struct {
+	// IsFinal is false if it may accept further writes.
+	IsFinal bool
+	// OmittedRev, if set, is its revision, whose last commits follow the move and were not adopted.
+	OmittedRev ids.TID
+}
+
 // FetchRemainingCommits brings an incoming account up to the head of its previous host, with the blobs. It fails rather
-// than lose an acknowledged write. isFinal is false if that host may accept further writes.
-func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, move Move) (isFinal bool, err error) {
+// than lose an acknowledged write.
+func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *state.Repo, move Move) (result FetchResult, err error) {
 	key, err := signing.ParseDIDKey(move.Key)
 	if err != nil || move.Host == "" {
-		return true, nil // There is no previous host whose commits could be verified.
+		return FetchResult{IsFinal: true}, nil // There is no previous host whose commits could be verified.
 	}
 	// An account that returns may never have been deactivated here.
 	account, err = b.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
 		return change.Account.Apply(handover.Deactivated{})
 	})
 	if err != nil {
-		return false, err
+		return result, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	f := fetcher{Backend: b, did: account.DID, client: hostapi.NewClient(b.Network.HTTP(), move.Host), key: key, move: move}
 	if f.client.XRPC.Header, err = buildSuccessorHeader(b, account, move.Host); err != nil {
-		return false, err
+		return result, err
 	}
-	latest, isFinal, err := f.fetchFinalRevision(ctx)
+	reported, isFinal, err := f.fetchFinalHead(ctx)
+	latest := reported.Rev
 	switch {
 	case xrpc.HasErrorName(err, handover.ErrorInvalidMove, handover.ErrorMoveInProgress, handover.ErrorRepoBehind):
-		return false, err
+		return result, err
 	case xrpc.HasErrorName(err, "RepoNotFound"):
 		b.Logger.Warn("the previous host does not have the account; continuing without it", "did", account.DID, "host", move.Host)
-		return true, ctx.Err()
+		return FetchResult{IsFinal: true}, ctx.Err()
 	case err != nil:
-		return false, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
+		return result, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
 			"%s did not report its last revision (%v); try again, or import an export and send skipPreviousHost=true", move.Host, err)
 	}
 	if err := f.fetchCommits(ctx, account, latest); err != nil && !f.lacksOnlyLaterCommits(ctx, err) {
 		if err := f.recordReportedRev(latest); err != nil {
-			return false, err
+			return result, err
 		}
-		return false, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+		return result, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 			"%s has revision %s, which could not be fetched (%v); import a new export, or send skipPreviousHost=true to go on without it",
 			move.Host, latest, err)
 	}
-	_, err = b.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
-		return recordPendingImport(b, change, change.Current.Commit, min(latest, change.Current.Rev))
+	account, err = b.Mutate(mutation.ByHost(account.DID), func(change *commit.Change) error {
+		return cmp.Or(recordPendingImport(b, change, change.Current.Commit, min(latest, change.Current.Rev)), InheritLostRevs(b.Store, change, reported.ListLostRevs()))
 	})
 	if err != nil {
-		return false, err
+		return result, err
 	}
 	if err := blobs.FetchMissingBlobs(ctx, b, account.DID, f.client.XRPC); err != nil {
-		return false, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
+		return result, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
 			"a blob could not be copied from %s (%v); try again, upload those of listMissingBlobs, or send skipPreviousHost=true", move.Host, err)
 	}
-	return isFinal, nil
+	if result.IsFinal = isFinal; latest > account.Rev {
+		result.OmittedRev = latest
+		b.Logger.Warn("the previous host has commits that follow the move, and they are not adopted", "did", account.DID, "host", move.Host, "rev", latest)
+	}
+	return result, nil
 }
 
 // buildSuccessorHeader signs with the key that this host offers for the move.
@@ -166,15 +179,15 @@ func (f fetcher) fetchCommits(ctx context.Context, account *state.Repo, latest i
 	return err
 }
 
-// fetchFinalRevision first stops the previous host's writes, if that host can.
-func (f fetcher) fetchFinalRevision(ctx context.Context) (rev ids.TID, isFenced bool, err error) {
+// fetchFinalHead first stops the previous host's writes, if that host can.
+func (f fetcher) fetchFinalHead(ctx context.Context) (head hostapi.SignedHead, isFenced bool, err error) {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if isFenced, err = f.fenceSource(probeContext); err != nil {
-		return 0, false, err
+		return head, false, err
 	}
-	rev, err = f.fetchRevision(ctx)
-	return rev, isFenced, err
+	head, err = f.fetchHead(ctx)
+	return head, isFenced, err
 }
 
 // FetchRevision returns the revision of did on the host at hostURL, whatever the account's status there.
@@ -184,30 +197,31 @@ func FetchRevision(ctx context.Context, b *backend.Backend, did ids.DID, hostURL
 		return 0, err
 	}
 	defer release()
-	return fetcher{Backend: b, did: did, client: hostapi.NewClient(b.Network.HTTP(), hostURL), move: Move{Host: hostURL}}.fetchRevision(ctx)
+	head, err := fetcher{Backend: b, did: did, client: hostapi.NewClient(b.Network.HTTP(), hostURL), move: Move{Host: hostURL}}.fetchHead(ctx)
+	return head.Rev, err
 }
 
-// fetchRevision prefers the extension, which also reports the revision of a deactivated repository.
-func (f fetcher) fetchRevision(ctx context.Context) (ids.TID, error) {
+// fetchHead prefers the extension, which also reports the revision of a deactivated repository. A standard host's head has only Rev.
+func (f fetcher) fetchHead(ctx context.Context) (head hostapi.SignedHead, _ error) {
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	heads, err := f.client.GetHeads(probeContext, []ids.DID{f.did})
 	switch {
 	case hostapi.IsUnsupported(err):
 		latest, err := f.client.GetLatestCommit(probeContext, f.did)
-		if xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown", "RepoSuspended") {
-			latest.Rev, err = f.findListedRevision(ctx, err)
+		if head.Rev = latest.Rev; xrpc.HasErrorName(err, "RepoDeactivated", "RepoTakendown", "RepoSuspended") {
+			head.Rev, err = f.findListedRevision(ctx, err)
 		}
-		return latest.Rev, err
+		return head, err
 	case err != nil:
-		return 0, err
+		return head, err
 	case heads[0].Status == hostapi.StatusDesynchronized:
-		return 0, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
+		return head, xrpc.NewError(http.StatusBadRequest, handover.ErrorRepoBehind,
 			"%s lost the last commits of %s in a restore; import an export that has them, or give them up, and send skipPreviousHost=true", f.move.Host, f.did)
 	case heads[0].Rev == 0:
-		return 0, state.NewRepoNotFound(string(f.did))
+		return head, state.NewRepoNotFound(string(f.did))
 	}
-	return heads[0].Rev, nil
+	return heads[0], nil
 }
 
 // fenceSource announces the move, or has the previous host read a published one at once.

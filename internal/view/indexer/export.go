@@ -49,6 +49,9 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 	}
 	if account.Commit.Defined() {
 		head.Rev, head.Commit = account.Rev, account.Commit
+		for _, lost := range account.LostRevs.ListRanges() {
+			head.LostRevs = append(head.LostRevs, hostapi.RevRange(lost))
+		}
 	}
 	switch {
 	case account.Status == hostapi.StatusTakendown:

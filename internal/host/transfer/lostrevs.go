@@ -1,0 +1,33 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
+)
+
+// InheritLostRevs makes change keep the revisions that an imported repository had lost elsewhere, and those that the
+// previous import has skipped, whose record the next commit replaces. It does nothing without a pending import.
+//
+// Only ranges below the imported head count. The import itself skips those above it, and has undone a loss that
+// contains it. So no caller can make views refuse a revision that this host signs later.
+func InheritLostRevs(store *state.Store, change *commit.Change, reported []hostapi.RevRange) error {
+	if change.Current.RevisionFloor == 0 {
+		return nil
+	}
+	stored, storedErr := store.ReadInheritedRevs(change.DID)
+	previous, err := store.ReadLastImport(change.DID)
+	if err := cmp.Or(storedErr, err); err != nil {
+		return err
+	}
+	ranges := slices.DeleteFunc(slices.Concat(stored, previous.ListSkippedRevs(), reported), func(revs hostapi.RevRange) bool {
+		return revs.Last >= change.Current.Rev
+	})
+	if ranges = hostapi.MergeRevRanges(ranges); !slices.Equal(ranges, stored) {
+		change.SetInheritedRevs(ranges)
+	}
+	return nil
+}
