@@ -99,7 +99,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain, RelayURLs: config.RelayURLs,
 		Auth:      auth.New(store, committer.Clock.Now),
 		Passwords: password.NewHasher(config.UsesWeakPasswordHash),
-		Client:    directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL),
+		Client:    directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL, config.RelayURLs),
 	}
 	b.Mutator = mutation.New(node.PublicURL, store, committer, b.Auth, b.Client)
 	b.Admin = administration.Register(node, store, committer.Clock)
@@ -190,6 +190,7 @@ func (h *Host) lead(ctx context.Context) error {
 		run      func(context.Context) error
 	}{
 		{"following the directory", time.Second, watcher.Poll},
+		{"following the relays' copies of the directory", time.Second, h.identities.FenceRelayedDepartures},
 		{"completing key rotations", time.Second, h.identities.CompleteRotations},
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},

@@ -110,3 +110,13 @@ func TestUnprovenEarlierCommitIsRefusedUntilAnImportHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestActivationNamesTheRevisionThatItOmits(t *testing.T) {
+	a, _ := startIgnoredMove(t, false, false)
+	a.publishAndKeepPosting()
+	var output struct{ OmittedRev string }
+	a.check(a.destination.Client.Procedure(t.Context(), activateAccount, nil, &output))
+	if expected := a.host.Service.GetBackend().Store.GetRepo(a.source.DID).Rev.String(); output.OmittedRev != expected {
+		t.Errorf("omittedRev = %q, expected %s", output.OmittedRev, expected)
+	}
+}

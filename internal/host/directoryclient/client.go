@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
@@ -40,13 +41,21 @@ type Client struct {
 	submissions    *semaphore.Weighted
 	webResolutions singleflight.Group
 	lease          updateLease
+	relays         []plc.Client // Of their copies of the log.
+	relayed        relayedLog
+	relayWarnings  rate.Sometimes
 	// directoryKeyCheckedAt is the start of the last successful CheckDirectoryKey.
 	directoryKeyCheckedAt atomic.Pointer[time.Time]
 }
 
-// New returns a Client of the directory at directoryURL.
-func New(node *daemon.Node, store *state.Store, now func() time.Time, directoryURL string) *Client {
+// New returns a Client of the directory at directoryURL, whose log the relays at relayURLs copy.
+func New(node *daemon.Node, store *state.Store, now func() time.Time, directoryURL string, relayURLs []string) *Client {
+	var relays []plc.Client
+	for _, relayURL := range relayURLs {
+		relays = append(relays, plc.Client{HTTP: node.Network.HTTP(), BaseURL: relayURL + plc.CopyPathPrefix})
+	}
 	return &Client{
+		relays: relays, relayWarnings: rate.Sometimes{Interval: time.Minute},
 		Resolver: identity.NewResolver(node.Network, directoryURL), Directory: plc.Client{HTTP: node.Network.HTTP(), BaseURL: directoryURL},
 		node: node, store: store, now: now, submissions: semaphore.NewWeighted(maxConcurrentSubmissions),
 	}

@@ -34,8 +34,12 @@ func (c *Client) CheckDirectoryKey(ctx context.Context) error {
 	return err
 }
 
+func (c *Client) buildDirectoryKeyKey() []byte {
+	return state.MetadataKey("directory key " + c.Directory.BaseURL)
+}
+
 func (c *Client) compareDirectoryKey(ctx context.Context) error {
-	rowKey := state.MetadataKey("directory key " + c.Directory.BaseURL)
+	rowKey := c.buildDirectoryKeyKey()
 	knownKey, err := c.store.ReadRow(rowKey)
 	if err != nil || knownKey == nil && c.HasStandardDirectory() {
 		return err

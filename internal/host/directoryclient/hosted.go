@@ -1,6 +1,7 @@
 package directoryclient
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -18,21 +19,34 @@ func (c *Client) CheckStillHosted(ctx context.Context, did ids.DID) error {
 		return c.checkWebIdentity(ctx, did)
 	}
 	if isUpdated, err := c.hasUncheckedUpdate(ctx, did); !isUpdated {
-		return err
+		return cmp.Or(c.checkRelayedDeparture(did), err)
 	}
 	if account := c.store.GetRepo(did); account == nil || account.IsDeleted() || account.IsFenced() {
 		return nil
 	}
 	checkedAt := time.Now()
 	resolved, err := c.resolveAfter(ctx, did, checkedAt)
-	if err != nil { // Writes continue without the directory.
-		return ctx.Err()
+	if err != nil { // Writes continue without the directory, if a relay answers in its place.
+		err = c.ReadRelayCopies(ctx)
+		return cmp.Or(c.checkRelayedDeparture(did), ctx.Err(), err)
 	}
 	if resolved.Host != c.node.PublicURL {
-		return xrpc.NewError(http.StatusBadRequest, "AccountMigrated", "the DID document of %s names the host %q; write to that host", did, resolved.Host)
+		return newMigratedError(did, resolved.Host)
 	}
 	c.ForgetUpdates(did, checkedAt)
 	return nil
+}
+
+func (c *Client) checkRelayedDeparture(did ids.DID) error {
+	departure, isFound, err := c.FindDeparture(did)
+	if isFound {
+		return newMigratedError(did, departure.Data.Host())
+	}
+	return err
+}
+
+func newMigratedError(did ids.DID, hostURL string) error {
+	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated", "the DID document of %s names the host %q; write to that host", did, hostURL)
 }
 
 // checkWebIdentity refuses a write of a did:web account unless a document that was requested after the call names this

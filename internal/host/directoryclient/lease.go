@@ -17,7 +17,7 @@ const (
 	leaseDuration = plc.MoveDelay * 19 / 20
 	// leaseRenewalInterval is the minimum time between the reads that writes cause.
 	leaseRenewalInterval = plc.MoveDelay * 2 / 5
-	// leaseRenewalTimeout is how long writes wait for the directory. They then continue without it.
+	// leaseRenewalTimeout is how long writes wait for the directory. They then ask the relays.
 	leaseRenewalTimeout = time.Second
 	// unreachableTimeout replaces leaseRenewalTimeout until the directory responds again. Two such reads fit in
 	// leaseDuration, so frequent writes do not wait.
@@ -41,8 +41,12 @@ type updateLease struct {
 	startedAt, renewedAt time.Time // The starts of the latest complete or failed read, and of the latest renewal.
 	isRenewing           bool
 	isUnreachable        bool
-	isStandardDirectory  bool
-	probedAt             time.Time // When the directory was last asked for its extension.
+	// hasFailed is set while the last renewal did not reach the directory, and relayErr if it did not reach a relay either.
+	hasFailed           bool
+	relayErr            error
+	answeredAt          time.Time // Of the directory's last page.
+	isStandardDirectory bool
+	probedAt            time.Time // When the directory was last asked for its extension.
 	// checkedInBacklog is not nil while a standard directory has updates that no read has returned. It holds the accounts
 	// whose identity has been checked instead.
 	checkedInBacklog map[ids.DID]struct{}
@@ -93,6 +97,7 @@ func (c *Client) ListUpdatedDIDs(ctx context.Context, afterSeq int64) (plc.Updat
 		}
 	}
 	l.hasCursor, l.isUnreachable, l.isStandardDirectory = true, false, page.IsFromExport
+	l.hasFailed, l.relayErr, l.answeredAt = false, nil, time.Now()
 	if page.IsFromExport && page.IsFull && l.checkedInBacklog == nil {
 		l.checkedInBacklog = make(map[ids.DID]struct{})
 	}
@@ -129,8 +134,16 @@ func (c *Client) HasStandardDirectory() bool {
 	return c.lease.isStandardDirectory
 }
 
+// HasRecentUpdates reports whether the directory is a standard one, or has answered one of the last two periodic polls.
+func (c *Client) HasRecentUpdates() bool {
+	c.lease.mutex.Lock()
+	defer c.lease.mutex.Unlock()
+	return c.lease.isStandardDirectory || !c.lease.hasFailed && time.Since(c.lease.answeredAt) < 2*time.Second
+}
+
 // ForgetUpdates is called once the account agrees with an identity that was requested at checkedAt.
 func (c *Client) ForgetUpdates(did ids.DID, checkedAt time.Time) {
+	c.forgetDeparture(did)
 	c.lease.mutex.Lock()
 	defer c.lease.mutex.Unlock()
 	if c.lease.updatedAt[did].Before(checkedAt) {
@@ -142,7 +155,7 @@ func (c *Client) ForgetUpdates(did ids.DID, checkedAt time.Time) {
 }
 
 // hasUncheckedUpdate reports whether did may have a move that the directory acknowledged before the call, and that has not
-// fenced the account. It is false while the directory is unreachable.
+// fenced the account. It is false while the directory is unreachable, and fails if the relays are too.
 func (c *Client) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, error) {
 	l, arrival := &c.lease, time.Now()
 	for {
@@ -158,7 +171,7 @@ func (c *Client) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, err
 			if l.isUnreachable {
 				timeout = unreachableTimeout
 			}
-			go c.renewLease(l.cursor, l.hasCursor, timeout, l.getChangedChannel())
+			go c.renewLease(l.cursor, l.hasCursor, l.hasFailed, timeout, l.getChangedChannel())
 		}
 		if !mustWait {
 			defer l.mutex.Unlock()
@@ -167,7 +180,7 @@ func (c *Client) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, err
 				_, isChecked := l.checkedInBacklog[did]
 				isUpdated = !isChecked
 			}
-			return isUpdated && !l.isUnreachable, nil
+			return isUpdated && !l.isUnreachable && l.relayErr == nil, l.relayErr
 		}
 		changed := l.getChangedChannel()
 		l.mutex.Unlock()
@@ -179,8 +192,14 @@ func (c *Client) hasUncheckedUpdate(ctx context.Context, did ids.DID) (bool, err
 	}
 }
 
-// renewLease ends within timeout. Without a cursor, it waits for the leader's first poll.
-func (c *Client) renewLease(cursor int64, hasCursor bool, timeout time.Duration, changed <-chan struct{}) {
+// renewLease gives the directory timeout, and reads the relays if it fails. Without a cursor, it waits for the leader's first poll.
+func (c *Client) renewLease(cursor int64, hasCursor, hadFailed bool, timeout time.Duration, changed <-chan struct{}) {
+	relayContext, cancelRelays := context.WithCancel(context.Background())
+	defer cancelRelays()
+	readRelays := sync.OnceValue(func() error { return c.ReadRelayCopies(relayContext) })
+	if hadFailed { // Two waits in sequence would outlast the lease.
+		go readRelays()
+	}
 	ctx, cancel := activetime.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var err error
@@ -193,9 +212,17 @@ func (c *Client) renewLease(cursor int64, hasCursor bool, timeout time.Duration,
 			err = ctx.Err()
 		}
 	}
+	hasTimedOut := err != nil && ctx.Err() != nil
+	var relayErr error
+	if err != nil {
+		relayErr = readRelays()
+	}
 	c.lease.mutex.Lock()
 	defer c.lease.mutex.Unlock()
-	c.lease.isRenewing, c.lease.isUnreachable = false, err != nil && ctx.Err() != nil
+	if c.lease.answeredAt.After(c.lease.renewedAt) { // The periodic poll has succeeded meanwhile.
+		relayErr = nil
+	}
+	c.lease.isRenewing, c.lease.isUnreachable, c.lease.hasFailed, c.lease.relayErr = false, hasTimedOut, err != nil, relayErr
 	// A directory that is down acknowledges no move within plc.MoveDelay either.
 	if err != nil && c.lease.renewedAt.After(c.lease.startedAt) {
 		c.lease.startedAt = c.lease.renewedAt

@@ -12,7 +12,7 @@ import (
 )
 
 // An account can leave while its host is stopped, paused or without a quorum. So a member serves repositories only if
-// the leader has recently read the directory's updates, or has failed to.
+// the leader has recently read the directory's updates, or has failed to and has asked the relays.
 
 const (
 	catchUpPath = "/_host/directory-catch-up"
@@ -75,6 +75,7 @@ func (s *Service) serveCatchUp(w http.ResponseWriter, r *http.Request) error {
 	if err := c.waitForPoll(r.Context()); err != nil {
 		return err
 	}
+	_ = s.FenceRelayedDepartures(r.Context()) // Reads continue without the relays, and the periodic task reports a failure.
 	var did ids.DID
 	if account, err := s.Store.FindRepo(r.URL.Query().Get("repo")); err == nil {
 		did = account.DID

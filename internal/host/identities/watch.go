@@ -108,6 +108,7 @@ func (w *Watcher) saveCursor(ctx context.Context, verified []directoryclient.Ope
 	command := state.Command{Durability: state.Recoverable}
 	command.Set(state.DirectoryCursorKey, strconv.AppendInt(nil, w.cursor, 10))
 	command.Set(cursorDigestKey, []byte(w.digest))
+	w.service.AddAnchor(ctx, &command, w.cursor)
 	for _, id := range verified {
 		id.MarkVerified(&command)
 	}
