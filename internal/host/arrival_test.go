@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,8 @@ import (
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/netclient"
 )
 
 // arrival is an account that has been imported on its new host.
@@ -256,4 +259,37 @@ func TestBlobThatTheOldHostHidesDoesNotStopAMove(t *testing.T) {
 	a.check(a.importArchive(a.destination, a.export(a.source)))
 	a.check(a.submitMove(a.destination, a.signOwnMove()))
 	a.expectActivation(nil, 2)
+}
+
+func TestRotationKeyCreatesAnIncomingAccountOnlyWhileItCanMoveIt(t *testing.T) {
+	a := startArrival(t)
+	account, replacedKey := a.signUpWithKey("carol")
+	currentKey := signing.GenerateK256()
+	a.publishUpdate(account, replacedKey, func(data plc.Data) plc.Data { return data.WithRotationKeys(currentKey.Public()) })
+	createAccount := func(key signing.PrivateKey) error {
+		token, err := servicetoken.Sign(servicetoken.Claims{
+			Issuer: account.DID, Audience: netclient.WebDID(a.newHost.URL), Method: "com.atproto.server.createAccount", ExpiresAt: time.Now().Add(time.Minute).Unix(),
+		}, key)
+		a.check(err)
+		_, err = a.newHost.OpenSession(t.Context(), "com.atproto.server.createAccount", token, object{"did": account.DID, "handle": a.newHost.FormatHandle("carol")})
+		return err
+	}
+	a.expectError(createAccount(signing.GenerateK256()), "BadJwtSignature")
+	a.expectError(createAccount(replacedKey), "BadJwtSignature")
+	a.check(createAccount(currentKey))
+}
+
+func TestMoveWithStandardMethodsKeepsTheLostRevisions(t *testing.T) {
+	a := startArrival(t)
+	lost := hostapi.RevRange{First: 5, Last: 9}
+	command := state.Command{DID: a.source.DID}
+	command.SetInheritedRevs([]hostapi.RevRange{lost})
+	command.DID = ""
+	a.check(a.host.Service.GetBackend().Store.Execute(t.Context(), &command))
+	a.check(a.submitMove(a.destination, a.signOwnMove()))
+	a.expectActivation(object{"lostRevs": []hostapi.RevRange{{First: 20, Last: 1 << 62}}}, 1)
+	heads, err := a.newHost.API.GetHeads(t.Context(), []ids.DID{a.source.DID})
+	if a.check(err); !slices.Equal(heads[0].LostRevs, []hostapi.RevRange{lost}) {
+		t.Errorf("lostRevs = %v, expected only %v", heads[0].LostRevs, lost)
+	}
 }

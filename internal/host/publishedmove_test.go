@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,8 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/scrape"
 )
 
 // startIgnoredMove returns an imported account whose old host will never learn of a move. That host looks like a standard one
@@ -68,11 +71,25 @@ func TestActivationFinishesWhileThePreviousHostKeepsSigning(t *testing.T) {
 	}
 }
 
+// waitForSubscription returns once the relay receives the host's stream. Its first subscription starts at the live end,
+// possibly after its backfill, and from a standard host it fetches the commits in between only as an export.
+func (a arrival) waitForSubscription() {
+	daemontest.WaitUntil(a, "the host has sent a frame", func() error {
+		a.post(a.alice)
+		metrics, err := scrape.Fetch(a.Context(), a.host.API.XRPC.HTTP, a.host.URL)
+		if err == nil && metrics.Sum("mumble_stream_sent_frames_total") == 0 {
+			return errors.New("it has sent none")
+		}
+		return err
+	})
+}
+
 func TestActivationAdoptsTheCommitsThatARelayAcceptedBeforeTheMove(t *testing.T) {
 	for _, isStandard := range []bool{false, true} {
 		t.Run(fmt.Sprint("isStandard=", isStandard), func(t *testing.T) {
 			a, relay := startIgnoredMove(t, isStandard, true)
 			a.waitForRelay(relay, a.source.DID, a.host.Service.GetBackend().Store.GetRepo(a.source.DID).Commit)
+			a.waitForSubscription()
 			a.waitForRelay(relay, a.source.DID, a.post(a.source).Commit.CID)
 			a.publishAndKeepPosting()
 			a.expectActivation(nil, 2)

@@ -30,9 +30,11 @@ export async function takeDownAccount({ hostUrl, did }) {
   await callXrpc(hostUrl, 'com.atproto.admin.updateSubjectStatus', { input: { subject: { did }, takedown: { applied: true } }, token })
 }
 
-export async function takeDownRecordInView({ uri, cid }) {
+export const takeDownRecordInView = (record) => takeDownRecord(viewUrl, record)
+
+export async function takeDownRecord(serviceUrl, { uri, cid }) {
   const token = readFileSync(adminTokenFile, 'utf8').trim()
-  await callXrpc(viewUrl, 'com.atproto.admin.updateSubjectStatus', { input: { subject: { $type: 'com.atproto.repo.strongRef', uri, cid }, takedown: { applied: true } }, token })
+  await callXrpc(serviceUrl, 'com.atproto.admin.updateSubjectStatus', { input: { subject: { $type: 'com.atproto.repo.strongRef', uri, cid }, takedown: { applied: true } }, token })
 }
 
 // Returns once the view has the account's current revision.

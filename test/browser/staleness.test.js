@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { findButton, findLink, findPost, formatThreadRoute, holdRequests, openClient, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createPost, createRecords, listRecords, takeDownRecordInView, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, listRecords, takeDownRecord, takeDownRecordInView, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
 
 const [LIKES, FOLLOWS] = ['app.bsky.feed.like', 'app.bsky.graph.follow']
 const waitForWrites = (page) => page.locator('button[aria-busy]').waitFor({ state: 'detached' })
@@ -200,6 +200,18 @@ test('an undo removes a duplicate that the view has taken down', async (t) => {
   const page = await openClient(t, { account, route: `#/profile/${author.did}` })
   await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
   await waitUntil(async () => assert.deepEqual(await listRecords(account, FOLLOWS), []))
+})
+
+test('an undo removes a duplicate that the host has taken down', async (t) => {
+  const [account, author] = await Promise.all([createAccount('hiddenundoer'), createAccount('hiddenundone')])
+  const [hidden] = await createRecords(account, FOLLOWS, Array(2).fill({ subject: author.did }))
+  await Promise.all([takeDownRecordInView(hidden), takeDownRecord(account.hostUrl, hidden)])
+  const page = await openClient(t, { account, route: `#/profile/${author.did}` })
+  await findButton(page.locator('main'), `Unfollow @${author.handle}`).click()
+  await waitUntil(async () => {
+    const { records, takendown = [] } = await callXrpc(account.hostUrl, `com.atproto.repo.listRecords?repo=${account.did}&collection=${FOLLOWS}`)
+    assert.deepEqual([...records, ...takendown], [])
+  })
 })
 
 test('an unlike removes a duplicate that the view has taken down', async (t) => {

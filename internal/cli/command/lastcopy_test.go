@@ -271,6 +271,14 @@ func TestMoveKeepsAnEarlierDownloadWithALostWrite(t *testing.T) {
 	expectFileWithContent(t, u.configDirectory, "lost post", true)
 }
 
+func TestReturnKeepsTheLostWriteOfTheEarlierStay(t *testing.T) {
+	u := startMovingUser(t)
+	u.losePost(func() {})
+	u.expect(0, "is kept", "account", "migrate", "--to", u.hosts[0].URL)
+	u.expectPosts(0, "first")
+	expectFileWithContent(t, u.configDirectory, "lost post", true)
+}
+
 func TestLostRevisionsTravelWithTheRepository(t *testing.T) {
 	for _, source := range []string{"host", "backup", "view"} {
 		t.Run(source, func(t *testing.T) {

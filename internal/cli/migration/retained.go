@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -25,6 +26,9 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 	}
 	status, err := fetchStatus(ctx, m.destination)
 	if err != nil {
+		return err
+	}
+	if err := m.saveLostCopy(ctx, status); err != nil {
 		return err
 	}
 	if m.Source != nil {
@@ -50,6 +54,19 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 		return nil
 	}
 	return m.saveNewerCopy(ctx, head)
+}
+
+// saveLostCopy downloads the new host's copy if a recovery has given up its last writes, which nothing else may have.
+func (m *migration) saveLostCopy(ctx context.Context, status accountStatus) error {
+	lostRevs, err := m.openBackup().ReadLostRevs()
+	if rev, _ := ids.ParseTID(status.RepoRev); err != nil || status.IndexedRecords == 0 || !hostapi.ContainsRev(lostRevs, rev) {
+		return err
+	}
+	if _, err := m.openOtherCopy().Update(ctx, m.destination); err != nil {
+		return fmt.Errorf("the new host has writes of an earlier stay that the account lacks, which could not be saved: %w", err)
+	}
+	m.addWarning("the backup %s is kept, because it has writes of the earlier stay on %s that the account had lost", m.OtherCopyDirectory, m.state.Destination.Host)
+	return m.SaveState(m.state)
 }
 
 // checkSourceIsNotBehind detects a restore of the old host whose loss that host does not report. status is the new host's.

@@ -3,7 +3,8 @@
 import { config } from '../api/config.js';
 import { resolveDid } from '../api/identity.js';
 import { callHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
-import { XrpcError, hasErrorCode, iteratePages, sendXrpc } from '../api/xrpc.js';
+import { addToTid } from '../api/syntax.js';
+import { XrpcError, callXrpc, hasErrorCode, iteratePages, sendXrpc } from '../api/xrpc.js';
 import { computeSha256, formatCid } from '../proof/encoding.js';
 
 export const TRANSFER_TIMEOUT_MS = 10 * 60_000;
@@ -87,6 +88,16 @@ async function fetchRepositoryAndBlobList() {
   throw new Error('Your account kept changing during the backup. Try again.');
 }
 
+/** Returns the ranges of revisions that restores and moves have lost, which a recovery passes to the new host. A standard host reports none. */
+async function fetchLostRevs() {
+  const { did, hostUrl } = requireSession();
+  const { heads: [{ lostRevs = [], lastImport } = {}] = [] } = await callXrpc(hostUrl, 'social.mumble.sync.getHeads', { input: { dids: [did] } }).catch((error) => {
+    if (error instanceof XrpcError && [400, 401, 404, 405, 501].includes(error.status)) return {};
+    throw error;
+  });
+  return lastImport ? [...lostRevs, { first: addToTid(lastImport.rev, 1n), last: addToTid(lastImport.nextRev, -1n) }] : lostRevs;
+}
+
 async function isDeactivated() {
   const { status } = await callHost('com.atproto.sync.getRepoStatus', { parameters: { did: requireSession().did } }).catch(() => ({ status: 'unknown' }));
   if (!status || status === 'deactivated') return Boolean(status);
@@ -110,6 +121,8 @@ export async function createBackup(reportProgress) {
     ['repo.car', repository],
     ['preferences.json', new Blob([JSON.stringify(await callHost('app.bsky.actor.getPreferences'))])],
   ]);
+  const lostRevs = await fetchLostRevs();
+  if (lostRevs.length > 0) files.set('lost-revisions.json', new Blob([JSON.stringify(lostRevs)]));
   if (await isDeactivated()) files.set('deactivated', new Blob());
   let missingCount = 0;
   for (const [index, cid] of cids.entries()) {

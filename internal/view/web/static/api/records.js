@@ -1,8 +1,11 @@
 // Writes to the user's repository.
 
+import { readCar } from '../proof/car.js';
+import { decodeCbor } from '../proof/cbor.js';
+import { findRecord as findRecordInTree } from '../proof/mst.js';
 import { detectFacets } from './facets.js';
 import { resolveDid } from './identity.js';
-import { callHost, requireSession } from './session.js';
+import { callHost, requireSession, sendToHost } from './session.js';
 import { POST_COLLECTION, generateTid, namesList, parseAtUri } from './syntax.js';
 import { queryView } from './view.js';
 import { retryWrite, writeRecord } from './writes.js';
@@ -57,9 +60,21 @@ async function findOwnRecord(relation, subject) {
 /** Reads the whole collection from the host. @param {string} collection @param {(value: any) => boolean} isMatch */
 export async function deleteMatchingRecords(collection, isMatch) {
   const repo = requireSession().did;
-  for await (const { records } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
+  for await (const { records, takendown = [] } of iteratePages((cursor) => callHost('com.atproto.repo.listRecords', { parameters: { repo, collection, cursor, limit: 100 } }))) {
     for (const record of records) if (isMatch(record.value)) await deleteRecord(record.uri, collection);
+    for (const uri of takendown) {
+      const record = await findHiddenRecord(collection, parseAtUri(uri).rkey);
+      if (record && isMatch(record.value)) await deleteRecord(uri, collection);
+    }
   }
+}
+
+/** Is findRecord for a record that the host has taken down. Only its proof has its content. @param {string} collection @param {string} rkey */
+async function findHiddenRecord(collection, rkey) {
+  const response = await sendToHost('com.atproto.sync.getRecord', { parameters: { did: requireSession().did, collection, rkey } });
+  const proof = await readCar(new Uint8Array(await response.arrayBuffer()));
+  const { cid } = findRecordInTree(proof, decodeCbor(proof.getBlock(proof.rootCid)).data, `${collection}/${rkey}`);
+  return cid ? { value: decodeCbor(proof.getBlock(cid)) } : undefined;
 }
 
 /** With more taken-down records than this, an undo lists their collection instead of reading each. */
@@ -73,8 +88,10 @@ async function deleteTakenDownRecords(collection, isMatch) {
   if (!records || cursor || records.length > MAX_TAKEDOWN_READS) return deleteMatchingRecords(collection, isMatch);
   for (const { path } of records) {
     const uri = `at://${did}/${path}`;
-    const record = await findRecord({ collection, rkey: parseAtUri(uri).rkey }).catch((error) => {
+    const { rkey } = parseAtUri(uri);
+    const record = await findRecord({ collection, rkey }).catch((error) => {
       if (!hasErrorCode(error, 'RecordTakendown')) throw error;
+      return findHiddenRecord(collection, rkey);
     });
     if (record && isMatch(record.value)) await deleteRecord(uri, collection);
   }

@@ -58,7 +58,16 @@ const TIDS_PER_MS = 1000 * 1024;
 
 /** Returns a random record key within the current millisecond. */
 export function generateTid() {
-  const value = BigInt(Date.now()) * BigInt(TIDS_PER_MS) + BigInt(Math.floor(Math.random() * TIDS_PER_MS));
+  return formatTid(BigInt(Date.now()) * BigInt(TIDS_PER_MS) + BigInt(Math.floor(Math.random() * TIDS_PER_MS)));
+}
+
+/** @param {string} tid @param {bigint} offset */
+export function addToTid(tid, offset) {
+  return formatTid([...tid].reduce((sum, digit) => sum * 32n + BigInt(TID_ALPHABET.indexOf(digit)), 0n) + offset);
+}
+
+/** @param {bigint} value */
+function formatTid(value) {
   return value.toString(32).padStart(TID_LENGTH, '0').replace(/./g, (digit) => TID_ALPHABET[parseInt(digit, 32)]);
 }
 
