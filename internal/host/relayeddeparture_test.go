@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -61,6 +62,12 @@ func startPartitionedHost(t *testing.T, isHanging bool) *partitionedHost {
 	t.Cleanup(relayGateway.Close)
 	p.restartWith(func() {
 		p.host.HostConfig.DirectoryURL, p.host.HostConfig.RelayURLs = gatewayURL, []string{relayGateway.URL}
+	})
+	daemontest.WaitUntil(t, "the host has stored the directory's tree", func() error {
+		if p.host.Service.GetBackend().LacksAnchor() {
+			return errors.New("it has none")
+		}
+		return nil
 	})
 	return p
 }

@@ -63,6 +63,12 @@ func (c *Client) buildAnchorKey() []byte {
 	return state.MetadataKey("directory anchor " + c.Directory.BaseURL)
 }
 
+// LacksAnchor reports whether the host has relays, and AddAnchor has yet to store a tree.
+func (c *Client) LacksAnchor() bool {
+	row, err := c.store.ReadRow(c.buildAnchorKey())
+	return row == nil && err == nil && len(c.relays) > 0 && !c.HasStandardDirectory()
+}
+
 // AddAnchor makes command store the directory's tree at seq, up to which every update has been reconciled. If the
 // directory does not report it, the earlier one stays.
 func (c *Client) AddAnchor(ctx context.Context, command *state.Command, seq int64) {

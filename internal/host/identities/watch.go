@@ -102,7 +102,8 @@ func (w *Watcher) noteProgress() {
 
 // saveCursor requires that every update up to the cursor has been reconciled.
 func (w *Watcher) saveCursor(ctx context.Context, verified []directoryclient.OperationID) error {
-	if hasChanged := w.cursor != w.savedSeq || w.digest != w.savedDigest; len(verified) == 0 && !(hasChanged && time.Since(w.savedAt) > cursorSaveInterval) {
+	needsAnchor := w.savedAt.IsZero() && w.service.LacksAnchor()
+	if hasChanged := w.cursor != w.savedSeq || w.digest != w.savedDigest || needsAnchor; len(verified) == 0 && !(hasChanged && time.Since(w.savedAt) > cursorSaveInterval) {
 		return nil
 	}
 	command := state.Command{Durability: state.Recoverable}
