@@ -6,6 +6,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,8 @@ type Config struct {
 	// BackupDirectory holds a backup or, with a Source, receives one.
 	BackupDirectory string
 	// OtherCopyDirectory receives a copy that is newer than the one being moved: that of the new host from an
-	// earlier stay, or that of a standard old host after the move.
+	// earlier stay, or that of a standard old host after the move. It also receives whatever the move would otherwise
+	// destroy. The default is beside BackupDirectory.
 	OtherCopyDirectory string
 	// LateWrites is the owner's choice after ErrLateWrites.
 	LateWrites LateWritePolicy
@@ -219,6 +221,7 @@ func newMigration(config Config, state State) (*migration, error) {
 	if config.OnPublished == nil {
 		config.OnPublished = func(*plc.Operation, time.Time) {}
 	}
+	config.OtherCopyDirectory = cmp.Or(config.OtherCopyDirectory, config.BackupDirectory+"-retained")
 	m := &migration{Config: config, state: state}
 	if config.Source == nil && m.openBackup().IsDeactivated() {
 		m.state.IsDeactivated = true
