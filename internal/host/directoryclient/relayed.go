@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -235,7 +236,8 @@ func (c *Client) FindDeparture(did ids.DID) (_ Departure, isFound bool, _ error)
 	if !isFound {
 		return departure, false, nil
 	}
-	if account := c.store.GetRepo(did); account == nil || account.IsDeleted() || account.IsFenced() && account.OtherHost() != "" {
+	account := c.store.GetRepo(did)
+	if account == nil || account.IsDeleted() || account.HasDeparted() || account.Phase() == handover.MigratingIn {
 		return departure, false, nil
 	}
 	// The copy can end before the account's arrival.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -28,6 +29,7 @@ type Service struct {
 	// operations has one unit acquired by each request that holds or waits for an account's lock.
 	operations *semaphore.Weighted
 	pollState  pollState
+	relayReads singleflight.Group
 }
 
 // Register adds the package's routes. viewURL, if not empty, resolves the handles of other hosts.

@@ -34,6 +34,7 @@ type pollState struct {
 	// The remaining fields are used on the leader. polledAt is the end of the last poll, and awaitingSince
 	// is the last progress of an unfinished one, or zero.
 	polledAt, awaitingSince time.Time
+	relaysReadAt            time.Time // The end of the last read of the relays in place of the directory.
 	// hasBacklog is set while a standard directory has unread updates, and hasCheckedWebIdentities once CheckWebIdentities has
 	// finished in this term. Until both are settled, checkedDIDs holds the accounts that reads have had reconciled.
 	hasBacklog, hasCheckedWebIdentities bool
@@ -75,7 +76,7 @@ func (s *Service) serveCatchUp(w http.ResponseWriter, r *http.Request) error {
 	if err := c.waitForPoll(r.Context()); err != nil {
 		return err
 	}
-	_ = s.FenceRelayedDepartures(r.Context()) // Reads continue without the relays, and the periodic task reports a failure.
+	s.waitForRelayRead(r.Context())
 	var did ids.DID
 	if account, err := s.Store.FindRepo(r.URL.Query().Get("repo")); err == nil {
 		did = account.DID

@@ -3,6 +3,7 @@ package identities
 import (
 	"context"
 	"errors"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -15,11 +16,23 @@ func (s *Service) FenceRelayedDepartures(ctx context.Context) error {
 	if s.HasRecentUpdates() {
 		return nil
 	}
-	err := s.ReadRelayCopies(ctx)
-	for _, did := range s.ListDepartures() {
-		err = errors.Join(err, s.fenceRelayedDeparture(ctx, did))
-	}
+	_, err, _ := s.relayReads.Do("", func() (any, error) {
+		err := s.ReadRelayCopies(ctx)
+		for _, did := range s.ListDepartures() {
+			err = errors.Join(err, s.fenceRelayedDeparture(ctx, did))
+		}
+		s.pollState.update(func() { s.pollState.relaysReadAt = time.Now() })
+		return nil, err
+	})
 	return err
+}
+
+// waitForRelayRead is FenceRelayedDepartures for a read, which does not wait while the periodic task runs.
+func (s *Service) waitForRelayRead(ctx context.Context) {
+	var isRecent bool
+	if s.pollState.update(func() { isRecent = time.Since(s.pollState.relaysReadAt) < catchUpValidity }); !isRecent {
+		_ = s.FenceRelayedDepartures(context.WithoutCancel(ctx)) // Reads continue without the relays, and that task reports a failure.
+	}
 }
 
 func (s *Service) fenceRelayedDeparture(ctx context.Context, did ids.DID) error {
