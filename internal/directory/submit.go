@@ -3,7 +3,6 @@ package directory
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"time"
 
@@ -190,7 +189,7 @@ func (d *Directory) propose(ctx context.Context, proposed *command) error {
 // proposeUntilArchived is propose for a command of the leader's own, which waits out an outage of the archive.
 func (d *Directory) proposeUntilArchived(ctx context.Context, proposed *command) error {
 	err := d.propose(ctx, proposed)
-	for errors.Is(err, replication.ErrArchiveUnavailable) && syncutil.Sleep(ctx, copyRetryDelay, nil) == nil {
+	for replication.IsArchiveRefusal(err) && syncutil.Sleep(ctx, copyRetryDelay, nil) == nil {
 		err = d.propose(ctx, proposed)
 	}
 	return err

@@ -3,7 +3,6 @@ package directory
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -106,7 +105,7 @@ func (d *Directory) closeMillisecond(ctx context.Context) (closedMs int64, err e
 	})
 	for _, proposal := range pending {
 		// A submission that the archive did not take is never applied.
-		if _, err := proposal.Wait(ctx); err != nil && !errors.Is(err, replication.ErrArchiveUnavailable) {
+		if _, err := proposal.Wait(ctx); err != nil && !replication.IsArchiveRefusal(err) {
 			return 0, cmp.Or[error](ctx.Err(), replication.ErrNotLeader)
 		}
 	}

@@ -390,6 +390,27 @@ func TestBlobsMoveFromTheDatabaseToTheArchive(t *testing.T) {
 	expectEveryBlob()
 }
 
+func TestBlobsStayInTheDatabaseUntilTheStoreHasPassedItsCheck(t *testing.T) {
+	f := newFixture(t)
+	content := generateContent(100)
+	params := f.referenceBlob(f.alice, "key", "text/plain", content)
+	store := newBlobStore(t, objectstoretest.NewMemory())
+	store.faults.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+		return objectstoretest.Fault{IsRefused: request.Method == "Swap"} // Only conditional writes fail.
+	})
+	f.host.Stop()
+	store.attach(f.host)
+	f.host.Restart()
+	f.check(blobs.NewMigrator(f.host.Service.GetBackend())(t.Context()))
+	f.expectUnavailable("uploadBlob", f.upload(f.alice.Client, uploadBlob, "text/plain", strings.NewReader("refused"), nil))
+	store.expectCount(0)
+
+	f.host.Stop()
+	newBlobStore(t, objectstoretest.NewMemory()).attach(f.host)
+	f.host.Restart()
+	f.expectBlob(params, content)
+}
+
 func TestBlobsStayInTheDatabaseUntilEveryMemberIsUpgraded(t *testing.T) {
 	t.Parallel()
 	f, store := &fixture{TB: t, directory: identitytest.Start(t)}, newBlobStore(t, objectstoretest.NewMemory())

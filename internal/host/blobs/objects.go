@@ -60,9 +60,10 @@ func (s service) getArchive() *archive.Archive {
 	return s.Archive.OpenService(s.Role, s.PublicURL, "")
 }
 
-// canWriteObjects is false while a member of an earlier format could not serve them.
+// canWriteObjects is false until the store has passed its check and the host is bound to it, and while a member of an earlier
+// format could not serve them.
 func (s service) canWriteObjects() bool {
-	return s.getArchive() != nil && s.Store.HasFormat(state.Format5)
+	return s.Store.Group.IsRegistered() && s.Store.HasFormat(state.Format5)
 }
 
 // convertArchiveError keeps the details of the operator's store from clients.

@@ -115,6 +115,9 @@ func (s service) storeBlob(ctx context.Context, request upload) (blob cid.CID, u
 	if err = cmp.Or(err, s.checkQuota(usedBytes, request.declaredBytes)); err != nil {
 		return blob, uploaded, err
 	}
+	if err := s.Store.Group.WaitUntilArchiveIsAvailable(ctx); err != nil { // The metadata would be refused after the whole transfer.
+		return blob, uploaded, err
+	}
 	meter := &uploadMeter{service: s, upload: request, usedBytes: usedBytes, hash: sha256.New()}
 	body := bufio.NewReaderSize(meter, sniffedBytes)
 	start, err := body.Peek(sniffedBytes)

@@ -45,7 +45,7 @@ var (
 // Committer makes every change of an account.
 type Committer struct {
 	Clock *Clock
-	// WaitsForArchive makes Commit return only once the archive has the commit. It is set before the host serves.
+	// WaitsForArchive makes Commit return only once the archive has the commit, and refuse it during an outage. It is set before the host serves.
 	WaitsForArchive bool
 
 	store            *state.Store
@@ -137,7 +137,7 @@ func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (r
 		if err == errOverloaded {
 			c.shedder.recordRefusal(did, &request)
 		}
-		if err != ErrOvertaken {
+		if !errors.Is(err, ErrOvertaken) {
 			c.releaseReservation(p, request.Origin.Ticket)
 		}
 	}()
@@ -225,9 +225,8 @@ func (c *Committer) execute(p *pipeline, request Request, ticket *scheduler.Tick
 	defer func() { <-p.pendingCommits }()
 	isBusy := p.load.add(len(request.Writes), time.Now()) > maxQuietLoad
 	for attempt := 1; ; attempt++ {
-		if !p.changeGate.TryRLock() {
-			ticket.Release() // Other accounts need the processor meanwhile.
-			p.changeGate.RLock()
+		if err := c.acquireChangeGate(p, &request, ticket); err != nil {
+			return Result{}, err
 		}
 		proposal, result, rejection := c.propose(p, request, isBusy)
 		p.changeGate.RUnlock()

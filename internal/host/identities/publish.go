@@ -77,10 +77,15 @@ func (s *Service) publishOperation(ctx context.Context, did ids.DID, operation *
 	return xrpc.Unavailable("the directory did not confirm the change of %s, which may still take effect", did)
 }
 
+var errIncomplete = replication.NewArchiveOutcomeError("its first steps may be in effect, so repeat the request once the archive is available")
+
 // convertErrorAfterEffect replaces an error that says that the request had no effect.
 func convertErrorAfterEffect(err error) error {
 	if errors.Is(err, replication.ErrNotLeader) || errors.Is(err, replication.ErrNoLeader) || state.IsConflict(err) {
 		return replication.ErrOutcomeUnknown
+	}
+	if replication.IsArchiveRefusal(err) {
+		return errIncomplete
 	}
 	return err
 }

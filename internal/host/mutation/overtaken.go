@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/replication"
 )
@@ -15,7 +16,8 @@ import (
 // check: the client may have abandoned r and made that change. r must have been read, and have had no effect yet.
 // A change that r could undo must set commit.Change.IsAssignment if it changes nothing. See journal/bugs/abandoned-request-undoes-account-change.md.
 func (m *Mutator) checkNotOvertaken(r *http.Request, current *state.Repo) error {
-	if m.committer.CheckAccountOvertaken(current, replication.GetConfirmedSeq(r), ReadTicket(r)) == nil {
+	// A wait behind an earlier change of the account can take as long as the archive, and overtakes nothing.
+	if m.committer.CheckAccountOvertaken(current, replication.GetConfirmedSeq(r), ReadTicket(r)) == nil && !daemon.HasClientDisconnected(r.Context()) {
 		return nil
 	}
 	return m.RefuseOvertaken(r)

@@ -273,7 +273,7 @@ func (g *Group) changeMembership(ctx context.Context, changeType raftpb.ConfChan
 		if isDone, err := check(members, index); err != nil {
 			return err
 		} else if isDone {
-			if err := g.persistCommitIndex(ctx); err != nil {
+			if err := g.persistCommitIndex(ctx); err != nil || !g.isArchived() { // The registration may wait for this change.
 				return err
 			}
 			return g.WaitUntilArchived(ctx)

@@ -232,5 +232,5 @@ func (g *Group) publishBatch(batch appliedBatch, entries []*raftpb.Entry, propos
 	})
 	g.proposals.resolve(proposals, nil)
 	g.proposals.resolve(batch.released, nil)
-	g.proposals.resolve(batch.canceled, ErrArchiveUnavailable)
+	g.proposals.resolve(batch.canceled, ErrArchiveCanceled)
 }

@@ -143,7 +143,7 @@ func (s *archivedService) commitArchived(command string) {
 	s.t.Helper()
 	daemontest.WaitUntil(s.t, "the command is applied", func() error {
 		_, err := s.getLeader().Service.ProposeArchived([]byte(command), nil).Wait(s.t.Context())
-		if !errors.Is(err, replication.ErrNotLeader) && !errors.Is(err, replication.ErrArchiveUnavailable) {
+		if !errors.Is(err, replication.ErrNotLeader) && !replication.IsArchiveRefusal(err) {
 			requireNoError(s.t, err)
 		}
 		return err

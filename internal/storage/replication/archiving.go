@@ -35,6 +35,7 @@ const (
 type archiver struct {
 	log          *logarchive.Log
 	progress     *logarchive.Progress
+	openedAt     time.Time
 	service      atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
 	prepared     preparedQueue
 	run          runState
@@ -61,7 +62,7 @@ type recordFailure struct {
 
 func (g *Group) openArchiver() {
 	g.archiver = &archiver{
-		progress: logarchive.NewProgress(), run: runState{id: rand.Text()}, pauseSignal: syncutil.NewSignal(),
+		progress: logarchive.NewProgress(), openedAt: time.Now(), run: runState{id: rand.Text()}, pauseSignal: syncutil.NewSignal(),
 		prepared: preparedQueue{proposals: make(map[uint64]*Proposal), added: syncutil.NewSignal()},
 	}
 	g.archiver.service.Store(new(serviceState))
@@ -82,37 +83,85 @@ func (g *Group) Archive() *archive.Archive {
 // ArchiveRetention returns how far back a restore can go, and so how long an object that the state referred to must stay.
 func (g *Group) ArchiveRetention() time.Duration { return g.config.Archive.Retention }
 
+// IsArchiveAvailable reports whether WaitUntilArchiveIsAvailable would return nil at once.
+func (g *Group) IsArchiveAvailable() bool {
+	return g.archiver.log == nil || g.archiver.progress.IsAvailable()
+}
+
+// WaitUntilArchiveIsAvailable precedes the proposal of a command whose acknowledgement needs the archive. It returns nil once
+// the service is registered, and no request to the archive has failed or is overdue. So a brief fault only delays the command,
+// and an outage refuses it before it has any effect: with ErrArchiveUnavailable after a few seconds, or at once if that is known.
+func (g *Group) WaitUntilArchiveIsAvailable(ctx context.Context) error {
+	if g.IsArchiveAvailable() {
+		return nil
+	}
+	g.mutex.Lock()
+	current := g.leadership
+	g.mutex.Unlock()
+	if current == nil {
+		return ErrNotLeader
+	}
+	waitCtx, cancel := activetime.WithTimeoutCause(ctx, archiveWaitPolls*g.config.Archive.PollInterval, errArchiveTimeout)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	switch err := g.archiver.progress.WaitUntilAvailable(waitCtx); {
+	case err == nil:
+		return nil
+	case current.ctx.Err() != nil:
+		return ErrNotLeader
+	case err == errArchiveTimeout:
+		g.archiver.progress.SetFailure(err)
+	}
+	return ErrArchiveUnavailable
+}
+
 // WaitUntilArchived returns once the archive has every command that this member had applied before the call, or at once
-// for a service that has not begun to register in one. It returns ErrNotArchived after a few seconds.
+// for a service without one. It returns ErrNotArchived after a few seconds, or at once during a known outage.
 func (g *Group) WaitUntilArchived(ctx context.Context) error {
-	if !g.isArchived() {
+	if g.archiver.log == nil {
 		return nil
 	}
 	g.mutex.Lock()
 	index := g.applied.Index
 	g.mutex.Unlock()
-	if g.waitForArchive(ctx, index, archiveWaitPolls*g.config.Archive.PollInterval) != nil {
+	progress := g.archiver.progress
+	if progress.GetFailure() != nil && progress.GetArchivedIndex() < index {
 		return ErrNotArchived
 	}
-	return nil
+	ctx, cancel := activetime.WithTimeoutCause(ctx, archiveWaitPolls*g.config.Archive.PollInterval, errArchiveTimeout)
+	defer cancel()
+	// The command is applied already, so an error could make its client repeat it. That is worse than the whole wait.
+	err := progress.WaitThroughFailures(ctx, index)
+	if err == nil {
+		return nil
+	}
+	if err == errArchiveTimeout && g.IsLeader() {
+		progress.SetFailure(err)
+	}
+	return ErrNotArchived
 }
 
-// isArchived reports whether commands can wait for the archive.
+// isArchived reports whether the service has bound itself to the archive, which then needs its log.
 func (g *Group) isArchived() bool {
 	return g.archiver.log != nil && g.archiver.service.Load().ID != ""
 }
 
-func (g *Group) waitForArchive(ctx context.Context, index uint64, timeout time.Duration) error {
-	ctx, cancel := activetime.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: no upload was confirmed within %v", archive.ErrUnavailable, timeout.Round(time.Millisecond)))
-	defer cancel()
-	return g.archiver.progress.Wait(ctx, index)
+// IsRegistered reports whether the archive has passed its check, and has the service's record and first snapshot.
+func (g *Group) IsRegistered() bool {
+	return g.archiver.log != nil && g.archiver.service.Load().IsRegistered
 }
 
-// getArchiveLag returns the age of a leader's oldest unarchived entry, or how long the archive has been unreachable.
+var errArchiveTimeout = fmt.Errorf("%w: no upload was confirmed in time", archive.ErrUnavailable)
+
+// getArchiveLag returns the age of a leader's oldest unarchived entry, or how long the archive has been unreachable, or
+// how long this process has waited for the registration.
 func (g *Group) getArchiveLag() time.Duration {
 	lag := g.archiver.progress.GetLag(g.node.Now())
 	if failure := g.archiver.recordFailure.Load(); failure != nil {
 		lag = max(lag, time.Since(failure.since))
+	}
+	if g.archiver.log != nil && !g.IsRegistered() {
+		lag = max(lag, time.Since(g.archiver.openedAt))
 	}
 	return lag
 }
@@ -220,6 +269,7 @@ func (s archiveSource) Describe() logarchive.Member {
 
 func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, error) {
 	failure, readAt := recordFailure{since: time.Now()}, readClocks()
+	defer time.AfterFunc(s.config.Archive.PollInterval, s.archiver.progress.SuspectOutage).Stop()
 	manifest, err := s.archiver.log.UpdateManifest(ctx, func(manifest *logarchive.Manifest) error {
 		return manifest.Reconcile(new(s.Describe())) // After the read, so the record has nothing later from this process.
 	})
@@ -231,6 +281,7 @@ func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, err
 		s.extendLease(readAt)
 	} else if ctx.Err() == nil {
 		s.archiver.recordFailure.Store(&failure)
+		s.archiver.progress.SuspectOutage()
 	}
 	return manifest, err
 }

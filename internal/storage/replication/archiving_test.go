@@ -78,10 +78,12 @@ func TestOutageRefusesOnlyArchivedCommands(t *testing.T) {
 			forEachSize(t, []int{0, 3}, func(t *testing.T, memberCount int) {
 				service := startArchivedService(t, memberCount)
 				service.setFault(fault)
-				for range 2 {
-					if _, err := service.getLeader().Service.ProposeArchived([]byte("a=refused"), nil).Wait(t.Context()); err != replication.ErrArchiveUnavailable {
-						t.Fatalf("ProposeArchived failed with %v, expected %v", err, replication.ErrArchiveUnavailable)
-					}
+				// The first can be in flight before the outage is known.
+				if _, err := service.getLeader().Service.ProposeArchived([]byte("a=refused"), nil).Wait(t.Context()); !replication.IsArchiveRefusal(err) {
+					t.Fatalf("ProposeArchived failed with %v, expected a refusal", err)
+				}
+				if _, err := service.getLeader().Service.ProposeArchived([]byte("a=refused"), nil).Wait(t.Context()); err != replication.ErrArchiveUnavailable {
+					t.Fatalf("ProposeArchived failed with %v, expected %v", err, replication.ErrArchiveUnavailable)
 				}
 				service.commit("a=1")
 				leader := service.getLeader()
@@ -263,7 +265,7 @@ func TestExistingGroupRegistersAfterItsUpgrade(t *testing.T) {
 	}
 	service.start(service.members...)
 	for _, member := range service.members {
-		service.commitArchived("a=.")
+		service.commit("a=.")
 		if objects := service.listObjects("test/"); len(objects) > 0 {
 			t.Fatalf("the archive has %v during the upgrade", objects)
 		}
@@ -271,7 +273,15 @@ func TestExistingGroupRegistersAfterItsUpgrade(t *testing.T) {
 		upgradedCount.Add(1)
 		service.start(member)
 	}
-	time.Sleep(2 * testPollInterval)
+	daemontest.WaitUntil(t, "a command that needs the archive is refused", func() error {
+		_, err := service.getLeader().Service.ProposeArchived([]byte("a=refused"), nil).Wait(t.Context())
+		if err == nil {
+			t.Fatal("a command was acknowledged before the registration")
+		} else if err == replication.ErrArchiveUnavailable {
+			return nil
+		}
+		return err
+	})
 	if objects := service.listObjects("test/"); len(objects) > 0 {
 		t.Fatalf("the archive has %v before CanArchive", objects)
 	}
@@ -285,6 +295,70 @@ func TestExistingGroupRegistersAfterItsUpgrade(t *testing.T) {
 	service.commitArchived("a=!")
 	service.requireRestoreCount(0)
 	service.requireRestorable("a", "...!")
+}
+
+func TestGroupWithAnAbsentMemberAcknowledgesNothingUntilItRegisters(t *testing.T) {
+	t.Parallel()
+	service := newArchivedService(t, 3)
+	service.configure = func(config *replication.Config) { config.ArchivesLog = false }
+	service.start(service.members...)
+	service.commitArchived("a=1")
+	stopMembers(t, service.Members...)
+	service.configure = func(*replication.Config) {}
+	service.start(service.members[:2]...)
+	leader := service.getLeader()
+	if _, err := leader.Service.ProposeArchived([]byte("a=refused"), nil).Wait(t.Context()); err == nil {
+		t.Fatal("ProposeArchived succeeded before the registration")
+	}
+	if err := leader.Service.WaitUntilArchived(t.Context()); err != replication.ErrNotArchived {
+		t.Fatalf("WaitUntilArchived() = %v, expected %v", err, replication.ErrNotArchived)
+	}
+	if lag := leader.getMetric("mumble_archive_lag_seconds"); lag <= 0 {
+		t.Fatalf("the lag is %v s before the registration", lag)
+	}
+	service.start(service.members[2])
+	service.commitArchived("a=2")
+	service.requireRestorable("a", "12")
+}
+
+func TestIdleServiceLearnsOfAnOutageAndOfItsEndWithoutAnUpload(t *testing.T) {
+	for name, fault := range map[string]objectstoretest.Fault{"refused": outage, "slow": {Delay: 4 * testPollInterval, IsRefused: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			service := startArchivedService(t, 0)
+			service.commitArchived("a=1")
+			service.waitUntilArchived()
+			group, segmentCount := service.members[0].Service, len(service.listObjects("/log/"))
+			for _, isAvailable := range []bool{false, true} {
+				if service.setFault(fault); isAvailable {
+					service.setFault(objectstoretest.Fault{})
+				}
+				daemontest.WaitUntil(t, "the service knows the state of its archive", func() error {
+					if err := group.WaitUntilArchiveIsAvailable(t.Context()); (err == nil) != isAvailable {
+						return fmt.Errorf("WaitUntilArchiveIsAvailable() = %v", err)
+					}
+					return nil
+				})
+			}
+			if count := len(service.listObjects("/log/")); count != segmentCount {
+				t.Errorf("the archive has %d segments, expected the %d from before the outage", count, segmentCount)
+			}
+		})
+	}
+}
+
+func TestRateOfSegmentsIsBounded(t *testing.T) {
+	t.Parallel()
+	const burst, segmentsPerSecond = 1000, 50
+	startedAt := time.Now()
+	service := startArchivedService(t, 0)
+	for range burst + 3*segmentsPerSecond {
+		service.commit("a=.")
+		service.waitUntilArchived()
+	}
+	if count, limit := len(service.listObjects("/log/")), burst+1+int(segmentsPerSecond*time.Since(startedAt).Seconds()); count > limit {
+		t.Errorf("the archive has %d segments after %v, expected at most %d", count, time.Since(startedAt), limit)
+	}
 }
 
 func TestRunningServiceAcknowledgesNothingArchivedWithoutItsRecord(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -74,19 +75,19 @@ func (g *Group) failProposals(err error) {
 }
 
 // ProposeArchived is Propose for a command that is applied, on any member, only once the archive has it. Later commands
-// of Propose can be applied before it. While the archive is unreachable, it fails with ErrArchiveUnavailable.
-// It is Propose for a service without an archive, and during the upgrade that precedes a service's first snapshot.
+// of Propose can be applied before it. It first calls WaitUntilArchiveIsAvailable, so it can block, and fail as that does.
+// If the upload then fails, the result is ErrArchiveCanceled. It is Propose for a service without an archive.
 func (g *Group) ProposeArchived(command []byte, local any) *Proposal {
-	if !g.isArchived() {
+	if g.archiver.log == nil {
 		return g.Propose(command, local)
 	}
 	proposal := &Proposal{entryType: entryPrepare, command: command, local: local}
-	if g.archiver.progress.GetFailure() == nil {
-		return g.enqueueProposal(proposal)
+	if err := g.WaitUntilArchiveIsAvailable(context.Background()); err != nil {
+		proposal.done = make(chan struct{})
+		proposal.finish(err)
+		return proposal
 	}
-	proposal.done = make(chan struct{})
-	proposal.finish(ErrArchiveUnavailable)
-	return proposal
+	return g.enqueueProposal(proposal)
 }
 
 // applyPrepare takes over proposal, which may be nil.
@@ -161,7 +162,9 @@ func (g *Group) releasePrepared(ctx context.Context) error {
 			continue
 		}
 		decision, lastIndex := entryRelease, commands[len(commands)-1].index
-		if err := g.waitForArchive(ctx, commands[0].index, commands[0].computeTimeout(time.Now(), g.config.Archive.PollInterval)); err == nil {
+		waitCtx, cancel := activetime.WithTimeoutCause(ctx, commands[0].computeTimeout(time.Now(), g.config.Archive.PollInterval), errArchiveTimeout)
+		err := progress.Wait(waitCtx, commands[0].index)
+		if cancel(); err == nil {
 			lastIndex = progress.GetArchivedIndex()
 		} else if decision = entryCancel; ctx.Err() == nil {
 			progress.SetFailure(err)

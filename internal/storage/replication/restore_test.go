@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
@@ -83,16 +84,42 @@ func TestRestoreStopsTheFormerServiceAndKeepsItsLastCommits(t *testing.T) {
 					}
 				})
 				published.record(t, leader.listInstance)
+				// The fence is held until the former service has stopped, so that a stall of that service decides nothing.
+				// Instead, the restore must have left it a lease.
+				formerExited, lease := make(chan struct{}), service.openLog(restored.Config.Archive).GetLeaseDuration()
+				var claimedAt atomic.Pointer[time.Time]
+				restored.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+					if request.IsWrite() && strings.HasSuffix(request.Key, "/record") {
+						claimedAt.CompareAndSwap(nil, new(time.Now()))
+					} else if request.IsWrite() && strings.Contains(request.Key, "/log/") {
+						if start := claimedAt.Load(); start == nil || time.Since(*start) < lease {
+							t.Errorf("the log was fenced at %v, expected at least %v after the change of the record at %v", time.Now(), lease, start)
+						}
+						select {
+						case <-formerExited:
+						case <-t.Context().Done():
+						}
+					}
+					return objectstoretest.Fault{}
+				})
+				var command errgroup.Group
 				if source == "backup" {
 					restored.restoreBackup(backup)
+					restored.Start()
 				} else {
-					_, err := service.restoreArchive(restored, time.Time{})
-					requireNoError(t, err)
+					command.Go(func() error {
+						_, err := service.restoreArchive(restored, time.Time{})
+						return err
+					})
 				}
-				service.start(restored)
 				for _, former := range service.members {
 					requireExit(t, former.listInstance, "has been replaced")
 				}
+				close(formerExited)
+				if requireNoError(t, command.Wait()); source == "archive" {
+					restored.Start()
+				}
+				restored.waitUntilCurrent()
 				writer.Wait()
 				requireList(t, restored.listInstance, "a", "12")
 				if list, err := restored.Service.readList(t.Context(), "b"); err != nil || len(list) < len(acknowledged) {

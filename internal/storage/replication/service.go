@@ -118,7 +118,11 @@ func (g *Group) register(ctx context.Context, uploader *logarchive.Uploader) err
 	}
 	g.logger.Info("registered the service in the archive", "serviceId", service.ID)
 	service.IsRegistered, service.IsNew = true, false
-	return g.proposeService(ctx, service)
+	if err := g.proposeService(ctx, service); err != nil {
+		return err
+	}
+	g.archiver.progress.NoteAvailable()
+	return nil
 }
 
 func (g *Group) proposeService(ctx context.Context, service serviceState) error {
@@ -126,16 +130,15 @@ func (g *Group) proposeService(ctx context.Context, service serviceState) error 
 	return err
 }
 
-// waitUntilRegistrable returns once an existing service can bind itself to the archive.
+// waitUntilRegistrable returns once an existing service can bind itself to the archive. After a few seconds it returns what
+// it waits for, since changes are refused meanwhile.
 func (g *Group) waitUntilRegistrable(ctx context.Context) error {
-	for isChecked := false; ctx.Err() == nil; syncutil.Sleep(ctx, g.config.Archive.PollInterval/50, nil) {
-		g.mutex.Lock()
-		isReady := g.applied.MigrationCount == int64(len(g.config.Migrations)) && g.Continuity() == StateCurrent
-		for _, member := range g.membership.Members {
-			isReady = isReady && (member.URL == g.config.MemberURL || g.peers.announcements[deriveMemberID(member.URL)].HasArchive)
-		}
-		g.mutex.Unlock()
-		if isReady = isReady && (g.config.CanArchive == nil || g.config.CanArchive()); isChecked && !isReady {
+	const checksPerPoll = 50
+	for checkCount := 0; ctx.Err() == nil; syncutil.Sleep(ctx, g.config.Archive.PollInterval/checksPerPoll, nil) {
+		obstacle := g.checkRegistrable()
+		if checkCount++; obstacle != nil && checkCount > archiveWaitPolls*checksPerPoll {
+			return fmt.Errorf("the service cannot register in the archive yet: %w", obstacle)
+		} else if obstacle != nil && checkCount > 1 {
 			continue
 		}
 		switch _, err := g.archiver.log.ReadManifest(ctx); {
@@ -143,12 +146,33 @@ func (g *Group) waitUntilRegistrable(ctx context.Context) error {
 			return fmt.Errorf("%w: the service has registered there from another disk", logarchive.ErrBehind)
 		case !errors.Is(err, archive.ErrNotFound):
 			return err
-		case isReady:
+		case obstacle == nil:
 			return g.node.Archive.CheckStore(ctx)
 		}
-		isChecked = true
 	}
 	return ctx.Err()
+}
+
+// checkRegistrable returns what keeps an existing service from registering, or nil.
+func (g *Group) checkRegistrable() error {
+	g.mutex.Lock()
+	isUpgraded := g.applied.MigrationCount == int64(len(g.config.Migrations))
+	var missingURLs []string
+	for _, member := range g.membership.Members {
+		if member.URL != g.config.MemberURL && !g.peers.announcements[deriveMemberID(member.URL)].HasArchive {
+			missingURLs = append(missingURLs, member.URL)
+		}
+	}
+	g.mutex.Unlock()
+	switch {
+	case len(missingURLs) > 0:
+		return fmt.Errorf("the members %v are down or have no --archive; start them with it, or remove them from the group", missingURLs)
+	case !isUpgraded:
+		return errors.New("its upgrade to this release's format has not finished")
+	case g.Continuity() != StateCurrent || g.config.CanArchive != nil && !g.config.CanArchive():
+		return errors.New("it has not finished its recovery, which needs the directory and every --relay")
+	}
+	return nil
 }
 
 // getOrigin returns "" if the role has no origin, or cannot tell it yet.

@@ -7,6 +7,14 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
+// Every commit waits for a segment, so a busy leader would upload one for each round trip to the store. These bound the requests,
+// the objects and the reads of a restore at any rate of commits. A commit waits for at most 20 ms longer, and only once the
+// burst is spent. See journal/decisions/acknowledged-means-archived.md.
+const (
+	maxSegmentsPerSecond = 50
+	maxSegmentBurst      = 1000
+)
+
 // At full speed a snapshot takes a processor, and triples the time of a small host's writes. So one that nothing waits for is paced.
 // See journal/decisions/tail-of-host-writes.md.
 const (

@@ -20,6 +20,8 @@ type Progress struct {
 	archivedIndex atomic.Uint64
 	applied       syncutil.Signal // Wakes the uploader.
 	awaited       syncutil.Signal // Makes it skip its delay.
+	// isAvailable is false from the start, and from a failed or slow request, until the archive has answered the uploader.
+	isAvailable atomic.Bool
 
 	mutex   sync.Mutex
 	marks   []mark        // The batches that this member applied as leader, and that are not archived.
@@ -50,16 +52,40 @@ func (p *Progress) NoteApplied(lastIndex uint64, now time.Time) {
 // RequestUpload tells the uploader that there are new entries.
 func (p *Progress) RequestUpload() { p.applied.Notify() }
 
-// SetArchivedIndex also ends a failure.
+// SetArchivedIndex implies NoteAvailable.
 func (p *Progress) SetArchivedIndex(index uint64) {
 	p.update(func() {
 		p.archivedIndex.Store(index)
 		p.marks, p.failure = p.marks[p.findMark(index+1):], nil
+		p.isAvailable.Store(true)
 	})
 }
 
-// SetFailure fails all waits until the next SetArchivedIndex.
-func (p *Progress) SetFailure(err error) { p.update(func() { p.failure = err }) }
+// NoteAvailable ends a suspicion or a failure.
+func (p *Progress) NoteAvailable() {
+	p.update(func() {
+		p.failure = nil
+		p.isAvailable.Store(true)
+	})
+}
+
+// SuspectOutage makes WaitUntilAvailable wait for the uploader, which sends a request even if it has no entries.
+func (p *Progress) SuspectOutage() {
+	p.isAvailable.Store(false)
+	p.awaited.Notify()
+}
+
+// SetFailure implies SuspectOutage, and fails Wait and WaitUntilAvailable until the archive answers. nil ends only the latter effect.
+func (p *Progress) SetFailure(err error) {
+	p.update(func() {
+		if p.failure = err; err != nil {
+			p.SuspectOutage()
+		}
+	})
+}
+
+// IsAvailable reports whether WaitUntilAvailable would return nil at once.
+func (p *Progress) IsAvailable() bool { return p.isAvailable.Load() }
 
 func (p *Progress) update(change func()) {
 	p.mutex.Lock()
@@ -108,19 +134,33 @@ func (p *Progress) listTimes(entries []*raftpb.Entry, now time.Time) []int64 {
 	return times
 }
 
-// Wait has the entries up to index uploaded without delay, and returns once they are archived.
+// Wait has the entries up to index uploaded without delay, and returns once they are archived, or at a failure.
 func (p *Progress) Wait(ctx context.Context, index uint64) error {
+	return p.waitUntil(ctx, true, func() bool { return p.archivedIndex.Load() >= index })
+}
+
+// WaitThroughFailures is Wait, except that only ctx ends it early.
+func (p *Progress) WaitThroughFailures(ctx context.Context, index uint64) error {
+	return p.waitUntil(ctx, false, func() bool { return p.archivedIndex.Load() >= index })
+}
+
+// WaitUntilAvailable returns once nothing indicates an outage, or at a failure.
+func (p *Progress) WaitUntilAvailable(ctx context.Context) error {
+	return p.waitUntil(ctx, true, p.IsAvailable)
+}
+
+func (p *Progress) waitUntil(ctx context.Context, endsAtFailure bool, condition func() bool) error {
 	for {
 		p.mutex.Lock()
 		if p.changed == nil {
 			p.changed = make(chan struct{})
 		}
-		archivedIndex, failure, changed := p.archivedIndex.Load(), p.failure, p.changed
+		isMet, failure, changed := condition(), p.failure, p.changed
 		p.mutex.Unlock()
-		if archivedIndex >= index {
+		if isMet {
 			return nil
 		}
-		if failure != nil {
+		if failure != nil && endsAtFailure {
 			return failure
 		}
 		p.awaited.Notify()

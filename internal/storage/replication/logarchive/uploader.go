@@ -49,6 +49,7 @@ type Uploader struct {
 	progress *Progress
 	logger   *slog.Logger
 	warnings rate.Sometimes
+	segments *rate.Limiter
 	// failedAt is the start of the first of the consecutive attempts that have failed, or zero.
 	failedAt, attemptedAt time.Time
 
@@ -59,7 +60,10 @@ type Uploader struct {
 
 // NewUploader starts nothing.
 func (l *Log) NewUploader(source Source, progress *Progress, logger *slog.Logger) *Uploader {
-	return &Uploader{Log: l, source: source, progress: progress, logger: logger, warnings: rate.Sometimes{Interval: time.Minute}}
+	return &Uploader{
+		Log: l, source: source, progress: progress, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
+		segments: rate.NewLimiter(maxSegmentsPerSecond, maxSegmentBurst),
+	}
 }
 
 // Run uploads the log and snapshots until ctx ends. It returns only errors that no repetition can end.
@@ -88,7 +92,7 @@ func (u *Uploader) Repeat(ctx context.Context, attempt func(context.Context) err
 		if err == nil || IsFatal(err) {
 			return err
 		}
-		if u.failedAt.IsZero() {
+		if u.progress.SuspectOutage(); u.failedAt.IsZero() {
 			u.failedAt = u.attemptedAt
 		}
 		duration := time.Since(u.failedAt)
@@ -168,8 +172,12 @@ func (u *Uploader) waitForEntries(ctx context.Context) error {
 // uploadSegment uploads the entries that follow end, if there are any. The record is updated before an entry that
 // depends on it counts as archived.
 func (u *Uploader) uploadSegment(ctx context.Context, manifest *Manifest, end Position) (_ Position, hasBacklog bool, err error) {
+	defer time.AfterFunc(u.options.PollInterval, u.progress.SuspectOutage).Stop()
 	appliedIndex := u.source.Describe().AppliedIndex
 	entries, err := u.source.ReadEntries(ctx, end.ID, maxSegmentBytes)
+	if err == nil && len(entries) == 0 && !u.progress.IsAvailable() { // Only a response ends the suspicion.
+		_, err = u.source.SyncRecord(ctx)
+	}
 	if leader := u.source.Describe(); err == nil && manifest.NeedsUpdate(&leader) {
 		if *manifest, err = u.source.SyncRecord(ctx); err == nil && manifest.NeedsUpdate(&leader) {
 			err = errors.New("this member no longer leads")
@@ -190,8 +198,10 @@ func (u *Uploader) uploadSegment(ctx context.Context, manifest *Manifest, end Po
 	if err != nil {
 		return end, false, err
 	}
-	u.setPosition(*manifest, end)
-	return end, end.ID.Index < appliedIndex, nil
+	if u.setPosition(*manifest, end); len(entries) > 0 {
+		err = u.segments.Wait(ctx) // After the upload, so that the entries of the wait share the next segment.
+	}
+	return end, end.ID.Index < appliedIndex, err
 }
 
 func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Position, entries []*raftpb.Entry) (Position, error) {
