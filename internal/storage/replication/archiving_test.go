@@ -347,6 +347,23 @@ func TestIdleServiceLearnsOfAnOutageAndOfItsEndWithoutAnUpload(t *testing.T) {
 	}
 }
 
+func TestOneUnansweredUploadDoesNotStopTheLog(t *testing.T) {
+	t.Parallel()
+	service := newArchivedService(t, 0)
+	service.configure = func(config *replication.Config) { config.Archive.RequestTimeout = time.Hour }
+	service.start(service.members...)
+	var isLost atomic.Bool
+	service.members[0].store.SetFaultFunc(func(request objectstoretest.Request) (fault objectstoretest.Fault) {
+		if request.IsWrite() && strings.Contains(request.Key, "/log/") && !isLost.Swap(true) {
+			fault.Delay = time.Hour
+		}
+		return fault
+	})
+	service.commit("a=1")
+	service.waitUntilArchived()
+	service.requireRestorable("a", "1")
+}
+
 func TestRateOfSegmentsIsBounded(t *testing.T) {
 	t.Parallel()
 	const burst, segmentsPerSecond = 1000, 50

@@ -209,7 +209,7 @@ func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Po
 		ID: raftlog.GetEntryID(entries[len(entries)-1]), Segment: end.Segment + 1, Offset: end.Offset + int64(countDataBytes(entries)) + segmentCostBytes,
 	}
 	content := &segment{incarnation: manifest.Incarnation, offset: next.Offset, entries: entries, timesMicros: u.progress.listTimes(entries, u.now())}
-	if err := u.createSegment(ctx, end.Segment, content); err != nil {
+	if err := u.createSegmentHedged(ctx, end.Segment, content); err != nil {
 		return end, fmt.Errorf("upload entries %d to %d: %w", end.ID.Index+1, next.ID.Index, err)
 	}
 	return next, nil
