@@ -87,7 +87,7 @@ func (t *hostTable) applyPolicy(hostURL string) {
 	}
 	policy := t.policies[hostURL]
 	policy.Banned = policy.Banned || len(t.listBansOf(hostURL)) > 0
-	t.engine.SetHost(hostURL, policy)
+	t.engine.SetHost(hostURL, policy.Policy)
 }
 
 func (t *hostTable) listBannedDomains() DomainList {

@@ -112,7 +112,7 @@ func (s *session) handleRequestCrawl(w http.ResponseWriter, request *http.Reques
 			return err
 		}
 	}
-	if err := s.hosts.updateHost(hostURL, func(*hostpolicy.Policy) {}); err != nil {
+	if err := s.hosts.updateHost(hostURL, func(*storedPolicy) {}); err != nil {
 		return err
 	}
 	if err := s.updateIncarnation(request.Context(), hostURL, input.Incarnation); err != nil {

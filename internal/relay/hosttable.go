@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -32,20 +33,21 @@ type hostTable struct {
 	engine        *reposync.Engine
 	defaultPolicy hostpolicy.Policy
 	crawlLimiter  *rate.Limiter
+	now           func() time.Time
 	archive       *archive.Archive // Nil without one.
 	// archiveTurn orders the requests to the archive, and the changes that follow from them.
 	archiveTurn *semaphore.Weighted
 
 	mutex      sync.Mutex
-	policies   map[string]hostpolicy.Policy // By normalized URL.
-	unarchived map[string]bool              // The URLs of updates that failed to reach the archive.
+	policies   map[string]storedPolicy // By normalized URL.
+	unarchived map[string]bool         // The URLs of updates that failed to reach the archive.
 }
 
 func loadHostTable(node *daemon.Node, sink *sink, engine *reposync.Engine, config Config) (*hostTable, error) {
 	table := &hostTable{
 		sink: sink, engine: engine, defaultPolicy: hostpolicy.Policy{AccountLimit: config.DefaultAccountLimit},
-		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst),
-		archiveTurn:  semaphore.NewWeighted(1), unarchived: make(map[string]bool),
+		crawlLimiter: rate.NewLimiter(crawlRequestsPerSecond, crawlRequestBurst), now: node.Now,
+		archiveTurn: semaphore.NewWeighted(1), unarchived: make(map[string]bool),
 	}
 	if node.Archive != nil {
 		table.archive = node.Archive.OpenService(node.Role, node.PublicURL, "")
@@ -59,13 +61,13 @@ func loadHostTable(node *daemon.Node, sink *sink, engine *reposync.Engine, confi
 }
 
 // loadPolicies returns the policy of each stored or configured host, by URL.
-func (s storage) loadPolicies(configuredURLs []string) (map[string]hostpolicy.Policy, error) {
-	policies := make(map[string]hostpolicy.Policy)
+func (s storage) loadPolicies(configuredURLs []string) (map[string]storedPolicy, error) {
+	policies := make(map[string]storedPolicy)
 	for _, hostURL := range configuredURLs {
-		policies[hostURL] = hostpolicy.Policy{}
+		policies[hostURL] = storedPolicy{}
 	}
 	return policies, s.scanRows(store.PrefixBounds([]byte(hostPrefix)), func(key, value []byte) error {
-		var policy hostpolicy.Policy
+		var policy storedPolicy
 		if err := json.Unmarshal(value, &policy); err != nil {
 			return fmt.Errorf("the stored policy of host %s: %w", key[len(hostPrefix):], err)
 		}
@@ -83,7 +85,7 @@ func (r *Relay) listCrawledHosts() ([]string, error) {
 	}), err
 }
 
-func (t *hostTable) getPolicy(hostURL string) (policy hostpolicy.Policy, isKnown bool) {
+func (t *hostTable) getPolicy(hostURL string) (policy storedPolicy, isKnown bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	policy, isKnown = t.policies[hostURL]
@@ -92,7 +94,7 @@ func (t *hostTable) getPolicy(hostURL string) (policy hostpolicy.Policy, isKnown
 
 // updateHost adds the host if it is new, applies edit to its policy durably,
 // and makes the engine connect to it now.
-func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) error {
+func (t *hostTable) updateHost(hostURL string, edit func(*storedPolicy)) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous, isKnown := t.policies[hostURL]
@@ -101,7 +103,7 @@ func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) er
 	}
 	policy := previous
 	if !isKnown {
-		policy = t.defaultPolicy
+		policy.Policy = t.defaultPolicy
 	}
 	edit(&policy)
 	if isKnown && policy == previous {
@@ -112,7 +114,7 @@ func (t *hostTable) updateHost(hostURL string, edit func(*hostpolicy.Policy)) er
 }
 
 // setPolicy requires mutex.
-func (t *hostTable) setPolicy(hostURL string, policy hostpolicy.Policy) error {
+func (t *hostTable) setPolicy(hostURL string, policy storedPolicy) error {
 	if err := t.sink.writeRow(hostPrefix+hostURL, []byte(encodePolicy(policy))); err != nil {
 		return err
 	}

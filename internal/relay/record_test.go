@@ -61,6 +61,32 @@ func TestEmptyRelayKeepsBansAndLiftedBans(t *testing.T) {
 	n.waitForHostStatus("active")
 }
 
+func TestPolicyFromAStartWithoutTheArchiveIsKeptAndArchived(t *testing.T) {
+	n, _ := startArchivedNetwork(t)
+	location := n.relay.Config.Archive
+	n.updateHost(relay.HostUpdate{Banned: new(false)})
+	for _, step := range []struct {
+		update      relay.HostUpdate
+		isDiskEmpty bool
+		expected    string
+	}{
+		{relay.HostUpdate{Banned: new(true)}, false, "banned"},
+		{relay.HostUpdate{AccountLimit: new(int64(5))}, true, "banned"}, // That disk does not know of the ban.
+		{relay.HostUpdate{Banned: new(false)}, false, "active"},
+	} {
+		if n.relay.Config.Archive = nil; step.isDiskEmpty {
+			n.relay.Config.DataDir = t.TempDir()
+		}
+		n.relay.Restart()
+		n.updateHost(step.update)
+		n.relay.Config.Archive = location
+		n.relay.Restart()
+		n.waitForHostStatus(step.expected)
+		n.startRelayOnEmptyDisk(func() {})
+		n.waitForHostStatus(step.expected)
+	}
+}
+
 func TestEmptyRelayWhoseClockWentBackRaisesItsSequenceNumbers(t *testing.T) {
 	n, _ := startArchivedNetwork(t)
 	alice := n.host.CreateAccount("alice")
