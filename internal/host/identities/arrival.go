@@ -70,9 +70,13 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 	if data, key := input.Operation.Data, selectOfferedKey(account).DIDKey(); !s.namesThisHost(data) || data.SigningKey() != key {
 		return xrpc.InvalidRequest("the operation must name the host %s and the signing key %s, as getRecommendedDidCredentials does", s.PublicURL, key)
 	}
+	// The previous host's fence, and the operation, cannot be undone if the archive then refuses the next step.
+	if err := s.Store.Group.WaitUntilArchiveIsAvailable(r.Context()); err != nil {
+		return err
+	}
 	fetched, err := s.catchUp(r.Context(), account, input.migrationOptions, input.Operation)
 	if err != nil {
-		return err
+		return convertArchiveRefusal(err)
 	}
 	if err := s.publishOperation(r.Context(), account.DID, input.Operation); err != nil {
 		return err
@@ -156,6 +160,10 @@ func (s *Service) activateAccount(w http.ResponseWriter, r *http.Request, accoun
 	if err := readOptionalJSON(r, &input); err != nil {
 		return err
 	}
+	if err := s.Store.Group.WaitUntilArchiveIsAvailable(r.Context()); err != nil {
+		return err
+	}
+	defer func() { err = convertArchiveRefusal(err) }() // Any step may follow an effect.
 	if account.IsRotatingKey() {
 		if account, err = s.reconcile(r.Context(), account.DID); err != nil {
 			return err

@@ -84,6 +84,11 @@ func convertErrorAfterEffect(err error) error {
 	if errors.Is(err, replication.ErrNotLeader) || errors.Is(err, replication.ErrNoLeader) || state.IsConflict(err) {
 		return replication.ErrOutcomeUnknown
 	}
+	return convertArchiveRefusal(err)
+}
+
+// convertArchiveRefusal is convertErrorAfterEffect for a request whose earlier steps are safe to repeat on the next leader.
+func convertArchiveRefusal(err error) error {
 	if replication.IsArchiveRefusal(err) {
 		return errIncomplete
 	}
