@@ -277,24 +277,44 @@ func (d *Directory) List(ctx context.Context, prefix, startAfter string) iter.Se
 	}
 }
 
+// readKeys returns the matching files and subdirectories of parent, sorted. It keeps and sorts no others, because a busy log
+// has millions of segments, of which a new leader needs only the last.
+func (d *Directory) readKeys(ctx context.Context, parent, prefix, startAfter string) (keys []string, _ error) {
+	const batchEntryCount = 1024
+	directory, err := os.Open(d.getPath(parent))
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	for ctx.Err() == nil {
+		entries, err := directory.ReadDir(batchEntryCount)
+		if err == io.EOF {
+			slices.Sort(keys)
+			return keys, nil
+		} else if err != nil {
+			return nil, err
+		}
+		getStallTimer(ctx).noteProgress(0)
+		for _, entry := range entries {
+			key := parent + entry.Name()
+			if entry.IsDir() {
+				key += "/"
+			}
+			if !strings.HasPrefix(entry.Name(), ".") && strings.HasPrefix(key, prefix) && (key > startAfter || entry.IsDir()) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
 // listDirectory lists the keys that start with parent, which is empty or ends with '/'. It returns false to stop.
 func (d *Directory) listDirectory(ctx context.Context, parent, prefix, startAfter string, yield func(Info, error) bool) bool {
-	entries, err := runBlocking(ctx, d, func(context.Context) ([]fs.DirEntry, error) { return os.ReadDir(d.getPath(parent)) })
+	keys, err := runBlocking(ctx, d, func(ctx context.Context) ([]string, error) { return d.readKeys(ctx, parent, prefix, startAfter) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		yield(Info{}, err)
 		return false
 	}
-	var keys []string
-	for _, entry := range entries {
-		key := parent + entry.Name()
-		if entry.IsDir() {
-			key += "/"
-		}
-		if !strings.HasPrefix(entry.Name(), ".") && strings.HasPrefix(key, prefix) && (key > startAfter || entry.IsDir()) {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
 	for _, key := range keys {
 		if strings.HasSuffix(key, "/") {
 			if !d.listDirectory(ctx, key, prefix, startAfter, yield) {
