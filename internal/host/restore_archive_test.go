@@ -785,7 +785,7 @@ func TestRelayDropsATakedownThatARestoreHasLost(t *testing.T) {
 	f.waitUntilArchived()
 	f.cutArchive()
 	input := hostapi.SubjectStatus{Subject: hostapi.Subject{DID: string(f.alice.DID)}, Takedown: &hostapi.StatusFlag{Applied: true}}
-	f.expectError(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateSubjectStatus", input), "ServiceUnavailable")
+	f.expectError(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateSubjectStatus", input), "OutcomeUnknown")
 	f.waitForRelayRepoStatus(f.alice.DID, hostapi.StatusTakendown)
 	f.restoreLostMachines()
 	f.expectStatus(f.alice.DID, "")
