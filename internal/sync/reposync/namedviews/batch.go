@@ -99,7 +99,7 @@ func (r *round) startRepair(entry *repotable.Entry, offered *offer, now time.Tim
 		IsHeadUnconfirmed: isUnconfirmed || h != nil && h.Confirmation.IsStale, NeedsHostCheck: hasCursor && h.Audit.LastError == nil,
 		HeaderTimeout: minHeaderTimeout << min(startCount/viewCount, maxHeaderDoublings) / time.Duration(viewCount),
 	}
-	if offered.Active && !entry.Head.Exists() && entry.GetAttempts() == 0 {
+	if offered.Active && !entry.Head.Exists() && entry.GetAttempts() == 0 && !offered.hasLostRevs {
 		entry.ObserveStandardListing(repostate.StatusActive, offered.Rev, offered.Commit, now)
 	} else {
 		entry.RetryNow(now)

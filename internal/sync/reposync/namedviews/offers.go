@@ -24,7 +24,9 @@ const (
 // offer is the best answer of the views about one account.
 type offer struct {
 	hostapi.Head
-	views []*peer.Host // Those that have given it. It is empty if none has the account.
+	// hasLostRevs makes the repair read the head first, since an export lacks the lost revisions.
+	hasLostRevs bool
+	views       []*peer.Host // Those that have given it. It is empty if none has the account.
 	// isImported says that the stored head was not ahead of it. An export can be later than the answer.
 	isImported bool
 }
@@ -34,9 +36,9 @@ func (o *offer) addAnswer(view *peer.Host, head hostapi.SignedHead) {
 	switch {
 	case !IsUsable(head):
 	case len(o.views) == 0 || head.Rev > o.Rev || head.Rev == o.Rev && o.Active && !head.Active:
-		*o = offer{Head: head.Head, views: []*peer.Host{view}}
+		*o = offer{Head: head.Head, views: []*peer.Host{view}, hasLostRevs: len(head.LostRevs) > 0}
 	case head.Rev == o.Rev && head.Active == o.Active:
-		o.views = append(o.views, view)
+		o.views, o.hasLostRevs = append(o.views, view), o.hasLostRevs || len(head.LostRevs) > 0
 	}
 }
 
