@@ -186,3 +186,12 @@ func TestAuditLogHasAHandleChangeOnlyOnceItIsPublished(t *testing.T) {
 		t.Errorf("the audit log is %q, expected the change of the handle", entries)
 	}
 }
+
+func TestRepeatedRevocationOfATokenWaitsForTheArchive(t *testing.T) {
+	f, store := newFixtureWithFaultyArchive(t)
+	f.createOperator("former", administration.RoleModerator)
+	store.SetFault(objectstoretest.Fault{IsRefused: true})
+	for range 2 {
+		f.expectUnavailable("revokeToken", f.call(f.host.NewAdminClient(), administration.MethodRevokeToken, object{"name": "former"}))
+	}
+}

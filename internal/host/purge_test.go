@@ -2,7 +2,9 @@ package host_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host/hosttest"
@@ -79,4 +81,23 @@ func TestReversalOfAPurgeSparesALaterTakedownOfOneAccount(t *testing.T) {
 		t.Errorf("the purge's reference selects %v, expected no account", listed["accounts"])
 	}
 	f.expectStatus(f.alice.DID, hostapi.StatusTakendown)
+}
+
+func TestTakedownClosesAReportWhoseURIHasTheHandle(t *testing.T) {
+	f := newFixture(t)
+	subject := hostapi.Subject{Type: hostapi.RecordSubjectType, URI: strings.Replace(f.post(f.alice).URI, string(f.alice.DID), f.alice.Handle, 1)}
+	f.check(f.call(f.alice.Client, "com.atproto.moderation.createReport", object{"reasonType": "spam", "subject": subject}))
+	f.expectBatchOutput(moderation.MethodTakeDownAccounts, object{"accounts": []any{f.alice.DID}, "runId": "run"}, "map[changed:true] 1")
+}
+
+func TestReturnStoresANewArrivalTime(t *testing.T) {
+	f := newFixtureWithPassword(t)
+	other := hosttest.Start(t, f.directory.URL)
+	moved := f.completeMove(f.alice, f.createIncomingAccount(f.alice, other))
+	leftAt := time.Now()
+	f.createIncomingAccount(moved, f.host)
+	listed := f.query(f.host.NewAdminClient(), moderation.MethodListAccounts, map[string][]string{"createdAfter": {leftAt.Format(time.RFC3339Nano)}})
+	if !strings.Contains(fmt.Sprint(listed), string(f.alice.DID)) {
+		t.Errorf("the accounts since the departure are %v, expected %s", listed, f.alice.DID)
+	}
 }

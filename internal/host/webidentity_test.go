@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -142,4 +143,17 @@ func TestCachedDocumentFromBeforeADepartureLiftsNoFence(t *testing.T) {
 	moved := f.publishWebDocument(account, account.Account).WithHost("https://other.test").WithSigningKey(signing.GenerateP256().Public())
 	f.refreshIdentityWith(account, new(moved.FormatDocument(account.DID)))
 	f.expectError(f.tryPost(account.Account), "AccountMigrated") // Now the document that names this host may be the cached one.
+}
+
+func TestWebDocumentMayHaveAByteOrderMark(t *testing.T) {
+	f := newFixture(t)
+	account := f.createWebAccount()
+	var serveWithMark http.HandlerFunc
+	serveWithMark = func(w http.ResponseWriter, _ *http.Request) {
+		account.interceptNextRequest(serveWithMark)
+		encoded, _ := json.Marshal(account.document.Load())
+		_, _ = w.Write(append([]byte("\ufeff"), encoded...))
+	}
+	account.interceptNextRequest(serveWithMark)
+	f.post(account.Account)
 }

@@ -59,19 +59,22 @@ func isAboutSubject(actual, expected string) bool {
 	return expected == "" || actual == expected || moderation.GetAccount(actual) == expected
 }
 
-// formatAuditLog merges the entries that differ only in their subject and time, if they have a reference.
+// formatAuditLog merges the entries that differ only in their subject and time, if they have a reference. It merges
+// none into a row that precedes another entry of its subject, so the last row about a subject is its last change.
 func formatAuditLog(entries []administration.Entry) string {
 	const subjectColumn, detailColumn = 3, 4
 	type mergedRow struct{ index, entryCount int }
 	rows, merged := [][]string{{"TIME", "OPERATOR", "ACTION", "SUBJECT", "DETAIL", "REF", "REASON"}}, make(map[administration.Entry]*mergedRow)
+	lastRowIndexes := make(map[string]int) // By subject.
 	for _, entry := range entries {
 		key := administration.Entry{Operator: entry.Operator, Action: entry.Action, Ref: entry.Ref, Reason: entry.Reason}
-		if earlier := merged[key]; earlier != nil && entry.Ref != "" {
+		if earlier := merged[key]; earlier != nil && entry.Ref != "" && earlier.index >= lastRowIndexes[entry.Subject] {
 			earlier.entryCount++
+			lastRowIndexes[entry.Subject] = earlier.index
 			rows[earlier.index][subjectColumn], rows[earlier.index][detailColumn] = fmt.Sprintf("(%d entries)", earlier.entryCount), ""
 			continue
 		}
-		merged[key] = &mergedRow{len(rows), 1}
+		merged[key], lastRowIndexes[entry.Subject] = &mergedRow{len(rows), 1}, len(rows)
 		rows = append(rows, []string{purge.FormatTime(entry.CreatedAt), entry.Operator, entry.Action, entry.Subject, entry.Detail, entry.Ref, entry.Reason})
 	}
 	return formatTable(rows)

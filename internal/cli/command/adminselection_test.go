@@ -78,3 +78,17 @@ func TestPurgeSendsItsSelectionWithEachBatch(t *testing.T) {
 	shell.expect(0, "1 accounts were skipped", "admin", "--url", publicURL, "delete-account", "--status", "takendown", "--yes")
 	shell.expect(0, "1         active", "admin", "accounts", "--count-by", "status")
 }
+
+func TestAuditLogEndsWithTheLastChangeOfASubject(t *testing.T) {
+	shell, accounts := useHost(t, hosttest.Start(t, identitytest.Start(t).URL), "alice")
+	post, err := accounts[0].Post(t.Context(), "spam")
+	requireNoError(t, err)
+	uri := strings.Replace(post.URI, string(accounts[0].DID), accounts[0].Handle, 1)
+	for _, command := range [][]string{{"takedown", "--ref", "case"}, {"reinstate"}, {"takedown", "--ref", "case"}} {
+		shell.expect(0, "", append(append([]string{"admin"}, command...), uri)...)
+	}
+	if lines := strings.Split(strings.TrimSpace(shell.expect(0, "", "admin", "audit-log", "--subject", uri)), "\n"); len(lines) != 4 || !strings.Contains(lines[3], "takedown") {
+		t.Errorf("the audit log is %q, expected a header and three changes, the last a takedown", lines)
+	}
+	shell.expect(0, "[]", "admin", "audit-log", "--json", "--since", "9999-01-01")
+}

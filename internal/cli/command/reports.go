@@ -32,7 +32,13 @@ func newReportsCommand() *cli.Command {
 
 // resolveSubject replaces a handle by its DID.
 func resolveSubject(ctx context.Context, client xrpc.Client, text string) (string, error) {
-	if text = strings.TrimSpace(text); text == "" || strings.Contains(text, ":") {
+	text = strings.TrimSpace(text)
+	if rest, isURI := strings.CutPrefix(text, "at://"); isURI {
+		authority, _, _ := strings.Cut(rest, "/")
+		did, err := resolveSubject(ctx, client, authority)
+		return "at://" + did + rest[len(authority):], err
+	}
+	if text == "" || strings.Contains(text, ":") {
 		return text, nil
 	}
 	var resolved struct{ DID string }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/mail"
@@ -89,19 +90,22 @@ func (s *Service) SignUp(r *http.Request, input SignupInput, session *state.Sess
 		*session = s.Auth.AddSession(account)
 	}
 	return s.Committer.Update(account.DID, func(change *commit.Change) error {
+		signup := state.Signup{CreatedAt: s.Committer.Clock.Now(), InviteCode: invite.code, Address: ratelimit.GetClientKey(r)}
 		switch exists := change.Current.Version != 0 && !change.Current.IsDeleted(); {
 		case isReturn && isReturnable(change.Current):
-			if err := s.beginReturn(change, account, existing); err != nil {
+			earlier, err := s.Store.ReadSignup(account.DID)
+			if err := cmp.Or(err, s.beginReturn(change, account, existing)); err != nil {
 				return err
 			}
+			signup.InviteCode = earlier.InviteCode // A return uses none.
 		case isReturn || exists:
 			return newAccountExists(account.DID)
 		default:
 			change.Account, change.SignHead = account, true
 			invite.consume(change.Command)
-			if s.Store.HasFormat(state.Format5) { // An earlier release would not erase it with the account.
-				change.SetSignup(account.DID, state.Signup{CreatedAt: s.Committer.Clock.Now(), InviteCode: invite.code, Address: ratelimit.GetClientKey(r)})
-			}
+		}
+		if s.Store.HasFormat(state.Format5) { // An earlier release would not erase it with the account.
+			change.SetSignup(account.DID, signup)
 		}
 		account.RevisionFloor, account.Takendown = change.Current.RevisionFloor, change.Current.Takendown
 		if genesis != nil {

@@ -133,6 +133,10 @@ func (s *Service) revokeToken(_ http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if row.Value == nil {
+		// This can be the repetition of a revocation that was applied, and that the archive still lacks.
+		if err := s.store.WaitUntilDurable(r.Context(), &state.Command{Durability: state.AppliedFirst}); err != nil {
+			return err
+		}
 		return xrpc.NewError(http.StatusBadRequest, "TokenNotFound", "there is no token with name=%s", token.Name)
 	}
 	command := state.Command{Durability: state.AppliedFirst}

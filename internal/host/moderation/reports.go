@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -89,6 +90,22 @@ func checkReport(report Report) error {
 	return nil
 }
 
+// replaceHandle returns subject with the DID in its URI, if that has the handle of an account of this host. Takedowns
+// name their subject by its DID, and the handle can pass to another account.
+func (s service) replaceHandle(subject json.RawMessage) json.RawMessage {
+	var fields map[string]any
+	_ = json.Unmarshal(subject, &fields) // checkReport has decoded it.
+	uri, _ := fields["uri"].(string)
+	authority := GetAccount(uri)
+	account, err := s.Store.FindRepo(authority)
+	if err != nil || fields["$type"] != hostapi.RecordSubjectType || authority == string(account.DID) {
+		return subject
+	}
+	fields["uri"] = strings.Replace(uri, "at://"+authority, "at://"+string(account.DID), 1)
+	replaced, _ := json.Marshal(fields) // It was decoded from JSON.
+	return replaced
+}
+
 func (s service) createReport(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	var report Report
 	if err := xrpc.ReadJSON(r, backend.MaxInputBytes, &report); err != nil {
@@ -100,6 +117,7 @@ func (s service) createReport(w http.ResponseWriter, r *http.Request, account *s
 	if err := s.Limits.Reports.Take(string(account.DID), 1); err != nil {
 		return err
 	}
+	report.Subject = s.replaceHandle(report.Subject)
 	now := s.Committer.Clock.NewRecordKey().Time().UTC()
 	report.ID, report.ReportedBy, report.CreatedAt = now.UnixMicro(), account.DID, now
 	key := state.ExpiringKey(openReportKind, formatReportID(report.ID))

@@ -191,6 +191,10 @@ func (s service) describeRepo(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if len(output.Collections) > maxDescribedCollections {
+		output.Collections = output.Collections[:maxDescribedCollections]
+		w.Header().Set("Mumble-Incomplete", "records")
+	}
 	if output.Document, err = s.FetchDocument(r.Context(), output.DID); err != nil {
 		return err
 	}
@@ -200,7 +204,7 @@ func (s service) describeRepo(w http.ResponseWriter, r *http.Request) error {
 	return xrpc.WriteJSON(w, output)
 }
 
-// listCollections seeks once for each collection.
+// listCollections seeks once for each collection, and stops at one more than maxDescribedCollections.
 func listCollections(snapshot pebble.Reader, storage state.StorageID) ([]string, error) {
 	prefix := storage.RecordKey("")
 	iterator, err := snapshot.NewIter(store.PrefixBounds(prefix))
@@ -209,7 +213,7 @@ func listCollections(snapshot pebble.Reader, storage state.StorageID) ([]string,
 	}
 	defer iterator.Close()
 	collections := []string{}
-	for iterator.First(); iterator.Valid() && len(collections) < maxDescribedCollections; {
+	for iterator.First(); iterator.Valid() && len(collections) <= maxDescribedCollections; {
 		collection, _, _ := strings.Cut(string(iterator.Key()[len(prefix):]), "/")
 		collections = append(collections, collection)
 		iterator.SeekGE(store.PrefixEnd(storage.RecordKey(collection + "/")))

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/textfile"
 )
 
 const maxDocumentBytes = 64 << 10
@@ -102,6 +103,7 @@ func (r *Resolver) fetchWebDocument(ctx context.Context, did ids.DID) ([]byte, *
 	if err != nil {
 		return nil, nil, err
 	}
+	text = textfile.Decode(text) // Its owner edits the file.
 	var fields struct {
 		ID                                       syntax.DID
 		AlsoKnownAs, VerificationMethod, Service json.RawMessage
