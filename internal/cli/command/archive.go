@@ -40,6 +40,7 @@ func openArchive(ctx context.Context, command *cli.Command) (*archive.Location, 
 	if err != nil {
 		return nil, err
 	}
+	guardArchiveVolume(store, command)
 	return archive.NewLocation(store, key), nil
 }
 
