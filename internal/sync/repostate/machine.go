@@ -117,7 +117,7 @@ type Machine struct {
 	childRev ids.TID
 	// LastImport is the host's report, until the first head of the epoch.
 	lastImport *hostapi.Import
-	// LostRevs is the host's report, until the next transition.
+	// LostRevs is the host's report, until the next transition without a target.
 	lostRevs []hostapi.RevRange
 	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
 	isErasedAhead bool
@@ -369,7 +369,10 @@ func (m *Machine) emit(step Transition, next Head) {
 		next.Epoch, next.IdentityVersion, next.Host = m.Identity.Epoch, version, NewHostID(getHostURL(&m.Identity))
 		step.Identity = new(m.Identity)
 	}
-	if step.LostRevs, m.lostRevs = m.lostRevs, nil; next == m.Head && step.Snapshot == nil && !step.NeedsHandleCheck && step.LostRevs == nil {
+	if step.LostRevs = m.lostRevs; m.repair.target == nil { // The report also belongs to the head that the host has named with it.
+		m.lostRevs = nil
+	}
+	if next == m.Head && step.Snapshot == nil && !step.NeedsHandleCheck && step.LostRevs == nil {
 		return
 	}
 	step.DID, step.Previous, step.Head = m.DID, m.Head, next

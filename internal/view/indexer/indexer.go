@@ -172,6 +172,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		nil, // Format 5 only sets viewstate.Change.HasSpacedTimes.
 		nil, // Format 6 only stores bursts, replays and reversed takedowns, for streams.
 		nil, // Format 7 adds commands and stores the signatures of heads.
+		nil, // Format 8 adds repostore.Update.KeptRevs.
 	}
 	// Each member derives its catalog by itself, before that. An earlier release must then refuse its store.
 	if err := node.MigrateFormat("indexes", nil); err != nil {

@@ -37,6 +37,18 @@ func (s *sink) findLostRevs(change *repostate.Change) viewstate.RevSet {
 	return viewstate.NewRevSet(lost...)
 }
 
+// findKeptRevs returns the commit before each range that the host reports, if the head follows that range. Those commits
+// are in the head's history, also if an earlier restore had given them up.
+func findKeptRevs(change *repostate.Change) viewstate.RevSet {
+	var kept []viewstate.RevRange
+	for _, reported := range change.LostRevs {
+		if reported.Last < change.Head.Rev {
+			kept = append(kept, viewstate.RevRange{First: reported.First - 1, Last: reported.First - 1})
+		}
+	}
+	return viewstate.NewRevSet(kept...)
+}
+
 // findLossesOfMoves takes the first head of an epoch, or of an account. Its evidence, best first, is the report of the host,
 // the revision in a move's operation, signed links, and the records that the view had.
 func findLossesOfMoves(change *repostate.Change, moves []identity.Move) (lost []viewstate.RevRange) {

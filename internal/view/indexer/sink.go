@@ -143,7 +143,9 @@ func (s *sink) convertChange(change *repostate.Change) repostore.Update {
 	if s.indexer.hasFormat7() {
 		update.Signature = repostore.NewSignature(change.Block)
 	}
-	update.LostRevs = s.findLostRevs(change)
+	if update.LostRevs = s.findLostRevs(change); len(change.LostRevs) > 0 && s.indexer.group.FormatVersion() >= 8 {
+		update.KeptRevs = findKeptRevs(change)
+	}
 	if snapshot, ok := change.Snapshot.(*preparedSnapshot); ok {
 		update.Writes, update.UsesStaged = snapshot.writes, snapshot.isStaged
 		return update

@@ -63,6 +63,22 @@ func (s RevSet) Union(other RevSet) RevSet {
 	return NewRevSet(append(s.ListRanges(), other.ListRanges()...)...)
 }
 
+// RemoveAncestors returns s without the last revision of each range of kept, and without what precedes that in its range of s.
+func (s RevSet) RemoveAncestors(kept RevSet) RevSet {
+	if kept.IsEmpty() {
+		return s
+	}
+	ranges := s.ListRanges()
+	for _, commit := range kept.ListRanges() {
+		for index := range ranges {
+			if revs := &ranges[index]; revs.First <= commit.Last && commit.Last <= revs.Last {
+				revs.First = commit.Last + 1
+			}
+		}
+	}
+	return NewRevSet(ranges...)
+}
+
 // Contains reports whether rev is in the set.
 func (s RevSet) Contains(rev ids.TID) bool {
 	return slices.ContainsFunc(s.ListRanges(), func(revs RevRange) bool { return revs.First <= rev && rev <= revs.Last })

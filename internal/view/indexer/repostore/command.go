@@ -51,6 +51,8 @@ type Update struct {
 	UsesStaged bool
 	// LostRevs is added to that of the account.
 	LostRevs viewstate.RevSet
+	// KeptRevs are commits in the history of Head, which end their part of a lost range first. Unless it is empty, it needs format 8.
+	KeptRevs viewstate.RevSet
 	// Signature is that of Head.Commit, if it is known. Unless it is empty, it needs format 7 on every member.
 	Signature Signature
 }
@@ -238,12 +240,15 @@ func putUpdate(e *wire.Encoder, update *Update) {
 	e.PutUint64(update.PreviousHash)
 	e.Buffer = update.Head.Append(e.Buffer)
 	identity := update.Identity
-	e.PutFlags(update.UsesStaged, identity != nil, !update.LostRevs.IsEmpty(), len(update.Signature) > 0)
+	e.PutFlags(update.UsesStaged, identity != nil, !update.LostRevs.IsEmpty(), len(update.Signature) > 0, !update.KeptRevs.IsEmpty())
 	if len(update.Signature) > 0 {
 		e.PutBytes(update.Signature)
 	}
 	if !update.LostRevs.IsEmpty() {
 		e.PutRevSet(update.LostRevs)
+	}
+	if !update.KeptRevs.IsEmpty() {
+		e.PutRevSet(update.KeptRevs)
 	}
 	if identity != nil {
 		e.PutString(identity.Host)
@@ -256,12 +261,15 @@ func putUpdate(e *wire.Encoder, update *Update) {
 
 func readUpdate(d *wire.Decoder, update *Update) {
 	update.DID, update.PreviousHash, update.Head = d.ReadDID(), d.ReadUint64(), wire.ReadWith(d, repostate.DecodeHead)
-	var hasIdentity, hasLostRevs, hasSignature bool
-	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs, &hasSignature); hasSignature {
+	var hasIdentity, hasLostRevs, hasSignature, hasKeptRevs bool
+	if d.ReadFlags(&update.UsesStaged, &hasIdentity, &hasLostRevs, &hasSignature, &hasKeptRevs); hasSignature {
 		update.Signature = d.ViewBytes()
 	}
 	if hasLostRevs {
 		update.LostRevs = d.ReadRevSet()
+	}
+	if hasKeptRevs {
+		update.KeptRevs = d.ReadRevSet()
 	}
 	if hasIdentity {
 		update.Identity = &Identity{Host: d.ReadString(), SigningKey: d.ReadKey(), ClaimedHandle: d.ReadString()}

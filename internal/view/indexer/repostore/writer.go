@@ -149,7 +149,7 @@ func (w *repoWriter) applyUpdate(update *Update) error {
 	account.head = update.Head
 	awaitsControl := w.hasFormat7 && found && wasActive && account.head.Active() && !account.isSuperseded // See Control.Superseded.
 	account.isSuperseded = w.hasFormat4 && isHeadSuperseded(account.head) && !awaitsControl
-	account.lostRevs = account.lostRevs.Union(update.LostRevs)
+	account.lostRevs = account.lostRevs.RemoveAncestors(update.KeptRevs).Union(update.LostRevs)
 	if !found {
 		if err := w.initializeAccount(); err != nil {
 			return err
