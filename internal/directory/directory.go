@@ -74,10 +74,17 @@ type Directory struct {
 
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
-	config.Replication.Migrations = []replication.Migration{buildTree, nil} // The second step starts the archive.
+	config.Replication.Migrations = migrations
 	config.Replication.ArchivesLog = true
 	node.GuardDiskSpace()
 	return openMember(node, config)
+}
+
+var migrations = []replication.Migration{buildTree, nil} // The second step starts the archive.
+
+// NewRestoreOption lets one call of replication.RestoreArchive apply a directory's log.
+func NewRestoreOption() replication.RestoreOption {
+	return replication.WithStateMachine(replication.Config{Migrations: migrations}, newMachine())
 }
 
 func openMember(node *daemon.Node, config Config) (*Directory, error) {

@@ -55,8 +55,15 @@ type Host struct {
 
 // Open opens the host's state and registers its routes.
 func Open(node *daemon.Node, config Config) (*Host, error) {
-	config.Replication.Migrations = []replication.Migration{contents.IndexLegacyBlobs, nil, nil} // To state.Format3, Format4 and Format5.
+	config.Replication.Migrations = migrations
 	return open(node, config)
+}
+
+var migrations = []replication.Migration{contents.IndexLegacyBlobs, nil, nil} // To state.Format3, Format4 and Format5.
+
+// NewRestoreOption lets one call of replication.RestoreArchive apply a host's log.
+func NewRestoreOption() replication.RestoreOption {
+	return replication.WithStateMachine(replication.Config{Migrations: migrations, TuneStore: state.TuneStore}, state.NewMachine())
 }
 
 func open(node *daemon.Node, config Config) (*Host, error) {

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/cli/terminal"
+	"mumble.social/mumble/internal/directory"
+	"mumble.social/mumble/internal/host"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/backupfile"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
@@ -71,13 +73,20 @@ func restoreArchive(ctx context.Context, command *cli.Command) error {
 	log := logarchive.New(location.OpenService(role, publicURL, ""), logarchive.Options{RequestTimeout: restoreRequestTimeout, OnRetry: func(err error) {
 		retryReports.Do(func() { fmt.Fprintf(progress, "Retrying: %s\n", terminal.Escape(err.Error())) })
 	}}, time.Now)
-	report, err := replication.RestoreArchive(ctx, vfs.Default, dataDir, role, log, at)
+	newOption := host.NewRestoreOption
+	if role == "directory" {
+		newOption = directory.NewRestoreOption
+	}
+	report, err := replication.RestoreArchive(ctx, vfs.Default, dataDir, role, log, at, newOption())
 	if err != nil {
 		return fmt.Errorf("restore the %s at %s: %w", role, publicURL, err)
 	}
 	output, lastChangeAt := command.Root().Writer, logarchive.FormatTime(report.LastChangeAt)
 	fmt.Fprintf(output, "Restored the %s at %s as of %s, as incarnation %d.\nNot restored:\n", role, publicURL, lastChangeAt, report.Incarnation)
 	switch {
+	case !report.EarlierRestoreAt.IsZero():
+		fmt.Fprintf(output, "- every change after %s, which an earlier restore with --at has given up; --at %s brings them back\n",
+			lastChangeAt, logarchive.FormatTime(report.EarlierRestoreAt.Add(-time.Microsecond)))
 	case report.IsPointInTime:
 		fmt.Fprintf(output, "- every change after %s, which a restore with a later --at can still bring back for a while\n", lastChangeAt)
 	case role == "host":
@@ -89,6 +98,7 @@ func restoreArchive(ctx context.Context, command *cli.Command) error {
 		fmt.Fprintln(output, "- sessions, so everyone signs in again")
 	}
 	if role == "host" && report.IsPointInTime {
+		fmt.Fprintln(output, "- passwords and app passwords that were replaced later; their owners set new ones")
 		fmt.Fprintln(output, "- blobs that had been deleted for longer than --archive-retention")
 	}
 	printStartCommand(command, role)
@@ -105,7 +115,7 @@ func parseRestoreTime(text string, now time.Time) (time.Time, error) {
 	case err != nil || at.IsZero():
 		return at, newUsageError("--at=%q is not a time with a zone, such as %s", text, now.UTC().Format(time.RFC3339))
 	case at.After(now.Add(time.Minute)):
-		return at, newUsageError("--at=%s is in the future; omit it to restore everything", text)
+		return at, newUsageError("--at=%s is in the future; omit it to restore the latest state", text)
 	}
 	return at, nil
 }

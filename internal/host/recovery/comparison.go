@@ -72,7 +72,7 @@ func getStoredRev(account *state.Repo) ids.TID { return max(account.Rev, account
 
 // noteMissing ignores a nil account, and a rev that the account has reached.
 func (c *comparison) noteMissing(account *state.Repo, rev ids.TID, isProven bool) {
-	if account == nil || account.IsDeleted() || rev <= getStoredRev(account) {
+	if account == nil || account.IsDeleted() || rev <= getStoredRev(account) || c.record.isGivenUp(rev) {
 		return
 	}
 	revs := c.missing[account.DID]
@@ -171,7 +171,7 @@ func (c *comparison) compareHead(ctx context.Context, account *state.Repo, peerH
 		}
 	}
 	// The head is another host's, but commits of this one precede it unless the state has seen the account leave.
-	if account.OtherKey() != "" && account.OtherHost() != c.PublicURL {
+	if account.OtherKey() != "" && account.OtherHost() != c.PublicURL || c.record.isGivenUp(peerHead.Rev) {
 		return nil
 	}
 	c.noteMissing(account, peerHead.Rev, false)

@@ -224,6 +224,11 @@ func (c *comparison) supersedeLostCommits(lostRevs map[ids.DID]ids.TID) error {
 
 // signAbove lists the revisions up to lostRev that follow the account's last earlier commit, and makes its head exceed them.
 func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
+	return s.raiseHead(did, lostRev, true)
+}
+
+// raiseHead is signAbove if listsLoss. Otherwise only the new head's marker declares those revisions.
+func (s *Service) raiseHead(did ids.DID, lostRev ids.TID, listsLoss bool) error {
 	_, err := s.Committer.Update(did, func(change *commit.Change) error {
 		current := change.Current
 		baseRev, findErr := s.Store.FindRevBefore(current.Head, lostRev+1)
@@ -232,7 +237,7 @@ func (s *Service) signAbove(did ids.DID, lostRev ids.TID) error {
 			return err
 		}
 		lost := hostapi.RevRange{First: baseRev + 1, Last: lostRev}
-		isNew := baseRev != 0 && baseRev < lostRev && !slices.Contains(ranges, lost)
+		isNew := listsLoss && baseRev != 0 && baseRev < lostRev && !slices.Contains(ranges, lost)
 		if isNew {
 			change.SetLostRevs(append(ranges, lost))
 		}
@@ -256,7 +261,8 @@ func (s *Service) signAllHeads(ctx context.Context, stored record) error {
 	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
 		for index := 0; index < len(accounts) && err == nil; index++ {
 			if account := accounts[index]; !account.IsFenced() {
-				err = cmp.Or(limiter.Wait(ctx), s.signAbove(account.DID, lostRev))
+				// completePointInTime has listed the accounts that had later commits.
+				err = cmp.Or(limiter.Wait(ctx), s.raiseHead(account.DID, lostRev, !stored.IsPointInTime))
 			}
 		}
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,22 +48,6 @@ func (s *Service) revokeAccess(ctx context.Context) error {
 		return r
 	})
 	return err
-}
-
-// revokedPointInTimeKey holds the incarnation for which revokeCodesAfterPointInTime has run.
-var revokedPointInTimeKey = state.MetadataKey("revoked point in time")
-
-// revokeCodesAfterPointInTime runs once for each restore to a point in time. A later restore that lacks its command repeats it.
-func (s *Service) revokeCodesAfterPointInTime(ctx context.Context) error {
-	incarnation := s.Store.Group.GetPointInTimeIncarnation()
-	expected := strconv.FormatUint(incarnation, 10)
-	if row, err := s.Store.ReadRow(revokedPointInTimeKey); err != nil || incarnation == 0 || string(row) == expected {
-		return err
-	}
-	command := state.Command{Durability: state.Recoverable}
-	ownership.RevokeCodes(&command)
-	command.Set(revokedPointInTimeKey, []byte(expected))
-	return s.Store.Execute(ctx, &command)
 }
 
 func (s *Service) disableCredentials(ctx context.Context) error {

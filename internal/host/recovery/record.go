@@ -73,6 +73,8 @@ type record struct {
 	// IsRestore raises the incarnation. IsPointInTime gives up the commits after the state on purpose.
 	IsRestore     bool `json:"isRestore,omitempty"`
 	IsPointInTime bool `json:"isPointInTime,omitempty"`
+	// GivenUpBefore is StartedAt of the last earlier recovery with IsPointInTime.
+	GivenUpBefore time.Time `json:"givenUpBefore,omitzero"`
 	// MergesSeals is set if the state is that of an earlier release.
 	MergesSeals bool `json:"mergesSeals,omitempty"`
 	// IsArchived is set with CauseReboot if the archive shows that the state can lack only what CauseArchive can.
@@ -138,6 +140,7 @@ func (r record) beginTerm(start termStart) record {
 	case r.Phase != PhaseRecovering:
 		r = r.beginComparison(start.now, start.lastSeq)
 	case start.continuity == replication.StateRestored: // Its clock or its seqs may be ahead of the earlier attempt's.
+		r = r.keepPointInTime()
 		r.StartedAt = start.now
 	}
 	if r.Phase = PhaseRecovering; !r.Cause.isAtLeast(cause) {
@@ -153,6 +156,7 @@ func (r record) beginTerm(start termStart) record {
 func (r record) beginComparison(now time.Time, lastSeq int64) record {
 	next := record{
 		Phase: r.Phase, Cause: CauseReboot, StartedAt: now, LastSeq: lastSeq, SkippedSeq: r.SkippedSeq, RelayURLs: r.RelayURLs, ClaimedRevs: r.ClaimedRevs,
+		GivenUpBefore:   r.keepPointInTime().GivenUpBefore,
 		FormerRelayURLs: joinURLs(r.listUncompared(r.FormerRelayURLs), r.RelayURLs),
 		Unreturned:      seqRange{After: lastSeq, IsSeen: r.Unreturned.IsSeen || r.Unreturned.contains(r.Unreturned.Cursor)},
 	}

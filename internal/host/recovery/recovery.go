@@ -69,6 +69,7 @@ func Register(b *backend.Backend, relayURLs []string, viewURL string) *Service {
 	s.reportCursor = b.Store.ServeWrite(s.recordLostCursor)
 	b.Router.HandleFunc("GET "+lostCursorPath, s.reportCursor)
 	b.Router.Query(hostapi.MethodGetIncarnation, s.getIncarnation)
+	b.Router.HandleFunc("GET "+copyCheckPath, s.serveCopyCheck)
 	b.Router.Query(MethodGetRecovery, b.RequireAdmin(s.getRecovery))
 	return s
 }
@@ -127,6 +128,9 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 	var term state.Command
 	if start.continuity == replication.StateRestored {
 		term.SetSuperseded("")
+		if _, start.restoration.IsPointInTime, err = s.readCompletedPointInTime(); err != nil {
+			return err
+		}
 		if start.lastSeq, err = group.FindLastSeqBeforeRestore(); err != nil {
 			return err
 		}
@@ -215,6 +219,11 @@ func (r *recoveryRun) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if stored.IsRestore && r.incarnation == 0 {
+		if err := r.checkNotCopy(ctx); err != nil {
+			return err
+		}
+	}
 	statuses := relays.FetchStatuses(ctx, r.Node, r.relayURLs, r.waiter.drainCounts)
 	if stored.IsRestore { // A peer that answers only now may have a later incarnation.
 		r.incarnation, err = r.raiseIncarnation(ctx, r.incarnation, statuses)
@@ -237,7 +246,7 @@ func (r *recoveryRun) attempt(ctx context.Context) error {
 	if err := r.followDirectory(ctx, slices.Collect(maps.Keys(r.sealedRevs))); err != nil && stored.Cause.isKnownOld() {
 		return fmt.Errorf("following the directory: %w", err)
 	}
-	if err := cmp.Or(r.revokeAccess(ctx), r.revokeCodesAfterPointInTime(ctx)); err != nil {
+	if err := cmp.Or(r.revokeAccess(ctx), r.completePointInTime(ctx, stored)); err != nil {
 		return err
 	}
 	var command state.Command

@@ -17,9 +17,9 @@ import (
 
 // isOwnCommit reports whether signed has a key that the account holds, or that its identity has named together with
 // this host. Only the former proves that the disk is old, since an owner can name any key. It stores that proof, so it must
-// not be called inside a commit.Change.
+// not be called inside a commit.Change. A commit that a restore has given up on purpose does not count.
 func (c *comparison) isOwnCommit(ctx context.Context, account *state.Repo, signed *repo.Commit) (_ bool, err error) {
-	if signed.DID != account.DID {
+	if signed.DID != account.DID || c.record.isGivenUp(signed.Rev) {
 		return false, nil
 	}
 	if isSignedByAny(signed, listHeldKeys(account)) {

@@ -26,6 +26,11 @@ type machine struct {
 	buffer, key []byte
 }
 
+// NewMachine returns the state machine for a store that no Store has opened.
+func NewMachine() replication.StateMachine {
+	return &machine{uncommitted: make(map[ids.DID]encodedRepo)}
+}
+
 // Apply implements replication.StateMachine. Its result is nil or ErrConflict.
 func (m *machine) Apply(tx *replication.Transaction, encoded []byte, _ any) (any, error) {
 	command := &m.command

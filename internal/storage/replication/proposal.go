@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 	"mumble.social/mumble/internal/storage/replication/raftlog"
 )
 
@@ -132,10 +133,13 @@ func (g *Group) submitProposals() {
 	if len(queued) == 0 {
 		return
 	}
-	entries := make([]*raftpb.Entry, len(queued))
-	for index, proposal := range queued {
-		entries[index] = &raftpb.Entry{Type: proposal.entryType.Enum(), Data: proposal.command}
-		proposal.id = entryID{Term: g.status.GetTerm(), Index: g.lastID.Index + 1 + uint64(index)}
+	entries := make([]*raftpb.Entry, 0, len(queued)+1)
+	if g.archiver.log != nil && g.archiver.service.Load().ID != "" { // Every member then has a release with an archive.
+		entries = append(entries, logarchive.NewTimeEntry(g.node.Now()))
+	}
+	for _, proposal := range queued {
+		entries = append(entries, &raftpb.Entry{Type: proposal.entryType.Enum(), Data: proposal.command})
+		proposal.id = entryID{Term: g.status.GetTerm(), Index: g.lastID.Index + uint64(len(entries))}
 	}
 	if err := g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.id, Entries: entries}); err != nil {
 		g.endLeadership()

@@ -31,6 +31,9 @@ import (
 // restoreSyncBytes bounds the memory of the entries that a restore has appended.
 const restoreSyncBytes = 16 << 20
 
+// restoreEntryOverheadBytes is about what an entry takes in the Raft log besides its data.
+const restoreEntryOverheadBytes = 64
+
 var errDiverged = errors.New("the data directory holds entries that the archive's history has abandoned; move it away, " +
 	"and start with an empty one or run `mumble restore --archive`")
 
@@ -42,6 +45,7 @@ type restoreTarget struct {
 	keepsMembers bool
 	checkFormat  func(migrationCount int64) error
 	isInstalled  bool
+	replay       *restoreReplay // May be nil.
 }
 
 func (t *restoreTarget) InstallSnapshot(ctx context.Context, id entryID, open func() (io.Reader, error)) error {
@@ -84,7 +88,9 @@ func (t *restoreTarget) AppendEntries(entries []*raftpb.Entry) error {
 	if len(entries) > 0 && entries[0].GetIndex() <= t.committed.id.Index {
 		return errDiverged
 	}
+	var sizeBytes int64
 	for _, entry := range entries {
+		sizeBytes += int64(len(entry.GetData()) + restoreEntryOverheadBytes)
 		if t.keepsMembers && entry.GetType() == raftpb.EntryConfChange {
 			entry.Type, entry.Data = raftpb.EntryNormal.Enum(), nil
 		}
@@ -93,8 +99,9 @@ func (t *restoreTarget) AppendEntries(entries []*raftpb.Entry) error {
 		return err
 	}
 	state := &t.log.HardState
-	if state.Commit, state.Term = max(state.Commit, lastID.Index), max(state.Term, lastID.Term); t.log.Files.UnsyncedBytes() < restoreSyncBytes {
-		return nil
+	state.Commit, state.Term = max(state.Commit, lastID.Index), max(state.Term, lastID.Term)
+	if err := t.replay.noteAppended(lastID.Index, sizeBytes); err != nil || t.log.Files.UnsyncedBytes() < restoreSyncBytes {
+		return err
 	}
 	return t.syncLog()
 }
@@ -126,10 +133,10 @@ func (r *replica) beginIncarnation(service serviceState, term, lastIndex uint64,
 	return r.syncLog()
 }
 
-func newRestoredService(grant logarchive.Grant, isPointInTime bool) serviceState {
+func newRestoredService(grant logarchive.Grant) serviceState {
 	return serviceState{
 		ID: grant.ServiceID, IsRegistered: true, Incarnation: grant.Incarnation, FirstSeq: grant.FirstSeq, PointInTimeIncarnation: grant.PointInTimeIncarnation,
-		Restoration: Restoration{IsFromArchive: true, IsPointInTime: isPointInTime},
+		Restoration: Restoration{IsFromArchive: true, IsPointInTime: !grant.GivenUpAt.IsZero()},
 	}
 }
 
@@ -138,7 +145,7 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 	g.logWriteMutex.Lock()
 	defer g.logWriteMutex.Unlock()
 	state, isSoleVoter := input.Archive, len(input.Voters) <= 1 || input.Disk.IsBackup
-	target := &restoreTarget{replica: g.replica, committed: g.startup.loggedState, checkFormat: g.checkMigrationCount}
+	target := &restoreTarget{replica: g.replica, committed: g.startup.loggedState, checkFormat: g.checkMigrationCount, replay: &restoreReplay{ctx: ctx, group: g}}
 	target.keepsMembers = input.Disk.GroupID == "" || input.Disk.GroupID != state.Manifest.GroupID
 	if isSoleVoter { // It acknowledges an entry before it stores the commit index.
 		target.committed.id = g.log.GetLastID()
@@ -187,7 +194,7 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 	if err := g.recordRestore(poll); err != nil {
 		return err
 	}
-	if err := g.beginIncarnation(newRestoredService(grant, false), grant.Term, lastIndex, tail); err != nil {
+	if err := g.beginIncarnation(newRestoredService(grant), grant.Term, lastIndex, prependCancel(tail, grant.CanceledIndex)); err != nil {
 		return err
 	}
 	g.logger.Warn("restored from the archive; sessions, and later commits that no other service has, are lost",
@@ -246,12 +253,19 @@ type RestoreReport struct {
 	Incarnation   uint64
 	LastChangeAt  time.Time // When the last restored entry was applied.
 	IsPointInTime bool      // The archive has later entries.
+	// EarlierRestoreAt is set if a restore to a point in time, which ran then, has given those up.
+	EarlierRestoreAt time.Time
 }
 
 // RestoreArchive creates a member's state in dataDir from the archive of a service, as of a time, or of the end of its
 // log if that is zero. It ends the service's former incarnation, but only once it has read that state.
 // The result is like that of Restore.
-func RestoreArchive(ctx context.Context, fs vfs.FS, dataDir, role string, log *logarchive.Log, at time.Time) (report RestoreReport, err error) {
+func RestoreArchive(ctx context.Context, fs vfs.FS, dataDir, role string, log *logarchive.Log, at time.Time, options ...RestoreOption) (report RestoreReport, err error) {
+	var settings restoreOptions
+	for _, option := range options {
+		option(&settings)
+	}
+	settings.config = settings.config.applyDefaults("")
 	manifest, err := log.FetchManifest(ctx)
 	if errors.Is(err, archive.ErrNotFound) {
 		return report, fmt.Errorf("the archive has no log of that service; check --archive, --role and --public-url: %w", err)
@@ -260,9 +274,8 @@ func RestoreArchive(ctx context.Context, fs vfs.FS, dataDir, role string, log *l
 		return report, err
 	}
 	runID := rand.Text()
-	err = createReplica(ctx, fs, dataDir, role, runFile{IDs: []string{runID}, IsStopped: true}, func(ctx context.Context, restored *replica) error {
-		// The role's daemon checks the format.
-		restore := log.NewRestore(manifest, at, &restoreTarget{replica: restored, keepsMembers: true, checkFormat: func(int64) error { return nil }})
+	err = createReplica(ctx, fs, dataDir, role, settings.config, runFile{IDs: []string{runID}, IsStopped: true}, func(ctx context.Context, restored *replica) error {
+		restore := log.NewRestore(manifest, at, newOfflineTarget(ctx, restored, role, settings))
 		if err := restore.Download(ctx); err != nil {
 			return err
 		}
@@ -273,8 +286,11 @@ func RestoreArchive(ctx context.Context, fs vfs.FS, dataDir, role string, log *l
 		if err != nil {
 			return fmt.Errorf("%w; the former service may have stopped, so repeat the restore", err)
 		}
-		report = RestoreReport{Incarnation: grant.Incarnation, LastChangeAt: restore.Time, IsPointInTime: restore.IsPartial()}
-		return restored.beginIncarnation(newRestoredService(grant, report.IsPointInTime), grant.Term, restore.Position.ID.Index, nil)
+		report = RestoreReport{Incarnation: grant.Incarnation, LastChangeAt: restore.Time, IsPointInTime: !grant.GivenUpAt.IsZero()}
+		if !restore.IsPartial() {
+			report.EarlierRestoreAt = grant.GivenUpAt
+		}
+		return restored.beginIncarnation(newRestoredService(grant), grant.Term, restore.Position.ID.Index, prependCancel(nil, grant.CanceledIndex))
 	})
 	return report, err
 }
@@ -290,13 +306,13 @@ func Restore(ctx context.Context, fs vfs.FS, dataDir string, input io.Reader) (r
 	}
 	header := &source.header
 	header.State.Membership = header.State.Membership.withMembersOf(membership{})
-	return header.Role, createReplica(ctx, fs, dataDir, header.Role, runFile{IsBackup: true, Origin: header.Origin}, func(ctx context.Context, restored *replica) error {
+	return header.Role, createReplica(ctx, fs, dataDir, header.Role, Config{}.applyDefaults(""), runFile{IsBackup: true, Origin: header.Origin}, func(ctx context.Context, restored *replica) error {
 		return restored.installStateFile(ctx, source)
 	})
 }
 
 // createReplica atomically adds a restored replica, whose files fill writes, to a data directory that has none.
-func createReplica(ctx context.Context, fs vfs.FS, dataDir, role string, run runFile, fill func(context.Context, *replica) error) error {
+func createReplica(ctx context.Context, fs vfs.FS, dataDir, role string, config Config, run runFile, fill func(context.Context, *replica) error) error {
 	lock, err := daemon.OpenDataDirectory(fs, dataDir, role)
 	if err != nil {
 		return err
@@ -312,7 +328,7 @@ func createReplica(ctx context.Context, fs vfs.FS, dataDir, role string, run run
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	restored, err := openReplica(fs, temporaryPath, Config{}.applyDefaults(""), slog.New(slog.DiscardHandler), cancel)
+	restored, err := openReplica(fs, temporaryPath, config, slog.New(slog.DiscardHandler), cancel)
 	if err == nil {
 		err = errors.Join(fill(ctx, restored), restored.closeFiles())
 	}

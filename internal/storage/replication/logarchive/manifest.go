@@ -42,7 +42,7 @@ type Manifest struct {
 	Snapshots []Snapshot `json:"snapshots"` // Ascending, and never empty.
 	// Fences lists the segments that keep a former writer out, which retention spares.
 	Fences []uint64 `json:"fences,omitempty"`
-	// SegmentHint shortens the search for the end of the log. Every segment below it has been written.
+	// SegmentHint shortens the search for the end of the log, and reveals the loss of its last segments. Every segment below it has been written.
 	SegmentHint uint64 `json:"segmentHint,omitempty"`
 }
 
@@ -65,9 +65,10 @@ type Position struct {
 type Timeline struct {
 	Number uint64 `json:"number"`
 	// Parent is the timeline that has the entries up to Start.ID. It is zero if only a snapshot covers them.
-	Parent    uint64    `json:"parent,omitempty"`
-	Start     Position  `json:"start"`
-	StartedAt time.Time `json:"startedAt"`
+	Parent      uint64      `json:"parent,omitempty"`
+	Start       Position    `json:"start"`
+	StartedAt   time.Time   `json:"startedAt"`
+	PointInTime PointInTime `json:"pointInTime,omitzero"`
 }
 
 // Snapshot describes a copy of the state.

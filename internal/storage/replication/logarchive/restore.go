@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -18,7 +19,10 @@ import (
 
 const (
 	maxConcurrentReads = 16
-	maxFences          = 16
+	// After a batch of segments with less than smallBatchBytes, latency dominates, so the next has maxSmallReads.
+	smallBatchBytes = 4 << 20
+	maxSmallReads   = 64
+	maxFences       = 16
 )
 
 // Target is the disk that a restore brings up to date.
@@ -32,21 +36,25 @@ type Target interface {
 // Restore is one attempt to continue the archived log on a disk. Download changes nothing in the archive, so an
 // archive that cannot be restored leaves a running service alone. TakeOver then ends the former incarnation.
 type Restore struct {
-	log      *Log
-	manifest Manifest
-	target   Target
-	at       time.Time
-	ancestry []Timeline // Those that remain to be read.
+	log          *Log
+	manifest     Manifest
+	target       Target
+	at           time.Time
+	lastTimeline uint64     // Before the restore.
+	ancestry     []Timeline // Those that remain to be read.
 
 	// Position and Time are those of the last entry that the target has received.
 	Position Position
 	Time     time.Time
 	isAtTime bool // An entry after at was reached.
+	clock    logClock
+	// recentSegment is the first one that may have a prepared command which is undecided at Position.
+	recentSegment uint64
 }
 
 // NewRestore prepares a restore of the state at a time. The zero time means the end of the log.
 func (l *Log) NewRestore(manifest Manifest, at time.Time, target Target) *Restore {
-	return &Restore{log: l, manifest: manifest, at: at, target: target}
+	return &Restore{log: l, manifest: manifest, at: at, target: target, lastTimeline: manifest.getLastTimeline().Number}
 }
 
 // SkipTo replaces Download for a target that has every entry up to end.
@@ -70,7 +78,7 @@ func (r *Restore) Download(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.Position, r.Time = snapshot.Position, snapshot.TakenAt
+		r.Position, r.Time, r.recentSegment = snapshot.Position, snapshot.TakenAt, snapshot.Segment
 		r.ancestry = slices.DeleteFunc(r.manifest.listAncestry(r.at), func(timeline Timeline) bool { return timeline.Number < snapshot.Timeline })
 		return r.readLog(ctx)
 	}
@@ -111,8 +119,8 @@ func (r *Restore) readLog(ctx context.Context) error {
 			}
 			return err
 		})
-		for err == nil && r.Position.Segment < endSegment && r.Position.ID.Index < lastIndex && !r.isAtTime {
-			err = r.readSegments(ctx, min(endSegment-r.Position.Segment, maxConcurrentReads), lastIndex)
+		if err == nil && r.Position.ID.Index < lastIndex {
+			err = r.readSegments(ctx, endSegment, lastIndex)
 		}
 		switch {
 		case errors.Is(err, archive.ErrDamaged) && !r.at.IsZero() && !r.at.After(r.Time):
@@ -131,28 +139,47 @@ func (r *Restore) readLog(ctx context.Context) error {
 	return nil
 }
 
-// readSegments reads count segments concurrently, and passes on their entries up to lastIndex.
-func (r *Restore) readSegments(ctx context.Context, count, lastIndex uint64) error {
-	segments, failures := make([]*segment, count), make([]error, count)
-	var reads sync.WaitGroup
-	for index := range count {
-		reads.Go(func() {
-			failures[index] = r.log.retryRequest(ctx, func() (err error) {
-				segments[index], err = r.log.readSegment(ctx, r.Position.Segment+index)
-				return err
-			})
-		})
-	}
-	reads.Wait()
-	for index := 0; index < len(segments) && r.Position.ID.Index < lastIndex && !r.isAtTime; index++ {
-		if failures[index] != nil {
-			return failures[index]
+// readSegments passes on the entries up to lastIndex of the segments before endSegment.
+func (r *Restore) readSegments(ctx context.Context, endSegment, lastIndex uint64) error {
+	for content, err := range r.log.iterateSegments(ctx, r.Position.Segment, endSegment) {
+		if err == nil {
+			err = r.deliverSegment(content, lastIndex)
 		}
-		if err := r.deliverSegment(segments[index], lastIndex); err != nil {
+		if err != nil || r.Position.ID.Index >= lastIndex || r.isAtTime {
 			return err
 		}
 	}
 	return nil
+}
+
+// iterateSegments yields the segments from number to before endNumber, which it reads concurrently. It ends after an error.
+func (l *Log) iterateSegments(ctx context.Context, number, endNumber uint64) iter.Seq2[*segment, error] {
+	return func(yield func(*segment, error) bool) {
+		for batchBytes := smallBatchBytes; number < endNumber; {
+			count := min(endNumber-number, maxConcurrentReads)
+			if batchBytes < smallBatchBytes {
+				count = min(endNumber-number, maxSmallReads)
+			}
+			segments, failures := make([]*segment, count), make([]error, count)
+			var reads sync.WaitGroup
+			for index := range count {
+				reads.Go(func() {
+					failures[index] = l.retryRequest(ctx, func() (err error) {
+						segments[index], err = l.readSegment(ctx, number+index)
+						return err
+					})
+				})
+			}
+			reads.Wait()
+			number, batchBytes = number+count, 0
+			for index, content := range segments {
+				if !yield(content, failures[index]) || failures[index] != nil {
+					return
+				}
+				batchBytes += countDataBytes(content.entries)
+			}
+		}
+	}
 }
 
 func (r *Restore) deliverSegment(content *segment, lastIndex uint64) error {
@@ -161,17 +188,22 @@ func (r *Restore) deliverSegment(content *segment, lastIndex uint64) error {
 	}
 	var entries []*raftpb.Entry
 	for index, entry := range content.entries {
-		appliedAt := time.UnixMicro(content.timesMicros[index])
+		appliedAt, hasEffect := r.clock.readTime(content, index)
 		if entry.GetIndex() <= r.Position.ID.Index || entry.GetIndex() > lastIndex {
 			continue
 		}
-		if r.isAtTime = len(r.ancestry) == 1 && !r.at.IsZero() && appliedAt.After(r.at); r.isAtTime {
+		if r.isAtTime = hasEffect && len(r.ancestry) == 1 && !r.at.IsZero() && appliedAt.After(r.at); r.isAtTime {
 			break
 		}
 		if entry.GetIndex() != r.Position.ID.Index+1 {
 			return fmt.Errorf("%w: segment %d continues with entry %d after entry %d", archive.ErrDamaged, r.Position.Segment, entry.GetIndex(), r.Position.ID.Index)
 		}
-		entries, r.Position.ID, r.Position.Offset, r.Time = append(entries, entry), raftlog.GetEntryID(entry), content.offset, appliedAt
+		if entries, r.Position.ID, r.Position.Offset = append(entries, entry), raftlog.GetEntryID(entry), content.offset; hasEffect {
+			r.Time = appliedAt
+		}
+	}
+	if len(entries) > 0 && r.at.Sub(r.Time) > maxDecisionDelay {
+		r.recentSegment = r.Position.Segment
 	}
 	r.Position.Segment++
 	return r.target.AppendEntries(entries)
@@ -179,7 +211,7 @@ func (r *Restore) deliverSegment(content *segment, lastIndex uint64) error {
 
 // IsPartial reports whether the archive has entries that the restore gives up.
 func (r *Restore) IsPartial() bool {
-	return r.isAtTime || r.ancestry[0].Number != r.manifest.getLastTimeline().Number
+	return r.isAtTime || r.ancestry[0].Number != r.lastTimeline
 }
 
 // Claim describes the process that takes the service over.
@@ -201,6 +233,10 @@ type Grant struct {
 	FirstSeq    int64 // Above every sequence number of the earlier incarnations.
 	// PointInTimeIncarnation is that of the Manifest.
 	PointInTimeIncarnation uint64
+	// GivenUpAt is zero unless the state is that of a restore to a point in time, which may be an earlier one. It is when that ran.
+	GivenUpAt time.Time
+	// CanceledIndex is the index up to which prepared commands must not be applied, or 0.
+	CanceledIndex uint64
 }
 
 // TakeOver raises the incarnation, fences the log, passes its remainder to the target, and starts a timeline there.
@@ -243,21 +279,26 @@ func (r *Restore) TakeOver(ctx context.Context, claim Claim) (Grant, error) {
 	timeline.Start.Segment = fence + 1
 	if grant.PointInTimeIncarnation = r.manifest.PointInTimeIncarnation; r.IsPartial() {
 		grant.PointInTimeIncarnation = grant.Incarnation
+		// The first entries of a timeline release what its parent may have acknowledged.
+		isBeforeRelease := r.ancestry[0].Parent != 0 && r.Position.ID == r.ancestry[0].Start.ID
+		timeline.PointInTime = PointInTime{Incarnation: grant.Incarnation, FirstSegment: r.recentSegment, CancelsPrepared: r.isAtTime && !isBeforeRelease}
 	}
-	return grant, r.log.retryRequest(ctx, func() error {
-		_, err := r.log.UpdateManifest(ctx, func(manifest *Manifest) error {
-			if manifest.Incarnation != grant.Incarnation {
-				return ErrChanged
-			}
-			if manifest.getLastTimeline().Number < timeline.Number {
-				manifest.Timelines, manifest.Term = append(manifest.Timelines, timeline), grant.Term
-				manifest.PointInTimeIncarnation = grant.PointInTimeIncarnation
-				manifest.Fences = append(manifest.Fences[max(len(manifest.Fences)+1-maxFences, 0):], fence)
-			}
-			return nil
-		})
-		return err
+	err = r.updateManifest(ctx, func(manifest *Manifest) error {
+		if manifest.Incarnation != grant.Incarnation {
+			return ErrChanged
+		}
+		if manifest.getLastTimeline().Number < timeline.Number {
+			manifest.Timelines, manifest.Term = append(manifest.Timelines, timeline), grant.Term
+			manifest.PointInTimeIncarnation = grant.PointInTimeIncarnation
+			manifest.Fences = append(manifest.Fences[max(len(manifest.Fences)+1-maxFences, 0):], fence)
+		}
+		return nil
 	})
+	if err != nil {
+		return Grant{}, err
+	}
+	grant.GivenUpAt, grant.CanceledIndex = r.manifest.findLastPointInTime().StartedAt, r.manifest.findCanceledIndex()
+	return grant, nil
 }
 
 func (r *Restore) updateManifest(ctx context.Context, update func(*Manifest) error) error {

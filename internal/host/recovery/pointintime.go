@@ -1,0 +1,167 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/auth"
+	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/ownership"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
+)
+
+// A restore to a point in time gives up later changes, which are still in the archive. Before the host serves, it reads them
+// once: a credential that they have replaced must not work again, and subscribers have their statuses and commits.
+
+// revokedPointInTimeKey holds the incarnation for which completePointInTime has run.
+var revokedPointInTimeKey = state.MetadataKey("revoked point in time")
+
+// readCompletedPointInTime also reports whether a later restore to a point in time awaits completePointInTime. That may
+// never have been started, and be followed by ordinary restores.
+func (s *Service) readCompletedPointInTime() (incarnation uint64, isPending bool, err error) {
+	row, err := s.Store.ReadRow(revokedPointInTimeKey)
+	incarnation, _ = strconv.ParseUint(string(row), 10, 64) // An absent row gives 0.
+	return incarnation, incarnation < s.Store.Group.GetPointInTimeIncarnation(), err
+}
+
+// givenUpChanges is what the given-up commands have done to one account of the restored state.
+type givenUpChanges struct {
+	hasCommits, hasOtherStatus, hasOtherPassword bool
+	revokedAppPasswordIDs                        []int
+	endedSessionIDs                              []int64
+	// isUnknown stands for every possible change.
+	isUnknown bool
+}
+
+// completePointInTime can be repeated after a failure at any point.
+func (s *Service) completePointInTime(ctx context.Context, stored record) error {
+	completed, isPending, err := s.readCompletedPointInTime()
+	if err != nil || !isPending {
+		return err
+	}
+	changes := make(map[ids.DID]givenUpChanges)
+	err = s.Store.VisitGivenUpCommands(ctx, completed, func(command *state.Command) error { return s.noteGivenUpCommand(changes, command) })
+	isUnknown := errors.Is(err, logarchive.ErrUnknownChanges)
+	if isUnknown {
+		s.Logger.Error("any credential may have been replaced after the restored time, so every password, app password and session is disabled; "+
+			"owners reset their password by email, or the operator runs `mumble admin reset-password`", "reason", err)
+	} else if err != nil {
+		return err
+	}
+	for accounts, err := range s.Store.IterateRepoPages(pageSize) {
+		var updates errgroup.Group
+		updates.SetLimit(maxConcurrentRevocations)
+		for _, account := range accounts {
+			if changed, isChanged := changes[account.DID]; isChanged || isUnknown {
+				changed.isUnknown = isUnknown
+				updates.Go(func() error {
+					_, err := s.Committer.Update(account.DID, func(change *commit.Change) error { return s.applyGivenUpChanges(change, changed, stored) })
+					return err
+				})
+			}
+		}
+		if err := cmp.Or(err, updates.Wait(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	// This waits for the archive, because a restore that lacks it gives up every commit that only a relay has.
+	var command state.Command
+	ownership.RevokeCodes(&command)
+	command.Set(revokedPointInTimeKey, strconv.AppendUint(nil, s.Store.Group.GetPointInTimeIncarnation(), 10))
+	return s.Store.Execute(ctx, &command)
+}
+
+func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command *state.Command) error {
+	changed, later := changes[command.DID], command.Account
+	if later == nil && (command.Head == nil || changed.hasCommits) {
+		return nil
+	}
+	account := s.Store.GetRepo(command.DID)
+	if account == nil {
+		return nil
+	}
+	changed.hasOtherStatus = changed.hasOtherStatus || later != nil && later.Status() != account.Status()
+	if later != nil && later.IsDeleted() { // A deletion that is undone replaces no credential.
+		changes[command.DID] = changed
+		return nil
+	}
+	changed.hasCommits = changed.hasCommits || command.Head != nil
+	if later != nil {
+		changed.hasOtherPassword = changed.hasOtherPassword || !bytes.Equal(later.PasswordHash, account.PasswordHash)
+		for _, session := range account.Sessions {
+			if later.FindSession(session.ID) < 0 && !slices.Contains(changed.endedSessionIDs, session.ID) {
+				changed.endedSessionIDs = append(changed.endedSessionIDs, session.ID)
+			}
+		}
+	}
+	if row, isWritten := command.FindRow(state.DetailsKey(command.DID)); isWritten {
+		laterDetails, decodeErr := state.DecodeDetails(row)
+		details, err := s.Store.ReadDetails(command.DID)
+		if err := cmp.Or(decodeErr, err); err != nil {
+			return err
+		}
+		for _, password := range details.AppPasswords {
+			isKept := slices.ContainsFunc(laterDetails.AppPasswords, func(other state.AppPassword) bool { return bytes.Equal(other.Hash, password.Hash) })
+			if !isKept && !slices.Contains(changed.revokedAppPasswordIDs, password.ID) {
+				changed.revokedAppPasswordIDs = append(changed.revokedAppPasswordIDs, password.ID)
+			}
+		}
+	}
+	changes[command.DID] = changed
+	return nil
+}
+
+// applyGivenUpChanges disables a replaced password instead of taking its successor, which may be the reason for the restore.
+func (s *Service) applyGivenUpChanges(change *commit.Change, changed givenUpChanges, stored record) error {
+	change.IsRecovery, change.AnnounceStatus = true, changed.hasOtherStatus || changed.isUnknown
+	if current := change.Current; (changed.hasCommits || changed.isUnknown) && current.Rev != 0 && current.Rev < stored.getLastLostRev() {
+		ranges, err := s.Store.ReadLostRevs(change.DID)
+		if err != nil {
+			return err
+		}
+		if lost := (hostapi.RevRange{First: current.Rev + 1, Last: stored.getLastLostRev()}); !slices.Contains(ranges, lost) {
+			change.SetLostRevs(append(ranges, lost))
+		}
+	}
+	if changed.isUnknown {
+		return s.disableAccountCredentials(change)
+	}
+	if changed.hasOtherPassword && len(change.Account.PasswordHash) > 0 {
+		s.Logger.Warn("the account's password was replaced after the restored time, and is disabled", "did", change.DID)
+		change.Account.PasswordHash = disabledPasswordHash
+	}
+	change.Account.EndSessions(func(id int64) bool {
+		return slices.Contains(changed.endedSessionIDs, id) || slices.Contains(changed.revokedAppPasswordIDs, auth.GetAppPasswordID(id))
+	})
+	if len(changed.revokedAppPasswordIDs) == 0 {
+		return nil
+	}
+	details, err := s.Store.ReadDetails(change.DID)
+	details.AppPasswords = slices.DeleteFunc(details.AppPasswords, func(password state.AppPassword) bool {
+		return slices.Contains(changed.revokedAppPasswordIDs, password.ID)
+	})
+	return cmp.Or(err, change.SetDetails(details))
+}
+
+// isGivenUp reports whether a commit with rev, which the state lacks, precedes a restore to a point in time. A peer can
+// keep such a commit, and it extends the head of an account that has not been signed again.
+func (r record) isGivenUp(rev ids.TID) bool {
+	return !r.GivenUpBefore.IsZero() && rev < ids.NewTID(r.GivenUpBefore, 0)
+}
+
+// keepPointInTime returns r with the part of a restore to a point in time that later recoveries need.
+func (r record) keepPointInTime() record {
+	if r.IsPointInTime {
+		r.GivenUpBefore = r.StartedAt
+	}
+	return r
+}

@@ -1,0 +1,192 @@
+package host_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/host/recovery"
+	"mumble.social/mumble/internal/platform/archive/archivetest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+)
+
+// markTime returns a time that follows every earlier change, and precedes every later one.
+func (f *restoreFixture) markTime() time.Time {
+	at := time.Now()
+	time.Sleep(time.Millisecond) // The log has microseconds.
+	return at
+}
+
+func (f *restoreFixture) restoreToTime(at time.Time) {
+	f.Helper()
+	f.waitUntilArchived()
+	f.loseMachines()
+	f.restoreArchive(f.host.Config.DataDir, at)
+	f.cluster.Start()
+}
+
+func (f *restoreFixture) trySignIn(account *hosttest.Account, password string) error {
+	_, err := f.host.OpenSession(f.Context(), "com.atproto.server.createSession", "", object{"identifier": account.DID, "password": password})
+	return err
+}
+
+func TestRestoreToATimeRevivesNoReplacedCredential(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isDamaged=%t", isDamaged), func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+			changing, _ := f.signUpWithKey("changing")
+			revoking, _ := f.signUpWithKey("revoking")
+			deleted, _ := f.signUpWithKey("deleted")
+			_, keptPassword := f.openAppSession(revoking, "kept", false)
+			_, revokedPassword := f.openAppSession(revoking, "revoked", false)
+			at := f.markTime()
+			f.post(f.alice)
+			f.check(f.call(changing.Client, changePassword, object{"password": testPassword, "newPassword": "a later password"}))
+			f.check(f.call(revoking.Client, "com.atproto.server.revokeAppPassword", object{"name": "revoked"}))
+			f.callAsAdministrator("deleteAccount", object{"did": deleted.DID})
+			f.waitUntilArchived()
+			f.loseMachines()
+			if isDamaged {
+				var keys []string
+				for info := range f.store.List(t.Context(), "", "") {
+					if strings.Contains(info.Key, "/log/") {
+						keys = append(keys, info.Key)
+					}
+				}
+				f.check(f.store.Upload(t.Context(), keys[len(keys)-1], strings.NewReader("damaged")))
+			}
+			f.restoreArchive(f.host.Config.DataDir, at)
+			f.cluster.Start()
+			for _, test := range []struct {
+				account  *hosttest.Account
+				password string
+				isValid  bool
+			}{
+				{changing, testPassword, false}, {changing, "a later password", false}, {revoking, revokedPassword, false},
+				{revoking, keptPassword, !isDamaged}, {revoking, testPassword, !isDamaged}, {deleted, testPassword, !isDamaged},
+			} {
+				if err := f.trySignIn(test.account, test.password); (err == nil) != test.isValid {
+					t.Errorf("%s with %q: error = %v, expected isValid=%t", test.account.Handle, test.password, err, test.isValid)
+				}
+			}
+		})
+	}
+}
+
+func TestRestoreToATimeAnnouncesAndListsOnlyWhatItUndoes(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+	hidden, idle := f.host.CreateAccount("hidden"), f.host.CreateAccount("idle")
+	idleRev, at := f.post(idle).Commit.Rev, f.markTime()
+	f.post(f.alice)
+	f.check(f.trySetTakedown(hidden, true))
+	lastSeq := f.readLastSeq()
+	f.restoreToTime(at)
+	daemontest.WaitUntil(t, "the heads are signed again", func() error {
+		for _, account := range []*hosttest.Account{f.alice, hidden, idle} {
+			if status, err := f.host.API.GetRepoStatus(t.Context(), account.DID); err != nil || !status.Rev.Time().After(at) {
+				return fmt.Errorf("status = %+v, error = %v, expected a rev above %s", status, err, idleRev)
+			}
+		}
+		return nil
+	})
+	events, err := f.host.Service.GetGroup().Events().NewCursor(lastSeq).Poll(1 << 20)
+	f.check(err)
+	var announced []ids.DID
+	for _, event := range events {
+		if summary, _ := firehose.Peek(event.Payload); bytes.Contains(event.Payload, []byte("#account")) {
+			announced = append(announced, summary.DID)
+		}
+	}
+	var report recovery.Report
+	f.check(f.host.NewAdminClient().Query(t.Context(), recovery.MethodGetRecovery, nil, &report))
+	if !slices.Equal(announced, []ids.DID{hidden.DID}) || len(report.LostCommits) != 1 || report.LostCommits[0].DID != f.alice.DID {
+		t.Errorf("the stream has the status of %v, expected %s; the lost commits are %v, expected those of %s", announced, hidden.DID, report.LostCommits, f.alice.DID)
+	}
+}
+
+func TestLaterRecoveryDoesNotReplayWhatARestoreToATimeHasGivenUp(t *testing.T) {
+	for _, isStarted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isStarted=%t", isStarted), func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive)
+			f.post(f.alice)
+			f.check(f.call(f.alice.Client, deactivateAccount, object{})) // Its head is not signed again.
+			expectedRev, at := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).Rev, f.markTime()
+			f.check(f.call(f.alice.Client, activateAccount, object{}))
+			f.post(f.alice)
+			f.waitForRelayCursor()
+			if isStarted {
+				f.restoreToTime(at)
+				f.waitUntilArchived()
+			} else {
+				f.loseMachines()
+				f.restoreArchive(t.TempDir(), at)
+			}
+			f.restoreLostMachines()
+			if account := f.host.Service.GetBackend().Store.GetRepo(f.alice.DID); account.Rev != expectedRev || account.IsFenced() {
+				t.Errorf("the account has rev=%s and phase %v, expected rev=%s without a fence", account.Rev, account.Phase(), expectedRev)
+			}
+		})
+	}
+}
+
+func TestViewMeetsARevisionThatARepeatedRestoreBringsBack(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	view := f.startView()
+	f.post(f.alice)
+	earlier := f.markTime()
+	regained := f.post(f.alice)
+	later := f.markTime()
+	lost := f.post(f.alice)
+	f.waitForView(view, f.alice, lost)
+	waitForResult := func(rev ids.TID, isMet bool) {
+		t.Helper()
+		client := xrpc.Client{HTTP: view.XRPC.HTTP, BaseURL: view.XRPC.BaseURL, Header: http.Header{
+			"Mumble-Min-Rev": {fmt.Sprintf("%s=%s", f.alice.DID, rev)}, "Mumble-Min-Rev-Timeout-Ms": {"0"},
+		}}
+		daemontest.WaitUntil(t, fmt.Sprintf("rev=%s has isMet=%t", rev, isMet), func() error {
+			err := client.Query(t.Context(), "app.bsky.feed.getAuthorFeed", url.Values{"actor": {string(f.alice.DID)}}, nil)
+			if isMet && err != nil || !isMet && !xrpc.HasErrorName(err, "NotYet") {
+				return fmt.Errorf("error = %v", err)
+			}
+			return nil
+		})
+	}
+	f.restoreToTime(earlier)
+	waitForResult(regained.Commit.Rev, false)
+	f.restoreToTime(later)
+	waitForResult(regained.Commit.Rev, true)
+	waitForResult(lost.Commit.Rev, false)
+}
+
+func TestRestoreFromACopyOfTheArchiveLeavesTheRealHostRunning(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive)
+	original, copied := f.store, objectstoretest.NewMemory()
+	for info := range original.List(t.Context(), "", "") {
+		content, _, err := original.Read(t.Context(), info.Key)
+		f.check(err)
+		f.check(copied.Upload(t.Context(), info.Key, bytes.NewReader(content)))
+	}
+	rehearsal := hosttest.New(t, f.directory.URL)
+	rehearsal.Config.PublicURL, rehearsal.Config.Archive, f.store = f.cluster.URL, archivetest.OpenLocation(copied), copied
+	f.restoreArchive(rehearsal.Config.DataDir, time.Time{})
+	rehearsal.Start()
+	select {
+	case <-rehearsal.Exited():
+	case <-f.host.Exited():
+		t.Fatalf("the real host has stopped: %v", f.host.Stop())
+	}
+	if err := rehearsal.Stop(); err == nil || !strings.Contains(err.Error(), "this is a copy") {
+		t.Errorf("the copy has stopped with %v", err)
+	}
+	f.post(f.alice)
+}
