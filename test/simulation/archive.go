@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,12 +79,32 @@ func (w *world) drawArchiveFault(condition archiveCondition) objectstoretest.Fau
 	return fault
 }
 
-// checkAvailability reports a commit that has failed although only the archive is faulty (A6).
+const (
+	// reconnectTime is how long after a fault a node can take to reach its peers again.
+	reconnectTime = history.Time(20 * time.Second / time.Microsecond)
+	// outageDetectionTime allows for the interval of the record's poll, and for the time after which that is overdue.
+	outageDetectionTime = history.Time(2500 * time.Millisecond / time.Microsecond)
+)
+
+// checkAvailability reports a commit that has failed without a reason, or that was applied during a known outage of the
+// archive. With --archive-commits async, the archive is no reason (A6).
 func (w *world) checkAvailability(a *account, r *response) {
-	// A node can take this long after a fault to reach its peers again.
-	const reconnectTime = history.Time(20 * time.Second / time.Microsecond)
-	isExcused := r.node.service.archivesInSync || hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received+1) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received)
-	if !isExcused && (r.status == 0 || r.status >= http.StatusInternalServerError) {
+	host := r.node.service
+	if hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received+1) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received) {
+		return
+	}
+	isOutageKnown := !slices.ContainsFunc(host.members, func(m *machine) bool {
+		return m.archiveCondition != archiveRefusing && m.archiveCondition != archiveSilent || m.archiveConditionAt+outageDetectionTime > r.Sent
+	})
+	// The late response to a request of an earlier outage would hide this one.
+	isOnlyOutage := len(slices.DeleteFunc(slices.Clone(w.outages), func(p *period) bool { return p.service != host || !p.overlaps(r.Sent-reconnectTime, r.Received) })) == 1
+	switch {
+	case host.archivesInSync && isOutageKnown && isOnlyOutage:
+		if w.count("commits during a known outage"); r.getOutcome() != history.Failed {
+			w.reportViolation("A3", "%s did not refuse a commit of %s during a known outage of its archive: %s", r.node.name, a.name, r)
+		}
+	case host.archivesInSync && hasOverlap(w.outages, host, r.Sent, r.Received+1):
+	case r.status == 0 || r.status >= http.StatusInternalServerError:
 		w.reportViolation("A6", "%s failed a commit of %s, although no node and no link is faulty: %s", r.node.name, a.name, r)
 	}
 }

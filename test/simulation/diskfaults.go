@@ -108,8 +108,8 @@ func (w *world) emptyRefusedDisks(members []*machine) (stop func()) {
 
 // injectMemberDiskLoss must lose nothing at all.
 func (w *world) injectMemberDiskLoss(s *service) {
-	defer startPeriod(&w.outages, s)()
 	members := []*machine{drawElement(w, s.members...)}
+	defer w.startMemberOutage(members...)()
 	defer w.emptyRefusedDisks(members)()
 	w.waitForDurableWrite(members)
 	w.replaceDisk(members[0], w.drawOldDiskIndex(members[0]))

@@ -131,9 +131,9 @@ func (w *world) waitForCallback(target *callback, timeout time.Duration) {
 
 // interruptMembers stops some members with stop, and starts them again. Sometimes it does so again while they start.
 func (w *world) interruptMembers(s *service, description string, stop func(*machine)) {
-	defer startPeriod(&w.outages, s)()
 	for isRepeated := true; isRepeated; isRepeated = w.drawChance(20) {
 		members := w.drawMembers(s)
+		defer w.startMemberOutage(members...)()
 		w.waitForDurableWrite(members)
 		duration := w.drawFaultDuration()
 		w.reportFault("%s of %s for %v", description, formatNames(members), duration)
@@ -208,9 +208,11 @@ func (w *world) separate(left, right []*machine, isOneWay bool) (heal func()) {
 		}
 	}
 	var ends []func()
-	for _, m := range listMembers(w.hosts...) {
-		if slices.ContainsFunc(listMembers(w.relays...), func(relay *machine) bool { return sides[m.link]*sides[relay.link] < 0 }) {
-			ends = append(ends, startPeriod(&w.relayPartitions, m.service))
+	for _, m := range listMembers(w.services...) {
+		for _, other := range listMembers(w.services...) {
+			if sides[m.link]*sides[other.link] < 0 {
+				ends = append(ends, (&period{service: m.service, peer: other.service}).begin(&w.partitions))
+			}
 		}
 	}
 	ends = append(ends, w.network.Partition(func(from, to *simnet.Machine) bool {
@@ -234,7 +236,7 @@ func listMembers(services ...*service) (machines []*machine) {
 func (w *world) injectIsolation(s *service) {
 	members, duration, isOneWay := w.drawMembers(s), w.drawFaultDuration(), w.drawChance(20)
 	if len(members) < len(s.members) {
-		defer startPeriod(&w.outages, s)()
+		defer w.startMemberOutage(members...)()
 		defer w.waitUntilReady(s)
 	}
 	w.reportFault("isolation of %s for %v, oneWay=%t", formatNames(members), duration, isOneWay)
@@ -262,8 +264,8 @@ func (w *world) injectPartition(s *service) {
 }
 
 func (w *world) injectSlowDisk(s *service) {
-	defer startPeriod(&w.outages, s)()
 	m, syncTime, duration := drawElement(w, s.members...), drawElement(w, 200*time.Millisecond, 3*time.Second), w.drawFaultDuration()
+	defer w.startMemberOutage(m)()
 	w.reportFault("syncs of %s take up to %v for %v", m.name, syncTime, duration)
 	m.maxSyncTime = syncTime
 	w.sleep(duration)
@@ -286,15 +288,15 @@ func (w *world) disruptArchive(services []*service, members []*machine, duration
 	// A request that started during the outage can last beyond it.
 	recoveryTime := archiveRetryTime + map[archiveCondition]time.Duration{archiveSilent: silenceTimeout, archiveSlow: maxSlowLatency}[condition]
 	for _, affected := range services {
-		w.outages = append(w.outages, &period{service: affected, start: history.Now(), end: history.TimeOf(time.Now().Add(duration + recoveryTime))})
+		w.outages = append(w.outages, &period{service: affected, isOfArchive: true, start: history.Now(), end: history.TimeOf(time.Now().Add(duration + recoveryTime))})
 	}
 	w.reportFault("the archive is %s for %s for %v", condition, formatNames(members), duration)
 	for _, m := range members {
-		m.archiveCondition = condition
+		m.archiveCondition, m.archiveConditionAt = condition, history.Now()
 	}
 	w.sleep(duration)
 	for _, m := range members {
-		m.archiveCondition = archiveHealthy
+		m.archiveCondition, m.archiveConditionAt = archiveHealthy, history.Now()
 	}
 }
 

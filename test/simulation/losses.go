@@ -22,16 +22,25 @@ const archiveDelayLimit = history.Time(time.Second / time.Microsecond)
 // maxDeliveryTime exceeds the time that an event of a process which has ended can still be in transit to a subscriber.
 const maxDeliveryTime = history.Time(100 * time.Millisecond / time.Microsecond)
 
-// lossRecord decides which acknowledged commits a host may have lost. The stated limit is that a host which loses its
-// disks loses the commits that it has not had a second to archive, unless a relay has received them. If it cannot tell
-// its old disks from a reboot, it may lose those too, but must list them (A3a).
+// replayTimeLimit is how long a host and a relay need without a fault to reconnect, and to replay a commit.
+const replayTimeLimit = reconnectTime + history.Time(5*time.Second/time.Microsecond)
+
+// lossRecord decides which acknowledged commits a host may have lost. By default that is none. With --archive-commits async, the
+// stated limit is that a host which loses its disks loses the commits that it has not had a second to archive, unless a relay or
+// its view has them. If it cannot tell its old disks from a reboot, and no relay with such a commit responds, it may lose that
+// too, but must list it. No view meets the minimum revision of a lost commit (A3a).
 type lossRecord struct {
 	commits []acknowledgedCommit
+	// excusedCommits are those that applyLossLimit has allowed to be lost, with their receipts.
+	excusedCommits []acknowledgedCommit
 	// diskLosses last from the loss of a service's current disks until it is ready again.
 	diskLosses []*period
-	// outages are the periods in which a service may be unable to write to the archive.
-	outages                 []*period
-	relayPartitions         []*period        // In which a member of a host is separated from a relay.
+	// outages are the periods in which a service, or some of its members, may be unable to write to the archive.
+	outages []*period
+	// partitions are the periods in which a member of a service is separated from one of a peer.
+	partitions []*period
+	// viewSightings are the revisions that the hosts' view has shown.
+	viewSightings           []sighting
 	sightings               []sighting       // At relays.
 	publications            []sighting       // At hosts, once for each sequence number.
 	emptyCommits            []*history.Write // As a host or a relay has published them.
@@ -43,7 +52,8 @@ type lossRecord struct {
 
 type acknowledgedCommit struct {
 	*history.Write
-	host *service
+	host      *service
+	leaderURL string // Empty for a single node, or if it is unknown.
 }
 
 type takedown struct {
@@ -54,6 +64,10 @@ type takedown struct {
 type period struct {
 	service    *service
 	start, end history.Time // end is 0 while the period lasts.
+	peer       *service     // Of a partition.
+	// These are only for an outage. members is nil if all are affected. isOfArchive means that the service still responds.
+	members     []*machine
+	isOfArchive bool
 	// These are only for a loss of disks. hasUnmarkedDisk means an old one whose witness does not show that.
 	hasOldDisk, hasUnmarkedDisk bool
 }
@@ -71,15 +85,24 @@ type sighting struct {
 
 // receipt says that a relay's process has read a revision from a host.
 type receipt struct {
+	source   *service
 	relay    *process
 	did, rev string
 	at       history.Time
 }
 
 func startPeriod(periods *[]*period, s *service) (end func()) {
-	started := &period{service: s, start: history.Now()}
-	*periods = append(*periods, started)
-	return func() { started.end = history.Now() }
+	return (&period{service: s}).begin(periods)
+}
+
+func (p *period) begin(periods *[]*period) (end func()) {
+	p.start, *periods = history.Now(), append(*periods, p)
+	return func() { p.end = history.Now() }
+}
+
+// startMemberOutage is startPeriod for an outage of only some members of one service.
+func (w *world) startMemberOutage(members ...*machine) (end func()) {
+	return (&period{service: members[0].service, members: members}).begin(&w.outages)
 }
 
 func (w *world) addSighting(relay *service, did, rev string) {
@@ -90,44 +113,97 @@ func hasOverlap(periods []*period, s *service, start, end history.Time) bool {
 	return slices.ContainsFunc(periods, func(p *period) bool { return p.service == s && p.overlaps(start, end) })
 }
 
-// hasHadTimeToArchive reports whether host had archiveDelayLimit without an outage between start and end.
-func (r *lossRecord) hasHadTimeToArchive(host *service, start, end history.Time) bool {
-	isUndisturbed := func(from history.Time) bool {
-		return from >= start && from+archiveDelayLimit <= end && !hasOverlap(r.outages, host, from, from+archiveDelayLimit)
+// hasUndisturbedTime reports whether there is a duration between start and end that isDisturbed does not reject. Only the end
+// of one of periods can begin it later than start.
+func hasUndisturbedTime(start, end, duration history.Time, periods []*period, isDisturbed func(from, to history.Time) bool) bool {
+	fits := func(from history.Time) bool {
+		return from >= start && from+duration <= end && !isDisturbed(from, from+duration)
 	}
-	return isUndisturbed(start) || slices.ContainsFunc(r.outages, func(outage *period) bool { return isUndisturbed(outage.end) })
+	return fits(start) || slices.ContainsFunc(periods, func(p *period) bool { return fits(p.end) })
+}
+
+// hasHadTimeToArchive reports whether host had archiveDelayLimit without an outage between start and end. If leaderURL names the
+// leader at start, the first outage of one other member does not count.
+func (r *lossRecord) hasHadTimeToArchive(host *service, leaderURL string, start, end history.Time) bool {
+	return hasUndisturbedTime(start, end, archiveDelayLimit, r.outages, func(from, to history.Time) bool {
+		var affected []*machine
+		for _, outage := range r.outages {
+			if outage.service == host && outage.overlaps(from, to) {
+				if affected = append(affected, outage.members...); outage.members == nil || leaderURL == "" || from > start {
+					return true
+				}
+			}
+		}
+		return slices.ContainsFunc(affected, func(m *machine) bool { return m != affected[0] || formatURL(m.port) == leaderURL })
+	})
 }
 
 // isExposed reports whether loss may have taken the host's and the archive's only copies of commit.
 func (r *lossRecord) isExposed(commit acknowledgedCommit, loss *period) bool {
-	return !commit.host.archivesInSync && loss.service == commit.host && commit.Sent <= loss.start && !r.hasHadTimeToArchive(commit.host, commit.Received, loss.start)
+	return !commit.host.archivesInSync && loss.service == commit.host && commit.Sent <= loss.start &&
+		!r.hasHadTimeToArchive(commit.host, commit.leaderURL, commit.Received, loss.start)
 }
 
-// isAtRelay reports whether a relay has received commit before loss ended, and has kept it until end.
+// listRelaysWithCommit returns the relays that have received commit before loss ended, and have kept it until end.
+func (r *lossRecord) listRelaysWithCommit(commit acknowledgedCommit, loss *period, end history.Time) (relays []*service) {
+	for _, s := range r.sightings {
+		if s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.source, s.at, end) {
+			relays = append(relays, s.source)
+		}
+	}
+	for _, received := range r.receipts {
+		if received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start &&
+			(received.relay.diedAt == 0 || received.relay.diedAt > end) {
+			relays = append(relays, received.source)
+		}
+	}
+	return relays
+}
+
 func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end history.Time) bool {
-	return slices.ContainsFunc(r.sightings, func(s sighting) bool {
-		return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.source, s.at, end)
-	}) || slices.ContainsFunc(r.receipts, func(received receipt) bool {
-		return received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start &&
-			(received.relay.diedAt == 0 || received.relay.diedAt > end)
+	return len(r.listRelaysWithCommit(commit, loss, end)) > 0
+}
+
+// mayBeUnreachable reports whether source may not have responded to host at some time between start and end.
+func (r *lossRecord) mayBeUnreachable(host, source *service, start, end history.Time) bool {
+	return slices.ContainsFunc(r.partitions, func(p *period) bool { return p.service == host && p.peer == source && p.overlaps(start, end) }) ||
+		slices.ContainsFunc(r.outages, func(p *period) bool { return p.service == source && !p.isOfArchive && p.overlaps(start, end) })
+}
+
+// isAtView reports whether the host's view has shown commit before loss, and could export it throughout the restore.
+func (w *world) isAtView(commit acknowledgedCommit, loss *period) bool {
+	view := w.views[0]
+	// A view exports only active accounts, and none that has a record taken down.
+	hasChangedStatus := slices.ContainsFunc(w.events, func(event history.Event) bool {
+		return event.StatusChange != nil && event.StatusChange.DID == commit.DID && event.StatusChange.Sent < loss.end
+	})
+	if loss.hasUnmarkedDisk || hasChangedStatus || commit.DID == w.accounts[0].did {
+		return false
+	}
+	return slices.ContainsFunc(w.viewSightings, func(s sighting) bool {
+		isDisturbed := func(p *period) bool {
+			return (p.service == view || p.service == view.partition) && p.overlaps(s.at, loss.end)
+		}
+		return s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.start &&
+			!slices.ContainsFunc(w.partitions, isDisturbed) && !slices.ContainsFunc(w.outages, isDisturbed)
 	})
 }
 
-// mayPassForReboot reports whether the host may have had neither a witness nor a relay that shows its disks to be old.
-func (w *world) mayPassForReboot(loss *period) bool {
-	return loss.hasUnmarkedDisk && (hasOverlap(w.relayPartitions, loss.service, loss.start, loss.end) || slices.ContainsFunc(w.relays, func(relay *service) bool {
-		return hasOverlap(w.outages, relay, loss.start, loss.end)
-	}))
+// mayPassForReboot reports whether the host may have had neither a witness nor a relay with commit that shows its disks to be old.
+func (w *world) mayPassForReboot(commit acknowledgedCommit, loss *period) bool {
+	return loss.hasUnmarkedDisk && !slices.ContainsFunc(w.listRelaysWithCommit(commit, loss, loss.end), func(relay *service) bool {
+		return !w.mayBeUnreachable(loss.service, relay, loss.start, loss.end)
+	})
 }
 
 func (w *world) mayBeLost(commit acknowledgedCommit) bool {
 	listed, hasList := w.listedRevs[commit.DID]
 	return slices.ContainsFunc(w.diskLosses, func(loss *period) bool {
-		if !w.isExposed(commit, loss) {
+		if !w.isExposed(commit, loss) || w.isAtView(commit, loss) {
 			return false
 		}
 		return !w.isAtRelay(commit, loss, loss.end) ||
-			w.mayPassForReboot(loss) && (!hasList || containsRev(listed, commit.Receipt.Rev) || !w.isAtRelay(commit, loss, history.Now()))
+			w.mayPassForReboot(commit, loss) && (!hasList || containsRev(listed, commit.Receipt.Rev) || !w.isAtRelay(commit, loss, history.Now()))
 	})
 }
 
@@ -148,17 +224,12 @@ func (w *world) readListedRevs(host *service, did string) ([]hostapi.RevRange, e
 
 // checkLateCommits requires that each commit which a relay has kept is replayed, or else is listed and gets NotYet (A3a).
 func (w *world) checkLateCommits(a *account) {
-	if a.moveCount > 0 || !a.finalExport.Active {
+	if a.moveCount > 0 || !a.finalExport.Active { // checkLostCommits covers those.
 		return
 	}
 	for _, commit := range w.commits {
-		if commit.DID != a.did || !slices.Contains(a.paths, commit.Operations[0].Path) {
-			continue
-		}
-		isLate := func(loss *period) bool { return w.isExposed(commit, loss) && w.mayPassForReboot(loss) }
-		isLost := func(loss *period) bool { return w.isExposed(commit, loss) && !w.isAtRelay(commit, loss, history.Now()) }
-		if slices.ContainsFunc(w.diskLosses, isLate) && !slices.ContainsFunc(w.diskLosses, isLost) {
-			w.waitUntil(fmt.Sprintf("revision %s of %s is replayed or listed", commit.Receipt.Rev, a.name), func() error { return w.checkLateCommit(commit) })
+		if a.expectsRecordOf(commit) && w.isLate(commit) {
+			w.waitUntil(fmt.Sprintf("revision %s of %s is replayed or listed", commit.Receipt.Rev, a.name), func() error { return w.checkLostCommit(a, commit) })
 		}
 	}
 	w.waitUntil(a.host.name+" lists the lost revisions of "+a.name, func() error {
@@ -171,14 +242,51 @@ func (w *world) checkLateCommits(a *account) {
 	})
 }
 
-func (w *world) checkLateCommit(commit acknowledgedCommit) error {
+// expectsRecordOf reports whether commit has created a record of a that no later request has deleted.
+func (a *account) expectsRecordOf(commit acknowledgedCommit) bool {
+	return commit.DID == a.did && len(commit.Operations) > 0 && commit.Operations[0].Action == "create" && slices.Contains(a.paths, commit.Operations[0].Path)
+}
+
+// isLate reports whether the host may have started without commit, which a relay still has.
+func (w *world) isLate(commit acknowledgedCommit) bool {
+	return slices.ContainsFunc(w.diskLosses, func(loss *period) bool { return w.isExposed(commit, loss) && w.mayPassForReboot(commit, loss) }) &&
+		!slices.ContainsFunc(w.diskLosses, func(loss *period) bool { return w.isExposed(commit, loss) && !w.isAtRelay(commit, loss, history.Now()) })
+}
+
+// checkLostCommits requires that no commit which the history may lack has become a wrong answer. It follows the check of
+// the history, because with activatesAccounts it ends deactivations and takedowns.
+func (w *world) checkLostCommits(activatesAccounts bool) {
+	for _, a := range w.accounts {
+		isActive := a.finalExport.Active
+		for _, commit := range w.excusedCommits {
+			if !a.expectsRecordOf(commit) || !isActive && !activatesAccounts {
+				continue
+			}
+			if !isActive {
+				isActive = w.waitUntil(a.name+" is active", func() error {
+					input := object{"subject": newAccountSubject(a), "takedown": object{"applied": false}}
+					if err := w.send(w.newProcedure(a.host, "com.atproto.admin.updateSubjectStatus", input).withToken(adminToken)).decode(nil); err != nil {
+						return err
+					}
+					return w.sendAs(a, w.newProcedure(a.host, "com.atproto.server.activateAccount", nil)).decode(nil)
+				})
+			}
+			w.waitUntil(fmt.Sprintf("revision %s of %s is kept or gets NotYet", commit.Receipt.Rev, a.name), func() error { return w.checkLostCommit(a, commit) })
+		}
+	}
+}
+
+func (w *world) checkLostCommit(a *account, commit acknowledgedCommit) error {
 	collection, key, _ := strings.Cut(commit.Operations[0].Path, "/")
-	r := w.send(w.newQuery(commit.host, "com.atproto.repo.getRecord", "repo", commit.DID, "collection", collection, "rkey", key))
+	r := w.send(w.newQuery(a.host, "com.atproto.repo.getRecord", "repo", commit.DID, "collection", collection, "rkey", key))
 	if r.failure.Error != "RecordNotFound" {
 		return r.decode(nil)
 	}
-	if listed, err := w.readListedRevs(commit.host, commit.DID); !containsRev(listed, commit.Receipt.Rev) {
-		return cmp.Or(err, fmt.Errorf("%s lacks that revision, and lists only %v", commit.host.name, listed))
+	if a.moveCount == 0 && w.isLate(commit) {
+		if listed, err := w.readListedRevs(commit.host, commit.DID); !containsRev(listed, commit.Receipt.Rev) {
+			return cmp.Or(err, fmt.Errorf("%s lacks that revision, and lists only %v", commit.host.name, listed))
+		}
+		w.count("commits that are listed as lost")
 	}
 	for _, s := range w.views {
 		read := w.newQuery(s, "app.bsky.feed.getAuthorFeed", "actor", commit.DID)
@@ -187,7 +295,7 @@ func (w *world) checkLateCommit(commit acknowledgedCommit) error {
 			return fmt.Errorf("%s answers that minimum revision with %s, expected NotYet", s.name, r)
 		}
 	}
-	w.count("commits that are listed as lost")
+	w.count("lost commits that get NotYet")
 	return nil
 }
 
@@ -216,7 +324,7 @@ func (w *world) recordRepeatedSignatures() {
 			followsExport := write.Received > a.finalExport.Time && write.Receipt.Rev > a.finalExport.Head.Rev
 			if write.DID == a.did && a.moveCount == 0 && !followsExport && hasOverlap(w.diskLosses, a.host, 0, write.Received) {
 				w.record(history.Event{Write: write})
-				w.commits = append(w.commits, acknowledgedCommit{write, a.host})
+				w.commits = append(w.commits, acknowledgedCommit{Write: write, host: a.host})
 			}
 		}
 	}
@@ -232,7 +340,7 @@ func (w *world) activateIfDesynchronized(a *account) error {
 		return loss.service == a.host && slices.ContainsFunc(w.events, func(event history.Event) bool {
 			write := event.Write
 			return write != nil && write.DID == a.did && write.Outcome != history.Failed && write.Sent <= loss.start &&
-				!w.hasHadTimeToArchive(a.host, write.Received, loss.start)
+				(!a.host.archivesInSync || write.Outcome == history.Unknown) && !w.hasHadTimeToArchive(a.host, "", write.Received, loss.start)
 		})
 	})
 	if index < 0 {
@@ -254,7 +362,7 @@ func (w *world) applyViewLossLimit(s *service) {
 		for _, event := range w.events {
 			read := event.ViewRead
 			if loss.service == s.getStorage() && loss.hasOldDisk && read != nil && read.Node == s.name && read.Sent < loss.start &&
-				!w.hasHadTimeToArchive(loss.service, read.Received, loss.start) {
+				!w.hasHadTimeToArchive(loss.service, "", read.Received, loss.start) {
 				read.Node = fmt.Sprint(s.name, " before loss ", index)
 			}
 		}
@@ -265,7 +373,7 @@ func (w *world) applyViewLossLimit(s *service) {
 func (w *world) applyTakedownLimit() {
 	for _, applied := range w.unacknowledgedTakedowns {
 		for _, loss := range w.diskLosses {
-			if loss.service == applied.host && applied.Sent <= loss.start && !w.hasHadTimeToArchive(loss.service, applied.Received, loss.start) {
+			if loss.service == applied.host && applied.Sent <= loss.start && !w.hasHadTimeToArchive(loss.service, "", applied.Received, loss.start) {
 				interval := history.Interval{Sent: loss.start, Received: loss.end}
 				w.record(history.Event{StatusChange: &history.StatusChange{Interval: interval, DID: applied.DID, Status: "active", Outcome: history.Unknown}})
 			}
@@ -274,7 +382,8 @@ func (w *world) applyTakedownLimit() {
 }
 
 // applyReplayLimit lets a host whose old disks pass for a reboot answer without commit until it has published that again
-// (A3a). A read of the commit's records in that time counts as concurrent with it.
+// (A3a), for at most replayTimeLimit once it reaches a relay with the commit. A read of the commit's records in that time counts
+// as concurrent with it.
 func (w *world) applyReplayLimit(commit acknowledgedCommit, loss *period) {
 	replayIndex := slices.IndexFunc(w.publications, func(s sighting) bool {
 		return s.source == commit.host && s.did == commit.DID && s.rev >= commit.Receipt.Rev && s.at > loss.start+maxDeliveryTime
@@ -282,6 +391,9 @@ func (w *world) applyReplayLimit(commit acknowledgedCommit, loss *period) {
 	for _, event := range w.events {
 		read := event.HostRead
 		if read == nil || read.Received < loss.start || replayIndex >= 0 && read.Sent > w.publications[replayIndex].at {
+			continue
+		}
+		if w.hasHadTimeToReplay(commit, loss, read.Sent) {
 			continue
 		}
 		uri, _ := url.Parse(read.URI) // newQuery has built it.
@@ -295,6 +407,15 @@ func (w *world) applyReplayLimit(commit acknowledgedCommit, loss *period) {
 	}
 }
 
+func (w *world) hasHadTimeToReplay(commit acknowledgedCommit, loss *period, end history.Time) bool {
+	return slices.ContainsFunc(w.listRelaysWithCommit(commit, loss, end), func(relay *service) bool {
+		return hasUndisturbedTime(loss.end, end, replayTimeLimit, slices.Concat(w.outages, w.partitions), func(from, to history.Time) bool {
+			// A replay needs the directory too.
+			return hasOverlap(w.outages, commit.host, from, to) || w.mayBeUnreachable(commit.host, relay, from, to) || w.mayBeUnreachable(commit.host, w.plcDirectory, from, to)
+		})
+	})
+}
+
 // applyLossLimit makes the outcome of each commit that may be lost unknown.
 func (w *world) applyLossLimit() {
 	w.applyTakedownLimit()
@@ -305,11 +426,12 @@ func (w *world) applyLossLimit() {
 		if w.mayBeLost(commit) {
 			w.logf("checker", "revision %s of %s may be lost", commit.Receipt.Rev, commit.DID)
 			w.count("commits that may be lost")
+			w.excusedCommits = append(w.excusedCommits, acknowledgedCommit{new(*commit.Write), commit.host, commit.leaderURL})
 			commit.Outcome, commit.Receipt = history.Unknown, nil
 			continue
 		}
 		for _, loss := range w.diskLosses {
-			if w.isExposed(commit, loss) && w.mayPassForReboot(loss) {
+			if w.isExposed(commit, loss) && w.mayPassForReboot(commit, loss) {
 				w.applyReplayLimit(commit, loss)
 			}
 		}

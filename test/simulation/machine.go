@@ -45,6 +45,7 @@ type machine struct {
 
 	maxSyncTime         time.Duration
 	archiveCondition    archiveCondition
+	archiveConditionAt  history.Time
 	isCutOffFromArchive bool // It overrides archiveCondition.
 	// onDurableWrite is called during each sync of the disk and each write to the archive.
 	onDurableWrite callback

@@ -116,7 +116,7 @@ func (w *world) recordCommit(a *account, operations []history.Operation, r *resp
 	if r.decode(&output) == nil && output.Commit.Rev != "" {
 		block, _ := base64.RawStdEncoding.DecodeString(output.Commit.Block.Bytes) // The checker verifies it.
 		write.Receipt, a.rev = &history.Receipt{CID: output.Commit.CID, Rev: output.Commit.Rev, Block: block}, output.Commit.Rev
-		w.commits = append(w.commits, acknowledgedCommit{write, r.node.service})
+		w.commits = append(w.commits, acknowledgedCommit{write, r.node.service, r.responseHeaders.Get(netclient.LeaderHeader)})
 	}
 	w.count("commits " + string(write.Outcome))
 	w.record(history.Event{Write: write})

@@ -178,7 +178,9 @@ func (w *world) consumeChanges(s *service) error {
 				empty := history.Message{Subscriber: s.name, Type: history.MessageSnapshot, DID: message.DID, Visible: true, First: true, Last: true}
 				w.record(history.Event{Message: &empty})
 			}
-			w.record(history.Event{Message: &message})
+			if w.record(history.Event{Message: &message}); s == w.views[0] && message.Visible {
+				w.viewSightings = append(w.viewSightings, sighting{s, message.DID, message.Rev, history.Now()})
+			}
 			if subscriber.latest[message.DID] = message; message.Type == history.MessageReset {
 				clear(subscriber.latest)
 			}

@@ -28,7 +28,7 @@ func (w *world) observeTraffic(m *machine, p *process, dial netclient.DialFunc) 
 		case err == nil && (m.service.role == "view" || m.service.role == "indexer"):
 			return viewConn{conn, w}, nil
 		case err == nil && m.service.role == "relay" && m.service != w.liar:
-			return &relayConn{Conn: conn, world: w, process: p}, nil
+			return &relayConn{Conn: conn, relay: m.service, world: w, process: p}, nil
 		}
 		return conn, err
 	}
@@ -37,6 +37,7 @@ func (w *world) observeTraffic(m *machine, p *process, dial netclient.DialFunc) 
 type relayConn struct {
 	net.Conn
 	world   *world
+	relay   *service
 	process *process
 	suffix  []byte // Of the earlier reads. A match can start in it.
 }
@@ -46,7 +47,7 @@ func (c *relayConn) Read(buffer []byte) (int, error) {
 	data := append(c.suffix, buffer[:byteCount]...)
 	for _, match := range revisionPattern.FindAllSubmatch(data, -1) {
 		c.world.runLocked(func() {
-			c.world.receipts = append(c.world.receipts, receipt{c.process, string(match[1]), string(match[2]), history.Now()})
+			c.world.receipts = append(c.world.receipts, receipt{c.relay, c.process, string(match[1]), string(match[2]), history.Now()})
 		})
 	}
 	c.suffix = append(data[:0], data[max(len(data)-revisionMatchBytes+1, 0):]...)

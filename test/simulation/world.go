@@ -73,7 +73,11 @@ func Run(seed uint64, directory string) Result {
 		}
 		w.checkRegisters()
 		w.checkEncryption()
-		if len(w.result.Violations) == 0 && w.drawChance(40) {
+		destroysHost := w.drawChance(40)
+		if len(w.result.Violations) == 0 {
+			w.checkLostCommits(!destroysHost)
+		}
+		if len(w.result.Violations) == 0 && destroysHost {
 			w.destroyHost()
 		}
 	}
