@@ -1,5 +1,5 @@
 # What the log archive costs one host. Compare host.cpu_us_per_commit and write.p99 with a copy of this file whose host
-# has --no-archive, or --archive-commits sync. A run of five minutes includes snapshots.
+# has --no-archive, or --archive-commits async. A run of five minutes includes snapshots.
 name: archive-cost
 seed: 21
 topology:

@@ -38,3 +38,23 @@ One upload is in flight at a time, so their rate was the inverse of the store's 
 | A fixed interval | Not built. It delays a client that writes sequentially to an idle host. |
 | Merging old segments | Not built. It rewrites the whole log, and earlier releases take a missing segment for damage. |
 | A token bucket of 50 a second, with a burst of 1,000 | Chosen. Once the burst is spent, a commit waits for 10 ms more on average. A store that takes over 20 ms never reaches the limit. |
+
+## Measurements
+
+One host on an S3 server in memory, with 16 clients that each wait for their response, on a shared 32-core machine at a load average of 190. One run each, at the same time.
+
+| Requests per second | 2ed7ce04 with `sync` | With the gate and the bucket |
+|---|---|---|
+| Idle | 1.0 reads of the record | 1.0 reads of the record |
+| Segments in the first 5 s | 185 | 174 |
+| Segments from 40 to 60 s | 114 | 54, with the end of the burst |
+| Commits in that time, and their p50 | 616; 19 ms | 486; 25 ms |
+| Segments and commits, with 30 ms for each request | 25 and 196 | 25 and 200 |
+
+So the bucket costs clients that wait for each response a fifth of their rate with a fast store, and nothing with a distant one.
+
+A restore of those 4,277 segments, with 30 ms for each request, took 18.3 s, of which 3 are the lease: 280 segments a second. The times after a day at peak in [the manual](../../docs/archive.md#requests-and-size) follow from that
+and from the rule for snapshots. They were not run.
+
+A `file://` archive has no index, so a new leader reads the whole directory to find the last segment. With 500,000 files that took 1.2 s of CPU time and 115 MB. Sorting only the matching names made it 0.5 s and 40 MB.
+Probing for the end instead would mistake a lost segment for it.
