@@ -68,7 +68,7 @@ func (w *world) replaceDisk(m *machine, oldDiskIndex int) (isUnmarked bool) {
 	} else {
 		w.killProcess(m) // The witness survives.
 	}
-	if m.service.mayHaveOldDisk = true; oldDiskIndex < 0 {
+	if m.isDiskUnproven = true; oldDiskIndex < 0 {
 		m.disk = vfs.NewCrashableMem()
 		w.reportFault("%s gets an empty disk", m.name)
 		return false

@@ -356,19 +356,6 @@ func (w *world) activateIfDesynchronized(a *account) error {
 	return r.decode(nil)
 }
 
-// applyViewLossLimit attributes to another node the reads from which a view may go back on an old disk.
-func (w *world) applyViewLossLimit(s *service) {
-	for index, loss := range w.diskLosses {
-		for _, event := range w.events {
-			read := event.ViewRead
-			if loss.service == s.getStorage() && loss.hasOldDisk && read != nil && read.Node == s.name && read.Sent < loss.start &&
-				!w.hasHadTimeToArchive(loss.service, "", read.Received, loss.start) {
-				read.Node = fmt.Sprint(s.name, " before loss ", index)
-			}
-		}
-	}
-}
-
 // applyTakedownLimit lets a loss of disks undo a takedown that was applied at once, but neither archived nor acknowledged (A6).
 func (w *world) applyTakedownLimit() {
 	for _, applied := range w.unacknowledgedTakedowns {
@@ -419,9 +406,6 @@ func (w *world) hasHadTimeToReplay(commit acknowledgedCommit, loss *period, end 
 // applyLossLimit makes the outcome of each commit that may be lost unknown.
 func (w *world) applyLossLimit() {
 	w.applyTakedownLimit()
-	for _, s := range w.views {
-		w.applyViewLossLimit(s)
-	}
 	for _, commit := range w.commits {
 		if w.mayBeLost(commit) {
 			w.logf("checker", "revision %s of %s may be lost", commit.Receipt.Rev, commit.DID)

@@ -45,6 +45,7 @@ type machine struct {
 
 	maxSyncTime         time.Duration
 	archiveCondition    archiveCondition
+	isDiskUnproven      bool // Until its next start.
 	archiveConditionAt  history.Time
 	isCutOffFromArchive bool // It overrides archiveCondition.
 	// onDurableWrite is called during each sync of the disk and each write to the archive.
@@ -89,6 +90,9 @@ func (w *world) startProcess(m *machine) {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{cancel: cancel, exited: make(chan struct{})}
 	m.process, m.startCount = p, m.startCount+1
+	if m.isDiskUnproven {
+		m.isDiskUnproven, m.service.unprovenStartAt = false, time.Now()
+	}
 	w.copyWitnessDirectory(m)
 	sockets := m.link.StartProcess(m.port)
 	config := daemon.Config{
@@ -182,7 +186,7 @@ func (w *world) cutPower(m *machine) {
 	m.link.CutPower()
 	w.killProcess(m)
 	m.disk, m.witnessDirectory = w.copyDisk(m), ""
-	m.service.mayHaveOldDisk = m.service.mayHaveOldDisk || w.archive == nil
+	m.isDiskUnproven = true
 }
 
 // copyDisk returns what a power loss at this moment would leave: the synced data, and any part of the rest.

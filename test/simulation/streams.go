@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/testing/history"
 )
 
@@ -38,6 +39,14 @@ type eventStream struct {
 type changeSubscriber struct {
 	cursor string
 	latest map[string]history.Message // By DID.
+	// shownRevs has the highest revision of each account that has been visible.
+	shownRevs map[string]string
+}
+
+// mayBeUnconfirmed reports whether the view with storage may still hide an account after a start on a disk that may be old.
+// Once it has shown a commit from after that start, it has confirmed the account.
+func (c *changeSubscriber) mayBeUnconfirmed(storage *service, did string) bool {
+	return !storage.unprovenStartAt.IsZero() && c.shownRevs[did] < ids.NewTID(storage.unprovenStartAt, 0).String()
 }
 
 // startSubscribers starts goroutines that run until the end of the simulation.
@@ -57,7 +66,7 @@ func (w *world) startSubscribers() {
 		})
 	}
 	for _, s := range w.views {
-		w.subscribers[s] = &changeSubscriber{latest: make(map[string]history.Message)}
+		w.subscribers[s] = &changeSubscriber{latest: make(map[string]history.Message), shownRevs: make(map[string]string)}
 		w.record(history.Event{Subscriber: &history.Subscriber{Name: s.name}})
 		repeat(func() error { return w.consumeChanges(s) })
 	}
@@ -166,7 +175,7 @@ func (w *world) consumeChanges(s *service) error {
 			w.reportViolation("P3", "%s sent the malformed message %.200q: %v", s.name, payload, err)
 		}
 		frame.Type, frame.Subscriber, frame.Node, frame.Received = strings.TrimPrefix(frame.QualifiedType, changesNSID+"#"), s.name, s.name, history.Now()
-		frame.MayBeUnconfirmed = s.getStorage().mayHaveOldDisk
+		frame.MayBeUnconfirmed = subscriber.mayBeUnconfirmed(s.getStorage(), frame.DID)
 		if frame.Type != "cursor" {
 			pending = append(pending, frame.Message)
 			return
@@ -178,7 +187,10 @@ func (w *world) consumeChanges(s *service) error {
 				empty := history.Message{Subscriber: s.name, Type: history.MessageSnapshot, DID: message.DID, Visible: true, First: true, Last: true}
 				w.record(history.Event{Message: &empty})
 			}
-			if w.record(history.Event{Message: &message}); s == w.views[0] && message.Visible {
+			if w.record(history.Event{Message: &message}); message.Visible {
+				subscriber.shownRevs[message.DID] = max(subscriber.shownRevs[message.DID], message.Rev)
+			}
+			if s == w.views[0] && message.Visible {
 				w.viewSightings = append(w.viewSightings, sighting{s, message.DID, message.Rev, history.Now()})
 			}
 			if subscriber.latest[message.DID] = message; message.Type == history.MessageReset {

@@ -37,8 +37,8 @@ type service struct {
 	open            func(*daemon.Node, replication.Config) (daemon.Service, error)
 	members         []*machine
 	formerGroups    []*formerGroup
-	partition       *service // The indexer of a view that is only a query node.
-	mayHaveOldDisk  bool     // A member has had an old or empty disk, or a reboot without an archive.
+	partition       *service  // The indexer of a view that is only a query node.
+	unprovenStartAt time.Time // When a member last started after a reboot, or on an old or empty disk.
 	backups         [][]byte
 	// onAcknowledgement is called when a client has learned of a change of the service.
 	onAcknowledgement callback
