@@ -157,6 +157,11 @@ func TestEachFaultFailsOnlyItsOwnCheck(t *testing.T) {
 		{"stopped view", "view", "--view", func(d *deployment) { d.view.Close() }},
 		{"ban", "crawling", `"banned"`, func(d *deployment) { d.relayStatus.Store("banned") }},
 		{"failing archive", "archive", "archive", func(d *deployment) { d.store.SetFault(objectstoretest.Fault{IsRefused: true}) }},
+		{"emptied archive", "archive", "record", func(d *deployment) {
+			for object := range d.store.List(t.Context(), "", "") {
+				requireNoError(t, d.store.Delete(t.Context(), object.Key))
+			}
+		}},
 		{"stopped mail server", "mail", "refused", func(d *deployment) { _ = d.mailServer.Close() }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

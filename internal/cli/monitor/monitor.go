@@ -26,6 +26,8 @@ const (
 	pollConcurrency = 64
 	// maxHealthyStaleness is the freshness that a view promises.
 	maxHealthyStaleness = 2 * time.Second
+	// maxHealthyArchiveLag exceeds the time for which a change waits for the archive.
+	maxHealthyArchiveLag = 6 * time.Second
 )
 
 // NodeStatus is one node's state. Rates and quantiles cover the time since the previous poll.
@@ -191,6 +193,9 @@ func (s *NodeStatus) setLevels(metrics scrape.Metrics) {
 	s.hostStaleness = metrics.SumByLabel("sync_host_staleness_seconds", "host")
 	for reason := range omitZeros(metrics.SumByLabel("mumble_identity_directory_alarm", "reason")) {
 		s.Problem = cmp.Or(s.Problem, "alarm about the directory: "+reason)
+	}
+	if lag := metrics.Sum("mumble_archive_lag_seconds"); lag > maxHealthyArchiveLag.Seconds() {
+		s.Problem = cmp.Or(s.Problem, "the archive is unavailable or behind; see the node's log")
 	}
 	if voters, responsive := metrics.Sum("mumble_replication_voters"), metrics.Sum("mumble_replication_responsive_voters"); s.Leader && responsive < voters {
 		s.Problem = cmp.Or(s.Problem, fmt.Sprintf("leader, but reaches only %.0f of its %.0f voters; see `mumble member list`", responsive, voters))

@@ -32,13 +32,14 @@ func TestStateNamesItsCause(t *testing.T) {
 		startNode(t, "stale for 60 s: the directory cannot be read", true, `sync_staleness_seconds{cause="directory"} 60`),
 		startNode(t, "stale for 60 s: the directory cannot be read", false, "process_start_time_seconds 1"),
 		startNode(t, "alarm about the directory: fork", false, `mumble_identity_directory_alarm{reason="fork"} 1`),
+		startNode(t, "the archive is unavailable or behind", false, "mumble_archive_lag_seconds 30"),
 		startNode(t, "ready", false, `sync_staleness_seconds{cause="backlog"} 0.5`),
 		startNode(t, "ready; no stream delivers commits", false, `sync_staleness_seconds{cause="streams"} 1.5`),
 		startNode(t, "/metrics answers 404", false, ""),
 	}
 	nodes[0].Partition, nodes[1].Partition = new(0), new(0)
 	for index, status := range NewPoller(http.DefaultClient, nodes).Poll(t.Context()) {
-		if isHealthy := index >= 3; !strings.Contains(status.FormatState(), status.Name) || status.IsHealthy() != isHealthy {
+		if isHealthy := index >= 4; !strings.Contains(status.FormatState(), status.Name) || status.IsHealthy() != isHealthy {
 			t.Errorf("state = %q and isHealthy=%t, expected %q and %t", status.FormatState(), status.IsHealthy(), status.Name, isHealthy)
 		}
 	}

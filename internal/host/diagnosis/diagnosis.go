@@ -133,6 +133,12 @@ func (s service) checkArchive(ctx context.Context) error {
 	if archive == nil {
 		return Skip("the host has no --archive, so losing its disks loses its accounts")
 	}
+	if !s.Store.Group.IsRegistered() {
+		return errors.New("the host has not registered in its archive, and refuses changes until it has; its leader's log says what it waits for")
+	}
+	if _, err := archive.ReadRecord(ctx); err != nil {
+		return fmt.Errorf("the host's record in the archive is unusable, so it refuses changes and cannot be restored: %w", err)
+	}
 	name := "probe/" + rand.Text()
 	if err := archive.CreateObject(ctx, name, nil); err != nil {
 		return err

@@ -147,6 +147,9 @@ func (g *Group) checkNewMember(ctx context.Context, url string) error {
 	if status.MemberURL != url {
 		return xrpc.InvalidRequest("the node at %s has --member-url=%s; a member is added by that URL", url, status.MemberURL)
 	}
+	if g.archiver.log != nil && !status.HasArchive {
+		return xrpc.InvalidRequest("%s has no --archive; start it with that of this group", url)
+	}
 	if version := daemon.FormatVersion + int(status.SupportedMigrations); version < g.FormatVersion() {
 		return xrpc.InvalidRequest("%s supports format version %d, and the group has version %d; upgrade it first", url, version, g.FormatVersion())
 	}

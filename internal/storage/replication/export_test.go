@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"context"
 	"time"
 )
 
@@ -24,3 +25,6 @@ func (g *Group) SimulatePause() { g.archiver.pauseDeadline.Store(new(readClocks(
 func (g *Group) SimulateSuspension() {
 	g.archiver.pauseDeadline.Store(&instant{monotonic: time.Now().Add(time.Hour), wall: readClocks().wall})
 }
+
+// AddLearner is the first step of `member add`, without its checks.
+func (g *Group) AddLearner(ctx context.Context, url string) error { return g.addLearner(ctx, url) }

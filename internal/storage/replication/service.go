@@ -159,7 +159,11 @@ func (g *Group) checkRegistrable() error {
 	isUpgraded := g.applied.MigrationCount == int64(len(g.config.Migrations))
 	var missingURLs []string
 	for _, member := range g.membership.Members {
-		if member.URL != g.config.MemberURL && !g.peers.announcements[deriveMemberID(member.URL)].HasArchive {
+		id := deriveMemberID(member.URL)
+		if member.IsLearner && !g.isResponsive(id) { // It cannot lead, and checkNewMember precedes its promotion.
+			continue
+		}
+		if member.URL != g.config.MemberURL && !g.peers.announcements[id].HasArchive {
 			missingURLs = append(missingURLs, member.URL)
 		}
 	}
