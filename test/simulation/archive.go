@@ -90,23 +90,27 @@ const (
 // archive. With --archive-commits async, the archive is no reason (A6).
 func (w *world) checkAvailability(a *account, r *response) {
 	host := r.node.service
-	if hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received+1) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received) {
-		return
-	}
-	isOutageKnown := !slices.ContainsFunc(host.members, func(m *machine) bool {
-		return m.archiveCondition != archiveRefusing && m.archiveCondition != archiveSilent || m.archiveConditionAt+outageDetectionTime > r.Sent
-	})
-	// The late response to a request of an earlier outage would hide this one.
-	isOnlyOutage := len(slices.DeleteFunc(slices.Clone(w.outages), func(p *period) bool { return p.service != host || !p.overlaps(r.Sent-reconnectTime, r.Received) })) == 1
-	switch {
-	case host.archivesInSync && isOutageKnown && isOnlyOutage:
-		if w.count("commits during a known outage"); r.getOutcome() != history.Failed {
+	if host.archivesInSync && w.isOutageKnown(host, r.Interval) {
+		if w.count("commits during a known outage"); r.status == http.StatusOK || strings.Contains(r.failure.Message, "the archive has not confirmed") {
 			w.reportViolation("A3", "%s did not refuse a commit of %s during a known outage of its archive: %s", r.node.name, a.name, r)
 		}
-	case host.archivesInSync && hasOverlap(w.outages, host, r.Sent, r.Received+1):
-	case r.status == 0 || r.status >= http.StatusInternalServerError:
+	}
+	isExcused := hasOverlap(w.faultPeriods, nil, r.Sent-reconnectTime, r.Received+1) || hasOverlap(a.identityChanges, nil, r.Sent, r.Received) ||
+		host.archivesInSync && hasOverlap(w.outages, host, r.Sent, r.Received+1)
+	if !isExcused && (r.status == 0 || r.status >= http.StatusInternalServerError) {
 		w.reportViolation("A6", "%s failed a commit of %s, although no node and no link is faulty: %s", r.node.name, a.name, r)
 	}
+}
+
+// isOutageKnown reports whether no member of host has had an answer of the archive from outageDetectionTime before request until now.
+func (w *world) isOutageKnown(host *service, request history.Interval) bool {
+	// The late response to a request of an earlier outage would hide this one.
+	outageCount := len(slices.DeleteFunc(slices.Clone(w.outages), func(p *period) bool {
+		return p.service != host || !p.isOfArchive || !p.overlaps(request.Sent-reconnectTime, request.Received)
+	}))
+	return outageCount == 1 && !slices.ContainsFunc(host.members, func(m *machine) bool {
+		return m.archiveCondition != archiveRefusing && m.archiveCondition != archiveSilent || m.archiveConditionAt+outageDetectionTime > request.Sent
+	})
 }
 
 // checkEncryption looks for what clients have sent in the archive's objects and their names (A1).
