@@ -149,7 +149,10 @@ func (h *Host) Drain(ctx context.Context) {
 }
 
 // Close implements daemon.Service.
-func (h *Host) Close() error { return h.backend.Store.Group.Close() }
+func (h *Host) Close() error {
+	h.backend.Client.Close()
+	return h.backend.Store.Group.Close()
+}
 
 // Run implements daemon.Service.
 func (h *Host) Run(ctx context.Context) error {

@@ -58,6 +58,16 @@ type relayedLog struct {
 	storedSize int64
 	// candidates are the departures up to anchor, and departures those up to the end of a copy.
 	candidates, departures map[ids.DID]Departure
+
+	storeMutex sync.RWMutex // Held for reading during each read of the store.
+	isClosed   bool
+}
+
+// Close must precede the closing of the store, because a renewal of the lease can outlive the request that has started it.
+func (c *Client) Close() {
+	c.relayed.storeMutex.Lock()
+	defer c.relayed.storeMutex.Unlock()
+	c.relayed.isClosed = true
 }
 
 func (c *Client) buildAnchorKey() []byte {
@@ -88,6 +98,11 @@ func (c *Client) AddAnchor(ctx context.Context, command *state.Command, seq int6
 
 // loadAnchor returns the position from which to read. Its Key is empty unless the directory is known to sign its log.
 func (c *Client) loadAnchor() (stored logAnchor, _ error) {
+	c.relayed.storeMutex.RLock()
+	defer c.relayed.storeMutex.RUnlock()
+	if c.relayed.isClosed {
+		return stored, errIsolated
+	}
 	row, err := c.store.ReadRow(c.buildAnchorKey())
 	if row != nil {
 		err = json.Unmarshal(row, &stored)
