@@ -75,9 +75,11 @@ func CreatePopulation(t testing.TB, directoryURL, hostURL string, count int) []i
 	rotationPublicKey := rotationKey.Public()
 	dids := make([]ids.DID, count)
 	var group errgroup.Group
-	group.SetLimit(64)
+	window := newSubmissionWindow()
 	for index := range dids {
+		release := window.acquire()
 		group.Go(func() error {
+			defer release()
 			handle := fmt.Sprintf("user%d.host.test", index)
 			signingKey := signing.DerivePrivateKey(signing.K256, []byte(handle))
 			genesis, err := plc.NewGenesis(plc.NewData(signingKey.Public(), handle, hostURL, rotationPublicKey), rotationKey)
