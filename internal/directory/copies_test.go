@@ -1,15 +1,23 @@
 package directory_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
 func TestRebootWaitsWithoutLimitOnlyForConfiguredRelays(t *testing.T) {
@@ -34,6 +42,43 @@ func TestRebootWaitsWithoutLimitOnlyForConfiguredRelays(t *testing.T) {
 	group.config.RelayURLs = nil
 	group.restoreBackup(backup)
 	group.requireRecovering(absent.URL)
+}
+
+func TestSlowDiskDoesNotUseUpTheTimeOfARegisteredCopy(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 1)
+	relay, oldDirectory := group.startCopy(), t.TempDir()
+	account := group.CreateAccount("alice.test", hostURL)
+	oldCheckpoint := group.fetchCheckpoint()
+	requireNoError(t, group.Stop())
+	requireNoError(t, os.CopyFS(oldDirectory, os.DirFS(group.Config.DataDir)))
+	group.startMembers()
+	group.waitUntilReady()
+	identitytest.CreatePopulation(t, group.URL, hostURL, 1100) // More than one command restores.
+	requireEpoch(t, account, relay)
+	expected := group.fetchCheckpoint()
+	requireNoError(t, group.Stop())
+
+	// The disk stalls from the directory's first request for longer than a recovery stays open without a new entry.
+	var stallEnd atomic.Pointer[time.Time]
+	dial := group.Config.Dial
+	group.Config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		stallEnd.CompareAndSwap(nil, new(time.Now().Add(4*time.Second)))
+		return dial(ctx, network, address)
+	}
+	group.Config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if end := stallEnd.Load(); end != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			time.Sleep(time.Until(*end))
+		}
+		return nil
+	}))
+	group.Config.DataDir, group.config.RegisteredCopyTimeout = oldDirectory, time.Millisecond
+	group.startMembers()
+	group.waitUntilReady()
+	// On a loaded machine the copy itself can miss that timeout.
+	if actual := group.fetchCheckpoint(); actual.N != expected.N && actual.N != oldCheckpoint.N {
+		t.Errorf("the directory answers at seq %d, although it had verified the entries up to seq %d", actual.N, expected.N)
+	}
 }
 
 func TestRegistrationsDoNotExcludeALaterRelay(t *testing.T) {

@@ -42,6 +42,8 @@ const (
 type recoveryProgress struct {
 	mutex   sync.Mutex
 	awaited map[string]string // Why each unfinished copy is, by URL.
+	// isRestoring says that verified entries are being appended. That time is the directory's own, not a copy's.
+	isRestoring atomic.Bool
 	// keyConflict and silentRelay say why the directory generates no key, or are nil.
 	keyConflict, silentRelay atomic.Pointer[string]
 }
@@ -213,8 +215,9 @@ func (d *Directory) catchUp(ctx context.Context) error {
 				isFinished = false
 			}
 		}
+		isRestoring := d.recovery.isRestoring.Load() // Read first: once it has ended, the log has grown.
 		headSeq, err := d.getHeadSeq()
-		if headSeq != lastSeq {
+		if headSeq != lastSeq || isRestoring {
 			lastSeq, grownAt = headSeq, time.Now()
 		}
 		if err != nil || isFinished && time.Since(grownAt) > recoveryQuietPeriod {

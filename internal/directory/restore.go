@@ -65,6 +65,11 @@ func (d *Directory) restoreEntries(ctx context.Context, entries plc.SignedEntrie
 	if err != nil || len(missing) == 0 {
 		return err
 	}
+	d.recovery.isRestoring.Store(true)
+	defer d.recovery.isRestoring.Store(false)
+	if err := ctx.Err(); err != nil { // Otherwise only the first command would be proposed.
+		return err
+	}
 	afterSeq := entries.Checkpoint.N - int64(len(missing))
 	for lines := range slices.Chunk(missing, restoredEntriesPerCommand) {
 		if err := d.propose(ctx, &command{Restoration: &restoration{AfterSeq: afterSeq, Lines: lines}}); err != nil {
