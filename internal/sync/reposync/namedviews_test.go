@@ -105,11 +105,15 @@ var importScenarios = map[string]func(s *importSimulation){
 		time.Sleep(3 * time.Minute)
 		s.restart(true)
 		time.Sleep(time.Hour)
-		s.expectUnconfirmed(true)
+		if s.expectUnconfirmed(true); !s.engine.GetUnconfirmed().HasLostAccounts() {
+			s.t.Error("HasLostAccounts() = false, although the views have accounts that are not imported")
+		}
 		s.views[0].refuseExports(0)
 		time.Sleep(2 * time.Minute)
 		s.expectStored(s.accounts...)
-		s.expectUnconfirmed(false)
+		if s.expectUnconfirmed(false); s.engine.GetUnconfirmed().HasLostAccounts() {
+			s.t.Error("HasLostAccounts() = true after the import")
+		}
 	},
 	"first view refuses exports": func(s *importSimulation) {
 		s.host.setDown(true)

@@ -52,6 +52,9 @@ func (r *round) importBatch(ctx context.Context, dids []ids.DID) error {
 	}
 	return r.Repos.Update(dids, func(index int, entry *repotable.Entry, now time.Time) {
 		imported, h := r.hosts[entry.GetHostURL()], r.Peers.ByURL[entry.GetHostURL()]
+		if imported != nil && len(offers[index].views) > 0 && !entry.Head.Exists() {
+			imported.isIncomplete = true
+		}
 		// A view that is behind an old disk is not current either.
 		isConfirmed := offers[index].isReachedBy(&entry.Head) && (!offers[index].Active || offers[index].Rev == entry.Head.Rev || offers[index].isImported)
 		if imported != nil && imported.isFirstImport && h != nil && h.Confirmation.IsStale && entry.Head.Exists() && !isConfirmed {

@@ -33,7 +33,7 @@ const (
 
 // Confirmations is the part of readiness.Tracker that takes the results.
 type Confirmations interface {
-	FinishImport(hostURL string, hasAccounts bool)
+	FinishImport(hostURL string, hasAccounts, isIncomplete bool)
 	RecordLateImport(hostURL string)
 	NoteImportProgress(accountCount int, scanTime time.Duration)
 }
@@ -74,6 +74,7 @@ type importedHost struct {
 	isScanned      bool // Otherwise the host lists its accounts, and only those in round.failedDIDs are requested.
 	candidateCount int
 	hasAccounts    bool // A view has one.
+	isIncomplete   bool // One that a view has is still not stored.
 }
 
 // round is one pass over the unconfirmed accounts of some hosts.
@@ -150,8 +151,8 @@ func (r *round) addHostIfDue(hostURL string, isScanned bool, now time.Time) (isD
 func (r *round) finishHosts(now time.Time) {
 	for hostURL, h := range r.hosts {
 		if h.isFirstImport {
-			r.Confirmations.FinishImport(hostURL, h.hasAccounts)
-		} else if h.hasAccounts && h.isScanned {
+			r.Confirmations.FinishImport(hostURL, h.hasAccounts, h.isIncomplete)
+		} else if h.hasAccounts && !h.isIncomplete && h.isScanned && (h.isUnlisted || r.Env.Selection == nil) {
 			r.Confirmations.RecordLateImport(hostURL)
 		}
 		h.comparesAll = h.comparesAll && (len(r.failedViews) > 0 || !h.isScanned)

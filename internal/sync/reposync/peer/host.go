@@ -99,6 +99,7 @@ type confirmationState struct {
 	IsCaughtUp   bool // The same, since this engine started.
 	IsInitial    bool // The first backfill of the sink has included it.
 	AwaitsImport bool // The named views have not been asked for its accounts yet.
+	IsOffered    bool // They have some.
 	// OutageStart is the wall time since which its listing fails, also across restarts, or zero.
 	OutageStart    time.Time
 	IsPresumedGone bool // That has lasted so long that its accounts that are not stored count as absent.

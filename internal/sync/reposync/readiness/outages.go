@@ -28,7 +28,7 @@ type storedOutage struct {
 	IsDormant         bool  `json:"dormant,omitempty"`
 	// IsUncertain says that the host was failing when the sink was empty, and no relay lists its hosts. The sink may replace one that had its accounts.
 	IsUncertain bool `json:"uncertain,omitempty"`
-	// IsKnown says that an earlier disk had its accounts. A relay that has lost its disk too does not list it.
+	// IsKnown says that an earlier disk or a named view had its accounts. A relay that has lost its disk too does not list it.
 	IsKnown bool `json:"known,omitempty"`
 }
 
@@ -83,7 +83,7 @@ func (r *Tracker) updateOutage(h *peer.Host, now, wallTime time.Time) {
 		return
 	}
 	duration := wallTime.Sub(state.OutageStart)
-	outage := storedOutage{StartMicroseconds: state.OutageStart.UnixMicro(), IsUncertain: r.outages[h.URL].IsUncertain, IsKnown: r.outages[h.URL].IsKnown || r.KnownHosts[h.ID]}
+	outage := storedOutage{StartMicroseconds: state.OutageStart.UnixMicro(), IsUncertain: r.outages[h.URL].IsUncertain, IsKnown: r.outages[h.URL].IsKnown || r.KnownHosts[h.ID] || state.IsOffered}
 	// A full table has no room to wait for each.
 	if outage.IsDormant = !outage.IsKnown && !r.isSeen(h) && (duration >= UnseenHostTimeout || r.Peers.HasUnfollowedHosts); outage.IsDormant {
 		outage.IsUncertain = (outage.IsUncertain || state.IsInitial || state.IsStale) && !r.Peers.HasRelayListing()

@@ -47,20 +47,23 @@ func (r *Tracker) NoteImportProgress(accountCount int, scanTime time.Duration) {
 }
 
 // FinishImport confirms a host whose accounts match the named views, or are in Repos.Unconfirmed. Those that no view
-// has stay unknown, like sign-ups during an outage. The engine's mutex is held.
-func (r *Tracker) FinishImport(hostURL string, hasAccounts bool) {
+// has stay unknown, like sign-ups during an outage. If isIncomplete, some that a view has are missing, so the host's
+// backfill lasts until RecordLateImport. The engine's mutex is held.
+func (r *Tracker) FinishImport(hostURL string, hasAccounts, isIncomplete bool) {
 	r.importedHosts[hostURL] = true
-	if hasAccounts {
+	isListed := hasAccounts && !isIncomplete
+	if isListed {
 		r.storeListed(hostURL)
 	}
 	if h := r.Peers.ByURL[hostURL]; h != nil && h.Confirmation.AwaitsImport {
 		state := &h.Confirmation
-		state.AwaitsImport, state.IsStale, state.IsListed, state.BehindAt = false, false, state.IsListed || hasAccounts, time.Now()
-		state.IsInitial = state.IsInitial && h.Audit.HasAnswered
+		state.AwaitsImport, state.IsStale, state.IsListed, state.BehindAt = false, false, state.IsListed || isListed, time.Now()
+		state.IsInitial = state.IsInitial && (h.Audit.HasAnswered || isIncomplete)
+		state.IsOffered = hasAccounts
 	}
 }
 
-// RecordLateImport counts a host as listed if a view has supplied an account of it after FinishImport. The engine's mutex is held.
+// RecordLateImport counts a host as listed if the views have supplied all that they have of it after FinishImport. The engine's mutex is held.
 func (r *Tracker) RecordLateImport(hostURL string) {
 	r.storeListed(hostURL)
 	if h := r.Peers.ByURL[hostURL]; h != nil && !h.Confirmation.IsListed {
