@@ -23,3 +23,20 @@ func TestSweepThatOverlapsTheFirstRequestForAnAccountCausesNoCheck(t *testing.T)
 		t.Errorf("the head has rev=%s and the next step is %q, expected rev=%s and none", machine.Head.Rev, step, head.Rev)
 	}
 }
+
+func TestSweepsRestartASlowCheckOnlyOnce(t *testing.T) {
+	now, link := time.Unix(1_800_000_000, 0), cid.SumCBOR(nil)
+	machine := Machine{Head: Head{Rev: 5, Commit: link, Data: link, Epoch: link, Status: StatusTakendown}}
+	machine.RequestCheck(now, true)
+	requestCount := 0
+	for range 10 {
+		if step, _ := machine.GetNextStep(); step == StepHead {
+			machine.StartStep(now)
+			requestCount++
+		}
+		machine.ObserveStandardListing(StatusTakendown, 5, link, now)
+	}
+	if requestCount != 2 {
+		t.Errorf("10 sweeps caused %d requests, expected 2", requestCount)
+	}
+}

@@ -96,6 +96,7 @@ func (m *Machine) ObserveListing(status AccountStatus, rev ids.TID, commitCID ci
 	case !DiffersFromListing(&m.Head, status, rev, commitCID):
 		if m.repair.inFlight == StepHead {
 			m.repair.abandonStep() // Its answer may be older than the listing, which will not be repeated.
+			m.repair.wasOvertaken = true
 			m.RequestCheck(now, false)
 		}
 	case status == StatusActive && m.Head.Active() && m.Head.State != AwaitingHost && rev > m.Head.Rev && m.repair.inFlight != StepHead:
@@ -110,6 +111,8 @@ func (m *Machine) ObserveListing(status AccountStatus, rev ids.TID, commitCID ci
 // account then takes only one: the export has its signed head. Any failure leads to the usual steps.
 func (m *Machine) ObserveStandardListing(status AccountStatus, rev ids.TID, commitCID cid.CID, now time.Time) {
 	switch {
+	case m.repair.wasOvertaken && m.repair.inFlight == StepHead && !DiffersFromListing(&m.Head, status, rev, commitCID):
+		// Sweeps repeat. If each restarted the check, one that is slower than they are would use up the host's rate limit.
 	case !m.Head.Exists() && m.repair.isActive() && status == StatusActive && rev != 0:
 		// Its backfill will probably reach rev. An unconditional check would follow that, with the priority of a stored account.
 		m.repair.expectRev(rev, now)
@@ -215,6 +218,7 @@ func (m *Machine) ObserveHostHead(token StepToken, answer HostHead, now time.Tim
 	if !m.IsCurrent(token) {
 		return
 	}
+	m.repair.wasOvertaken = false
 	isActivating := m.Head.State == AwaitingHost && (answer.IsNotFound || answer.Status == StatusDeactivated && !token.isActivated && !answer.IsMigrationComplete)
 	if isActivating && m.repair.activationDeadline.IsZero() {
 		m.repair.activationDeadline = now.Add(minActivationTime)

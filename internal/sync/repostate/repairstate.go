@@ -40,6 +40,8 @@ type repairState struct {
 	isStatusDisputed bool
 	// isStatusSuspected says that the next StepHead may reveal a change of status, such as a takedown.
 	isStatusSuspected bool
+	// wasOvertaken says that a listing has made a StepHead obsolete, and none has been answered since.
+	wasOvertaken bool
 	// isListedActive says that a standard host has just listed the unknown account as active, so the next step need not ask for its status.
 	isListedActive bool
 
