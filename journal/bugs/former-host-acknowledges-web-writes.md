@@ -16,7 +16,8 @@ with `UnresolvableDid` if there is none, and with 503 if it is unavailable for 5
 that also changes the web server. Fencing the account in this check would let one stale response of a web cache stop an account
 that has just arrived, until its next activation; the poll still records departures.
 
-**Left.** A write is acknowledged for as long as a web cache serves the host the former document.
+**Left.** A write is acknowledged for as long as a web cache serves the host the former document. The request now has `Cache-Control: no-cache`
+(`TestWebDocumentIsRevalidatedByACache`), so that takes a cache that ignores it.
 
 **Cost.** Each write of a `did:web` takes one more round trip, or two behind a request in progress. It fails while the web server is down,
 when views could not verify it either. Deactivation and deletion need no document. A `did:plc` is unaffected.

@@ -43,6 +43,16 @@ func replaceViewArgument(plan *cluster.Plan, flag, value string) {
 	}
 }
 
+// hideDirectoryCopy returns a URL at which the relay looks like a standard one, from which a host cannot learn of a move.
+func hideDirectoryCopy(t *testing.T, relayURL string) string {
+	routes := http.NewServeMux()
+	routes.Handle("/directory-copy/", http.NotFoundHandler())
+	routes.Handle("/", newProxy(t, relayURL))
+	server := httptest.NewServer(routes)
+	t.Cleanup(func() { _ = server.Config.Close() }) // It only reports errors of the listener.
+	return server.URL
+}
+
 // startNetworkWithStaleHost returns a network whose views read the stream of host-0
 // without a relay's filtering, and a function that disconnects host-0 from the directory.
 func startNetworkWithStaleHost(t *testing.T) (*clustertest.Network, func()) {
@@ -51,6 +61,11 @@ func startNetworkWithStaleHost(t *testing.T) (*clustertest.Network, func()) {
 		proxy = httptest.NewServer(newProxy(t, plan.Nodes[0].URL))
 		host := plan.FindNode("host-0-a")
 		host.Args[slices.Index(host.Args, "--directory")+1] = proxy.URL
+		for index, argument := range host.Args {
+			if argument == "--relay" {
+				host.Args[index+1] = hideDirectoryCopy(t, host.Args[index+1])
+			}
+		}
 		replaceViewArgument(plan, "--relay", host.URL)
 	})
 	disconnect := func() { _ = proxy.Config.Close() } // It only reports errors of the listener.

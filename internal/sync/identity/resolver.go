@@ -142,6 +142,9 @@ func (r *Resolver) fetchURL(ctx context.Context, url string, maxBytes int64, not
 		return nil, err
 	}
 	request.Close = strings.HasSuffix(url, "/atproto-did") // Each handle has its own origin, which is rarely asked again.
+	if strings.HasSuffix(url, "/did.json") {               // A cached document can name a former host or key.
+		request.Header.Set("Cache-Control", "no-cache")
+	}
 	response, err := r.network.HTTP().Do(request)
 	if err != nil {
 		return nil, err

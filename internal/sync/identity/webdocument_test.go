@@ -67,3 +67,21 @@ func TestWebIdentitiesTakeNoPermanentHostID(t *testing.T) {
 		t.Errorf("%d hosts have accounts and %d have IDs, expected the accounts %v and no long URL", len(counts), len(urls), expected)
 	}
 }
+
+func TestWebDocumentIsRevalidatedByACache(t *testing.T) {
+	key := signing.GenerateK256().Public()
+	var did ids.DID
+	cache := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		hostURL := "https://former.test"
+		if r.Header.Get("Cache-Control") == "no-cache" {
+			hostURL = "https://current.test"
+		}
+		fmt.Fprintf(w, `{"id": %q, "verificationMethod": [{"id": "#atproto", "type": "Multikey", "controller": %[1]q, "publicKeyMultibase": %q}],
+			"service": [{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": %q}]}`, did, key.Multibase(), hostURL)
+	}))
+	defer cache.Close()
+	did = ids.DID(netclient.WebDID(strings.Replace(cache.URL, "127.0.0.1", "localhost", 1)))
+	if resolved, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), did); err != nil || resolved.Host != "https://current.test" {
+		t.Errorf("Resolve() = %+v, %v, expected the current host", resolved, err)
+	}
+}
