@@ -53,6 +53,7 @@ func openStorage(node *daemon.Node, config Config) (storage, error) {
 	groupConfig.IsPublisher, groupConfig.IsRecomputable, groupConfig.MaxReplayBytes = true, true, cmp.Or(groupConfig.MaxReplayBytes, maxReplayBytes)
 	groupConfig.CacheBytes, groupConfig.TuneStore = config.CacheBytes/8, store.DisableCompression
 	groupConfig.RetentionBytes, groupConfig.RetentionAge, groupConfig.TailBytes = config.Retention.Bytes, config.Retention.Age, tailBytes
+	groupConfig.ArchivesMembers = true
 	group, err := replication.Open(node, groupConfig, stateMachine{})
 	if err != nil {
 		return storage{}, err

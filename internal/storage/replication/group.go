@@ -231,6 +231,7 @@ func (g *Group) Run(ctx context.Context) error {
 	if g.routing.forwarder != nil {
 		g.startTask(g.routing.forwarder.Run)
 		g.startTask(g.runReplacements)
+		g.startTask(g.archiveMembers)
 	}
 	<-g.lifetime.Done()
 	g.stopRaft()

@@ -44,7 +44,7 @@ func (g *Group) recoverState(ctx context.Context) error {
 	if err := g.waitUntilMember(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.startup.loggedState.membership}
+	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.startup.loggedState.membership, founderURLs: g.config.Members}
 	for delay, warnedAt := minRecoveryDelay, time.Now(); ; delay = min(delay*5/4, maxRecoveryDelay) {
 		err := attempts.attemptStart(ctx)
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
@@ -80,6 +80,7 @@ type recovery struct {
 	*Group
 	startedAt        time.Time
 	newest           membership // The latest that this disk or a peer has.
+	founderURLs      []string   // The last result of listFounderURLs.
 	hasNewGeneration bool
 }
 
@@ -92,7 +93,7 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	elapsed, knownURLs := time.Since(r.startedAt), slices.Concat(r.config.Members, r.listLaterVoterURLs(r.newest))
 	var poll pollResult
 	if r.id != standaloneID {
-		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.newest.mergeRecord(state).listVoterURLs()))
+		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.founderURLs, r.newest.mergeRecord(state).listVoterURLs()))
 		if err := r.confirmMissingRecord(ctx, state, poll); err != nil {
 			return err
 		}
@@ -116,7 +117,7 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.joinOrFormGroup(poll, &current, elapsed); err != nil {
+	if err := r.joinOrFormGroup(ctx, poll, &current, elapsed); err != nil {
 		return err
 	}
 	assessment := rollback.Assess(r.buildAssessmentInput(poll, current, knownURLs, elapsed))
@@ -161,7 +162,7 @@ func (r *recovery) forgetReplacedGroup(state *startup.Archive) {
 }
 
 // joinOrFormGroup returns nil if this member is in the group of current, which it may first create.
-func (r *recovery) joinOrFormGroup(poll pollResult, current *membership, elapsed time.Duration) error {
+func (r *recovery) joinOrFormGroup(ctx context.Context, poll pollResult, current *membership, elapsed time.Duration) error {
 	if r.id == standaloneID {
 		if r.applied.Index > 0 {
 			return nil
@@ -175,7 +176,15 @@ func (r *recovery) joinOrFormGroup(poll pollResult, current *membership, elapsed
 		if err := r.checkSoleFounder(poll, elapsed); err != nil {
 			return err
 		}
-		if err := r.formGroup(poll); err != nil {
+		founderURLs, err := r.listFounderURLs(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(founderURLs, r.founderURLs) {
+			r.founderURLs = founderURLs
+			return errDecideAgain
+		}
+		if err := r.formGroup(poll, founderURLs); err != nil {
 			return err
 		}
 		r.newest, *current = r.membership, r.membership
@@ -271,12 +280,21 @@ func (g *Group) excludeAbandonedDisks(poll pollResult) error {
 }
 
 // formGroup creates the first membership, if this member is the one to do so: the only one with data, which it has from
-// running standalone or from a backup, or else the first by comparePrecedence.
-func (g *Group) formGroup(poll pollResult) error {
-	if len(poll.failures) > 0 {
-		return fmt.Errorf("the first start of a group needs every member: %w", poll.joinFailures())
+// running standalone or from a backup, or else the first by comparePrecedence that is not a spare.
+func (g *Group) formGroup(poll pollResult, memberURLs []string) error {
+	for _, url := range g.config.Members {
+		if !slices.Contains(memberURLs, url) {
+			delete(poll.failures, url)
+		}
 	}
-	founder := slices.MinFunc(g.config.Members, comparePrecedence)
+	if len(poll.failures) > 0 {
+		return fmt.Errorf("the first start of the group of %v needs every member: %w", memberURLs, poll.joinFailures())
+	}
+	candidateURLs := slices.DeleteFunc(slices.Clone(memberURLs), func(url string) bool { return poll.statuses[url].IsSpare })
+	if len(candidateURLs) == 0 {
+		return fmt.Errorf("one of %v must start without --spare, to form the group", memberURLs)
+	}
+	founder := slices.MinFunc(candidateURLs, comparePrecedence)
 	if g.applied.Index > 0 {
 		founder = g.config.MemberURL
 	}
@@ -291,7 +309,7 @@ func (g *Group) formGroup(poll pollResult) error {
 	if founder != g.config.MemberURL {
 		return fmt.Errorf("waiting for %s to form the group", founder)
 	}
-	if err := g.writeInitialState(newMembership(g.config.Members)); err != nil {
+	if err := g.writeInitialState(newMembership(memberURLs)); err != nil {
 		return conflictError{err}
 	}
 	return nil
