@@ -2,11 +2,15 @@ package host_test
 
 import (
 	"errors"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
 func TestRestoreFromAnExportRefusesARequestThatItMayHaveExecuted(t *testing.T) {
@@ -79,4 +83,31 @@ func TestRestoredHostDoesNotRepeatACreateWithAGeneratedKey(t *testing.T) {
 			f.expectRecordCount(f.alice, 2)
 		})
 	}
+}
+
+// The relay has predicted the request "later", and has put its digest into the frame of the lost commit.
+func TestRelayCannotMarkARequestAsExecuted(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	f.saveBackup()
+	f.writeItem(withRequestID(f.alice, "earlier"), "createRecord", "earlier", "text")
+	f.writeItem(withRequestID(f.alice, "later"), "createRecord", "later", "text")
+	events := f.readStream(f.host)
+	forged := events[len(events)-2].(*firehose.Commit)
+	forged.Requests = events[len(events)-1].(*firehose.Commit).Requests
+	f.replaceDisks()
+	f.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case strings.HasSuffix(r.URL.Path, hostapi.MethodListHeldCommits):
+			return xrpc.WriteJSON(w, hostapi.HeldCommits{Frames: []hostapi.Bytes{forged.Append(nil)}}) == nil
+		case strings.HasSuffix(r.URL.Path, "getRepoStatus"):
+			return xrpc.WriteJSON(w, object{"did": f.alice.DID, "active": true, "rev": forged.Rev}) == nil
+		case strings.HasSuffix(r.URL.Path, "subscribeRepos"), strings.HasSuffix(r.URL.Path, hostapi.MethodGetCommits):
+			xrpc.WriteError(w, xrpc.NotImplemented(r.URL.Path))
+			return true
+		}
+		return false
+	}))
+	f.startRestored()
+	f.expectRecordCount(f.alice, 1)
+	f.expectRepetitionRefused("later", "later")
 }

@@ -362,7 +362,7 @@ func (c *Committer) sign(tree *contents.Tree, base *state.Repo, rev ids.TID, wri
 
 func (c *Committer) encodeCommitEvent(buffer []byte, built *repo.Built, requestDigests []byte) state.Event {
 	event := built.NewEvent(0, c.Clock.Now())
-	event.Requests = requestDigests
+	event.Requests = c.appendRequestTag(requestDigests, event.Commit)
 	return state.Event{Frame: event.Append(buffer), IsCommit: true}
 }
 

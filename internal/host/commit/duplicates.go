@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
-	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/state"
@@ -155,15 +154,6 @@ func (c *Committer) markExecuted(command *state.Command, parts []Request) {
 		if part.Origin.ID != "" {
 			command.MarkExecuted(part.digest, c.Clock.Now(), part.listGeneratedKeys()...)
 		}
-	}
-}
-
-// markReplayedRequests adds the IDs that the #commit in frame has executed, as of its revision, to command.
-func markReplayedRequests(command *state.Command, frame []byte) {
-	const digestBytes = len(state.RequestDigest{})
-	decoded, _ := firehose.Decode(frame)
-	if event, isCommit := decoded.(*firehose.Commit); isCommit && len(event.Requests) <= (firehose.MaxOps+maxUnpublishedRequests)*digestBytes {
-		command.MarkAllExecuted(event.Requests, event.Rev.Time())
 	}
 }
 

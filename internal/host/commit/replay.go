@@ -139,7 +139,7 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 		change.Set(state.BuildFirstCommitKey(change.DID), []byte(checked.CID.String()))
 	}
 	if r.Publish || r.IsOwn {
-		markReplayedRequests(change.Command, event.Frame)
+		c.markReplayedRequests(change.Command, event.Frame, r.IsOwn)
 	}
 	return p.propose(c.store, base, change.Command), nil
 }
