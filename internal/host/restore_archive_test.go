@@ -424,7 +424,7 @@ func TestRestoreFromTheArchiveReplaysARelaysCommitsAndReusesNoSeq(t *testing.T) 
 func TestOnlyARestoredHostWithAnArchiveWaitsForItsRelay(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
-			f := newRestoreFixture(t, memberCount, withArchive)
+			f := newRestoreFixture(t, memberCount, withAsyncArchive)
 			bob, _ := f.signUpWithKey("bob")
 			f.check(f.relayInstance.Stop())
 			for _, member := range f.cluster.Members {

@@ -176,3 +176,33 @@ func TestUnsignedRevisionDoesNotFenceAHeadSignedSinceTheRestore(t *testing.T) {
 	f.expectHead(bob, kept)
 	f.post(bob)
 }
+
+func TestRestoreWaitsForADeadRelayOnlyIfThatCanHaveAcknowledgedCommits(t *testing.T) {
+	for _, wasAsync := range []bool{false, true} {
+		t.Run(fmt.Sprint("wasAsync=", wasAsync), func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive, func(f *restoreFixture) { f.archivesCommitsAsync = wasAsync })
+			last := f.post(f.alice)
+			f.waitUntilArchived()
+			f.check(f.relayInstance.Stop())
+			f.loseMachines()
+			f.archivesCommitsAsync = false
+			f.restoreArchive(f.host.Config.DataDir, time.Time{})
+			f.host.Start()
+			if wasAsync {
+				f.waitForRecoveryError("--relay")
+				time.Sleep(11 * time.Second) // The other case waits for 10 s.
+				f.waitForRecoveryError("--relay")
+				f.relayInstance.Start()
+			}
+			f.host.WaitUntilReady()
+			if pendingURLs := f.getRecoveryReport().PendingPeers; (len(pendingURLs) == 0) != wasAsync {
+				t.Errorf("PendingPeers = %v", pendingURLs)
+			}
+			if !wasAsync {
+				f.relayInstance.Start()
+			}
+			f.waitForLateComparisons()
+			f.expectHead(f.alice, last)
+		})
+	}
+}

@@ -67,7 +67,9 @@ func (s *Service) createService(ctx context.Context) error {
 	if err := s.Store.StartTerm(ctx, &state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}); err != nil {
 		return err
 	}
-	if _, err := s.updateRecord(ctx, nil, func(record) record { return record{Phase: PhaseServing, RelayURLs: s.relayURLs} }); err != nil {
+	if _, err := s.updateRecord(ctx, nil, func(record) record {
+		return record{Phase: PhaseServing, RelayURLs: s.relayURLs, WaitsForArchive: s.waitsForArchive()}
+	}); err != nil {
 		return err
 	}
 	// No identity may name a rotation key that a restore would lack.

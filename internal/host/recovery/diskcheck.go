@@ -26,12 +26,14 @@ func (s *Service) hasLaterRelay(ctx context.Context) bool {
 // runDiskCheck is hasLaterRelay for check.pendingURLs. If the result is false, it keeps those that have not responded.
 func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
 	statuses := relays.FetchStatuses(ctx, s.Node, check.pendingURLs, nil)
-	issuedSeq := max(s.Store.Group.GetNextSeq()-1, s.Store.Group.Events().LastSeq()) // An event is published before GetNextSeq passes it.
+	group := s.Store.Group
+	getIssuedSeq := func() int64 { return max(group.GetNextSeq()-1, group.Events().LastSeq()) } // An event is published before GetNextSeq passes it.
 	check.pendingURLs = nil
 	for _, status := range statuses {
-		if status.Error != "" {
+		isIssued, err := hasIssuedSeq(ctx, status.GetReceivedSeq(), getIssuedSeq, group.ReadBarrier)
+		if status.Error != "" || err != nil {
 			check.pendingURLs = append(check.pendingURLs, status.URL)
-		} else if status.GetReceivedSeq() > issuedSeq {
+		} else if !isIssued {
 			return true
 		}
 	}
@@ -39,6 +41,15 @@ func (s *Service) runDiskCheck(ctx context.Context, check diskCheck) bool {
 		s.diskCheck.Store(&check)
 	}
 	return false
+}
+
+// hasIssuedSeq waits for readBarrier before it returns false, because a follower can publish an event before its leader has applied it.
+func hasIssuedSeq(ctx context.Context, seq int64, getIssuedSeq func() int64, readBarrier func(context.Context) error) (bool, error) {
+	if seq <= getIssuedSeq() {
+		return true, nil
+	}
+	err := readBarrier(ctx)
+	return seq <= getIssuedSeq(), err
 }
 
 // repeatDiskCheck has every relay compared in the background if one that hasLaterRelay did not reach is ahead.

@@ -103,8 +103,8 @@ func (s *Service) compareLatePeers(ctx context.Context, stored record) (mayRetur
 		err = s.compareLatePeer(ctx, relays.Status{URL: s.viewURL}, func(c *comparison) error { return c.readView(ctx, s.viewURL) })
 		mayReturnCommits = err != nil && len(stored.ClaimedRevs) > 0 && time.Since(s.cursorSeenAt) < cursorGracePeriod // The claims may be the view's own.
 	}
-	// Anyone can send a cursor or a claim, so only the operator gives up a relay's commits, by removing its --relay.
-	return mayReturnCommits || isConfiguredRelayDown, err
+	// Anyone can send a cursor or a claim, so only the operator gives up acknowledged commits, by removing their --relay.
+	return mayReturnCommits || isConfiguredRelayDown && !s.hasAcknowledgedCommits(stored), err
 }
 
 func (s *Service) compareLatePeer(ctx context.Context, status relays.Status, read func(*comparison) error) error {
@@ -164,8 +164,10 @@ func (s *Service) listPendingRelays() []string {
 	if err != nil || s.Committer.Clock.Now().Sub(stored.StartedAt) > lateComparisonPeriod {
 		return nil
 	}
-	if stored.Phase == PhaseRecovering { // It ends only after every configured relay.
-		stored.ComparedURLs = joinURLs(stored.ComparedURLs, s.relayURLs)
+	if stored.Phase == PhaseRecovering { // It ends only after every configured relay that it has not omitted.
+		omittedURLs := *cmp.Or(s.omittedRelayURLs.Load(), new([]string))
+		awaitedURLs := slices.DeleteFunc(slices.Clone(s.relayURLs), func(relayURL string) bool { return slices.Contains(omittedURLs, relayURL) })
+		stored.ComparedURLs = joinURLs(stored.ComparedURLs, awaitedURLs)
 	}
 	return stored.listUncompared(joinURLs(s.relayURLs, stored.FormerRelayURLs))
 }

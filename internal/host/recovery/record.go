@@ -79,6 +79,10 @@ type record struct {
 	MergesSeals bool `json:"mergesSeals,omitempty"`
 	// IsArchived is set with CauseReboot if the archive shows that the state can lack only what CauseArchive can.
 	IsArchived bool `json:"isArchived,omitempty"`
+	// WaitsForArchive is set if the last term acknowledged only archived commits. HasAcknowledged is its value before the
+	// recovery, unless an earlier one without it has left a peer uncompared.
+	WaitsForArchive bool `json:"waitsForArchive,omitempty"`
+	HasAcknowledged bool `json:"hasAcknowledged,omitempty"`
 	// SkippedSeq is termStart.skipped.After of the last term.
 	SkippedSeq int64 `json:"skippedSeq,omitempty"`
 	// RevokedCause is the Cause for which sessions and credentials have been revoked.
@@ -170,6 +174,7 @@ func (r record) beginComparison(now time.Time, lastSeq int64) record {
 		starts := slices.Concat(r.EarlierStarts, []time.Time{r.StartedAt})
 		next.EarlierStarts = starts[max(0, len(starts)-maxEarlierStarts):]
 	}
+	next.WaitsForArchive, next.HasAcknowledged = r.WaitsForArchive, r.WaitsForArchive && (len(next.EarlierStarts) == 0 || r.HasAcknowledged)
 	return next
 }
 

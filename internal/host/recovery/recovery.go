@@ -47,6 +47,8 @@ type Service struct {
 	waitReason atomic.Pointer[error]
 	// diskCheck is nil unless a relay has not responded since the restart of a sole voter.
 	diskCheck atomic.Pointer[diskCheck]
+	// omittedRelayURLs are those for which the present recovery does not wait. It is nil unless there have been any.
+	omittedRelayURLs atomic.Pointer[[]string]
 	// isKnownNew is set once CheckIsNew has passed.
 	isKnownNew atomic.Bool
 
@@ -150,7 +152,7 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 		return err
 	}
 	if _, err = s.updateRecord(ctx, nil, func(r record) record {
-		r.Phase, r.RelayURLs = PhaseServing, s.relayURLs
+		r.Phase, r.RelayURLs, r.WaitsForArchive = PhaseServing, s.relayURLs, s.waitsForArchive()
 		return r
 	}); err != nil || !isRecovering {
 		return err
@@ -192,6 +194,7 @@ func (s *Service) recoverState(ctx context.Context, followDirectory FollowDirect
 	if err != nil {
 		return err
 	}
+	defer s.omittedRelayURLs.Store(nil)
 	var waiter relayWaiter
 	if s.Store.Group.Continuity() != replication.StateCurrent { // Otherwise the relays read this process's stream.
 		waiter.drainCounts = make([]int64, len(s.relayURLs))
@@ -212,6 +215,8 @@ type recoveryRun struct {
 	sealedRevs map[ids.DID]ids.TID
 	// viewFailedAt is when the view first failed.
 	viewFailedAt time.Time
+	// relayFailedAt is when a relay first failed to report its status.
+	relayFailedAt time.Time
 }
 
 func (r *recoveryRun) attempt(ctx context.Context) error {
@@ -233,6 +238,7 @@ func (r *recoveryRun) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	statuses = r.omitSilentRelays(stored, statuses)
 	var comparedURLs []string
 	if !stored.IsPointInTime {
 		if comparedURLs, err = r.recoverCommits(ctx, stored, statuses); err != nil {

@@ -62,6 +62,35 @@ func newBacklogError(status relays.Status) error {
 	return fmt.Errorf("relay %s has not verified %d bytes of this host's events yet", status.URL, status.PendingBytes)
 }
 
+// silentRelayTimeout is how long a restore that lacks no acknowledged commit waits for a relay. Views may have shown a commit
+// that only the relay has, so it is worth a brief wait.
+const silentRelayTimeout = 10 * time.Second
+
+func (s *Service) waitsForArchive() bool { return s.Archive != nil && s.Committer.WaitsForArchive }
+
+// hasAcknowledgedCommits reports whether the state can lack only commits whose requests got no success. The present mode
+// must agree with the stored one, because a change to async can be lost together with its commits.
+func (s *Service) hasAcknowledgedCommits(stored record) bool {
+	return stored.HasAcknowledged && s.waitsForArchive() && (stored.Cause == CauseArchive || stored.Cause == CauseReboot && stored.IsArchived)
+}
+
+// omitSilentRelays returns the statuses of the relays that the recovery must compare. CompleteRecovery compares the others.
+func (r *recoveryRun) omitSilentRelays(stored record, statuses []relays.Status) (awaited []relays.Status) {
+	var silentURLs []string
+	for _, status := range statuses {
+		if status.Error == "" {
+			awaited = append(awaited, status)
+		} else {
+			silentURLs, r.relayFailedAt = append(silentURLs, status.URL), cmp.Or(r.relayFailedAt, time.Now())
+		}
+	}
+	if !r.hasAcknowledgedCommits(stored) || time.Since(r.relayFailedAt) < silentRelayTimeout {
+		return statuses
+	}
+	r.omittedRelayURLs.Store(&silentURLs)
+	return awaited
+}
+
 // checkRelays returns nil once every relay can return all that it has received and the state may lack.
 func (r *recoveryRun) checkRelays(stored record, statuses []relays.Status) (err error) {
 	isOld := stored.Cause.isKnownOld()
