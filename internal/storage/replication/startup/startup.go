@@ -175,7 +175,7 @@ func (in Input) decideWithoutArchive() Decision {
 
 // errNeverArchived gives only advice that loses nothing, because either of the two may have the only copy of a change.
 var errNeverArchived = errors.New("the archive holds another service with this public URL, or an earlier upgrade of this one that was rolled back; " +
-	"this data directory has never had an archive, and may have changes that the archive lacks. To keep them, start every member " +
+	"this data directory is not registered there, and may have changes that the archive lacks. To keep them, start every member " +
 	"with an unused --archive location. To go back to the archive's state, move the data directory away and keep it")
 
 // checkLineage returns an error unless the disk is empty, or from the present line of incarnations of the service.
