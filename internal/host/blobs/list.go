@@ -18,7 +18,7 @@ type blobReference struct {
 }
 
 // readPage returns a page of the referenced blobs that are uploaded, or of those that are not.
-func readPage(r *http.Request, snapshot pebble.Reader, repo *state.Repo, selectUploaded bool) (page []blobReference, cursor cid.CID, err error) {
+func (s service) readPage(r *http.Request, snapshot pebble.Reader, repo *state.Repo, selectUploaded bool) (page []blobReference, cursor cid.CID, err error) {
 	limit, err := xrpc.ParseLimit(r.URL.Query(), defaultListLimit, MaxListLimit)
 	if err != nil {
 		return nil, cursor, err
@@ -28,23 +28,44 @@ func readPage(r *http.Request, snapshot pebble.Reader, repo *state.Repo, selectU
 		return nil, cursor, xrpc.InvalidRequest("cursor: %v", err)
 	}
 	page = []blobReference{}
+	checksArchive := !selectUploaded && s.Store.Group.HasReplacedArchive()
+	var candidates []candidate
+	addMissing := func() error {
+		missing, err := s.selectMissing(r.Context(), candidates)
+		page, candidates = append(page, missing...), candidates[:0]
+		return err
+	}
 	err = scanReferences(r.Context(), snapshot, repo.Storage, after, func(blob cid.CID, path string) (bool, error) {
 		uploaded, err := isUploaded(snapshot, repo.DID, blob)
-		if uploaded == selectUploaded {
-			page = append(page, blobReference{CID: blob, RecordURI: "at://" + string(repo.DID) + "/" + path})
+		if err != nil || uploaded != selectUploaded && !checksArchive {
+			return true, err
 		}
-		if len(page) == limit {
-			cursor = blob
+		next := candidate{blobReference: blobReference{CID: blob, RecordURI: "at://" + string(repo.DID) + "/" + path}}
+		if uploaded && checksArchive {
+			stored, _, err := readMetadata(snapshot, repo.DID, blob)
+			if err != nil || !stored.isObject() {
+				return true, err
+			}
+			next.object = &stored.object
+		}
+		if candidates = append(candidates, next); len(candidates) == min(maxConcurrentChecks, limit-len(page)) {
+			err = addMissing()
 		}
 		return len(page) < limit, err
 	})
+	if err == nil {
+		err = addMissing()
+	}
+	if len(page) == limit {
+		cursor = page[limit-1].CID
+	}
 	return page, cursor, err
 }
 
 // listBlobs ignores the since parameter, and so returns a superset.
 func (s service) listBlobs(w http.ResponseWriter, r *http.Request) error {
 	return s.ViewReadableRepo(r, r.URL.Query().Get("did"), func(snapshot pebble.Reader, repo *state.Repo) error {
-		page, cursor, err := readPage(r, snapshot, repo, true)
+		page, cursor, err := s.readPage(r, snapshot, repo, true)
 		if err != nil {
 			return err
 		}
@@ -61,7 +82,7 @@ func (s service) listBlobs(w http.ResponseWriter, r *http.Request) error {
 
 func (s service) listMissingBlobs(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
 	return s.ViewReadableRepo(r, string(account.DID), func(snapshot pebble.Reader, repo *state.Repo) error {
-		page, cursor, err := readPage(r, snapshot, repo, false)
+		page, cursor, err := s.readPage(r, snapshot, repo, false)
 		if err != nil {
 			return err
 		}

@@ -89,6 +89,19 @@ func (a *Archive) readVersion(ctx context.Context, name string) ([]byte, objects
 	return data, version, a.describeError(name, err)
 }
 
+// HasObject does not authenticate the object.
+func (a *Archive) HasObject(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := withRequestTimeout(ctx)
+	defer cancel()
+	body, _, err := a.location.store.Open(ctx, a.prefix+name, 0)
+	if err == nil {
+		_ = body.Close() // It was not read.
+	} else if !errors.Is(err, objectstore.ErrNotFound) {
+		return false, a.convertStoreError(name, err)
+	}
+	return err == nil, nil
+}
+
 // CreateObject writes an object unless one with the name exists, in which case it returns ErrExists. It succeeds if
 // that object has the same data, so it can be repeated after ErrUnavailable.
 func (a *Archive) CreateObject(ctx context.Context, name string, data []byte) error {

@@ -33,16 +33,17 @@ const (
 
 // archiver is a member's link to the log archive. Every Group has one; log is nil without an archive.
 type archiver struct {
-	log          *logarchive.Log
-	progress     *logarchive.Progress
-	openedAt     time.Time
-	service      atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
-	prepared     preparedQueue
-	run          runState
-	replacement  replacementCheck
-	uploader     *logarchive.Uploader       // Of the last leadership.
-	hasLed       bool                       // Set under Group.mutex. A leadership can end before runArchiver has seen it.
-	hasLaterCopy func(context.Context) bool // From SetDiskCheck; may be nil.
+	log           *logarchive.Log
+	progress      *logarchive.Progress
+	openedAt      time.Time
+	service       atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
+	prepared      preparedQueue
+	run           runState
+	replacement   replacementCheck
+	uploader      *logarchive.Uploader       // Of the last leadership.
+	hasLed        bool                       // Set under Group.mutex. A leadership can end before runArchiver has seen it.
+	hasLaterCopy  func(context.Context) bool // From SetDiskCheck; may be nil.
+	isReplacement atomic.Bool                // That of the last Manifest.
 	// recordFailure is set while the last request for the record has failed.
 	recordFailure atomic.Pointer[recordFailure]
 	// pauseDeadline passes only if the process is paused; see watchPauses. It is nil without an archive.
@@ -78,6 +79,11 @@ func (g *Group) Archive() *archive.Archive {
 		return nil
 	}
 	return g.archiver.log.Archive()
+}
+
+// HasReplacedArchive reports whether the service may have written objects to an earlier archive, which the present one lacks.
+func (g *Group) HasReplacedArchive() bool {
+	return g.archiver.log != nil && (g.archiver.isReplacement.Load() || g.node.IsNewService)
 }
 
 // ArchiveRetention returns how far back a restore can go, and so how long an object that the state referred to must stay.
@@ -159,6 +165,9 @@ func (g *Group) getArchiveLag() time.Duration {
 	lag := g.archiver.progress.GetLag(g.node.Now())
 	if failure := g.archiver.recordFailure.Load(); failure != nil {
 		lag = max(lag, time.Since(failure.since))
+	}
+	if g.archiver.log != nil {
+		lag = max(lag, g.archiver.log.GetEndLag())
 	}
 	if g.archiver.log != nil && !g.IsRegistered() {
 		lag = max(lag, time.Since(g.archiver.openedAt))
@@ -278,6 +287,7 @@ func (s archiveSource) SyncRecord(ctx context.Context) (logarchive.Manifest, err
 	}
 	if failure.err = err; err == nil {
 		s.archiver.recordFailure.Store(nil)
+		s.archiver.isReplacement.Store(manifest.IsReplacement)
 		s.extendLease(readAt)
 	} else if ctx.Err() == nil {
 		s.archiver.recordFailure.Store(&failure)

@@ -61,6 +61,7 @@ type Log struct {
 
 	snapshotBytes         atomic.Int64 // The largest size that a snapshot is known to have had, also a failed one.
 	snapshotsFailingSince atomic.Pointer[time.Time]
+	endUnrecordedAt       atomic.Pointer[time.Time]
 }
 
 // New sends no request. now is the wall clock, which decides only retention and the times of a restore.

@@ -116,7 +116,7 @@ func (u *Uploader) Register(ctx context.Context, origin string, mayReplace bool)
 	}
 	leader := u.source.Describe()
 	created := Manifest{
-		ServiceID: leader.ServiceID, Incarnation: leader.Incarnation, Origin: origin, Snapshots: []Snapshot{snapshot},
+		ServiceID: leader.ServiceID, Incarnation: leader.Incarnation, Origin: origin, IsReplacement: mayReplace, Snapshots: []Snapshot{snapshot},
 		Timelines: []Timeline{{Number: 1, Start: snapshot.Position, StartedAt: snapshot.TakenAt}},
 	}
 	if err := created.Reconcile(&leader); err != nil || !leader.IsLeader {

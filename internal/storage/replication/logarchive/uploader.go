@@ -22,7 +22,6 @@ import (
 const (
 	// segmentCostBytes stands for the request that a restore needs for each segment.
 	segmentCostBytes = 32 << 10
-	segmentsPerHint  = 512
 )
 
 // ErrTrimmed means that a log no longer has the entries that follow the archive's end.
@@ -45,11 +44,12 @@ type Source interface {
 // Uploader archives the log during one leadership.
 type Uploader struct {
 	*Log
-	source   Source
-	progress *Progress
-	logger   *slog.Logger
-	warnings rate.Sometimes
-	segments *rate.Limiter
+	source     Source
+	progress   *Progress
+	logger     *slog.Logger
+	warnings   rate.Sometimes
+	segments   *rate.Limiter
+	endChanged syncutil.Signal
 	// failedAt is the start of the first of the consecutive attempts that have failed, or zero.
 	failedAt, attemptedAt time.Time
 
@@ -62,7 +62,7 @@ type Uploader struct {
 func (l *Log) NewUploader(source Source, progress *Progress, logger *slog.Logger) *Uploader {
 	return &Uploader{
 		Log: l, source: source, progress: progress, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
-		segments: rate.NewLimiter(maxSegmentsPerSecond, maxSegmentBurst),
+		segments: rate.NewLimiter(maxSegmentsPerSecond, maxSegmentBurst), endChanged: syncutil.NewSignal(),
 	}
 }
 
@@ -71,6 +71,8 @@ func (u *Uploader) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return u.Repeat(ctx, u.uploadLog) })
 	tasks.Go(func() error { return u.maintainSnapshots(ctx) })
+	tasks.Go(func() error { return u.recordEnds(ctx) })
+	defer u.endUnrecordedAt.Store(nil)
 	return tasks.Wait()
 }
 
@@ -114,6 +116,7 @@ func (u *Uploader) getPosition() (*Manifest, Position) {
 
 func (u *Uploader) setPosition(manifest Manifest, end Position) {
 	u.mutex.Lock()
+	u.noteEnd(end.Segment)
 	u.manifest, u.end = &manifest, end
 	u.mutex.Unlock()
 	u.failedAt = time.Time{}
@@ -183,15 +186,6 @@ func (u *Uploader) uploadSegment(ctx context.Context, manifest *Manifest, end Po
 			err = errors.New("this member no longer leads")
 		}
 	}
-	if err == nil && end.Segment >= manifest.SegmentHint+segmentsPerHint {
-		*manifest, err = u.UpdateManifest(ctx, func(stored *Manifest) error {
-			if stored.Incarnation != manifest.Incarnation {
-				return ErrChanged
-			}
-			stored.SegmentHint = max(stored.SegmentHint, end.Segment)
-			return nil
-		})
-	}
 	if err == nil && len(entries) > 0 {
 		end, err = u.appendSegment(ctx, manifest, end, entries)
 	}
@@ -243,5 +237,8 @@ func (u *Uploader) Flush(ctx context.Context) error {
 			end, err = u.FindEnd(ctx, manifest)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return u.recordEnd(ctx, manifest.Incarnation, end.Segment)
 }
