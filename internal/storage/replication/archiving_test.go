@@ -134,12 +134,26 @@ func TestPreparedCommandSurvivesSnapshotsAndRestores(t *testing.T) {
 	service := startArchivedService(t, 0)
 	member := service.members[0]
 	service.waitUntilArchived()
-	service.blockSegments()
+	segmentCount := len(service.listObjects("/log/"))
+	var isSent atomic.Bool // The archive gets the command, but the member does not learn of that, and so releases nothing.
+	member.store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+		if request.IsWrite() && strings.Contains(request.Key, "/log/") && !isSent.Swap(true) {
+			return objectstoretest.Fault{LosesResponse: true}
+		}
+		return objectstoretest.Fault{IsRefused: isSent.Load()}
+	})
 	member.Service.ProposeArchived([]byte("a=prepared"), nil)
+	daemontest.WaitUntil(t, "the archive has the command", func() error {
+		if len(service.listObjects("/log/")) == segmentCount {
+			return errors.New("it has no new segment")
+		}
+		return nil
+	})
 	service.commit("b=later")
 	var backup bytes.Buffer
 	requireNoError(t, member.Service.Backup(t.Context(), &backup, replication.BackupOptions{}))
 	member.cutPower()
+	member.store.SetFault(objectstoretest.Fault{})
 	member.loseDisk()
 	_, err := replication.Restore(t.Context(), member.disk, member.Config.DataDir, &backup)
 	requireNoError(t, err)

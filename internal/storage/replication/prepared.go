@@ -20,7 +20,7 @@ import (
 
 // A command of ProposeArchived takes two entries. The first only stores it. Once the archive has that entry, the leader
 // proposes the second, at which every member applies the command; if the archive stays unreachable, the second cancels
-// it. So nothing unarchived is served, and an outage never blocks the log. A restore applies those that remain.
+// it. So nothing unarchived is served, and an outage never blocks the log. A restore applies those that remain, if the archive has them.
 const (
 	entryPrepare raftpb.EntryType = 18 // Holds a command.
 	entryRelease raftpb.EntryType = 19 // Holds the index up to which prepared commands are applied, big-endian.

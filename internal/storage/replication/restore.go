@@ -191,6 +191,7 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 	if !input.KeepsUncommittedTail() {
 		discardedCount, tail = len(tail), nil
 	}
+	tail = append(tail, decidePrepared(restore.Position.ID.Index, lastIndex)...)
 	if err := g.recordRestore(poll); err != nil {
 		return err
 	}
@@ -202,6 +203,16 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 	g.archiver.run.skipsDiskCheck = true
 	g.archiver.run.isProven.Store(isSoleVoter || g.archiver.run.isProven.Load())
 	return g.saveRunFile(runFile{IDs: g.archiver.run.file.IDs})
+}
+
+// decidePrepared returns the entries that decide the commands that are still prepared at lastIndex. One that the archive has,
+// up to archivedIndex, may have been acknowledged. Any other has not been applied in the restored state, and its client
+// may have been refused.
+func decidePrepared(archivedIndex, lastIndex uint64) []*raftpb.Entry {
+	return []*raftpb.Entry{
+		{Type: entryRelease.Enum(), Data: binary.BigEndian.AppendUint64(nil, archivedIndex)},
+		{Type: entryCancel.Enum(), Data: binary.BigEndian.AppendUint64(nil, lastIndex)},
+	}
 }
 
 // recordRestore makes Continuity StateRestored, whatever the peers know.
@@ -223,8 +234,9 @@ func (g *Group) detachBackup() error {
 	if former.ID != "" {
 		g.logger.Warn("this backup is from a service with an archive, and starts without the later changes and the blobs that are there")
 	}
+	lastIndex := g.log.GetLastID().Index
 	service := serviceState{Incarnation: max(former.Incarnation+1, uint64(max(now.Unix(), 0)))}
-	if err := g.beginIncarnation(service, rollback.GetNextRangeStart(g.log.HardState.Term+1, now), g.log.GetLastID().Index, nil); err != nil {
+	if err := g.beginIncarnation(service, rollback.GetNextRangeStart(g.log.HardState.Term+1, now), lastIndex, decidePrepared(0, lastIndex)); err != nil {
 		return err
 	}
 	return errors.Join(g.reloadDisk(false), g.saveRunFile(runFile{}))
