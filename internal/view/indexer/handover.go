@@ -96,6 +96,9 @@ func (s *server) serveResumeState(w http.ResponseWriter, r *http.Request) error 
 	if metadata.Phase != repostore.PhaseRetired {
 		return s.newUnavailableError("is not retired, so its checkpoint is not final")
 	}
+	if err := s.recordRetirement(r.Context(), metadata); err != nil {
+		return s.newUnavailableError("cannot record its retirement in the archive: " + err.Error())
+	}
 	start := min(r.URL.Query().Get("start"), resumeStateKeyLimit)
 	resumeState, err := repostore.ScanResumeState(s.group.Store(), start, resumeStateKeyLimit, resumeStatePageSize)
 	if err != nil {

@@ -214,6 +214,18 @@ func (x *Indexer) writeFinalRecord() {
 	}
 }
 
+// recordRetirement precedes the activation of every successor. The successors continue this partition's history, so the record
+// gets a position after the end of its feed, which no disk or backup contains, and no digest that could confirm an account.
+func (x *Indexer) recordRetirement(ctx context.Context, metadata *repostore.Metadata) error {
+	if x.archive == nil {
+		return nil
+	}
+	position := recordedPosition{FeedID: metadata.FeedID, Offset: metadata.FinalOffset + 1}
+	return x.writeRecord(ctx, metadata, position, func(stored recordedPosition) bool {
+		return stored.FeedID != position.FeedID || stored.Offset < position.Offset
+	})
+}
+
 func (x *Indexer) writeRecord(ctx context.Context, metadata *repostore.Metadata, position recordedPosition, canReplace func(stored recordedPosition) bool) error {
 	_, err := x.archive.UpdateRecord(ctx, func(record *archive.Record) error {
 		var stored recordedPosition
