@@ -13,8 +13,11 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/scrape"
+	"mumble.social/mumble/internal/relay"
+	"mumble.social/mumble/internal/sync/identity"
 )
 
 // startIgnoredMove returns an imported account whose old host will never learn of a move. That host looks like a standard one
@@ -95,6 +98,25 @@ func TestActivationAdoptsTheCommitsThatARelayAcceptedBeforeTheMove(t *testing.T)
 			a.expectActivation(nil, 2)
 		})
 	}
+}
+
+// Such a relay would have accepted the same commit if the previous host had signed it after the move, and backdated it.
+func TestActivationAdoptsNoCommitFromARelayWithoutBarriers(t *testing.T) {
+	a, _ := startIgnoredMove(t, false, false)
+	options := identity.Options{Standard: &identity.StandardOptions{RequestsPerMinute: 600, MaxLag: time.Hour}}
+	instance := daemontest.Start(t, "relay", func(node *daemon.Node) (*relay.Relay, error) {
+		return relay.Open(node, relay.Config{DirectoryURL: a.directory.URL, DirectoryOptions: options})
+	})
+	a.newHost.HostConfig.RelayURLs = []string{instance.URL}
+	a.newHost.Restart()
+	a.restartWith(func() { a.host.HostConfig.RelayURLs = []string{instance.URL} })
+	relayClient := hostapi.Client{XRPC: instance.Client()}
+	a.waitForRelay(relayClient, a.source.DID, a.host.Service.GetBackend().Store.GetRepo(a.source.DID).Commit)
+	a.waitForSubscription()
+	a.waitForRelay(relayClient, a.source.DID, a.post(a.source).Commit.CID)
+	time.Sleep(2 * time.Millisecond) // The directory dates operations in milliseconds.
+	a.publishOwnMove()
+	a.expectError(a.call(a.destination.Client, activateAccount, nil), "RepoBehind")
 }
 
 func TestUnprovenEarlierCommitIsRefusedUntilAnImportHasIt(t *testing.T) {

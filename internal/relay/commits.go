@@ -63,6 +63,7 @@ func (s *session) startRun(requested hostapi.CommitRange) (*commitRun, error) {
 	run := &commitRun{lastRev: requested.Since}
 	run.header.Head, run.header.Block = hostapi.Head{DID: requested.DID, Rev: head.Rev, Commit: head.Commit}, block
 	run.header.Active, run.header.Status = describeStatus(head)
+	run.header.MayFollowMove = s.identities.MayLag()
 	if !head.Exists() {
 		run.header.Active, run.header.Status = false, hostapi.StatusNotFound
 	}

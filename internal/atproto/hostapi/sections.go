@@ -43,6 +43,8 @@ type SectionHeader struct {
 	SignedHead
 	// RecordCount is the number of records at Head, if the server knows it.
 	RecordCount int64 `json:"recordCount,omitempty"`
+	// MayFollowMove means that the server is a relay that accepts a host's commits for some time after the account has left it.
+	MayFollowMove bool `json:"mayFollowMove,omitempty"`
 	// Error is empty if the section has all of the requested data, and otherwise it has none.
 	Error string `json:"error,omitempty"`
 }

@@ -282,6 +282,9 @@ func (f fetcher) replayCommits(ctx context.Context, since ids.TID) error {
 		if header.Error != "" {
 			return fmt.Errorf("getCommits reported %.40q", header.Error)
 		}
+		if header.MayFollowMove {
+			return errors.New("a relay with --standard-directory cannot prove that a commit precedes the move")
+		}
 		return ReplayFrames(frames, func(frame []byte) error { return f.Committer.Replay(frame, false, accept) })
 	})
 }

@@ -29,7 +29,7 @@ func (f fetcher) isDated() bool { return f.move.Operation == nil && !f.move.Time
 func (f fetcher) replayRelayedCommits(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	f.move.TrustRevisions = true // A relay accepts no commit of the previous host after the move.
+	f.move.TrustRevisions = true // A relay accepts no commit of the previous host after the move, or else it sets MayFollowMove.
 	for _, relayURL := range f.RelayURLs {
 		f.client = hostapi.NewClient(f.Network.HTTP(), relayURL)
 		if err := f.replayCommits(ctx, f.Store.GetRepo(f.did).Rev); err != nil {
