@@ -21,8 +21,8 @@ const (
 	DefaultRequestsPerMinute = 60
 	DefaultMaxLag            = 30 * time.Second
 
-	// maxSignUpWait is how long an input of an unknown DID waits for the directory to export its sign-up.
-	maxSignUpWait = time.Second
+	// maxExportDelay is how long the directory may take to export a sign-up that it has acknowledged.
+	maxExportDelay = time.Second
 )
 
 // StandardOptions makes a replica follow a rate-limited directory without barriers. An input then passes while the
@@ -116,11 +116,15 @@ func (f *standardFollower) waitWithinLag(ctx context.Context, ticket Ticket, did
 		_, found := m.Lookup(did)
 		return !found && did.IsPLC()
 	}
-	for changed := m.Changed(); err == nil && slices.ContainsFunc(dids, isUnknown); changed = m.Changed() {
+	// The input of an unknown DID is discarded, so only a poll that would have had its sign-up ends the wait, and no timer.
+	for err == nil {
+		status, changed := m.barrier.getStatus(), m.Changed()
+		if status.completedStart.Sub(ticket.issuedAt) > maxExportDelay || !slices.ContainsFunc(dids, isUnknown) {
+			break
+		}
 		select {
 		case <-changed:
-		case <-time.After(time.Until(ticket.issuedAt.Add(maxSignUpWait))):
-			return nil
+		case <-status.advanced:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -66,6 +66,25 @@ func TestStandardModeObeysRetryAfterAndHoldsInputsAtMaxLag(t *testing.T) {
 	waitForBarrier(t, replica)
 }
 
+func TestStandardModeHoldsTheInputOfAnUnknownDIDUntilALaterPoll(t *testing.T) {
+	t.Parallel()
+	directory := identitytest.Start(t) // Its log is signed, so the replica has only its polls, which are 4 s apart.
+	options := identity.Options{Standard: &identity.StandardOptions{RequestsPerMinute: 30, MaxLag: time.Hour}}
+	replica := identitytest.StartReplica(t, identity.Config{DirectoryURL: directory.URL, Options: options}).Service
+	for _, handle := range []string{"alice.test", "bob.test"} { // The second sign-up immediately follows a poll.
+		account := directory.CreateAccount(handle, firstHost)
+		if err := replica.StartBarrier().Wait(t.Context(), account.DID); err != nil {
+			t.Fatal(err)
+		}
+		if _, found := replica.Lookup(account.DID); !found {
+			t.Fatalf("the input of %s passed before its sign-up had arrived", handle)
+		}
+	}
+	if err := replica.StartBarrier().Wait(t.Context(), "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa"); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestStandardModeBootstrapsFromACopy(t *testing.T) {
 	t.Parallel()
 	directory := identitytest.Start(t)
