@@ -97,6 +97,28 @@ func TestRelayAcceptsOnlyTheCurrentHost(t *testing.T) {
 	}
 }
 
+func TestRelayRefusesLateCommitsThatAHostSignedBeforeTheAccountReturned(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, account := startWithAccount(t, asRelay, hostKind, withoutAudit)
+		stale, exported := account.hostedRepo, account.clone()
+		account.hostedRepo = n.hosts[1].addRepo(account.clone())
+		n.directory.Update(account.identity, account.identity.Data.WithHost(n.hosts[1].url))
+		n.waitUntilSynchronized(account)
+		first, second := stale.commit(newPost()), stale.commit(newPost())
+
+		account.hostedRepo = n.hosts[0].addRepo(exported)
+		time.Sleep(2 * time.Millisecond) // The directory dates operations in milliseconds.
+		n.directory.Update(account.identity, account.identity.Data.WithHost(n.hosts[0].url))
+		n.waitUntilSynchronized(account)
+		n.hosts[0].stream.publish(first, second)
+		n.waitUntilConsumed()
+		n.waitUntilIdle()
+		n.expectNeverApplied(first, second)
+		n.publish(account.commit(newPost()))
+		n.waitUntilSynchronized(account)
+	})
+}
+
 func TestRelayFollowsAReinstalledHost(t *testing.T) {
 	// With more writes than the old cursor, the stream gives no FutureCursor.
 	for _, writeCount := range []int{2, 30} {

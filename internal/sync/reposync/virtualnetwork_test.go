@@ -169,6 +169,8 @@ func (d *virtualDirectory) ListWebIdentities(ids.DID, int) ([]identity.Identity,
 
 func (d *virtualDirectory) LastBarrierStart() time.Time { return time.Now().Add(-virtualRoundTrip) }
 
+func (d *virtualDirectory) ListMoves(ids.DID) []identity.Move { return nil }
+
 func (d *virtualDirectory) MayLag() bool { return false }
 
 func (d *virtualDirectory) Seq() int64 {

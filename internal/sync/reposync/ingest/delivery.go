@@ -132,14 +132,14 @@ func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {
 		g.peers.Reject(entry.DID, entry.Identity.Host, restriction, "the commit is fetched once the quota allows it")
 		entry.ObserveUnproven(&result.Commit.SignedCommit, now)
 	case !in.IsCommit(): // A #sync proves only that the host has signed this head.
-		result.Commit.IsFromHost = in.Source.Host != nil
+		result.Commit.IsFromHost = g.isFromCurrentHost(in)
 		entry.ObserveSync(result.Commit, g.mayBuffer(result.Commit), now)
 	case result.ProofError != nil:
 		g.peers.Reject(entry.DID, in.Source.URL, result.ProofError.Reason, result.ProofError.Detail)
 		entry.ObserveUnproven(&result.Commit.SignedCommit, now)
 	default:
 		commit := result.Commit
-		commit.Source, commit.IsBulk, commit.IsFromHost = in.Source, in.IsBulk, in.Source.Host != nil
+		commit.Source, commit.IsBulk, commit.IsFromHost = in.Source, in.IsBulk, g.isFromCurrentHost(in)
 		commit.MayBeOutdated = !entry.Head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.Rev)
 		entry.ObserveCommit(commit, g.mayBuffer(commit), now)
 		if h != nil && entry.AwaitsAccountConfirmation() && (h.Audit.IsFailing(now) || h.Repairs.RetryAt.After(now)) {
@@ -147,6 +147,17 @@ func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {
 		}
 	}
 	return true
+}
+
+// isFromCurrentHost reports whether the delivery of a commit proves that the account's host has it. If the account has
+// returned to that host with the same key, the stream can still hold commits that were signed while it was away.
+// The date is the current host's own statement, so it can be trusted as far as that host.
+func (g *Pipeline) isFromCurrentHost(in *repotable.Input) bool {
+	if in.Source.Host == nil || !in.Entry.Identity.KeyReused || !in.Entry.DID.IsPLC() {
+		return in.Source.Host != nil
+	}
+	moves := g.env.Identities.ListMoves(in.Entry.DID)
+	return len(moves) < 2 || in.Verification.Commit.Rev >= moves[len(moves)-1].Time
 }
 
 // MayBeOutdated reports whether an account that is not stored, on h, is older than a listing that should have supplied it.
