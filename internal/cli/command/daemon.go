@@ -26,6 +26,10 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 		&cli.StringFlag{Name: "data-dir", Required: true, Usage: "`DIRECTORY` that holds this node's state"},
 		newURLFlag("public-url", "`URL` at which others reach this service (default: http://localhost:PORT)", false),
 		&cli.BoolFlag{Name: "allow-private-network", Usage: "dial private and unencrypted addresses learned from the network"},
+		&cli.StringSliceFlag{
+			Name: "trusted-proxy", DefaultText: "every private address if --public-url is https",
+			Usage: "private `ADDRESS` or prefix whose X-Forwarded-For counts, as that of loopback does",
+		},
 		&cli.BoolFlag{Name: "loopback-only", Usage: "make no DNS query and no connection that leaves this machine"},
 		&cli.StringFlag{Name: "admin-token-file", Usage: "`FILE` with the administration token (default: generated in the data directory)"},
 		&cli.StringFlag{
@@ -84,6 +88,13 @@ func runDaemon(ctx context.Context, command *cli.Command, open daemon.OpenFunc) 
 		BufferBytes:         getByteSize(command, "buffer-bytes"),
 		ShutdownDelay:       shutdownDelay,
 		IsNewService:        command.Bool("new-service"),
+	}
+	for _, text := range command.StringSlice("trusted-proxy") {
+		prefix, err := daemon.ParseTrustedProxy(text)
+		if err != nil {
+			return newUsageError("--trusted-proxy: %w", err)
+		}
+		config.TrustedProxies = append(config.TrustedProxies, prefix)
 	}
 	if config.Archive, err = openDaemonArchive(ctx, command); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,9 @@ type Config struct {
 	// PublicURL is how other nodes reach the service. Default: http://localhost:PORT.
 	PublicURL           string
 	AllowPrivateNetwork bool
+	// TrustedProxies are the peers, besides loopback, whose X-Forwarded-For counts. Default: every private address if
+	// PublicURL is https, and otherwise none.
+	TrustedProxies []netip.Prefix
 	// AdminTokenFile holds the token of administration and profiling
 	// endpoints. Default: a token in DataDir/admin-token.
 	AdminTokenFile string
@@ -100,12 +104,13 @@ type Node struct {
 	// LongRequests may be set while the service is opened.
 	LongRequests LongRequests
 
-	startedAt   time.Time
-	sockets     socketLimits
-	adminTokens []string
-	witnessDir  string
-	identity    string   // What a process that replaces this one has in common with it.
-	formatParts []string // The parts that MigrateFormat was called for.
+	startedAt      time.Time
+	sockets        socketLimits
+	adminTokens    []string
+	witnessDir     string
+	trustedProxies []netip.Prefix
+	identity       string   // What a process that replaces this one has in common with it.
+	formatParts    []string // The parts that MigrateFormat was called for.
 }
 
 // Service is a role that Run operates.

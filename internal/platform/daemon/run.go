@@ -137,6 +137,7 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 	node.Metrics.MustRegister(node.Scheduler, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "mumble_buffer_bytes", Help: "The used part of --buffer-bytes."},
 		func() float64 { return float64(node.Memory.Used()) }))
+	node.trustedProxies = config.TrustedProxies
 	if node.Now == nil {
 		node.Now = time.Now
 	}
