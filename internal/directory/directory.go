@@ -96,6 +96,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 		recovery: recoveryProgress{awaited: make(map[string]string)},
 	}
 	config.Replication.GetBackupOrigin = d.getBackupOrigin
+	config.Replication.AnswersWithoutQuorum = d.hasWitnesses
 	if config.RebuildKey == nil {
 		config.Replication.CheckIsNew = func(ctx context.Context) error { return d.waitWhileRelayHasKey(ctx, true) }
 	}

@@ -37,7 +37,7 @@ func (d *Directory) readVoteAfter(ctx context.Context, wait func(context.Context
 	page.Linearizable = false
 	page.Vote = &plc.Vote{
 		ElectorateID: electorate.ID, MemberURL: electorate.MemberURL, VoterURLs: electorate.VoterURLs, HeadSeq: page.HeadSeq,
-		IsSufficient: witnessed.getMode() == witnessesOn, WitnessModeVersion: witnessed.ModeVersion,
+		IsSufficient: witnessed.getMode() == witnessesOn && !electorate.IsLeaving, WitnessModeVersion: witnessed.ModeVersion,
 	}
 	return page, err
 }

@@ -46,6 +46,12 @@ func (s state) getWitnessState() (witnessed witnessState, err error) {
 	return witnessed, err
 }
 
+// hasWitnesses implements replication.Config.AnswersWithoutQuorum. A leader with the flag may be turning the mode on.
+func (d *Directory) hasWitnesses() bool {
+	witnessed, err := state{d.Reader()}.getWitnessState()
+	return err != nil || witnessed.getMode() != witnessesOff || d.config.LocalWitnesses
+}
+
 // checkWitnesses refuses a change that could not be acknowledged now.
 func (d *Directory) checkWitnesses() error {
 	if cause := d.witnessError.Load(); cause != nil && *cause != nil {

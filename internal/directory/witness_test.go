@@ -1,13 +1,18 @@
 package directory_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -65,4 +70,40 @@ func TestOneLocalWitnessPassesBarriersAndEveryOneMustSeeAChange(t *testing.T) {
 	requireNoError(t, group.members[2].Stop())
 	group.RotateKey(account)
 	requireEpoch(t, account, view)
+}
+
+func (g *testGroup) removeMember(request replication.MemberRequest) error {
+	admin := g.members[0].Client()
+	var err error
+	admin.Token, err = daemon.ReadSecretFile(filepath.Join(g.members[0].Config.DataDir, daemon.AdminTokenFileName))
+	requireNoError(g.t, err)
+	return admin.Procedure(g.t.Context(), replication.RemoveMemberNSID, request, nil)
+}
+
+// The leader cannot tell a stopped member from one that is cut off and still passes barriers.
+func TestSilentLocalWitnessIsRemovedOnlyIfItIsDeclaredStopped(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 3)
+	group.setLocalWitnesses(true)
+	silent := group.members[2]
+	requireNoError(t, silent.Stop())
+	group.CreateAccount("alice.test", hostURL)
+	if err := group.removeMember(replication.MemberRequest{URL: silent.URL}); err == nil || !strings.Contains(err.Error(), "--stopped") {
+		t.Fatalf("removal of a silent witness: error = %v, expected a refusal", err)
+	}
+	requireNoError(t, group.removeMember(replication.MemberRequest{URL: silent.URL, IsStopped: true}))
+}
+
+func TestRunningLocalWitnessIsRemovedAndPassesNoBarrier(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 3)
+	group.setLocalWitnesses(true)
+	removed := group.members[2]
+	requireNoError(t, group.removeMember(replication.MemberRequest{URL: removed.URL}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // A member that knows of its removal waits.
+	defer cancel()
+	page, err := plc.Client{HTTP: group.PLC.HTTP, BaseURL: removed.URL}.Export(ctx, plc.ExportRequest{Count: 1, AcceptsVote: true})
+	if err == nil && page.Vote != nil && page.Vote.IsSufficient {
+		t.Fatalf("the removed member's vote is %+v", page.Vote)
+	}
 }

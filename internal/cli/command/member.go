@@ -21,7 +21,8 @@ func newMemberCommand() *cli.Command {
 		Commands: []*cli.Command{
 			{Name: "list", Usage: "show the members, as their leader sees them", Flags: newNodeAdminFlags(newJSONFlag()), Action: listMembers},
 			newMemberChangeCommand("add", "add a running member, and wait until it has caught up and votes", replication.AddMemberNSID),
-			newMemberChangeCommand("remove", "remove a member, running or not", replication.RemoveMemberNSID),
+			newMemberChangeCommand("remove", "remove a member, running or not", replication.RemoveMemberNSID,
+				&cli.BoolFlag{Name: "stopped", Usage: "state that the member's process has ended, which a directory with --local-witnesses cannot tell from a network fault"}),
 		},
 	}
 }
@@ -54,7 +55,7 @@ func listMembers(ctx context.Context, command *cli.Command) error {
 	return printMembers(command, list)
 }
 
-func newMemberChangeCommand(name, usage, nsid string) *cli.Command {
+func newMemberChangeCommand(name, usage, nsid string, flags ...cli.Flag) *cli.Command {
 	change := func(ctx context.Context, command *cli.Command) error {
 		if command.NArg() != 1 {
 			return newUsageError("`%s` takes the URL of one member", command.FullName())
@@ -64,12 +65,12 @@ func newMemberChangeCommand(name, usage, nsid string) *cli.Command {
 			return err
 		}
 		var list replication.MemberList
-		if err := client.Procedure(ctx, nsid, replication.MemberRequest{URL: command.Args().First()}, &list); err != nil {
+		if err := client.Procedure(ctx, nsid, replication.MemberRequest{URL: command.Args().First(), IsStopped: command.Bool("stopped")}, &list); err != nil {
 			return err
 		}
 		return printMembers(command, list)
 	}
-	return &cli.Command{Name: name, Usage: usage, ArgsUsage: "URL", Flags: newNodeAdminFlags(newJSONFlag()), Action: change}
+	return &cli.Command{Name: name, Usage: usage, ArgsUsage: "URL", Flags: newNodeAdminFlags(append(flags, newJSONFlag())...), Action: change}
 }
 
 func printMembers(command *cli.Command, list replication.MemberList) error {

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ const (
 // MemberRequest is the input of AddMemberNSID and RemoveMemberNSID.
 type MemberRequest struct {
 	URL string `json:"url"`
+	// IsStopped is the operator's statement, in a removal, that the member's process has ended. See Config.AnswersWithoutQuorum.
+	IsStopped bool `json:"stopped,omitempty"`
 }
 
 // MemberList is the output of the methods about members, as the leader sees them.
@@ -103,20 +106,20 @@ func (g *Group) reportMembers() (reports []MemberReport, err error) {
 }
 
 // newMemberHandler serves a change of membership. Changes are idempotent, so they are retried on any new leader.
-func (g *Group) newMemberHandler(change func(ctx context.Context, url string) error) xrpc.HandlerFunc {
+func (g *Group) newMemberHandler(change func(context.Context, MemberRequest) error) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var request MemberRequest
 		if err := xrpc.ReadJSON(r, 4<<10, &request); err != nil {
 			return err
 		}
-		url, err := netclient.NormalizeURL(request.URL)
-		if err != nil {
+		var err error
+		if request.URL, err = netclient.NormalizeURL(request.URL); err != nil {
 			return xrpc.InvalidRequest("url: %v", err)
 		}
 		if g.id == standaloneID {
 			return xrpc.InvalidRequest("this node is standalone; restart it with --member and --group-secret-file first")
 		}
-		if err := change(r.Context(), url); err != nil {
+		if err := change(r.Context(), request); err != nil {
 			return err
 		}
 		return g.serveMemberList(w, r)
@@ -124,9 +127,9 @@ func (g *Group) newMemberHandler(change func(ctx context.Context, url string) er
 }
 
 // addMember adds a learner, waits until it has caught up, and makes it a voter.
-func (g *Group) addMember(ctx context.Context, url string) error {
+func (g *Group) addMember(ctx context.Context, request MemberRequest) error {
 	for _, step := range []func(context.Context, string) error{g.checkNewMember, g.addLearner, g.waitForCatchUp, g.promoteLearner} {
-		if err := step(ctx, url); err != nil {
+		if err := step(ctx, request.URL); err != nil {
 			return err
 		}
 	}
@@ -153,6 +156,17 @@ func (g *Group) checkNewMember(ctx context.Context, url string) error {
 	if version := daemon.FormatVersion + int(status.SupportedMigrations); version < g.FormatVersion() {
 		return xrpc.InvalidRequest("%s supports format version %d, and the group has version %d; upgrade it first", url, version, g.FormatVersion())
 	}
+	if err := g.checkSharedFlags(status); err != nil {
+		return xrpc.InvalidRequest("%v", err)
+	}
+	return nil
+}
+
+// checkSharedFlags accepts a node that reports none, as an earlier release does.
+func (g *Group) checkSharedFlags(other memberStatus) error {
+	if other.SharedFlags != "" && other.SharedFlags != g.config.SharedFlags {
+		return fmt.Errorf("%s has `%s`, and %s has `%s`; the members of a group need the same", other.MemberURL, other.SharedFlags, g.config.MemberURL, g.config.SharedFlags)
+	}
 	return nil
 }
 
@@ -165,13 +179,35 @@ func (g *Group) addLearner(ctx context.Context, url string) error {
 	})
 }
 
+// promoteLearner is the only way in which a member becomes a voter. An acknowledged index shows only that the learner has
+// stored the group's state, so it must also still run an election timeout later, when its role has read that state.
 func (g *Group) promoteLearner(ctx context.Context, url string) error {
+	if err := syncutil.Sleep(ctx, g.config.ElectionTimeout, nil); err != nil {
+		return err
+	}
 	return g.changeMembership(ctx, raftpb.ConfChangeAddNode, url, func(members []MemberReport, index int) (bool, error) {
 		if index < 0 {
 			return false, xrpc.InvalidRequest("%s was removed while it was catching up", url)
 		}
-		return !members[index].IsLearner, nil
+		if !members[index].IsLearner {
+			return true, nil
+		}
+		return false, g.checkLearnerAnswers(ctx, url)
 	})
+}
+
+// checkLearnerAnswers tolerates a brief overload of the learner, or of this member.
+func (g *Group) checkLearnerAnswers(ctx context.Context, url string) error {
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		_, err := g.fetchStatus(ctx, url, statusRequest{})
+		if err == nil {
+			return nil
+		}
+		if attempt == maxAttempts || syncutil.Sleep(ctx, g.config.ElectionTimeout, nil) != nil {
+			return xrpc.InvalidRequest("%s stays a learner, because it has stopped answering; read its log, and then add it again or remove it: %v", url, err)
+		}
+	}
 }
 
 // waitForCatchUp returns when the member at url has the entries that were committed one election timeout earlier,
@@ -194,12 +230,16 @@ func (g *Group) waitForCatchUp(ctx context.Context, url string) error {
 		if !isBehind {
 			break
 		}
+		if err := g.checkLearnerAnswers(ctx, url); err != nil {
+			return err
+		}
 	}
 	return ctx.Err()
 }
 
-func (g *Group) removeMember(ctx context.Context, url string) error {
-	isFirstCheck := true
+func (g *Group) removeMember(ctx context.Context, request MemberRequest) error {
+	url, isFirstCheck := request.URL, true
+	defer g.beginRemoval(url)()
 	return g.changeMembership(ctx, raftpb.ConfChangeRemoveNode, url, func(members []MemberReport, index int) (bool, error) {
 		if index < 0 && isFirstCheck {
 			return false, xrpc.NewError(http.StatusBadRequest, "MemberNotFound", "%s is not a member of this group", url)
@@ -215,7 +255,10 @@ func (g *Group) removeMember(ctx context.Context, url string) error {
 			g.updateRaft(func() { g.transferLeadership() })
 			return false, ErrNotLeader
 		}
-		return false, nil
+		if members[index].IsLearner {
+			return false, nil
+		}
+		return false, g.fenceLeavingVoter(ctx, request)
 	})
 }
 

@@ -58,6 +58,11 @@ type Config struct {
 	// when a restarted member is needed for a majority and another member is lost for good. It is off because an old
 	// disk would then lose acknowledged writes. See journal/decisions/recovery-from-an-old-disk.md.
 	TrustDisk bool
+	// SharedFlags has the flags with which the role interprets the group's state. A new member needs the same.
+	SharedFlags string
+	// AnswersWithoutQuorum, if set, reports whether a voter may answer from its own state while it is cut off, unless its
+	// Electorate has IsLeaving. A leader then removes only a voter that confirms, or that the operator declares stopped.
+	AnswersWithoutQuorum func() bool
 	// IsRecomputable means that the role derives its whole state from other services. A sole voter then saves the second
 	// copy or fsync of each commit, without which damage to the last one before a power loss looks like an interrupted write.
 	IsRecomputable bool

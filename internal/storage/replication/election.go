@@ -63,7 +63,7 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:
-		if _, isMember := g.membership.findMember(message.GetFrom()); !isMember { // It would get no further entry.
+		if _, isMember := g.membership.findMember(message.GetFrom()); !isMember || slices.Contains(g.removal.pendingIDs, message.GetFrom()) { // It would get no further entry.
 			return false
 		}
 		g.countReadRound()

@@ -64,6 +64,7 @@ type Group struct {
 	election   electionState
 	quiescence quiescence
 	snapshots  snapshotState
+	removal    removalState
 	startup    startupState
 	witness    diskWitness
 	rollbacks  rollbackState

@@ -11,6 +11,8 @@ type Electorate struct {
 	ID        string // Equal on two members only if their memberships are the same.
 	MemberURL string // That member.
 	VoterURLs []string
+	// IsLeaving means that the group may no longer wait for that member. See Config.AnswersWithoutQuorum.
+	IsLeaving bool
 }
 
 // WaitForOwnLog returns once every entry that was in this member's log at the call is applied, or can never be
@@ -41,7 +43,7 @@ func (g *Group) waitForElectorate(ctx context.Context, condition func() bool) (e
 	err = g.waitUntil(ctx, func() bool {
 		electorate = Electorate{
 			ID:        fmt.Sprintf("%s/%d", g.membership.GroupID, g.membership.Index),
-			MemberURL: g.config.MemberURL, VoterURLs: g.membership.listVoterURLs(),
+			MemberURL: g.config.MemberURL, VoterURLs: g.membership.listVoterURLs(), IsLeaving: g.isLeaving(),
 		}
 		// Until a leader has confirmed a read of this process, its disk may lack entries that it has acknowledged.
 		return !g.reads.GetConfirmedTime().IsZero() && g.election.voteFloor == entryID{} && !g.isRemoved() && condition()

@@ -41,6 +41,9 @@ func (g *Group) waitUntilMember(ctx context.Context) error {
 		urls := slices.Concat(g.config.Members, newest.listVoterURLs(), []string{g.node.PublicURL})
 		poll, reason := g.fetchStatuses(ctx, urls, statusRequest{SpareURL: g.config.MemberURL}), errSpare
 		for _, status := range poll.statuses {
+			if err := g.checkSharedFlags(status); err != nil && status.Membership.GroupID != "" {
+				return err
+			}
 			if reported := status.Membership; reported.GroupID != "" && (reported.GroupID != newest.GroupID || reported.Index >= newest.Index) { // The record lacks the learners.
 				newest = reported
 			}
@@ -67,7 +70,7 @@ func (g *Group) listSpareURLs() []string {
 func (g *Group) runReplacements(ctx context.Context) error {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	var commitIndex uint64 // As of the previous round.
-	for ; ctx.Err() == nil; syncutil.Sleep(ctx, min(maxReplacementInterval, g.config.DeadMemberTimeout/4), nil) {
+	for ctx.Err() == nil {
 		var current *leadership
 		var members []replacement.Member
 		var spareURLs []string
@@ -77,8 +80,12 @@ func (g *Group) runReplacements(ctx context.Context) error {
 			}
 			commitIndex = g.status.GetCommit()
 		})
-		if err := g.replaceDeadVoter(current, members, spareURLs); err != nil && current.ctx.Err() == nil {
+		isChanged, err := g.replaceDeadVoter(current, members, spareURLs)
+		if err != nil && current.ctx.Err() == nil {
 			warnings.Do(func() { g.logger.Warn("a dead member has not been replaced", "reason", err) })
+		}
+		if !isChanged {
+			_ = syncutil.Sleep(ctx, min(maxReplacementInterval, g.config.DeadMemberTimeout/4), nil) // The loop's condition checks ctx.
 		}
 	}
 	return nil
@@ -102,7 +109,7 @@ func (g *Group) assessMembers(commitIndex uint64) (members []replacement.Member)
 }
 
 // replaceDeadVoter takes at most one step.
-func (g *Group) replaceDeadVoter(current *leadership, members []replacement.Member, spareURLs []string) error {
+func (g *Group) replaceDeadVoter(current *leadership, members []replacement.Member, spareURLs []string) (isChanged bool, err error) {
 	var deadURLs []string
 	for index, member := range members {
 		if member.IsDead { // A member that is starting answers only this, and a pause of this process looks like its silence.
@@ -112,29 +119,32 @@ func (g *Group) replaceDeadVoter(current *leadership, members []replacement.Memb
 			}
 		}
 	}
-	if len(deadURLs) == 0 {
-		return nil
-	}
 	var spareURL string
 	spareErr := errors.New("no spare is running")
-	for index := 0; index < len(spareURLs) && spareURL == ""; index++ {
+	for index := 0; index < len(spareURLs) && spareURL == "" && len(deadURLs) > 0; index++ {
 		if spareErr = g.checkNewMember(current.ctx, spareURLs[index]); spareErr == nil {
 			spareURL = spareURLs[index]
 		}
 	}
 	action, url := replacement.Decide(members, spareURL)
-	if action == replacement.Wait {
-		if slices.ContainsFunc(members, func(member replacement.Member) bool { return member.IsLearner }) {
+	switch action {
+	case replacement.Wait:
+		if len(deadURLs) == 0 {
+			return false, nil
+		}
+		if slices.ContainsFunc(members, func(member replacement.Member) bool { return member.IsLearner && !member.IsDead }) {
 			spareErr = errors.New("a new member is catching up")
 		}
-		return fmt.Errorf("%v: %w", deadURLs, spareErr)
-	}
-	g.logger.Warn("replacing a dead member", "deadMembers", deadURLs, "step", action, "member", url)
-	switch action {
+		return false, fmt.Errorf("%v: %w", deadURLs, spareErr)
 	case replacement.AddLearner:
-		return g.addLearner(current.ctx, url)
+		err = g.addLearner(current.ctx, url)
 	case replacement.Promote:
-		return g.promoteLearner(current.ctx, url)
+		err = g.promoteLearner(current.ctx, url)
+	case replacement.Remove:
+		err = g.removeMember(current.ctx, MemberRequest{URL: url})
 	}
-	return g.removeMember(current.ctx, url)
+	if err == nil {
+		g.logger.Warn("replacing a dead member", "deadMembers", deadURLs, "step", action, "member", url)
+	}
+	return err == nil, err
 }

@@ -151,3 +151,44 @@ func TestSpareRefusesTheDataOfAStandaloneNode(t *testing.T) {
 	instance.Start()
 	requireExit(t, instance, "--spare needs an empty data directory")
 }
+
+func TestSpareThatFailsAfterItsPromotionLeavesAMajority(t *testing.T) {
+	t.Parallel()
+	var cluster *listCluster
+	cluster = replicationtest.New(t, "test", 4, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		configureSpares(&config, cluster.Members)
+		return openListService(node, config)
+	})
+	for _, member := range cluster.Members {
+		member.Start()
+	}
+	survivor, lost, spare := cluster.Members[0], cluster.Members[2], cluster.Members[3]
+	appendValue(t, survivor, "a=1")
+	stopMembers(t, lost)
+	var voterURLs []string
+	daemontest.WaitUntil(t, "the spare votes", func() error {
+		if voterURLs = survivor.Service.ListMemberURLs(); !slices.Contains(voterURLs, spare.URL) {
+			return fmt.Errorf("the voters are %v", voterURLs)
+		}
+		return nil
+	})
+	if slices.Contains(voterURLs, lost.URL) {
+		t.Fatalf("the voters are %v, so the group depends on the spare", voterURLs)
+	}
+	stopMembers(t, spare)
+	appendValue(t, survivor, "a=2")
+}
+
+func TestSpareWithOtherSharedFlagsExits(t *testing.T) {
+	t.Parallel()
+	var cluster *listCluster
+	cluster = replicationtest.New(t, "test", 4, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		configureSpares(&config, cluster.Members)
+		config.SharedFlags = fmt.Sprint("--slots ", config.IsSpare)
+		return openListService(node, config)
+	})
+	for _, member := range cluster.Members {
+		member.Start()
+	}
+	requireExit(t, cluster.Members[3], "--slots true")
+}

@@ -25,6 +25,8 @@ type statusRequest struct {
 	SpareURL string `json:"spareUrl,omitempty"`
 	// DrainingURL, if set, delays the answer until no forwarded request to this member is in progress.
 	DrainingURL string `json:"drainingUrl,omitempty"`
+	// LeavingTerm, if set, announces that the leader of that term is about to propose the removal of this member.
+	LeavingTerm uint64 `json:"leavingTerm,omitempty"`
 }
 
 type memberStatus struct {
@@ -43,6 +45,8 @@ type memberStatus struct {
 	Generations           map[string]uint64 `json:"generations,omitempty"`
 	HasUnsavedGenerations bool              `json:"unsavedGenerations,omitempty"`
 	Service               serviceState      `json:"service,omitzero"` // As of its last entry.
+	LeavingTerm           uint64            `json:"leavingTerm,omitempty"`
+	SharedFlags           string            `json:"sharedFlags,omitempty"`
 }
 
 func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
@@ -78,6 +82,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 	if request.SpareURL != "" {
 		g.peers.spareOffers[request.SpareURL] = time.Now()
 	}
+	g.removal.leavingTerm = max(g.removal.leavingTerm, request.LeavingTerm)
 	committed := g.getCommittedState()
 	status := memberStatus{
 		announcement:   g.buildAnnouncement(),
@@ -93,6 +98,8 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 		LastID:         g.log.GetDurableID(),
 		IsLeader:       g.status.RaftState == raft.StateLeader,
 		IsRecovered:    g.isRecovered(),
+		LeavingTerm:    g.removal.leavingTerm,
+		SharedFlags:    g.config.SharedFlags,
 	}
 	status.HasUnsavedGenerations = !g.witness.generations.isSaved()
 	if g.committedID.Index > status.LastID.Index { // Followers can commit an entry before their leader has synced it.

@@ -142,6 +142,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	indexer.workers.AcquireTurn = indexer.acquireWorkerTurn
 	groupConfig := config.Replication
 	groupConfig.GetBackupOrigin = indexer.getBackupOrigin
+	groupConfig.SharedFlags = strings.TrimSpace(fmt.Sprintf("--slots %s %s", config.Slots, config.Collections.String()))
 	groupConfig.CommitWorkers, groupConfig.CompactionScheduler = indexer.workers, node.Scheduler
 	machineCacheBytes := config.CacheBytes / 8
 	indexer.machine = repostore.NewMachine(schema, repostore.Options{

@@ -21,13 +21,19 @@ func TestStepsOfAReplacement(t *testing.T) {
 		{"a b c", "x", ""},
 		{"a b c!", "", ""},
 		{"a b c d!", "", ""},
-		{"a b c!", "x y", "add x, promote x, remove c"},
-		{"a b c d! e!", "x y z", "add x, promote x, remove d, add y, promote y, remove e"},
-		{"a b c! x?*", "y", "promote x, remove c"},
+		{"a b c!", "x y", "add x, remove c, promote x"},
+		{"a b c d! e!", "x y z", "add x, remove d, promote x, add y, remove e, promote y"},
+		{"a b c! x?*", "y", "remove c, promote x"},
 		{"a b c! x*", "y", "remove c"},
 		{"a b c! x?*~", "y", ""},
 		{"a b c x?*", "y", ""},
-		{"a b c! x?!", "y", "remove x, add y, promote y, remove c"},
+		{"a b c! x?!", "y", "remove x, add y, remove c, promote y"},
+		{"a b x?*", "", "promote x"},
+		{"a b x?*~", "y", ""},
+		{"a b x?!", "y", "add y, remove x, promote y"},
+		{"a b x?!", "", ""},
+		{"a b", "y", ""},
+		{"a b c x?!", "y", ""},
 		{"a b c! x?", "y", ""}, // The operator is adding x.
 		{"a b! x*", "", ""},
 	} {
@@ -44,4 +50,22 @@ func TestStepsOfAReplacement(t *testing.T) {
 			t.Errorf("members %q with the spares %q: steps = %q, expected %q", test.members, test.spareURLs, actual, test.expected)
 		}
 	}
+}
+
+func TestNoPromotionRaisesTheQuorum(t *testing.T) {
+	states := []string{"", "!", "*", "*!", "?", "?!", "?*", "?*~", "?*!"}
+	var visit func(text string, memberCount int)
+	visit = func(text string, memberCount int) {
+		members := parseMembers(text)
+		voterCount := len(slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.IsLearner }))
+		for _, spareURL := range []string{"", "x"} {
+			if action, url := Decide(members, spareURL); action == Promote && (voterCount+1)/2 > voterCount/2 {
+				t.Fatalf("members %q: the promotion of %s raises the quorum", text, url)
+			}
+		}
+		for index := 0; memberCount < 6 && index < len(states); index++ {
+			visit(fmt.Sprintf("%s %c%s", text, 'a'+memberCount, states[index]), memberCount+1)
+		}
+	}
+	visit("a", 1)
 }
