@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -42,6 +43,8 @@ const (
 	// searchLifetime is how long an unfinished search is kept. indigo's tap repeats a failed request after a minute.
 	searchLifetime = 3 * time.Minute
 )
+
+var errUnconfirmedHost = errors.New("the relay has not confirmed the accounts of the host")
 
 // hostPosition is a host and its own cursor.
 type hostPosition struct {
@@ -91,6 +94,10 @@ type collectionPage struct {
 	limit      int
 	sources    map[string]reposync.SourceStatus
 	loadHead   func(ids.DID) (repostate.Head, error)
+	// isUnconfirmed, if set, reports that the relay cannot say yet whether an account is active on hostURL.
+	isUnconfirmed func(did ids.DID, head repostate.Head, hostURL string) bool
+	// awaitedHosts are among sources, but are not crawled yet. Each counts as failed, without a request.
+	awaitedHosts map[string]bool
 
 	// pending has the hosts that remain. Its last deferredCount have failed in this listing.
 	pending       []hostPosition
@@ -104,10 +111,37 @@ func (l *collectionLister) serveListing(s *session, w http.ResponseWriter, r *ht
 		return err
 	}
 	page := &collectionPage{collectionLister: l, collection: collection, limit: limit, loadHead: s.sink.LoadHead, repos: []hostapi.CollectionRepo{}}
-	if err := page.fill(r.Context(), pageRequest{ratelimit.GetClientKey(r), collection, r.URL.Query().Get("cursor")}, s.engine.ListSources()); err != nil {
+	unconfirmed, sources := s.engine.GetUnconfirmed(), s.engine.ListSources()
+	page.isUnconfirmed = func(did ids.DID, head repostate.Head, hostURL string) bool {
+		account, isKnown := s.identities.Lookup(did)
+		return (!isKnown || account.Host == hostURL) && s.isUnconfirmed(unconfirmed, did, head)
+	}
+	page.awaitedHosts = s.findAwaitedHosts(sources)
+	for hostURL := range page.awaitedHosts {
+		sources = append(sources, reposync.SourceStatus{URL: hostURL})
+	}
+	slices.SortFunc(sources, func(a, b reposync.SourceStatus) int { return cmp.Compare(a.URL, b.URL) })
+	if err := page.fill(r.Context(), pageRequest{ratelimit.GetClientKey(r), collection, r.URL.Query().Get("cursor")}, sources); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, hostapi.CollectionRepos{Repos: page.repos, Cursor: page.formatCursor()})
+}
+
+// findAwaitedHosts returns the hosts in the directory that a relay which has started empty expects to request a crawl.
+func (s *session) findAwaitedHosts(sources []reposync.SourceStatus) map[string]bool {
+	if s.node.Now().Sub(s.createdAt) >= crawlWaitTime {
+		return nil
+	}
+	awaited := make(map[string]bool)
+	for hostURL, accountCount := range s.identities.CountAccountsByHost() {
+		if hostURL != "" && accountCount > 0 {
+			awaited[hostURL] = true
+		}
+	}
+	for _, source := range sources {
+		delete(awaited, source.URL)
+	}
+	return awaited
 }
 
 // fill fails instead of leaving a page empty before the end of the listing, because indigo's tap takes such a page for the end.
@@ -197,17 +231,25 @@ func (p *collectionPage) collectRepos(ctx context.Context) error {
 			if len(p.repos)+len(answer.Repos) > p.limit {
 				return nil
 			}
+			var active []hostapi.CollectionRepo
+			if answer.err == nil {
+				var isComplete bool
+				var err error
+				if active, isComplete, err = p.selectActive(answer.Repos); err != nil {
+					return err
+				} else if !isComplete {
+					answer.err = errUnconfirmedHost
+				}
+			}
 			if answer.err != nil && !p.skipHost() {
 				if len(p.repos) > 0 {
 					return nil
 				}
-				return xrpc.Unavailable("the host %s does not answer, so the listing is incomplete; repeat the request with the same cursor", p.pending[0].URL)
+				return xrpc.Unavailable("the host %s does not answer, or this relay has not fetched its accounts yet, so the listing is incomplete; repeat the request with the same cursor", p.pending[0].URL)
 			} else if answer.err != nil {
 				continue
 			}
-			if err := p.addAnswer(answer); err != nil {
-				return err
-			} else if answer.Cursor != "" { // The other answers must wait for the rest of this host.
+			if p.addAnswer(answer, active); answer.Cursor != "" { // The other answers must wait for the rest of this host.
 				width = 1
 				break
 			}
@@ -234,26 +276,35 @@ func (p *collectionPage) removeFirstHost() {
 	p.deferredCount = min(p.deferredCount, len(p.pending))
 }
 
-// addAnswer takes the accounts that the relay has as active on the first pending host.
-func (p *collectionPage) addAnswer(answer hostPage) error {
-	position := &p.pending[0]
-	for _, repo := range answer.Repos {
+// selectActive returns those of repos that the relay has as active on the first pending host. Unless it isComplete, others may be.
+func (p *collectionPage) selectActive(repos []hostapi.CollectionRepo) (active []hostapi.CollectionRepo, isComplete bool, err error) {
+	hostURL := p.pending[0].URL
+	for _, repo := range repos {
 		head, err := p.loadHead(repo.DID)
-		if err != nil {
-			return err
+		if err != nil || p.isUnconfirmed != nil && p.isUnconfirmed(repo.DID, head, hostURL) {
+			return nil, false, err
 		}
-		if head.Exists() && head.Active() && head.Host == repostate.NewHostID(position.URL) {
-			p.repos = append(p.repos, repo)
+		if head.Exists() && head.Active() && head.Host == repostate.NewHostID(hostURL) {
+			active = append(active, repo)
 		}
 	}
+	return active, true, nil
+}
+
+// addAnswer advances the first pending host.
+func (p *collectionPage) addAnswer(answer hostPage, active []hostapi.CollectionRepo) {
+	position := &p.pending[0]
+	p.repos = append(p.repos, active...)
 	if position.Cursor, position.IsProbed = answer.Cursor, answer.isProbed; answer.Cursor == "" {
 		p.removeFirstHost()
 	}
-	return nil
 }
 
 // fetchHostPage returns at most limit valid DIDs, and a cursor only if it advances.
 func (p *collectionPage) fetchHostPage(ctx context.Context, position hostPosition, limit int) (answer hostPage) {
+	if p.awaitedHosts[position.URL] {
+		return hostPage{err: errUnconfirmedHost}
+	}
 	ctx, cancel := context.WithTimeout(ctx, collectionHostTimeout)
 	defer cancel()
 	if answer.err = p.checkQuota(position.URL); answer.err != nil {
