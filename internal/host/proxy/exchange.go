@@ -21,6 +21,7 @@ const (
 	// maxViewsPerRequest is the limit of getProfiles and getPosts.
 	maxViewsPerRequest = 25
 
+	incompleteHeader    = "Mumble-Incomplete"
 	minRevHeader        = "Mumble-Min-Rev"
 	minRevTimeoutHeader = "Mumble-Min-Rev-Timeout-Ms"
 )

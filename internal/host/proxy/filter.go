@@ -69,6 +69,10 @@ func (x exchange) forwardWithMutes(ctx context.Context, method string) error {
 // omitMutedField is the member in which the response of an app names the array whose elements have an "author".
 const omitMutedField = "omitMutedFrom"
 
+// noMutesParameter tells a view that the response is forwarded unchanged, and so must not have omitMutedField.
+// The field is the default, because hosts of earlier releases rely on it.
+const noMutesParameter = omitMutedField + "=false"
+
 // forwardAppQuery applies the mutes to a query of an app, whose response can be any JSON value.
 func (x exchange) forwardAppQuery(ctx context.Context, method string) error {
 	var output any
@@ -77,6 +81,7 @@ func (x exchange) forwardAppQuery(ctx context.Context, method string) error {
 	}
 	if fields, isObject := output.(object); isObject && fields[omitMutedField] != nil {
 		removeItems(fields, getText(fields, omitMutedField), func(item any) bool { return x.isMuted(getField(item, "author")) })
+		delete(fields, omitMutedField)
 	}
 	x.markViews(output)
 	return xrpc.WriteJSON(x.w, output)

@@ -164,7 +164,9 @@ func (x exchange) countUnread(ctx context.Context) error {
 	params.Set("limit", strconv.Itoa(min(remainingCount+1, notificationPageSize)))
 	for pageCount, hasMore := 0, remainingCount > 0; hasMore; pageCount++ {
 		if pageCount == maxUnreadPageCount || unreadCount >= maxUnreadCount {
-			x.w.Header().Add("Mumble-Incomplete", "totals")
+			if marks := x.w.Header().Get(incompleteHeader); !strings.Contains(marks, "records") && !strings.Contains(marks, "totals") {
+				x.w.Header().Set(incompleteHeader, strings.TrimPrefix(marks+", totals", ", "))
+			}
 			break
 		}
 		var page struct {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -108,8 +109,8 @@ type proxy struct {
 	userAgent    []string
 	tokens       *otter.Cache[tokenKey, string]
 	decodings    *semaphore.Weighted
-	services     *otter.Cache[string, target] // By the value of Atproto-Proxy.
-	isMumbleView *otter.Cache[string, bool]   // By URL.
+	services     *otter.Cache[string, target]      // By the value of Atproto-Proxy.
+	serviceKinds *otter.Cache[string, serviceKind] // By URL.
 
 	largeViewResponses, largeServiceResponses *semaphore.Weighted
 }
@@ -126,8 +127,8 @@ func Register(b *backend.Backend, viewURL string, nodeURLs []string) {
 		services: otter.Must(&otter.Options[string, target]{
 			MaximumSize: maxCachedServices, ExpiryCalculator: otter.ExpiryWriting[string, target](serviceCacheTimeout),
 		}),
-		isMumbleView: otter.Must(&otter.Options[string, bool]{
-			MaximumSize: maxCachedServices, ExpiryCalculator: otter.ExpiryWriting[string, bool](probeCacheTimeout),
+		serviceKinds: otter.Must(&otter.Options[string, serviceKind]{
+			MaximumSize: maxCachedServices, ExpiryCalculator: otter.ExpiryWritingFunc(getProbeCacheTimeout),
 		}),
 	}
 	if viewURL != "" {
@@ -182,7 +183,10 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 		return exchange{proxy: p, w: w, r: r, service: service}.forward(ctx, method)
 	}
 	if !service.isMumbleView {
-		return exchange{proxy: p, w: w, r: r, account: account, service: service, mutes: &emptyViewerState.Mutes}.forward(ctx, method)
+		if err := (exchange{proxy: p, w: w, r: r, account: account, service: service, mutes: &emptyViewerState.Mutes}).forward(ctx, method); !errors.Is(err, errIsMumbleView) {
+			return err
+		}
+		service.isMumbleView = true
 	}
 	if err := p.addSeenAt(r, account.DID, method); err != nil {
 		return err
@@ -231,8 +235,12 @@ func (x exchange) serveMethod(ctx context.Context, method string, hasViewerState
 		return x.countUnread(ctx)
 	case isModified && strings.HasPrefix(method, "app.bsky."):
 		return x.forwardWithMutes(ctx, method)
-	case isModified && !isViewMethod(method) && !strings.HasPrefix(method, "com.atproto."):
-		return x.forwardAppQuery(ctx, method)
+	case isQuery && !isViewMethod(method) && !strings.HasPrefix(method, "com.atproto."):
+		if isModified {
+			return x.forwardAppQuery(ctx, method)
+		}
+		x.r = x.r.Clone(x.r.Context())
+		x.r.URL.RawQuery = strings.TrimPrefix(x.r.URL.RawQuery+"&"+noMutesParameter, "&")
 	}
 	return x.forward(ctx, method)
 }
@@ -310,6 +318,9 @@ func (x exchange) forward(ctx context.Context, method string) error {
 		return err
 	}
 	defer response.Body.Close()
+	if err := x.checkServiceKind(response); err != nil {
+		return err
+	}
 	copyResponseHeaders(x.w.Header(), response.Header)
 	x.w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	return admission.StreamResponse(x.w, x.Logger, response.Header.Get("Content-Type"), func(output io.Writer) error {
