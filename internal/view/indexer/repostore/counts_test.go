@@ -67,3 +67,33 @@ func TestListedDuplicateIsIndependentOfTheOrderOfArrival(t *testing.T) {
 		}
 	}
 }
+
+func TestCountsAreMarkedWhileAnAccountReturnsToThemInParts(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	var offset int64
+	h.onChange = func(change viewstate.Change) { offset = change.Offset }
+	var writes []Write
+	for index := range 2 * commandBudget {
+		writes = append(writes, h.newPut(alice, fmt.Sprint("test.mumble.note/", index), map[string]any{"tags": []any{fmt.Sprint(index)}}))
+	}
+	expectMark := func(expected bool) {
+		t.Helper()
+		if actual := h.machine.HasPartialCounts(offset); actual != expected {
+			t.Errorf("HasPartialCounts = %t, expected %t", actual, expected)
+		}
+	}
+	h.submit(h.newUpdate(alice, writes...))
+	deactivation := h.newUpdate(alice)
+	deactivation.Head.Status = repostate.StatusDeactivated
+	h.submit(deactivation)
+	h.finishJobs()
+	expectMark(false)
+	reactivation := h.newUpdate(alice)
+	reactivation.Head.Status = repostate.StatusActive
+	h.submit(reactivation)
+	expectMark(true)
+	h.restart(indexertest.Indexes())
+	expectMark(true)
+	h.finishJobs()
+	expectMark(false)
+}

@@ -27,6 +27,8 @@ type supersededAccounts struct {
 	mutex    sync.Mutex
 	accounts map[ids.DID]*supersededAccount
 	returned []ids.DID // In the command that is being applied.
+	// partialAccounts has the active accounts in a large repair or a reactivation, whose lists keys does not name.
+	partialAccounts map[ids.DID]bool
 	// keys has the lists that lack entries of those accounts, in every state from completeOffset on,
 	// unless unloadedCount is positive or hasTooManyKeys.
 	keys           *viewstate.KeySet
@@ -61,6 +63,9 @@ func (s *supersededAccounts) observeAccount(account *account) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tracked := s.accounts[account.did]
+	if delete(s.partialAccounts, account.did); account.isActive() && (account.isDraining || account.isSweeping() && tracked == nil && !account.isSuperseded) {
+		s.partialAccounts[account.did] = true
+	}
 	if account.isActive() && isHeadSuperseded(account.head) {
 		if tracked == nil {
 			tracked = &supersededAccount{changedAt: time.Now()}
@@ -75,6 +80,12 @@ func (s *supersededAccounts) observeAccount(account *account) {
 	} else if tracked != nil && tracked.returnOffset == 0 && !account.isUnknown() {
 		s.returned = append(s.returned, account.did)
 	}
+}
+
+func (s *supersededAccounts) hasPartialAccounts() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.partialAccounts) > 0
 }
 
 func (s *supersededAccounts) finishCommand(offset int64) {
@@ -103,7 +114,7 @@ func (s *supersededAccounts) reset() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.accounts, s.returned, s.keys = make(map[ids.DID]*supersededAccount), nil, viewstate.NewKeySet(nil)
-	s.completeOffset, s.unloadedCount, s.hasTooManyKeys = 0, 0, false
+	s.completeOffset, s.unloadedCount, s.hasTooManyKeys, s.partialAccounts = 0, 0, false, make(map[ids.DID]bool)
 }
 
 // GetWithheldKeys returns the lists that lack the entries of a superseded account in a state from offset on.

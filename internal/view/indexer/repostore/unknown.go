@@ -20,7 +20,7 @@ type unknownAccounts struct {
 	lost            accountPresence
 	hasLostAccounts bool // That of the unconfirmed set.
 	superseded      supersededAccounts
-	// leaving has the accounts for which isLeavingCounts holds.
+	// leaving counts the accounts for which isLeavingCounts holds. It also covers superseded.partialAccounts.
 	leaving accountPresence
 }
 
@@ -37,7 +37,7 @@ func (m *Machine) HasUnknownAccounts(offset int64) bool {
 	return m.unknown.lost.isPresent(offset, m.options.GetLoggedOffset)
 }
 
-// HasPartialCounts is HasUnknownAccounts for an inactive account whose entries are being removed in parts.
+// HasPartialCounts is HasUnknownAccounts for an account whose entries are changing in parts, and that GetWithheldKeys does not cover.
 func (m *Machine) HasPartialCounts(offset int64) bool {
 	return m.unknown.leaving.isPresent(offset, m.options.GetLoggedOffset)
 }
@@ -80,7 +80,7 @@ func (u *unknownAccounts) reload(reader writeback.Reader) error {
 	var stored account
 	if err := store.Scan(reader, store.PrefixBounds([]byte{tableAccount}), func(key, value []byte) error {
 		err := stored.decode(value)
-		if err == nil && isHeadSuperseded(stored.head) {
+		if err == nil && (isHeadSuperseded(stored.head) || stored.hasJob()) {
 			stored.did, _, err = compact.DecodeDID(key[1:])
 			u.superseded.observeAccount(&stored)
 		}
@@ -106,5 +106,5 @@ func (u *unknownAccounts) applyResumeState(resumeState repostate.ResumeState) {
 func (u *unknownAccounts) finishCommand(offset int64) {
 	u.lost.finishCommand(offset, u.hasLostAccounts)
 	u.superseded.finishCommand(offset)
-	u.leaving.finishCommand(offset, false)
+	u.leaving.finishCommand(offset, u.superseded.hasPartialAccounts())
 }
