@@ -105,3 +105,43 @@ func TestTimelineWithManyEmptyFeedsIsIncompleteWithoutAnUnknownAccount(t *testin
 		})
 	}
 }
+
+func TestTimelineReturnsOnceFollowsAreWithinTheLimit(t *testing.T) {
+	const getTimeline = "app.bsky.feed.getTimeline"
+	synctest.Test(t, func(t *testing.T) {
+		network := querytest.NewNetwork(t, 1, bsky.Indexes())
+		viewer, author := network.CreateAccount("viewer"), network.CreateAccount("author")
+		author.Create(bsky.PostCollection, querytest.Object{"text": "post of a followed account"})
+		follow := viewer.Create(bsky.FollowCollection, querytest.Object{"subject": string(author.DID)})
+		partition := &countedFollowingPartition{followingPartition{Partition: viewer.Partition, followCount: 1_200_000, author: string(author.DID)}}
+		routing, err := viewstate.NewRouting(partition)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := startBubbleServer(t, Config{Routing: routing, CacheBytes: DefaultCacheBytes})
+		expectResult := func(status int, bodyPart string) {
+			t.Helper()
+			request := newRequest("")
+			request.Header.Set("Authorization", "Bearer "+viewer.SignToken(server.node.DID, getTimeline))
+			startRead(t, newStandardHandler(t, server, getTimeline), request, nil).expectResult(t, status, bodyPart)
+		}
+		expectResult(http.StatusBadRequest, "follows more than 1000000 accounts")
+		partition.followCount = 10
+		viewer.Delete(follow)
+		synctest.Wait()
+		expectResult(http.StatusOK, `{"feed":[`)
+	})
+}
+
+// countedFollowingPartition reports one follow above the limit, so that one deletion in the feed brings the count within it.
+type countedFollowingPartition struct{ followingPartition }
+
+func (p *countedFollowingPartition) Fill(ctx context.Context, position viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
+	response, err := p.followingPartition.Fill(ctx, position, queries)
+	for index := 0; err == nil && index < len(queries); index++ {
+		if queries[index].Kind == viewstate.QuerySourceCount && queries[index].Index == bsky.IndexFollows {
+			response.Results[index].Count += 1_000_000
+		}
+	}
+	return response, err
+}

@@ -194,6 +194,9 @@ func (p *permits) beginFilling(ctx context.Context) (err error) {
 	return err
 }
 
+// ReleaseTurn implements cache.TurnHolder. hasSmallFill stays set, so that no later round of the read is refused.
+func (p *permits) ReleaseTurn() { p.smallFilling.Release() }
+
 func (p *permits) endSmallFill() {
 	p.smallFilling.Release()
 	p.hasSmallFill = false

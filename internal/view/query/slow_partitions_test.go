@@ -162,6 +162,21 @@ func TestSlowPartitionLeavesTurnsToOtherReads(t *testing.T) {
 	})
 }
 
+// The reads of the slow partition alone would fill the turns several times, and start before it is known to be slow.
+func TestSuddenlySlowPartitionLeavesTurnsToOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowDelay = 3 * time.Second
+		readActors(t, slowDelay, slices.Repeat([]time.Duration{5 * time.Millisecond}, 8*coldTurnCount), func(response *recordedResponse, isSlow bool, elapsed time.Duration) {
+			if isSlow {
+				return
+			}
+			if response.expectResult(t, http.StatusOK, ""); elapsed > slowDelay/100 {
+				t.Errorf("a read of the fast partition took %v, expected at most %v", elapsed, slowDelay/100)
+			}
+		})
+	})
+}
+
 func TestBriefStallOfAPartitionRefusesNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intervals := slices.Repeat([]time.Duration{time.Millisecond}, 2*coldTurnCount)

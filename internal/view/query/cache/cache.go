@@ -57,6 +57,8 @@ type Cache struct {
 	watchers watchers
 	// fillingReadCount is the number of clients' reads that have missed and not ended.
 	fillingReadCount atomic.Int64
+	// stalledReadCount is the number of those that have released their turn.
+	stalledReadCount atomic.Int64
 	agingCount       atomic.Uint32
 	metrics          metrics
 }

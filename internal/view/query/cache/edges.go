@@ -14,6 +14,8 @@ import (
 const (
 	// MaxFollows is the largest number of follows from which a timeline is assembled.
 	MaxFollows = 1_000_000
+	// maxCachedFollows has a margin, because a fill starts from a state before the read's, and can span several.
+	maxCachedFollows = MaxFollows + MaxFollows/10
 	// maxEdges is the size above which any other relation is not cached whole. Membership is then
 	// cached for each pair that is asked about.
 	maxEdges = 1000
@@ -283,7 +285,7 @@ func (s *edgeSet) omitResult(*viewstate.Query) bool {
 
 func (s *edgeSet) getMaxEdges(maxOthers int) int {
 	if s.isFollowList() {
-		return MaxFollows
+		return maxCachedFollows
 	} else if s.isFollowerList() {
 		return maxOthers / maxEdges * maxFollowers
 	}

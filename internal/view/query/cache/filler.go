@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -119,7 +120,8 @@ func newFiller(instance *instance) *filler {
 }
 
 // fillMisses returns once every miss has been published, or as soon as one has failed. missCount is that of the whole read.
-func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64) error {
+// onStall, unless it is nil, is called once if the wait exceeds minStragglerDelay while a partition is a straggler.
+func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64, onStall func()) error {
 	selected := &f.prompt
 	if missCount > MaxPromptMisses {
 		selected = &f.bulk
@@ -128,13 +130,25 @@ func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64)
 	if err != nil {
 		return err
 	}
-	select {
-	case <-round.done:
-		return round.err
-	case <-f.instance.ended.Done():
-		return context.Cause(f.instance.ended)
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	var stallCheck <-chan time.Time
+	if onStall != nil {
+		stallCheck = time.After(time.Duration(minStragglerDelay))
+	}
+	for {
+		select {
+		case <-round.done:
+			return round.err
+		case <-stallCheck:
+			if f.instance.hasStraggler.Load() {
+				onStall()
+			} else {
+				stallCheck = time.After(time.Duration(minStragglerDelay))
+			}
+		case <-f.instance.ended.Done():
+			return context.Cause(f.instance.ended)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 }
 
@@ -240,7 +254,7 @@ func (f *filler) separateMissing(flights []*flight) (missing, cached []*flight) 
 func (f *filler) isCached(queued *flight) bool {
 	stored := f.instance.store.findHeader(queued.key)
 	if isCached := stored != nil && !queued.pin.hasDiscarded(&stored.validity); !isCached || queued.after.IsZero() {
-		return isCached
+		return isCached && !isOverflowedFollowList(stored.getCell(queued.pin.version))
 	}
 	list, _ := stored.getCell(queued.pin.version).(*List)
 	return list != nil && list.findWindow(queued.after) != nil

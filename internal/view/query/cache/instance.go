@@ -34,6 +34,9 @@ type instance struct {
 
 	// latest is the snapshot that a new read pins. fillStart is the earliest from which a new fill may be answered.
 	latest, fillStart atomic.Pointer[snapshot]
+	hasStraggler      atomic.Bool
+	// evictionCount grows after cells are evicted, and before others take their keys.
+	evictionCount atomic.Int64
 	// omissionCause is why the latest partial cell lacks a result.
 	omissionCause atomic.Pointer[error]
 
@@ -171,6 +174,7 @@ func (x *instance) applyRoutedEvents() {
 // reclaimMemory requires writeMu.
 func (x *instance) reclaimMemory() {
 	if evictedCount := x.store.reclaimMemory(); evictedCount > 0 {
+		x.evictionCount.Add(int64(evictedCount))
 		x.cache.metrics.evictions.Add(float64(evictedCount))
 	}
 }

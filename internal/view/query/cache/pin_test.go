@@ -247,3 +247,39 @@ func TestAccountThatIsConfirmedDuringAnAssemblyStaysUnconfirmedInIt(t *testing.T
 		expectConfirmed(reader)
 	})
 }
+
+func TestAccountThatIsEvictedAndRefilledAsUnconfirmedHasOneStateInAnAssembly(t *testing.T) {
+	t.Parallel()
+	network := querytest.NewNetwork(t, 1, bsky.Indexes())
+	alice, cells := network.CreateAccount("alice"), startCache(t, network, 200<<10)
+	readActor := func(did ids.DID) (isUnconfirmed bool) {
+		err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+			actor := reader.Actor(did)
+			isUnconfirmed = actor != nil && actor.IsUnconfirmed
+		}, func() error { return nil }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return isUnconfirmed
+	}
+	replaceCell := sync.OnceFunc(func() {
+		alice.Partition.SetUnconfirmed(alice.DID)
+		for round := 0; !readActor(alice.DID); round++ {
+			for index := range 200 << min(round, 4) {
+				readActor(querytest.FormatDID(fmt.Sprint(round, " ", index)))
+			}
+		}
+	})
+	var isUnconfirmed [2]bool
+	err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+		if first := reader.Actor(alice.DID); first != nil {
+			isUnconfirmed[0] = first.IsUnconfirmed
+			replaceCell()
+			second := reader.Actor(alice.DID)
+			isUnconfirmed[1] = second != nil && second.IsUnconfirmed
+		}
+	}, func() error { return nil }})
+	if err != nil || isUnconfirmed != [2]bool{true, true} {
+		t.Errorf("IsUnconfirmed = %v in the last assembly, error = %v, expected true twice", isUnconfirmed, err)
+	}
+}

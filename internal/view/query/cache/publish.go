@@ -85,7 +85,7 @@ func (x *instance) publishCell(loaded *flight) {
 	value := loaded.cell
 	latest, previous, valid := x.latest.Load(), x.store.findHeader(loaded.key), x.computeValidity(loaded)
 	isCached := previous != nil && !latest.hasDiscarded(&previous.validity)
-	if isTail := !loaded.after.IsZero(); isTail && !isCached || !isTail && isCached && previous.expiry == 0 {
+	if isTail := !loaded.after.IsZero(); isTail && !isCached || !isTail && isCached && previous.expiry == 0 && !isOverflowedFollowList(previous.getCell(latest.version)) {
 		return
 	} else if isTail {
 		valid.firstVersion = x.store.pins.findFirstFrom(max(valid.firstVersion, previous.firstVersion))

@@ -41,6 +41,7 @@ type Reader struct {
 	// firstPin is held too after pin has advanced, so that fills keep using the states that they have found.
 	pin, firstPin *snapshot
 	needsLaterPin bool
+	isStalled     bool // The current read counts in Cache.stalledReadCount.
 	misses        []miss
 	missCount     int64 // Of all rounds of the current read.
 	prefetching   prefetchState
@@ -162,7 +163,7 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 			}
 		}
 		c.metrics.waits.Inc()
-		if err := reader.instance.filler.fillMisses(ctx, reader.misses, reader.missCount); err != nil && !errors.Is(err, errSuperseded) {
+		if err := reader.instance.filler.fillMisses(ctx, reader.misses, reader.missCount, c.newStallHandler(assembler, &reader.isStalled)); err != nil && !errors.Is(err, errSuperseded) {
 			return err
 		}
 		if err := assembler.FinishWait(ctx); err != nil {
@@ -171,11 +172,18 @@ func (c *Cache) Read(ctx context.Context, reader *Reader, assembler Assembler) e
 	}
 }
 
+// assemble repeats an assembly that may have used both an evicted cell and a provisional one that replaced it.
+// The repetition keeps the provisional cells, so it is the last unless it finds further ones.
 func (r *Reader) assemble(assembler Assembler) error {
-	clear(r.misses)
-	r.items.reset()
-	r.misses, r.needsLaterPin, r.unknown, r.provisionalCells, r.err = r.misses[:0], false, readerUnknowns{}, nil, nil
-	return assembler.Assemble(r)
+	for r.provisionalCells = nil; ; {
+		clear(r.misses)
+		r.items.reset()
+		r.misses, r.needsLaterPin, r.unknown, r.err = r.misses[:0], false, readerUnknowns{}, nil
+		provisionalCount, evictionCount := len(r.provisionalCells), r.instance.evictionCount.Load()
+		if err := assembler.Assemble(r); len(r.provisionalCells) == provisionalCount || r.HasMissed() || r.instance.evictionCount.Load() == evictionCount {
+			return err
+		}
+	}
 }
 
 // isSuperseded reports whether the routing table was replaced, or a feed was reset, after the pin.
@@ -194,6 +202,10 @@ func (r *Reader) pinCurrent(c *Cache) {
 }
 
 func (r *Reader) release() {
+	if r.isStalled {
+		r.isStalled = false
+		r.instance.cache.stalledReadCount.Add(-1)
+	}
 	if r.pin.readCount.Add(-1); r.firstPin != nil {
 		r.firstPin.readCount.Add(-1)
 	}

@@ -22,6 +22,8 @@ const (
 	// not fill the connection pools of clients. The limit halves in that time while they do, and otherwise doubles.
 	maxStragglerDelay = clockTime(time.Second)
 	minFlightLimit    = 64
+	// stalledReadFactor times Config.MaxReadsForStraggler reads may wait without a turn. That covers the time until a straggler isPersistent.
+	stalledReadFactor = 4
 )
 
 var errStraggler = errors.New("too many reads are waiting for it")
@@ -93,6 +95,7 @@ func (l *loader) markStragglers() {
 			stragglerCount++
 		}
 	}
+	l.instance.hasStraggler.Store(stragglerCount > 0)
 	l.instance.cache.metrics.stragglers.Set(float64(stragglerCount))
 }
 
@@ -118,4 +121,27 @@ func (l *loader) hasExcessiveBacklog(queue *callQueue) bool {
 	c := l.instance.cache
 	readLimit, flightLimit := int64(c.config.MaxReadsForStraggler), queue.delay.flightLimit.Load()
 	return readLimit > 0 && c.fillingReadCount.Load() > readLimit || flightLimit > 0 && queue.delay.flightCount.Load() >= flightLimit
+}
+
+// TurnHolder is an Assembler whose PrepareToWait takes one of a limited number of turns.
+type TurnHolder interface {
+	// ReleaseTurn is called during a wait. The read then continues without a turn.
+	ReleaseTurn()
+}
+
+// newStallHandler returns nil unless so many reads wait that those of a straggler could take the turns of the others.
+// It adds the read to stalledReadCount, and sets isStalled, if it releases the turn.
+func (c *Cache) newStallHandler(assembler Assembler, isStalled *bool) func() {
+	readLimit := int64(c.config.MaxReadsForStraggler)
+	holder, hasTurn := assembler.(TurnHolder)
+	if !hasTurn || *isStalled || readLimit == 0 || c.fillingReadCount.Load() <= readLimit {
+		return nil
+	}
+	return func() {
+		if *isStalled = c.stalledReadCount.Add(1) <= stalledReadFactor*readLimit; *isStalled {
+			holder.ReleaseTurn()
+		} else {
+			c.stalledReadCount.Add(-1)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"iter"
+	"slices"
 	"unsafe"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -32,25 +33,23 @@ func (c *Cache) IsLoadingFeeds() bool { return c.current.Load().feedIndex.IsLoad
 func (c *Cache) CountFeedChunks() int64 { return c.current.Load().feedIndex.CountChunks() }
 
 // AddTimeline adds the author feeds of viewer and of the accounts in its outbound relation of follows. omitsUnknownFeed
-// reports that one of those IsUnknown and has no entries, so that no item reveals the omission. It must be called once, before Next.
+// reports that one of those IsUnknown and may lack entries, so that no item reveals the omission. It must be called once, before Next.
 func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed bool, err error) {
 	r := m.reader
-	var followed []accountid.ID
-	switch set := follows.set; {
-	case set == nil && r.HasMissed(): // A page of the viewer's own posts would load posts that the timeline does not show.
-		return false, nil
-	case set == nil:
-	case set.overflowed:
-		return false, ErrTooManyFollows
-	case set.follows != nil:
-		followed = set.follows.ListSubjects()
-		_, recordKeys := set.follows.GetArrays()
+	followed, err := r.listFollowed(follows)
+	if err != nil || len(followed) == 0 && (follows.set == nil || follows.set.overflowed) && r.HasMissed() { // A page of the viewer's own posts would load posts that the timeline does not show.
+		return false, err
+	}
+	if len(followed) > 0 {
+		_, recordKeys := follows.set.follows.GetArrays()
 		defer prefetchSlice(recordKeys) // The views of the items need these next.
 	}
 	index, isComplete := r.instance.feedIndex.GetSnapshot(r.pin.version)
 	m.indexed.Start(index, followed, r.getViewerID(viewer), m.after)
-	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || isComplete && !r.HasUnknownAccounts() {
-		return m.indexed.HasUnknownEmptyFeed, nil
+	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || r.hasPartialFeed(m.indexed.UnknownAccounts) {
+		return true, nil
+	} else if isComplete && !r.HasUnknownAccounts() {
+		return false, nil
 	}
 	// No change announces an account that the view has lost.
 	return r.hasUnknownEmptyFeed(followed, func(account accountid.ID) bool {
@@ -59,7 +58,18 @@ func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed
 		}
 		list := r.getAuthorFeed(account)
 		return list != nil && list.newestTime == emptyListTime
-	}), nil
+	}) || !isComplete && r.mayHavePartialAccounts() && r.hasPartialFeed(followed), nil
+}
+
+// hasPartialFeed reports whether one of the accounts may have only a part of its entries.
+func (r *Reader) hasPartialFeed(accounts []accountid.ID) bool {
+	return len(accounts) > maxCheckedEmptyFeeds || slices.ContainsFunc(accounts, func(account accountid.ID) bool {
+		if account == 0 {
+			return false
+		}
+		actor := r.Actor(r.instance.accounts.GetDID(account))
+		return actor != nil && r.MayLackEntriesOf(actor)
+	})
 }
 
 func (r *Reader) getViewerID(did ids.DID) accountid.ID {

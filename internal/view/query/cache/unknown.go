@@ -47,6 +47,18 @@ func (r *Reader) NoteUseOfCounts(uri string) {
 // HasUnknownAccounts reports whether the view has lost accounts that it has not fetched again, so that any list may lack their records.
 func (r *Reader) HasUnknownAccounts() bool { return r.pin.unknown.affectsAllLists }
 
+// MayLackEntriesOf reports whether the lists can have only some of the entries of an account that IsUnknown. One that
+// awaits its host keeps all of them until the feed names it. Any other is being changed in parts, or has not been fetched.
+func (r *Reader) MayLackEntriesOf(actor *Actor) bool {
+	return actor.IsUnknown() && (actor.Account.SyncState != viewstate.AwaitingHost && !(actor.IsUnconfirmed && actor.Found) || r.pin.unknown.affectsAllLists ||
+		slices.ContainsFunc(r.pin.unknown.withheldKeys, func(keys *viewstate.KeySet) bool { return keys.ContainsKey(string(actor.Account.DID) + "/") }))
+}
+
+// mayHavePartialAccounts is false only if no stored account has a part of its entries in the lists.
+func (r *Reader) mayHavePartialAccounts() bool {
+	return r.pin.unknown.hasPartialCounts || len(r.pin.unknown.withheldKeys) > 0
+}
+
 // MayOmitAccounts reports whether a list that the last assembly used may lack an item of an unknown account.
 func (r *Reader) MayOmitAccounts() bool { return r.unknown.mayOmitItems }
 

@@ -55,6 +55,8 @@ type Merge struct {
 	heap        []heapEntry
 	// HasUnknownEmptyFeed reports, after a call of Peek, that one of the accounts IsUnknown and has no item in its head.
 	HasUnknownEmptyFeed bool
+	// UnknownAccounts has, after a call of Peek, the other accounts for which IsUnknown holds.
+	UnknownAccounts []accountid.ID
 }
 
 // Clear empties the merge, and keeps its buffers.
@@ -158,7 +160,11 @@ func (m *Merge) openFeeds(count int) {
 func (m *Merge) openFeed(found block) {
 	head := found.getHead()
 	feed := Feed{Items: head.Items(), RestBound: head.RestBound(), Account: found.getAccount()}
-	m.HasUnknownEmptyFeed = m.HasUnknownEmptyFeed || head.IsUnknown() && len(feed.Items) == 0
+	if head.IsUnknown() && len(feed.Items) == 0 {
+		m.HasUnknownEmptyFeed = true
+	} else if head.IsUnknown() {
+		m.UnknownAccounts = append(m.UnknownAccounts, feed.Account)
+	}
 	if m.after.IsZero() {
 		m.snapshot.accounts.Prefetch(feed.Account)
 	} else {
