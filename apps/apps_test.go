@@ -151,18 +151,19 @@ func TestPolls(t *testing.T) {
 	vote := bob.Create("social.mumble.poll.vote", object{"poll": poll, "option": 1})
 	bob.Create("social.mumble.poll.vote", object{"poll": poll, "option": 1})
 	alice.Create("social.mumble.poll.vote", object{"poll": poll, "option": "violates the lexicon"})
-	expectResults := func(expected ...string) {
+	expectResults := func(viewer *querytest.Account, expected ...string) {
 		t.Helper()
 		client.Synchronize()
-		results := client.As(bob).Get("social.mumble.poll.getResults", "uri", poll)
+		results := client.As(viewer).Get("social.mumble.poll.getResults", "uri", poll)
 		if actual := []string{results.Text("options.0.voteCount"), results.Text("options.1.voteCount"), results.Text("options.1.viewerVote")}; !slices.Equal(actual, expected) {
 			t.Fatalf("results = %q, expected %q", actual, expected)
 		}
 	}
-	expectResults("0", "1", vote)
+	expectResults(bob, "0", "1", vote)
 	bob.Active = false
 	bob.Publish()
-	expectResults("0", "0", "")
+	expectResults(alice, "0", "0", "")
+	client.As(bob).ExpectError(http.StatusBadRequest, "InvalidRequest", "social.mumble.poll.getResults", "uri", poll)
 	client.ExpectError(http.StatusBadRequest, "InvalidRequest", "social.mumble.poll.getResults", "uri", post)
 }
 

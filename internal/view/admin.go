@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/remote"
@@ -33,6 +35,7 @@ const (
 	// partitionCallTimeout covers an election in a partition.
 	partitionCallTimeout = 10 * time.Second
 	maxTakedownPageSize  = 1000
+	catchUpRetryDelay    = 50 * time.Millisecond
 )
 
 // registerAdminEndpoints serves the operator's methods. Their effect is stored in the partitions, so
@@ -90,11 +93,20 @@ func (v *View) updateSubjectStatus(ctx context.Context, r *http.Request) (any, e
 	if err := partition.(remote.Administration).UpdateTakedown(ctx, takedown); err != nil {
 		return nil, err
 	}
-	// The operator's next read of this node then reflects the change. If the feed is slow, the change is durable all the same.
-	if state, err := partition.Fill(ctx, viewstate.FeedPosition{}, nil); err == nil {
-		_ = v.reads.WaitForFeed(ctx, partition, state.Position)
+	return status, v.waitUntilApplied(ctx, takedown.DID)
+}
+
+// waitUntilApplied returns nil once this node's reads reflect what the partition of did has acknowledged. A partition
+// accepts a takedown before it is ready, while the node still answers from its cache, so a refusal is repeated.
+func (v *View) waitUntilApplied(ctx context.Context, did ids.DID) error {
+	for {
+		err := v.reads.CatchUp(ctx, did)
+		if err == nil {
+			return nil
+		} else if syncutil.Sleep(ctx, catchUpRetryDelay, nil) != nil {
+			return fmt.Errorf("the change is stored, but this node's reads do not reflect it yet: %w", err)
+		}
 	}
-	return status, nil
 }
 
 // TakedownList is the output of MethodListTakedowns.
@@ -150,6 +162,9 @@ func (v *View) updateHost(ctx context.Context, r *http.Request) (any, error) {
 	}
 	if err := cmp.Or(calls.Wait(), table.CheckComplete()); err != nil {
 		return nil, err
+	}
+	if update.Banned != nil && *update.Banned {
+		v.media.ExpireChecks()
 	}
 	return policies[0], nil
 }

@@ -76,6 +76,7 @@ type View struct {
 	handles *handleReconciler
 	labels  *labels.Set
 	reads   *query.Server
+	media   *media.Server
 	// services are in dependency order, so the first that is not ready names the cause.
 	services []daemon.Service
 }
@@ -128,11 +129,11 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services, view.reads = append(view.services, server), server
-	mediaServer, err := media.Open(node, config.Media, server.AuthorizeMedia)
+	mediaServer, err := media.Open(node, config.Media, server.AuthorizeMedia, view.isHostBanned)
 	if err != nil {
 		return nil, errors.Join(err, view.Close())
 	}
-	view.services = append(view.services, mediaServer)
+	view.services, view.media = append(view.services, mediaServer), mediaServer
 	changestream.Register(node, view.routing, func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
 		if position == (viewstate.FeedPosition{}) {
 			return view.labels.WaitUntilForwarded(ctx, partition.Slots())

@@ -21,7 +21,7 @@ once, at its start. That also changes the generation, so nodes with different fl
 
 **Cost.** A client can no longer opt out of a default labeler's takedowns, and streams show them as the view's. A commit costs nothing more, unless its account has had a record taken
 down: then one more point read for each write. A node with a default labeler polls each partition every 5 s, and scans its labels once for each partition after a start or an election. That scan was not measured at millions of labels.
-If a labeler discards a negation before any node has read it, the takedown stays until the nodes restart once without that labeler.
+Later fixes added [claims of labelers](../bugs/node-without-flag-withdraws-takedowns.md), and [a comparison after discarded events](../bugs/discarded-negation-leaves-a-takedown.md).
 
 ## Blocked followers
 

@@ -51,7 +51,7 @@ func (p redactedPartition) Follow(ctx context.Context, after viewstate.FeedPosit
 		budget.setRoundTripTime(roundTripTime)
 		// After a redaction, every change up to the takedown needs a check. Otherwise an unexpired checkedOffset
 		// is kept, because advancing it makes the batches that arrived during this call require another.
-		mustAdvance := callTime.Sub(checkTime) >= maxLiveChangeAge || len(found.Subjects) > 0
+		mustAdvance := callTime.Sub(checkTime) >= maxLiveChangeAge || len(found.Subjects) > 0 || len(found.Versions) > 0
 		for _, offset := range found.ReversalOffsets {
 			mustAdvance = mustAdvance || offset > checkedOffset
 		}
@@ -101,6 +101,7 @@ func (p redactedPartition) findTakedowns(ctx context.Context, subjects []reposto
 	union := repostore.FoundTakedowns{ReversalOffsets: make(map[ids.DID]int64)}
 	for _, found := range results {
 		union.Offset, union.Subjects = max(union.Offset, found.Offset), append(union.Subjects, found.Subjects...)
+		union.Versions = append(union.Versions, found.Versions...)
 		maps.Copy(union.ReversalOffsets, found.ReversalOffsets)
 	}
 	return union, slices.Min(durations), err
@@ -129,6 +130,10 @@ func (p redactedPartition) redactChanges(changes []viewstate.Change, found *repo
 	for _, subject := range found.Subjects {
 		isApplied[subject] = true
 	}
+	isVersionApplied := make(map[repostore.TakenDownVersion]bool)
+	for _, version := range found.Versions {
+		isVersionApplied[version] = true
+	}
 	for index := range changes {
 		change, did := &changes[index], changes[index].Account.DID
 		if !change.Account.Active {
@@ -138,7 +143,9 @@ func (p redactedPartition) redactChanges(changes []viewstate.Change, found *repo
 			change.HasLaterTakedown = true
 		}
 		for index := range change.Records {
-			if record := &change.Records[index]; isApplied[repostore.Takedown{DID: did, Path: record.Path}] {
+			record := &change.Records[index]
+			if isApplied[repostore.Takedown{DID: did, Path: record.Path}] ||
+				len(isVersionApplied) > 0 && !record.Deleted && isVersionApplied[repostore.TakenDownVersion{DID: did, Path: record.Path, CID: record.CID.String()}] {
 				record.Deleted = true
 			}
 		}

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -26,6 +29,9 @@ func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.
 		if !x.config.Slots.Contains(update.DID.Slot()) {
 			return "", x.newUnavailableError("does not own the subject of a takedown")
 		}
+		if update.State == viewstate.LabelWithdrawn && session.labelerClaims.mayBeClaimed(update.Labeler) {
+			return "", xrpc.NewError(http.StatusConflict, "LabelerClaimed", "another query node may have the default labeler %s", update.Labeler)
+		}
 		stored, err := repostore.LoadLabelTakedowns(x.group.Store(), update.DID, update.Path)
 		if err != nil {
 			return "", err
@@ -44,7 +50,32 @@ func (x *Indexer) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.
 	if slices.ContainsFunc(changes, func(change viewstate.LabelTakedown) bool { return change.State == viewstate.LabelWithdrawn }) {
 		session.withdrawalCount.Add(1)
 	}
-	return fmt.Sprint(session.id, "/", session.withdrawalCount.Load()), err
+	return session.formatStoreID(), err
+}
+
+func (s *session) formatStoreID() string { return fmt.Sprint(s.id, "/", s.withdrawalCount.Load()) }
+
+// ClaimLabelers implements viewstate.LabelTakedownStore on the leader.
+func (x *Indexer) ClaimLabelers(_ context.Context, labelers []ids.DID) (storeID string, err error) {
+	session, err := x.requireActiveSession()
+	if err != nil {
+		return "", err
+	}
+	for _, labeler := range labelers {
+		session.labelerClaims.addClaim(labeler)
+	}
+	return session.formatStoreID(), nil
+}
+
+// labelerClaims has the time of the last claim of each labeler in one session.
+type labelerClaims struct{ times sync.Map }
+
+func (c *labelerClaims) addClaim(labeler ids.DID) { c.times.Store(labeler, time.Now()) }
+
+// mayBeClaimed treats its first call as a claim, because the session does not know those that the previous one has received.
+func (c *labelerClaims) mayBeClaimed(labeler ids.DID) bool {
+	claimTime, _ := c.times.LoadOrStore(labeler, time.Now())
+	return time.Since(claimTime.(time.Time)) < viewstate.LabelerClaimDuration
 }
 
 // ListLabelTakedowns implements viewstate.LabelTakedownStore.

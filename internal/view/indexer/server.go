@@ -72,6 +72,7 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.UpdateHostNSID, onLeader(s.newHostUpdateHandler()))
 	router.Procedure(remote.ListTakedownsNSID, onLeader(serveProcedure(x.ListTakedowns)))
 	router.Procedure(remote.UpdateLabelTakedownsNSID, onLeader(serveProcedure(x.UpdateLabelTakedowns)))
+	router.Procedure(remote.ClaimLabelersNSID, onLeader(serveProcedure(x.ClaimLabelers)))
 	router.Procedure(remote.ListLabelTakedownsNSID, onLeader(serveProcedure(x.ListLabelTakedowns)))
 	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
 	router.Query(remote.ReadFeedHeadsNSID, s.authenticate(convertErrors(s.newFeedHeadsHandler())))

@@ -55,6 +55,7 @@ type session struct {
 	isRecordChecked bool
 	// withdrawalCount is the number of commands of this session that removed the takedowns of a labeler.
 	withdrawalCount atomic.Int64
+	labelerClaims   labelerClaims
 	// importStatus is nil unless the partition is importing.
 	importStatus atomic.Pointer[remote.ImportStatus]
 }

@@ -63,8 +63,6 @@ type labeler struct {
 	startTimer *activetime.Timer
 	openedAt   time.Time
 	isDefault  bool
-	// onStored, if set, receives the labels that have just been passed to the table.
-	onStored func([]label)
 	// isFull is true while the stream is stopped at the size limit.
 	isFull    atomic.Bool
 	connected prometheus.Gauge
@@ -83,6 +81,7 @@ type labeler struct {
 	isRereading bool
 	// wasCursorAccepted is true from a successful checkStoredCursor until the next attempt to subscribe.
 	wasCursorAccepted bool
+	reconciliation    reconciliation
 }
 
 // needsEndCheck reports whether the stream may have a backlog, whose end is still to be found.
@@ -186,6 +185,8 @@ func (l *labeler) followStream(ctx context.Context) error {
 		case <-keyChecks:
 			if err := l.checkRefusal(ctx); err != nil {
 				return err
+			} else if err := l.reconcileTakedowns(ctx); err != nil {
+				return err
 			}
 		case err := <-ended:
 			return err
@@ -249,10 +250,7 @@ func (l *labeler) applyFrames(ctx context.Context, frames [][]byte) (lastCreated
 	if len(valid) > 0 {
 		lastCreatedAt = valid[len(valid)-1].getTime("cts")
 	}
-	if err = l.applyLabels(valid, next); l.onStored != nil {
-		l.onStored(valid)
-	}
-	return lastCreatedAt, errors.Join(err, streamErr)
+	return lastCreatedAt, errors.Join(l.applyLabels(valid, next), streamErr)
 }
 
 // selectValidLabels returns the labels that the labeler's current key has signed, and the other well-formed ones.
@@ -303,7 +301,7 @@ func (l *labeler) decodeFrames(frames [][]byte, state *streamState) (labels []da
 			state.LastEvent = computeEventDigest(body)
 		case body.Get("name").Text() == "OutdatedCursor" && state.Cursor > 0:
 			err := fmt.Errorf("the labeler no longer has cursor=%d, so its stream is read again from the start", state.Cursor)
-			*state = streamState{}
+			*state = streamState{GapTime: l.node.Now().UnixMicro()}
 			return labels, err
 		}
 	}

@@ -24,7 +24,7 @@ import (
 // copies the takedowns of the default labelers to the partitions. See journal/decisions/exact-counts.md.
 
 const (
-	// storeIDPollInterval bounds how long a partition that has lost takedowns goes unnoticed.
+	// storeIDPollInterval bounds how long a partition that knows no claims, and has lost takedowns, goes unnoticed.
 	storeIDPollInterval = 5 * time.Second
 	// maxQueuedTakedowns bounds the live labels that wait for one partition. After an overflow, the tables are read again.
 	maxQueuedTakedowns = 4096
@@ -67,6 +67,9 @@ func (s *Set) ForwardTakedowns(ctx context.Context, routing *viewstate.Routing) 
 func (s *Set) WaitUntilForwarded(ctx context.Context, slots ids.SlotRange) error {
 	var requested *forwarder
 	var flushNumber int64
+	for _, source := range s.defaults {
+		source.waitForCommit()
+	}
 	for len(s.defaults) > 0 {
 		if f := s.findForwarder(slots); f != nil && !slices.ContainsFunc(s.defaults, func(chosen choice) bool { return chosen.isStarting.Load() }) {
 			if f != requested {
@@ -93,14 +96,11 @@ func (s *Set) findForwarder(slots ids.SlotRange) *forwarder {
 	return nil
 }
 
-// queueTakedowns passes the takedowns among the labels that a default labeler's table has just stored to the forwarders.
-func (s *Set) queueTakedowns(stored []label) {
+// queueTakedowns passes the takedowns that a default labeler's table has just stored to the forwarders.
+func (s *Set) queueTakedowns(stored []viewstate.LabelTakedown) {
 	forwarders := s.forwarders.Load()
 	for index := 0; forwarders != nil && index < len(stored); index++ {
-		if !stored[index].isTakedown() {
-			continue
-		}
-		takedown := convertTakedown(stored[index])
+		takedown := stored[index]
 		for _, f := range *forwarders {
 			if f.slots.Contains(takedown.DID.Slot()) {
 				select {
@@ -113,9 +113,9 @@ func (s *Set) queueTakedowns(stored []label) {
 	}
 }
 
-func convertTakedown(source label) viewstate.LabelTakedown {
+func convertTakedown(source label, orderTime int64) viewstate.LabelTakedown {
 	takedown := viewstate.LabelTakedown{
-		DID: ids.DID(source.getURI()), Labeler: ids.DID(source.Get("src").Text()), Value: source.Get("val").Text(), Version: source.getVersion(), CreatedAt: source.getTime("cts"),
+		DID: ids.DID(source.getURI()), Labeler: ids.DID(source.Get("src").Text()), Value: source.Get("val").Text(), Version: source.getVersion(), CreatedAt: orderTime,
 	}
 	if strings.HasPrefix(source.getURI(), "at://") {
 		takedown.DID, takedown.Path = bsky.SplitURI(source.getURI())
@@ -157,7 +157,13 @@ func (f *forwarder) requestFlush() (flushNumber int64) {
 }
 
 func (f *forwarder) run(ctx context.Context) {
-	err := f.reviewStoredTakedowns(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { f.claimLabelers(ctx) })
+	formerLabelers, err := f.reviewStoredTakedowns(ctx)
+	for labeler := range formerLabelers {
+		tasks.Go(func() { f.withdrawTakedowns(ctx, labeler) })
+	}
 	for ctx.Err() == nil && len(f.set.defaults) > 0 {
 		if err != nil && !errors.Is(err, errMustResend) {
 			f.set.logger.Error("takedowns of labelers were not forwarded", "slots", f.slots, "error", err)
@@ -183,8 +189,8 @@ func (f *forwarder) retryCall(ctx context.Context, call func() error) error {
 	}
 }
 
-// reviewStoredTakedowns withdraws those of former default labelers, and ends the expired ones, which a labeler may no longer send.
-func (f *forwarder) reviewStoredTakedowns(ctx context.Context) error {
+// visitStoredTakedowns passes each page of the partition's takedowns to visit.
+func (f *forwarder) visitStoredTakedowns(ctx context.Context, visit func([]viewstate.LabelTakedown) error) error {
 	for cursor := ""; ; {
 		var page viewstate.LabelTakedownPage
 		if err := f.retryCall(ctx, func() (err error) {
@@ -193,20 +199,28 @@ func (f *forwarder) reviewStoredTakedowns(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		var updates []viewstate.LabelTakedown
-		for _, takedown := range page.Takedowns {
-			if source := f.set.findLabeler(takedown.Labeler); source == nil || !source.isDefault {
-				takedown.State = viewstate.LabelWithdrawn
-			} else if takedown.State != viewstate.LabelApplied || takedown.ExpiresAt == 0 {
-				continue
-			}
-			updates = append(updates, takedown)
-		}
-		if err := f.sendUpdates(ctx, updates); err != nil || page.Cursor == "" {
+		if err := visit(page.Takedowns); err != nil || page.Cursor == "" {
 			return err
 		}
 		cursor = page.Cursor
 	}
+}
+
+// reviewStoredTakedowns ends the expired ones, which a labeler may no longer send. It returns the labelers that have
+// takedowns there, and are no default ones of this node.
+func (f *forwarder) reviewStoredTakedowns(ctx context.Context) (formerLabelers map[ids.DID]bool, err error) {
+	formerLabelers = make(map[ids.DID]bool)
+	return formerLabelers, f.visitStoredTakedowns(ctx, func(takedowns []viewstate.LabelTakedown) error {
+		var updates []viewstate.LabelTakedown
+		for _, takedown := range takedowns {
+			if source := f.set.findLabeler(takedown.Labeler); source == nil || !source.isDefault {
+				formerLabelers[takedown.Labeler] = true
+			} else if takedown.State == viewstate.LabelApplied && takedown.ExpiresAt != 0 {
+				updates = append(updates, takedown)
+			}
+		}
+		return f.sendUpdates(ctx, updates)
+	})
 }
 
 // sendTables sends every takedown that the node has for the partition.
@@ -230,13 +244,17 @@ func (f *forwarder) sendTables(ctx context.Context) (err error) {
 func (t *table) scanTakedowns(start []byte) (takedowns []viewstate.LabelTakedown, next []byte, err error) {
 	bounds, rowCount := store.PrefixBounds([]byte(labelPrefix)), 0
 	bounds.LowerBound = start
-	err = store.Scan(t.db, bounds, func(key, value []byte) error {
+	snapshot := t.db.NewSnapshot() // A row must not get the order time of its successor.
+	defer snapshot.Close()
+	err = store.Scan(snapshot, bounds, func(key, value []byte) error {
 		if rowCount++; rowCount > rowsPerScan {
 			next = slices.Clone(key)
 			return store.ErrStopScan
 		}
 		if stored := (label{value}); stored.isTakedown() {
-			takedowns = append(takedowns, convertTakedown(stored))
+			orderTime, err := loadOrderTime(snapshot, key, stored)
+			takedowns = append(takedowns, convertTakedown(stored, orderTime))
+			return err
 		}
 		return nil
 	})

@@ -23,7 +23,13 @@ const (
 type choice struct {
 	*labeler
 	redacts bool
+	// isImplied marks a default labeler that the header omits, of whose labels only the takedowns apply.
+	isImplied bool
 }
+
+// appliesTakedowns is true for every default labeler. The partitions also have its takedowns, but can lack them for a
+// time, as after a rebuild, so no read relies on those alone.
+func (c choice) appliesTakedowns() bool { return c.redacts || c.isDefault }
 
 type subjectKey struct {
 	labeler *labeler
@@ -61,9 +67,9 @@ func (s *Set) Select(header http.Header) (*Selection, error) {
 	var elements []string
 	for _, chosen := range choices {
 		switch {
-		case chosen.redacts && chosen.isStarting.Load():
+		case chosen.appliesTakedowns() && chosen.isStarting.Load():
 			return nil, xrpc.Unavailable("this node has just started, and is fetching the takedowns of the labeler %s", chosen.did)
-		case !chosen.isComplete():
+		case !chosen.isComplete() || chosen.isImplied:
 		case chosen.redacts:
 			elements = append(elements, string(chosen.did)+";redact")
 		default:
@@ -98,6 +104,11 @@ func (s *Set) parseHeader(values []string) (choices []choice, err error) {
 			choices[index].redacts = choices[index].redacts || strings.TrimSpace(parameter) == "redact"
 		}
 	}
+	for _, implied := range s.defaults {
+		if !slices.ContainsFunc(choices, func(other choice) bool { return other.labeler == implied.labeler }) {
+			choices = append(choices, choice{labeler: implied.labeler, isImplied: true})
+		}
+	}
 	return choices, nil
 }
 
@@ -116,10 +127,10 @@ func (s *Selection) listLabels(subject string) iter.Seq2[*renderedLabel, bool] {
 			labels := s.findLabels(subjectKey{chosen.labeler, subject})
 			for index := range labels {
 				label := &labels[index]
-				if s.now >= label.expiresAt || label.version.Defined() && s.Versions.HasOtherVersion(label.uri, label.version) {
+				if s.now >= label.expiresAt || chosen.isImplied && !label.isTakedown || label.version.Defined() && s.Versions.HasOtherVersion(label.uri, label.version) {
 					continue
 				}
-				if !yield(label, chosen.redacts && label.isTakedown) {
+				if !yield(label, chosen.appliesTakedowns() && label.isTakedown) {
 					return
 				}
 			}

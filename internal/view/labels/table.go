@@ -2,6 +2,7 @@ package labels
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/platform/bloom"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -52,6 +54,8 @@ type streamState struct {
 	// HasGap is set only by format 3, where the labeler had discarded events before this node received them.
 	HasGap  bool    `json:",omitempty"`
 	Refusal refusal `json:",omitzero"`
+	// GapTime is when the labeler last said that it had discarded unread events, until reconcileTakedowns has finished.
+	GapTime int64 `json:",omitempty"`
 	// LastEvent is valid only while its Seq equals Cursor.
 	LastEvent eventDigest `json:",omitzero"`
 }
@@ -67,6 +71,10 @@ type table struct {
 	// cacheMu is read-locked from reading a subject until it is cached, so that no invalidation falls in between.
 	cacheMu sync.RWMutex
 	cache   *otter.Cache[string, []renderedLabel]
+	// onStored, if set, receives the takedowns that the table has just stored.
+	onStored func([]viewstate.LabelTakedown)
+	// commitMu is held from before a read can see a label until onStored has it.
+	commitMu sync.Mutex
 }
 
 func openTable(options store.Options, maxBytes int64) (*table, error) {
@@ -99,6 +107,12 @@ func openTable(options store.Options, maxBytes int64) (*table, error) {
 	return t, nil
 }
 
+// waitForCommit returns once onStored has every takedown that a read could see before the call.
+func (t *table) waitForCommit() {
+	t.commitMu.Lock()
+	defer t.commitMu.Unlock()
+}
+
 func formatKey(uri, value string) []byte { return []byte(labelPrefix + uri + "\x00" + value) }
 
 func (t *table) buildFilter() error {
@@ -125,9 +139,10 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 	batch, next, filter := t.db.NewIndexedBatch(), *previous, *t.filter.Load()
 	defer batch.Close()
 	next.streamState = state
+	var takedowns []viewstate.LabelTakedown
 	for _, received := range labels {
-		if err := t.putLabel(batch, received, &next); errors.Is(err, errTableFull) {
-			next.streamState, limitErr = streamState{Cursor: previous.Cursor, Refusal: previous.Refusal}, errTableFull
+		if err := t.putLabel(batch, received, &next, &takedowns); errors.Is(err, errTableFull) {
+			next.streamState, limitErr = streamState{Cursor: previous.Cursor, Refusal: previous.Refusal, GapTime: previous.GapTime}, errTableFull
 			break
 		} else if err != nil {
 			return err
@@ -135,6 +150,8 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
 	}
 	encoded, _ := json.Marshal(next) // It has only integers, booleans and a string.
+	t.commitMu.Lock()
+	defer t.commitMu.Unlock()
 	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.Sync)); err != nil {
 		return err
 	}
@@ -143,6 +160,9 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 		t.cache.Invalidate(getSubject(received.getURI()))
 	}
 	t.cacheMu.Unlock()
+	if t.onStored != nil {
+		t.onStored(takedowns)
+	}
 	if t.progress.Store(&next); next.RowCount*filterBytesPerRow > int64(len(filter))*8 {
 		return errors.Join(limitErr, t.buildFilter())
 	}
@@ -150,8 +170,8 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 }
 
 // putLabel stores received unless a later label supersedes it, deletes the rows that it supersedes, and updates the sizes in next.
-// A label for one version supersedes only another for that version.
-func (t *table) putLabel(batch *pebble.Batch, received label, next *progress) error {
+// A label for one version supersedes only another for that version. A takedown that it stores is appended to takedowns.
+func (t *table) putLabel(batch *pebble.Batch, received label, next *progress, takedowns *[]viewstate.LabelTakedown) error {
 	valueKey := formatKey(received.getURI(), received.Get("val").Text())
 	key, version := valueKey, received.getVersion()
 	if version != "" {
@@ -179,6 +199,19 @@ func (t *table) putLabel(batch *pebble.Batch, received label, next *progress) er
 		return errTableFull
 	}
 	next.RowCount, next.ByteCount = next.RowCount+addedRowCount, next.ByteCount+addedBytes
+	if received.isTakedown() {
+		orderTime, err := computeOrderTime(batch, valueKey, received)
+		for _, deletedKey := range deletedKeys {
+			err = errors.Join(err, batch.Delete(formatOrderKey(deletedKey), nil))
+		}
+		if orderTime != received.getTime("cts") {
+			err = errors.Join(err, batch.Set(formatOrderKey(key), binary.BigEndian.AppendUint64(nil, uint64(orderTime)), nil))
+		}
+		if err != nil {
+			return err
+		}
+		*takedowns = append(*takedowns, convertTakedown(received, orderTime))
+	}
 	for _, deletedKey := range deletedKeys {
 		err = errors.Join(err, batch.Delete(deletedKey, nil))
 	}

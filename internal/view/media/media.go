@@ -65,6 +65,9 @@ type Blob struct {
 // AuthorizeFunc returns the URL of the blob's host if its record may be shown and refers to it. Its error is the response.
 type AuthorizeFunc func(r *http.Request, blob Blob) (hostURL string, err error)
 
+// BanFunc reports whether the view has banned the host of an account.
+type BanFunc func(ctx context.Context, did ids.DID) (isBanned bool, err error)
+
 // hostedBlob is a blob that may be shown.
 type hostedBlob struct {
 	Blob
@@ -95,6 +98,7 @@ type Server struct {
 	node      *daemon.Node
 	config    Config
 	authorize AuthorizeFunc
+	isBanned  BanFunc
 	files     *fileStore
 	refusals  *otter.Cache[string, refusal]
 	results   *prometheus.CounterVec
@@ -111,7 +115,7 @@ type Server struct {
 }
 
 // Open registers the routes of package mediaurl.
-func Open(node *daemon.Node, config Config, authorize AuthorizeFunc) (*Server, error) {
+func Open(node *daemon.Node, config Config, authorize AuthorizeFunc, isBanned BanFunc) (*Server, error) {
 	config.CheckInterval = cmp.Or(config.CheckInterval, DefaultCheckInterval)
 	files, err := openFileStore(filepath.Join(node.DataDir, "media"), cmp.Or(config.CacheBytes, DefaultCacheBytes))
 	if err != nil {
@@ -119,7 +123,7 @@ func Open(node *daemon.Node, config Config, authorize AuthorizeFunc) (*Server, e
 	}
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
-		node: node, config: config, authorize: authorize, files: files, jobs: make(map[string]*job),
+		node: node, config: config, authorize: authorize, isBanned: isBanned, files: files, jobs: make(map[string]*job),
 		refusals:    otter.Must(&otter.Options[string, refusal]{MaximumSize: maxRefusals}),
 		results:     metrics.NewCounterVec(prometheus.CounterOpts{Name: "media_requests_total", Help: "Permitted requests for images and videos: hit, miss or failure."}, []string{"result"}),
 		pendingJobs: scheduler.NewBudget(maxPendingJobs), imageDownloads: scheduler.NewBudget(maxImageDownloads), videoDownloads: scheduler.NewBudget(maxVideoDownloads),
@@ -204,11 +208,8 @@ func (s *Server) serveFile(w http.ResponseWriter, r *http.Request, blob hostedBl
 // openFile returns a file from the store, after producing it if necessary.
 func (s *Server) openFile(ctx context.Context, blob hostedBlob, source recipe, variant string) (file *os.File, isHit bool, err error) {
 	name := blob.formatName(variant)
-	file, needsCheck := s.files.openFile(name, s.config.CheckInterval)
-	if file != nil && needsCheck && s.checkWithHost(blob, name) {
-		return nil, false, errors.Join(NewNotFoundError("the account's host no longer serves the blob %s", blob.CID), file.Close())
-	} else if file != nil {
-		return file, true, nil
+	if file, err = s.openCheckedFile(blob, name); file != nil || err != nil {
+		return file, true, err
 	}
 	started, err := s.startJob(blob, source)
 	if err != nil {
@@ -221,11 +222,25 @@ func (s *Server) openFile(ctx context.Context, blob hostedBlob, source recipe, v
 	case <-s.node.Stopping:
 		return nil, false, errStopping
 	}
-	if file, _ = s.files.openFile(name, s.config.CheckInterval); file == nil {
-		return nil, false, cmp.Or(started.err, error(xrpc.Unavailable("the media cache has dropped the file already; --media-cache-bytes is too small")))
+	if file, err = s.openCheckedFile(blob, name); file == nil {
+		return nil, false, cmp.Or(err, started.err, error(xrpc.Unavailable("the media cache has dropped the file already; --media-cache-bytes is too small")))
 	}
 	return file, false, nil
 }
+
+// openCheckedFile returns neither a file nor an error if the store lacks name.
+func (s *Server) openCheckedFile(blob hostedBlob, name string) (*os.File, error) {
+	file, needsCheck := s.files.openFile(name, s.config.CheckInterval)
+	if file != nil && needsCheck {
+		if err := s.checkWithHost(blob); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
+}
+
+// ExpireChecks makes the next request for each cached file check it, as a ban requires.
+func (s *Server) ExpireChecks() { s.files.expireChecks() }
 
 var errStopping = xrpc.Unavailable("the node is stopping")
 
@@ -303,10 +318,15 @@ func (s *Server) runJob(blob hostedBlob, source recipe) (err error) {
 		return err
 	}
 	defer os.RemoveAll(workspace)
+	// A file that is made of the cached original has not been checked more recently than that, and a job can wait for minutes.
+	checkedAt := time.Now()
+	if originalTime, isStored := s.files.getCheckTime(blob.formatName(mediaurl.OriginalFile)); isStored {
+		checkedAt = originalTime
+	}
 	err = source.produce(s.lifetime, blob, workspace)
 	for _, variant := range source.variants {
 		if err == nil {
-			err = s.files.addFile(blob.formatName(variant), filepath.Join(workspace, variant))
+			err = s.files.addFile(blob.formatName(variant), filepath.Join(workspace, variant), checkedAt)
 		}
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {

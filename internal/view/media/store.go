@@ -30,10 +30,11 @@ type fileStore struct {
 	directory     string
 	capacityBytes int64
 
-	mutex     sync.Mutex
-	entries   map[string]*list.Element // By name. Each has a *storedFile.
-	order     list.List                // The most recently used is at the front.
-	usedBytes int64
+	mutex           sync.Mutex
+	entries         map[string]*list.Element // By name. Each has a *storedFile.
+	order           list.List                // The most recently used is at the front.
+	usedBytes       int64
+	checksExpiredAt time.Time
 }
 
 type storedFile struct {
@@ -81,7 +82,7 @@ func (s *fileStore) createWorkspace() (string, error) {
 }
 
 // addFile moves the file at path, in a workspace, into the store. It syncs the file, so that a power failure cannot leave a part of it there.
-func (s *fileStore) addFile(name, path string) error {
+func (s *fileStore) addFile(name, path string, checkedAt time.Time) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func (s *fileStore) addFile(name, path string) error {
 	if err := errors.Join(err, readErr, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	stored := &storedFile{name: name, checksum: checksum, sizeBytes: info.Size(), usedAt: time.Now(), checkedAt: time.Now(), wasIntact: true}
+	stored := &storedFile{name: name, checksum: checksum, sizeBytes: info.Size(), usedAt: time.Now(), checkedAt: checkedAt, wasIntact: true}
 	stored.verifyOnce.Do(func() {})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -153,6 +154,22 @@ func (s *fileStore) removeFile(name string) {
 	s.remove(name)
 }
 
+func (s *fileStore) getCheckTime(name string) (checkedAt time.Time, isStored bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if element := s.entries[name]; element != nil {
+		return element.Value.(*storedFile).checkedAt, true
+	}
+	return time.Time{}, false
+}
+
+// expireChecks invalidates every check up to now.
+func (s *fileStore) expireChecks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.checksExpiredAt = time.Now()
+}
+
 // removeIdleFiles drops those that were last used before limit.
 func (s *fileStore) removeIdleFiles(limit time.Time) {
 	for isIdle := true; isIdle; {
@@ -175,7 +192,7 @@ func (s *fileStore) openFile(name string, checkInterval time.Duration) (file *os
 		return nil, false
 	}
 	stored, now := element.Value.(*storedFile), time.Now()
-	if needsCheck = now.Sub(stored.checkedAt) >= checkInterval; needsCheck {
+	if needsCheck = now.Sub(stored.checkedAt) >= checkInterval || stored.checkedAt.Before(s.checksExpiredAt); needsCheck {
 		stored.checkedAt = now
 	}
 	stored.usedAt = now

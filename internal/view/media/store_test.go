@@ -21,7 +21,7 @@ func addBlockFile(t *testing.T, files *fileStore, name string) {
 	if err := os.WriteFile(path, []byte(name), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := files.addFile(name, path); err != nil {
+	if err := files.addFile(name, path, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 }

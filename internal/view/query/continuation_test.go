@@ -1,10 +1,13 @@
 package query_test
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 )
@@ -87,4 +90,35 @@ func TestAuthorThreadsOmitConversations(t *testing.T) {
 		feed := client.ListAll(getAuthorFeed, "feed", limit, "actor", alice.Handle, "filter", "posts_and_author_threads")
 		expectEqual(t, "feed", querytest.CollectTexts(feed, "post.uri"), expected)
 	}
+}
+
+func TestLargeContinuationsRespectTheSizeOfAPage(t *testing.T) {
+	t.Parallel()
+	const continuationCount, otherCount, maxResponseBytes = 150, 300, 5 << 20
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	root := createPost(alice, "root")
+	for range continuationCount {
+		reply := newReply(root, root)
+		reply["padding"] = strings.Repeat("x", 60_000)
+		alice.Create(bsky.PostCollection, reply)
+	}
+	for range otherCount {
+		bob.Create(bsky.PostCollection, newReply(root, root))
+	}
+	client.Synchronize()
+	var uris []string
+	for params := querytest.NewParams("uri", root, "limit", "300"); ; {
+		var page querytest.JSON // It is too large for the validator of client.
+		if err := (xrpc.Client{HTTP: http.DefaultClient, BaseURL: client.URL}).Query(t.Context(), getPostThread, params, &page.Value); err != nil {
+			t.Fatal(err)
+		} else if size := len(fmt.Sprint(page.Value)); size > maxResponseBytes {
+			t.Errorf("the response has about %d bytes, expected at most %d", size, maxResponseBytes)
+		}
+		uris = append(uris, querytest.CollectTexts(page.Items("thread.replies"), "post.uri")...)
+		if params.Set("cursor", page.Text("cursor")); page.Text("cursor") == "" {
+			break
+		}
+	}
+	expectEqual(t, "numbers of all and of distinct replies", []int{len(uris), len(slices.Compact(slices.Sorted(slices.Values(uris))))}, []int{continuationCount + otherCount, continuationCount + otherCount})
 }

@@ -189,6 +189,8 @@ func (x *exchange) assembleResponse(ctx context.Context) error {
 			err = x.loadUncached(ctx)
 		case errors.Is(err, errMustCallGenerator):
 			err = x.callGenerator(ctx)
+		case err == nil:
+			return x.trackListOwners(ctx)
 		default:
 			return err
 		}
@@ -272,6 +274,10 @@ func (x *exchange) waitIfWithheld(err error) error {
 func (x *exchange) runHandler() error {
 	if x.endpoint.Viewer == endpoint.ViewerRequired {
 		if err := x.call.RequireViewer(); err != nil {
+			return err
+		}
+	} else if did := x.call.Viewer(); did != "" {
+		if err := endpoint.CheckViewer(x.call.Reader.Actor(did)); err != nil {
 			return err
 		}
 	}

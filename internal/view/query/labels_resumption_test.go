@@ -76,7 +76,8 @@ func TestLabelWithACIDAppliesToThatVersionOnly(t *testing.T) {
 	first, second := alice.NewWrite(bsky.PostCollection, object{"text": "first"}), alice.NewWrite(bsky.PostCollection, object{"text": "second"})
 	second.Path = first.Path
 	post, profile := alice.FormatURI(first.Path), putSelfRecord(alice, bsky.ProfileCollection, object{"displayName": "Alice"})
-	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	_, client := startLabelingNode(t, network, &labels.Config{Labelers: []ids.DID{labeler.DID}})
+	client = client.WithHeader(labels.AcceptHeader, string(labeler.DID)+";redact")
 	selectVersion := func(write querytest.Write) object { return object{"cid": cid.SumCBOR(write.Value).String()} }
 	putVersion := func(write querytest.Write) {
 		alice.Commit(write)

@@ -125,7 +125,7 @@ func TestRedactionHidesWhatALabelerHasTakenDown(t *testing.T) {
 	t.Run("chosen labeler", func(t *testing.T) { checkRedaction(t, false) })
 }
 
-// checkRedaction runs a query node alone. Without indexers that apply a default labeler's takedowns, it can still read unredacted.
+// checkRedaction runs a query node alone, whose partitions lack the takedowns. No header lifts those of a default labeler.
 func checkRedaction(t *testing.T, isDefault bool) {
 	t.Parallel()
 	network, labeler := querytest.NewNetwork(t, 2, bsky.Indexes()), labeltest.Start(t)
@@ -168,6 +168,9 @@ func checkRedaction(t *testing.T, isDefault bool) {
 		{"app.bsky.notification.listNotifications", "notifications", nil, 0, 5},
 	} {
 		counts := []int{len(client.Get(read.nsid, read.params...).Items(read.path)), len(unredacted.Get(read.nsid, read.params...).Items(read.path))}
+		if isDefault {
+			read.totalCount = read.redactedCount
+		}
 		expectEqual(t, read.nsid+" with and without redaction", counts, []int{read.redactedCount, read.totalCount})
 	}
 	client.ExpectError(400, "AccountTakedown", getProfile, "actor", "bob.test")
@@ -179,7 +182,9 @@ func checkRedaction(t *testing.T, isDefault bool) {
 		"follows.1.handle": "handle.invalid", "follows.1.displayName": "", "follows.1.labels.0.val": "!suspend",
 	})
 	expectFields(t, client.Get(getRepoStatus, "did", string(bob.DID)).JSON, map[string]string{"active": "true", "rev": bob.Rev.String()})
-	waitForLabels(unredacted, reply, "!takedown")
+	if !isDefault {
+		waitForLabels(unredacted, reply, "!takedown")
+	}
 
 	labeler.Publish(labeler.SignLabel(reply, "!takedown", object{"neg": true}), labeler.SignLabel(reply, "restored"))
 	waitForLabels(client, reply, "restored")
@@ -287,8 +292,8 @@ func TestLabelLimits(t *testing.T) {
 		labeler.Publish(labeler.SignLabel(post, "value-"+strconv.Itoa(index)))
 	}
 	labeler.Publish(labeler.SignLabel(post, "!takedown"))
-	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
-	expectEqual(t, "redacted posts", len(client.Get(getPosts, "uris", post).Items("posts")), 0)
+	_, client := startLabelingNode(t, network, &labels.Config{Labelers: []ids.DID{labeler.DID}})
+	expectEqual(t, "redacted posts", len(client.WithHeader(labels.AcceptHeader, string(labeler.DID)+";redact").Get(getPosts, "uris", post).Items("posts")), 0)
 	expectEqual(t, "labels in a view", len(client.WithHeader(labels.AcceptHeader, string(labeler.DID)).Get(getPosts, "uris", post).Items("posts.0.labels")), 50)
 	patterns := slices.Repeat([]string{"uriPatterns", post}, 250)
 	expectEqual(t, "stored labels", len(client.ListAll(queryLabels, "labels", 250, patterns...)), 601)

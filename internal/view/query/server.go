@@ -17,6 +17,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/maypok86/otter/v2"
+
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/sync/identity"
@@ -80,6 +83,9 @@ type Server struct {
 	labels     *labels.Set
 	generators *feedgen.Client
 
+	// ownerRequests is nil in a full view.
+	ownerRequests *otter.Cache[ids.DID, ownerRequest]
+
 	indexNames []string
 	isWarm     atomic.Bool
 
@@ -121,6 +127,9 @@ func Open(node *daemon.Node, config Config) (*Server, error) {
 		metrics: newMetrics(node.Metrics),
 		limits:  newLimits(node, config.CacheBytes),
 		encoder: sharedgzip.NewEncoder(segmentCacheBytes),
+	}
+	if config.Collections.IsPartial() {
+		s.ownerRequests = newOwnerRequests()
 	}
 	for _, index := range config.Apps.Indexes() {
 		s.indexNames = append(s.indexNames, index.Name)

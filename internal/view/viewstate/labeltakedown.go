@@ -3,12 +3,16 @@ package viewstate
 import (
 	"context"
 	"slices"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
 // MaxLabelTakedowns is the largest number of LabelTakedown values in one update, and of subjects in one page.
 const MaxLabelTakedowns = 200
+
+// LabelerClaimDuration is how long a call of ClaimLabelers holds.
+const LabelerClaimDuration = 3 * time.Second
 
 // LabelState says whether a LabelTakedown is in force.
 type LabelState uint8
@@ -30,7 +34,8 @@ type LabelTakedown struct {
 	Value   string  `json:"value"`
 	// Version, if set, is the CID of the only version of the record that it applies to.
 	Version string `json:"version,omitempty"`
-	// CreatedAt and ExpiresAt are in Unix microseconds. A partition does not act on the latter, which is zero if there is none.
+	// CreatedAt follows that of each label that this one replaces. It and ExpiresAt are in Unix microseconds.
+	// A partition does not act on the latter, which is zero if there is none.
 	CreatedAt int64      `json:"createdAt"`
 	ExpiresAt int64      `json:"expiresAt,omitempty"`
 	State     LabelState `json:"state,omitempty"`
@@ -66,6 +71,8 @@ type LabelTakedownStore interface {
 	// UpdateLabelTakedowns returns once the updates, if there are any, are durable and in the feed.
 	// Another store ID than before means that the partition may lack earlier updates.
 	UpdateLabelTakedowns(ctx context.Context, updates []LabelTakedown) (storeID string, err error)
+	// ClaimLabelers makes the partition refuse to withdraw the takedowns of labelers, for LabelerClaimDuration.
+	ClaimLabelers(ctx context.Context, labelers []ids.DID) (storeID string, err error)
 	// ListLabelTakedowns returns the page at cursor, which is empty for the first.
 	ListLabelTakedowns(ctx context.Context, cursor string) (LabelTakedownPage, error)
 }

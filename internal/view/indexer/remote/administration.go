@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -47,6 +48,11 @@ func (p *Partition) UpdateHost(ctx context.Context, update hostpolicy.Update) (h
 // UpdateLabelTakedowns implements viewstate.LabelTakedownStore.
 func (p *Partition) UpdateLabelTakedowns(ctx context.Context, updates []viewstate.LabelTakedown) (storeID string, err error) {
 	return callProcedure[string](ctx, p, UpdateLabelTakedownsNSID, append([]viewstate.LabelTakedown{}, updates...))
+}
+
+// ClaimLabelers implements viewstate.LabelTakedownStore.
+func (p *Partition) ClaimLabelers(ctx context.Context, labelers []ids.DID) (storeID string, err error) {
+	return callProcedure[string](ctx, p, ClaimLabelersNSID, labelers)
 }
 
 // ListLabelTakedowns implements viewstate.LabelTakedownStore.

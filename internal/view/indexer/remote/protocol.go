@@ -37,6 +37,7 @@ const (
 	UpdateTakedownNSID       = "social.mumble.indexer.updateTakedown"
 	ListTakedownsNSID        = "social.mumble.indexer.listTakedowns"
 	UpdateLabelTakedownsNSID = "social.mumble.indexer.updateLabelTakedowns"
+	ClaimLabelersNSID        = "social.mumble.indexer.claimLabelers"
 	ListLabelTakedownsNSID   = "social.mumble.indexer.listLabelTakedowns"
 	FindTakedownsNSID        = "social.mumble.indexer.findTakedowns"
 	UpdateHostNSID           = "social.mumble.indexer.updateHost"

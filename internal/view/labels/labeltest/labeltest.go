@@ -42,6 +42,7 @@ type Labeler struct {
 	isDown               bool
 	isStalled            bool
 	acceptsFutureCursors bool
+	queriedLabels        []any // Nil before ServeQueries.
 	// connectionCursors is nil before WaitForFutureCursors.
 	connectionCursors map[net.Conn]int
 	// These describe LimitSubscriptions.
@@ -72,6 +73,8 @@ func (l *Labeler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			"verificationMethod": []object{{"id": l.DID + "#atproto_label", "type": "Multikey", "publicKeyMultibase": cmp.Or(l.formerKey, l.key.Public().Multibase())}},
 			"service":            []object{{"id": "#atproto_labeler", "type": "AtprotoLabeler", "serviceEndpoint": l.server.URL}},
 		})
+	} else if r.URL.Path == "/xrpc/com.atproto.label.queryLabels" && l.queriedLabels != nil {
+		_ = json.NewEncoder(w).Encode(object{"labels": l.queriedLabels})
 	} else if time.Since(l.lastAcceptedAt) < l.minInterval || l.maxOpenCount > 0 && l.openCount >= l.maxOpenCount {
 		w.WriteHeader(http.StatusTooManyRequests)
 	} else if connection, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
@@ -167,6 +170,13 @@ func (l *Labeler) ReportOutdatedCursor() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.broadcastFrame(l.encode(object{"op": 1, "t": "#info"}, object{"name": "OutdatedCursor"}))
+}
+
+// ServeQueries makes labels the answer to every call of queryLabels.
+func (l *Labeler) ServeQueries(labels ...any) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queriedLabels = append([]any{}, labels...)
 }
 
 // RotateKey replaces the key in the DID document.

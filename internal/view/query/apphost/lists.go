@@ -21,6 +21,7 @@ var (
 // listScan iterates over the union of lists.
 type listScan struct {
 	merger      cache.Merger
+	lists       []app.List
 	order       order
 	minSortTime int64
 }
@@ -53,7 +54,7 @@ func (r *reader) getListOrder(list app.List) order {
 
 // startScan returns a scan of the items of lists that follow the cursor after.
 func (r *reader) startScan(lists []app.List, after viewstate.Position) *listScan {
-	scan, isAdded := new(listScan), make(map[app.List]bool, len(lists))
+	scan, isAdded := &listScan{lists: lists}, make(map[app.List]bool, len(lists))
 	if len(lists) > 0 {
 		var maxSortTime int64
 		scan.order = r.getListOrder(lists[0])
@@ -110,7 +111,7 @@ func (r *reader) visitItems(scan *listScan, limit int, visit func(*cache.Item) b
 		// A record that is in several lists of one index has the same position in each.
 		isRepeated := item.URI() == previousURI
 		previousURI = item.URI()
-		return !isRepeated && visit(item)
+		return !isRepeated && r.isFollowListed(scan.lists, item) && visit(item)
 	})
 }
 
@@ -219,6 +220,9 @@ func (r *reader) Count(list app.List) int {
 		return 0
 	}
 	r.call.Reader.NoteUseOfAllAccounts() // An app can select its items by a count.
+	if list.Index == followersIndex {
+		return int(r.countFollowers(list.Key))
+	}
 	return int(r.call.Reader.Count(index.id, list.Key))
 }
 
@@ -231,10 +235,10 @@ func (r *reader) Lookup(list app.List, didText string) string {
 		return ""
 	}
 	did, err := ids.ParseDID(didText)
-	if err != nil || !r.isShown(did) {
+	if err != nil || !r.isShown(did) || list.Index == followersIndex && !r.isFollowerListed(list.Key, did) {
 		return ""
 	}
-	if path := r.call.Reader.Lookup(index.id, list.Key, did); path != "" {
+	if path := r.call.Reader.Lookup(index.id, list.Key, did); path != "" && (r.isRanking || !r.call.Labels.IsRedacted(bsky.FormatURI(did, path))) {
 		return bsky.FormatURI(did, path)
 	}
 	return ""

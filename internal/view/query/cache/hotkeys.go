@@ -40,6 +40,8 @@ func describeCell(value cell) HotKey {
 		return HotKey{Role: selectRole(c.bySource, roleSourceCount, roleCount), Index: c.index, Subject: c.subject}
 	case *edgeSet:
 		return HotKey{Role: selectRole(!c.inbound, roleOutbound, roleInbound), Index: c.index, Subject: string(c.owner)}
+	case *subjectPage: // Its key has a revision, which a later start may not have.
+		return HotKey{Role: roleActor, Subject: string(c.did)}
 	}
 	lookup := value.(*lookupCell)
 	return HotKey{Role: roleLookup, Index: lookup.index, Subject: lookup.key, Source: lookup.source}

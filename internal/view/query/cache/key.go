@@ -50,6 +50,7 @@ const (
 	roleInbound
 	roleOutbound
 	roleLookup
+	roleSubjectPage
 )
 
 // derive returns the key of the cell that has the given role for k in index.

@@ -20,6 +20,7 @@ const (
 	kindCount
 	kindEdges
 	kindLookup
+	kindSubjectPage
 )
 
 type cellType struct {
@@ -30,6 +31,7 @@ type cellType struct {
 var cellTypes = [...]cellType{
 	kindActor: newCellType[Actor](), kindHandle: newCellType[handleCell](), kindPost: newCellType[Post](), kindRecord: newCellType[Record](),
 	kindList: newCellType[List](), kindCount: newCellType[countCell](), kindEdges: newCellType[edgeSet](), kindLookup: newCellType[lookupCell](),
+	kindSubjectPage: newCellType[subjectPage](),
 }
 
 func newCellType[T any]() cellType {

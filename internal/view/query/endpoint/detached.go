@@ -27,8 +27,10 @@ func (t *threadWalker) visitDetached(anchor *hydrate.Post, depth int, visit func
 	merger.AddList(t.Reader.List(bsky.IndexNestedReplies, anchor.URI))
 	return t.VisitItems(&merger, t.replyPage.nested.limit, func(item *cache.Item) bool {
 		if parent := t.ResolveURI(item.Value()); parent.State == hydrate.PostNotFound || parent.State == hydrate.PostUnavailable {
-			if reply := t.HideIfBlockedFrom(t.ResolvePost(item.Post()), anchor); reply.State == hydrate.PostVisible && !t.isRefused(&reply) && !t.IsHiddenReply(&reply) {
-				visit(parent, reply)
+			// A parent that is only hidden can be in another thread, so both gates apply.
+			reply := t.HideIfBlockedFrom(t.ResolvePost(item.Post()), anchor)
+			if reply.State == hydrate.PostVisible && !t.ViolatesGate(t.gate, reply.URI) && !t.ViolatesThreadgate(&reply) && !t.IsHiddenReply(&reply) {
+				visit(parent, t.addToThread(reply))
 			}
 		}
 		return true

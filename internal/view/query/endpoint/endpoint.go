@@ -110,14 +110,15 @@ func (c *Call) RequireViewer() error {
 	if c.Viewer() == "" {
 		return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "this read requires a service token whose audience is this view")
 	}
-	switch viewer := c.ReportDID(c.Viewer()); {
-	case viewer == nil:
-	case viewer.IsUnknown():
-		return &WithheldError{DID: c.Viewer(), IsUnconfirmed: viewer.IsUnconfirmed}
-	case viewer.Found && !viewer.Account.Active:
+	return CheckViewer(c.ReportDID(c.Viewer()))
+}
+
+// CheckViewer fails unless the blocks and follows of viewer, which is nil on a miss, are in the indexes.
+func CheckViewer(viewer *cache.Actor) error {
+	if viewer != nil && !viewer.IsUnknown() && viewer.Found && !viewer.Account.Active {
 		return newHiddenAccountError(&viewer.Account)
 	}
-	return nil
+	return CheckWithheld(viewer)
 }
 
 // CheckRequirements returns an error if the handler's output may be wrong, because it lacked records that it needed.

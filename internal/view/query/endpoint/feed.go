@@ -125,12 +125,12 @@ func (c *Call) isInOwnThread(item *cache.Item) bool {
 		if link == nil {
 			break
 		}
-		if isOwn := getAuthor(link.URI) == item.Source(); !isOwn || link.URI == post.RootURI() {
-			return isOwn
+		if getAuthor(link.URI) != item.Source() {
+			return false
 		}
 		post = c.ResolveLink(link)
 	}
-	return true
+	return post.State == hydrate.PostVisible || post.State == hydrate.PostMissed
 }
 
 // appendPinnedPost puts the actor's own pinned post before the first page, and returns its URI, so

@@ -115,10 +115,11 @@ func getKnownFollowers(c *Call) error {
 		},
 		findAccount: func(subject *cache.Actor, item *cache.Item) ids.DID {
 			did := ids.DID(item.Value())
-			if c.Reader.Lookup(bsky.IndexFollows, string(subject.Account.DID), did) == "" || c.MayBlock(subject, did) {
+			path := c.Reader.Lookup(bsky.IndexFollows, string(subject.Account.DID), did)
+			if path == "" || c.MayBlock(subject, did) {
 				return ""
 			}
-			if follower := c.Reader.Actor(did); follower != nil && (!c.IsShown(follower) || c.HasBlock(follower)) {
+			if follower := c.Reader.Actor(did); follower != nil && !c.IsRecordShown(follower, bsky.FormatURI(did, path)) {
 				return ""
 			}
 			return did
@@ -139,7 +140,7 @@ func getBlocks(c *Call) error {
 
 // isSourceListed reports whether the viewer may see item, which source wrote.
 func (c *Call) isSourceListed(item *cache.Item, source *cache.Actor) bool {
-	return c.IsShown(source) && !c.HasBlock(source) && !c.Labels.IsRedacted(item.URI())
+	return c.IsRecordShown(source, item.URI())
 }
 
 // isSubjectListed reports whether the viewer may see item, whose value is a DID. A block does not hide the

@@ -69,6 +69,10 @@ func getSuggestedFollowsByActor(c *Call) error {
 	if err != nil {
 		return err
 	}
+	var candidates []ids.DID
+	if !c.HasBlock(actor) { // The suggestions would reveal the actor's follows.
+		candidates = c.listFollowedDIDs(actor.Account.DID, suggestionSourceCount)
+	}
 	c.Append(`{"suggestions":[`)
-	return c.finishSuggestions(c.listFollowedDIDs(actor.Account.DID, suggestionSourceCount), 10)
+	return c.finishSuggestions(candidates, 10)
 }

@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/hydrate"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -44,15 +45,17 @@ type threadWalker struct {
 func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) threadWalker {
 	walker := threadWalker{Call: c, anchor: anchor.Content, anchorURI: anchor.URI, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies), continuationBudget: maxNestedContinuations}
 	if anchor.State == hydrate.PostVisible {
+		walker.gate = c.TraceThreadgate(anchor)
+		anchor.SetThreadgate(walker.gate)
 		c.NoteUnknownThreadgates(anchor)
-		walker.gate = c.FindThreadgate(anchor)
 	}
 	return walker
 }
 
-// isRefused reports whether a threadgate refuses a visible post below the anchor.
-func (t *threadWalker) isRefused(reply *hydrate.Post) bool {
-	return t.ViolatesGate(t.gate, reply.URI) || t.ViolatesThreadgate(reply)
+// addToThread returns a post that a chain of parents connects with the anchor, and that therefore has the anchor's gate.
+func (t *threadWalker) addToThread(post hydrate.Post) hydrate.Post {
+	post.SetThreadgate(t.gate)
+	return post
 }
 
 // resolveAnchor returns the post that the parameter name requests, unless it is missed.
@@ -81,7 +84,7 @@ func (c *Call) resolveAnchor(name string, depth int) (hydrate.Post, error) {
 // It stops before an unavailable post, and at a cycle, which updating a post can create.
 func (t *threadWalker) listAncestors(post hydrate.Post, height int) (ancestors []hydrate.Post) {
 	for len(ancestors) < height && post.State == hydrate.PostVisible && post.ParentLink() != nil {
-		post = t.HideIfBlockedFrom(t.HideIfRefused(t.ResolveLink(post.ParentLink())), &post)
+		post = t.HideIfBlockedFrom(t.HideIfRefused(t.addToThread(t.ResolveLink(post.ParentLink()))), &post)
 		if post.State == hydrate.PostUnavailable || post.URI == t.anchorURI || slices.ContainsFunc(ancestors, func(other hydrate.Post) bool { return other.URI == post.URI }) {
 			break
 		}
@@ -123,8 +126,8 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 	}
 	replyPage.limit -= len(continuations)
 	visitItem := func(item *cache.Item) bool {
-		reply := t.ResolvePost(item.Post())
-		isShown := reply.State == hydrate.PostVisible && reply.URI != t.anchorURI && !t.isRefused(&reply) && visit(t.HideIfBlockedFrom(reply, post))
+		reply := t.addToThread(t.ResolvePost(item.Post()))
+		isShown := reply.State == hydrate.PostVisible && reply.URI != t.anchorURI && !t.ViolatesGate(t.gate, reply.URI) && visit(t.HideIfBlockedFrom(reply, post))
 		// Hidden replies count toward a nested page, which bounds the work of the whole thread.
 		return isShown || reply.State == hydrate.PostMissed || isNested
 	}
@@ -142,8 +145,16 @@ func (t *threadWalker) visitReplies(post *hydrate.Post, visit func(hydrate.Post)
 			return (isNested || !t.replyPage.hasServed(item, post.Author.Account.DID)) && visitItem(item)
 		})
 	}
+	var lastContinuation viewstate.Position
 	for _, item := range continuations {
+		if t.isPageFull() {
+			if !isNested {
+				t.replyPage.lastContinuation = lastContinuation // Later pages have the others.
+			}
+			break
+		}
 		visitItem(item)
+		lastContinuation = item.Position()
 	}
 	return last, isListed
 }

@@ -3,6 +3,7 @@ package hydrate
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -18,6 +19,7 @@ const (
 	// maxThirdPartyBlockedLists is the number of an account's newest list blocks that apply to other viewers.
 	// A thread checks them for each reply.
 	maxThirdPartyBlockedLists = 20
+	maxAbsentListOwners       = 100
 )
 
 type listBlockKey struct {
@@ -158,7 +160,7 @@ func (b *Builder) checkModerationList(uri string, member ids.DID) (hasMember boo
 
 // findListWithMember returns the record of the list at uri if it has member, and otherwise nil. The list of
 // an account that is withheld after a change of its key or host still applies, as it was last verified.
-// That of an inactive account applies only to its own gates. gateAuthor may be empty.
+// That of an inactive or redacted account applies only to its own gates. gateAuthor may be empty.
 func (b *Builder) findListWithMember(uri string, member, gateAuthor ids.DID) *cache.Record {
 	list := b.findStoredListWithMember(uri, member, gateAuthor)
 	if list != nil && b.findUnconfirmedOwner(uri) != nil {
@@ -171,11 +173,14 @@ func (b *Builder) findListWithMember(uri string, member, gateAuthor ids.DID) *ca
 // The list of an owner that the view has never fetched has no members, and marks the response.
 func (b *Builder) findUnconfirmedOwner(uri string) *cache.Actor {
 	ownerDID, _ := bsky.SplitURI(uri)
-	if owner := b.Reader.Actor(ownerDID); owner != nil && owner.IsUnconfirmed {
-		if owner.Found || b.Reader.HasUnknownAccounts() {
-			return owner
-		}
+	switch owner := b.Reader.Actor(ownerDID); {
+	case owner == nil:
+	case owner.IsUnconfirmed && (owner.Found || b.Reader.HasUnknownAccounts()):
+		return owner
+	case owner.IsUnconfirmed:
 		b.OmitsRecords = true
+	case !owner.Found && len(b.AbsentListOwners) < maxAbsentListOwners && !slices.Contains(b.AbsentListOwners, ownerDID):
+		b.AbsentListOwners = append(b.AbsentListOwners, ids.DID(strings.Clone(string(ownerDID))))
 	}
 	return nil
 }
@@ -188,10 +193,10 @@ func (b *Builder) findStoredListWithMember(uri string, member, gateAuthor ids.DI
 		return nil
 	}
 	list, owner := b.Reader.Record(uri), b.Reader.Actor(ownerDID)
-	if list == nil || !list.Found || owner == nil || !owner.Account.Active && ownerDID != gateAuthor {
+	if list == nil || !list.Found || owner == nil || ownerDID != gateAuthor && (!owner.Account.Active || b.Labels.IsRedacted(string(ownerDID))) {
 		return nil
 	}
-	if b.Labels != nil && slices.ContainsFunc([]string{string(ownerDID), uri, bsky.FormatURI(ownerDID, path)}, b.Labels.IsRedacted) {
+	if b.Labels != nil && slices.ContainsFunc([]string{uri, bsky.FormatURI(ownerDID, path)}, b.Labels.IsRedacted) {
 		return nil
 	}
 	return list

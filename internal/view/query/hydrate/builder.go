@@ -35,6 +35,8 @@ type Builder struct {
 	HasPartialTotals bool
 	// MissingAccount is an account that IsUnknown, and without whose records the response would be wrong.
 	MissingAccount *cache.Actor
+	// AbsentListOwners has up to maxAbsentListOwners accounts that the view does not store, and whose lists were taken for empty.
+	AbsentListOwners []ids.DID
 	// HasTooManyListBlocks reports that the viewer's blocks cannot be evaluated.
 	HasTooManyListBlocks bool
 	viewer               viewer

@@ -45,14 +45,17 @@ func (b *Builder) MayBlock(blocker *cache.Actor, did ids.DID) bool {
 	return isBlocked || !isKnown
 }
 
-// appendFollowersCount marks the response if the count may include accounts that actor blocks.
 func (b *Builder) appendFollowersCount(actor *cache.Actor) {
-	did := actor.Account.DID
-	count, isKnown := b.Reader.OptionalCount(bsky.IndexFollows, string(did))
-	if !isKnown {
+	if count, isKnown := b.Reader.OptionalCount(bsky.IndexFollows, string(actor.Account.DID)); isKnown {
+		b.AppendInt(`,"followersCount":`, b.SubtractBlockedFollowers(actor, count))
+	} else {
 		b.IsIncomplete = true
-		return
 	}
+}
+
+// SubtractBlockedFollowers takes the number of follows of actor. It marks the response if the result may include accounts that actor blocks.
+func (b *Builder) SubtractBlockedFollowers(actor *cache.Actor, count int64) int64 {
+	did := actor.Account.DID
 	if hasBlocks := !b.RequestBlocks(did).IsEmpty() || actor.ListBlockCount > 0; hasBlocks && count > 0 {
 		for candidate := range b.listBlockCandidates(actor, count) {
 			if b.Reader.Lookup(bsky.IndexFollows, string(did), candidate) == "" {
@@ -65,7 +68,7 @@ func (b *Builder) appendFollowersCount(actor *cache.Actor) {
 			}
 		}
 	}
-	b.AppendInt(`,"followersCount":`, count)
+	return count
 }
 
 // listBlockCandidates returns a set that includes the followers that actor blocks, unless it marks the response.

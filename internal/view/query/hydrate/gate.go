@@ -58,43 +58,11 @@ func (b *Builder) findGate(collection, uri string, author *cache.Actor) *Gate {
 	return nil
 }
 
-// FindThreadgate returns the gate of the thread that a visible post is in, or nil.
-func (b *Builder) FindThreadgate(post *Post) *Gate {
-	if post.ParentLink() != nil {
-		return b.findRootGate(post.Content.Links)
-	}
-	return b.findThreadgateOf(post.URI, post.Author)
-}
-
-func (b *Builder) findRootGate(links *cache.Links) *Gate {
-	return b.findThreadgateOf(links.Root.URI, b.Reader.RootAuthor(links))
-}
-
 func (b *Builder) findThreadgateOf(rootURI string, author *cache.Actor) *Gate {
 	if b.lastThreadgate == nil || b.lastThreadgate.postURI != rootURI {
 		b.lastThreadgate = b.findGate(bsky.ThreadgateCollection, rootURI, author)
 	}
 	return b.lastThreadgate
-}
-
-// findReplyGate returns the gate of the thread in which a visible reply is listed, or nil. That is the
-// thread of its parent, whichever root the reply names, and so is unknown if the parent is.
-func (b *Builder) findReplyGate(reply *Post) *Gate {
-	link := reply.ParentLink()
-	if link == nil {
-		return nil
-	}
-	parent := b.Reader.PartialPost(&link.Ref, link.URI)
-	switch {
-	case parent == nil || !parent.Found:
-		if author := b.Reader.LinkAuthor(link); author != nil && isNeverFetched(author) {
-			return newUnknownGate(link.URI, author)
-		}
-		return b.FindThreadgate(reply)
-	case parent.Links != nil && parent.Links.Parent.URI != "":
-		return b.findRootGate(parent.Links)
-	}
-	return b.findThreadgateOf(link.URI, b.Reader.Author(parent))
 }
 
 // NoteUnknownThreadgates marks the response if a gate of a visible post, or of the replies to it, is unknown. Such a gate refuses every reply.
@@ -114,9 +82,37 @@ func (b *Builder) isAllowed(gate *Gate, did ids.DID) bool {
 			return true
 		}
 	}
-	return (gate.AllowsFollowers && b.Reader.Lookup(bsky.IndexFollows, string(gate.record.DID), did) != "" && !b.MayBlock(gate.author, did)) ||
+	return (gate.AllowsFollowers && b.Reader.Lookup(bsky.IndexFollows, string(gate.record.DID), did) != "" && !b.mayAuthorBlock(gate, did)) ||
 		(gate.AllowsFollowed && b.Reader.Lookup(bsky.IndexFollows, string(did), gate.record.DID) != "") ||
 		slices.ContainsFunc(gate.AllowedLists, func(uri string) bool { return b.findListWithMember(uri, did, gate.record.DID) != nil })
+}
+
+// mayAuthorBlock is MayBlock for the author of gate. The blocks of one that is not visible apply as they are stored.
+func (b *Builder) mayAuthorBlock(gate *Gate, did ids.DID) bool {
+	if gate.author.Visible {
+		return b.MayBlock(gate.author, did)
+	}
+	blockPages, hasAllBlocks := b.Reader.ListStoredSubjects(gate.author, bsky.BlockCollection)
+	listPages, hasAllLists := b.Reader.ListStoredSubjects(gate.author, bsky.ListBlockCollection)
+	for _, page := range blockPages {
+		if _, isBlocked := slices.BinarySearch(page, string(did)); isBlocked {
+			return true
+		}
+	}
+	lists := slices.Concat(listPages...)
+	isKnown := hasAllBlocks && hasAllLists && len(lists) <= MaxBlockedLists
+	for _, uri := range lists[:min(len(lists), MaxBlockedLists)] {
+		if !bsky.IsURIIn(bsky.ListCollection, uri) {
+			continue
+		}
+		if b.findUnconfirmedOwner(uri) != nil {
+			isKnown = false
+		} else if list := b.findStoredListWithMember(uri, did, gate.record.DID); list != nil && bsky.IsModerationList(list.Value) {
+			return true
+		}
+	}
+	b.OmitsRecords = b.OmitsRecords || !isKnown
+	return !isKnown
 }
 
 // ViolatesGate reports whether gate, which may be nil, refuses the post at uri.
@@ -188,19 +184,23 @@ func (b *Builder) CountReplies(post *Post) (count int64, isExact bool) {
 	return count, true
 }
 
-// AppendThreadgate appends the member "threadgate", unless gate is nil or its author is not visible.
+// AppendThreadgate appends the member "threadgate", unless gate is nil or the viewer may not see it.
 func (b *Builder) AppendThreadgate(gate *Gate) {
 	if gate == nil || !gate.author.Visible {
 		return
 	}
-	b.AppendIdentifier(`,"threadgate":{"uri":`, bsky.FormatURI(gate.record.DID, gate.record.Path))
+	uri := bsky.FormatURI(gate.record.DID, gate.record.Path)
+	if !b.IsRecordShown(gate.author, uri) {
+		return
+	}
+	b.AppendIdentifier(`,"threadgate":{"uri":`, uri)
 	b.AppendIdentifier(`,"cid":`, gate.record.CID.String())
 	b.Body = render.AppendRecordValue(append(b.Body, `,"record":`...), gate.record.Value)
 	b.Append(`,"lists":[`)
 	for _, uri := range gate.AllowedLists {
-		if list, hasView := b.resolveRecord(uri); hasView {
+		if list := b.FindNestedRecord(bsky.ListCollection, uri); list != nil {
 			b.AppendSeparator()
-			b.appendListViewBasic(&list)
+			b.appendListViewBasic(list)
 		}
 	}
 	b.Append("]}")

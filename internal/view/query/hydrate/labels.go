@@ -35,6 +35,12 @@ func (b *Builder) IsShown(actor *cache.Actor) bool {
 	return b.Labels == nil || !b.Labels.IsRedacted(string(actor.Account.DID))
 }
 
+// IsRecordShown is the decision whether the viewer may see the existing record at uri, which author wrote, in a list or inside
+// another view. ResolvePost makes the same one, and also says why not.
+func (b *Builder) IsRecordShown(author *cache.Actor, uri string) bool {
+	return b.IsShown(author) && !b.HasBlock(author) && !b.Labels.IsRedacted(uri)
+}
+
 // FindRecord finds the record at uri, which must be accepted by bsky.IsRecordURI. isShown is false on
 // a miss, and if the record is absent or redacted or its author is not shown.
 func (b *Builder) FindRecord(uri string) (record Record, isShown bool) {

@@ -43,11 +43,15 @@ func (b *Builder) AppendStarterPackView(pack *Record) {
 	b.Append(`,"feeds":[`)
 	feedCount := 0
 	for feed := range dagcbor.Value(pack.Content.Value).Get("feeds").Items() {
-		if feedCount++; feedCount <= maxPackFeeds {
-			b.AppendRecordViewOf(bsky.GeneratorCollection, feed.Get("uri").Text())
+		if feedCount++; feedCount > maxPackFeeds {
+			break
+		}
+		if record := b.FindNestedRecord(bsky.GeneratorCollection, feed.Get("uri").Text()); record != nil {
+			b.AppendSeparator()
+			b.AppendRecordView(record)
 		}
 	}
-	if list := b.FindRecordOf(bsky.ListCollection, pack.GetListURI()); list != nil {
+	if list := b.FindNestedRecord(bsky.ListCollection, pack.GetListURI()); list != nil {
 		b.Append(`],"list":`)
 		b.appendListViewBasic(list)
 		b.Append(`,"listItemsSample":[`)
@@ -58,7 +62,7 @@ func (b *Builder) AppendStarterPackView(pack *Record) {
 
 func (b *Builder) appendListSample(uri string) {
 	for _, item := range b.takeItems(b.Reader.List(bsky.IndexListItems, bsky.GetListKey(uri)), maxPackSample) {
-		if member := b.Reader.Actor(ids.DID(item.Value())); member != nil && b.IsShown(member) && !b.HasBlock(member) && !b.Labels.IsRedacted(item.URI()) {
+		if member := b.Reader.Actor(ids.DID(item.Value())); member != nil && b.IsRecordShown(member, item.URI()) {
 			b.AppendListItem(item.URI(), member.Account.DID)
 		}
 	}

@@ -27,11 +27,14 @@ const (
 
 // Post is a post as the viewer sees it. Content and Author are set if it is blocked or visible.
 type Post struct {
-	State   PostState
-	URI     string
-	Content *cache.Post
-	Author  *cache.Actor
-	ref     *cache.Ref
+	State PostState
+	// hasThreadgate means that SetThreadgate has set threadgate.
+	hasThreadgate bool
+	threadgate    *Gate
+	URI           string
+	Content       *cache.Post
+	Author        *cache.Actor
+	ref           *cache.Ref
 }
 
 // ResolvePost finds the post at uri, whose reference is ref.
@@ -259,7 +262,7 @@ func (b *Builder) AppendFeedItem(item *cache.Item) bool {
 		if reposter = b.Reader.Source(item); reposter == nil {
 			return true
 		}
-		if !b.IsShown(reposter) || b.HasBlock(reposter) || b.Labels.IsRedacted(item.URI()) {
+		if !b.IsRecordShown(reposter, item.URI()) {
 			return false
 		}
 	}
@@ -290,13 +293,19 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	b.Append(`{"post":{`)
 	b.appendPostMembers(post)
 	parentLink := post.ParentLink()
-	if parentLink == nil || b.ViolatesThreadgate(post) {
+	if parentLink == nil {
 		return
 	}
-	parent, rootLink := b.HideIfBlockedFrom(b.ResolveLink(parentLink), post), &post.Content.Links.Root
+	gate := b.findReplyGate(post)
+	if b.ViolatesGate(gate, post.URI) {
+		return
+	}
+	parent, rootLink := b.ResolveLink(parentLink), &post.Content.Links.Root
+	parent.SetThreadgate(gate) // findReplyGate has searched from the parent, if that is visible.
+	parent = b.HideIfBlockedFrom(b.HideIfRefused(parent), post)
 	root := parent
 	if rootLink.Key != parentLink.Key {
-		root = b.HideIfBlockedFrom(b.HideIfBlockedFrom(b.ResolveLink(rootLink), post), &parent)
+		root = b.HideIfBlockedFrom(b.HideIfBlockedFrom(b.HideIfRefused(b.ResolveLink(rootLink)), post), &parent)
 	}
 	if parent.State == PostUnavailable || root.State == PostUnavailable {
 		return

@@ -45,10 +45,10 @@ func (b *Builder) AppendProfileDetailed(actor *cache.Actor) {
 	b.AppendInt(`,"followsCount":`, b.Reader.SourceCount(bsky.IndexFollows, did))
 	b.AppendInt(`,"postsCount":`, b.Reader.SourceCount(bsky.IndexPosts, did))
 	b.appendAssociated(did)
-	if uri := bsky.ParseJoinedPackURI(actor.ProfileRecord()); uri != "" {
-		if pack, hasView := b.resolveRecord(uri); hasView {
+	if uri := bsky.ParseJoinedPackURI(actor.ProfileRecord()); uri != "" && !b.Labels.IsProfileRedacted(did) {
+		if pack := b.FindNestedRecord(bsky.StarterPackCollection, uri); pack != nil {
 			b.Append(`,"joinedViaStarterPack":`)
-			b.AppendRecordView(&pack)
+			b.AppendRecordView(pack)
 		}
 	}
 	b.Append("}")
@@ -96,11 +96,15 @@ func (b *Builder) appendActorViewerState(actor *cache.Actor) {
 	}
 	b.appendRecordURI(`"following":`, viewer.did, bsky.FollowCollection, b.findOutbound(viewer.follows, actor))
 	if viewer.followers.MayContain(actor.Key) {
-		if recordKey := b.findInbound(viewer.followers, actor); !recordKey.IsZero() && !b.IsBlocking(actor) {
+		if recordKey := b.findInbound(viewer.followers, actor); !recordKey.IsZero() && !b.IsBlocking(actor) && !b.isFollowRedacted(actor, recordKey) {
 			b.appendRecordURI(`"followedBy":`, actor.Account.DID, bsky.FollowCollection, recordKey)
 		}
 	}
 	b.Append("}")
+}
+
+func (b *Builder) isFollowRedacted(follower *cache.Actor, recordKey relation.RecordKey) bool {
+	return b.Labels != nil && (!b.IsShown(follower) || b.Labels.IsRedacted(bsky.FormatURI(follower.Account.DID, bsky.FollowCollection+"/"+string(recordKey.Append(nil)))))
 }
 
 // openBlockState starts a viewerState with the members about blocks.

@@ -41,6 +41,14 @@ func (b *Builder) FindRecordOf(collection, uri string) *Record {
 	return nil
 }
 
+// FindNestedRecord is FindRecordOf for a record that the request does not name, which a block therefore hides.
+func (b *Builder) FindNestedRecord(collection, uri string) *Record {
+	if record := b.FindRecordOf(collection, uri); record != nil && b.IsRecordShown(record.Author, uri) {
+		return record
+	}
+	return nil
+}
+
 // AppendRecordViewOf appends a separator and the view of the result of FindRecordOf, or returns false.
 func (b *Builder) AppendRecordViewOf(collection, uri string) bool {
 	record := b.FindRecordOf(collection, uri)

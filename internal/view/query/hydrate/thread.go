@@ -1,0 +1,69 @@
+package hydrate
+
+import "mumble.social/mumble/internal/view/query/cache"
+
+// A reply belongs to the thread of its parent, whichever root it names. So the root is found through the parents.
+
+// maxRootDistance is the number of ancestors through which a root is searched. It also ends a cycle.
+const maxRootDistance = 1000
+
+// FindThreadgate returns the gate of the thread that a visible post is in, or nil.
+func (b *Builder) FindThreadgate(post *Post) *Gate {
+	if post.hasThreadgate {
+		return post.threadgate
+	}
+	return b.searchThreadgate(post.URI, post.Content, false)
+}
+
+// TraceThreadgate is FindThreadgate for a response that shows a post together with its ancestors. It believes no root that a reply
+// names, unless the parent of that reply is gone.
+func (b *Builder) TraceThreadgate(post *Post) *Gate {
+	return b.searchThreadgate(post.URI, post.Content, true)
+}
+
+// SetThreadgate records the result of TraceThreadgate for another post of the same thread.
+func (p *Post) SetThreadgate(gate *Gate) { p.threadgate, p.hasThreadgate = gate, true }
+
+// searchThreadgate follows the parents of the post at uri, which must be Found. Each can take one fill, so
+// unless the search isExhaustive, it ends at once if the parent names the same root as the post.
+func (b *Builder) searchThreadgate(uri string, post *cache.Post, isExhaustive bool) *Gate {
+	for range maxRootDistance {
+		if !isReply(post) {
+			return b.findThreadgateOf(uri, b.Reader.Author(post))
+		}
+		link := &post.Links.Parent
+		parent := b.Reader.PartialPost(&link.Ref, link.URI)
+		if parent == nil || !parent.Found || !isExhaustive && isReply(parent) && parent.Links.Root.Key == post.Links.Root.Key {
+			return b.findRootGate(post.Links)
+		}
+		uri, post, isExhaustive = link.URI, parent, true
+	}
+	if !isReply(post) {
+		return b.findThreadgateOf(uri, b.Reader.Author(post))
+	}
+	return b.findRootGate(post.Links)
+}
+
+func isReply(post *cache.Post) bool { return post.Links != nil && post.Links.Parent.URI != "" }
+
+func (b *Builder) findRootGate(links *cache.Links) *Gate {
+	return b.findThreadgateOf(links.Root.URI, b.Reader.RootAuthor(links))
+}
+
+// findReplyGate returns the gate of the thread in which a visible reply is listed, or nil. That is the
+// thread of its parent, and so is unknown if the parent is.
+func (b *Builder) findReplyGate(reply *Post) *Gate {
+	link := reply.ParentLink()
+	if link == nil {
+		return nil
+	}
+	parent := b.Reader.PartialPost(&link.Ref, link.URI)
+	if parent == nil || !parent.Found {
+		if author := b.Reader.LinkAuthor(link); author != nil && isNeverFetched(author) {
+			return newUnknownGate(link.URI, author)
+		}
+	} else if !reply.hasThreadgate {
+		return b.searchThreadgate(link.URI, parent, isReply(parent) && parent.Links.Root.Key != reply.Content.Links.Root.Key)
+	}
+	return b.FindThreadgate(reply)
+}
