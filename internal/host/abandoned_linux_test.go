@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -54,9 +55,25 @@ func TestWriteOfADisconnectedClientHasNoEffect(t *testing.T) {
 
 // The context of a request on a connection that fastconn has adopted does not end with the connection.
 func TestQueuedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
-	const adoptingWriteCount, queueDuration = 10, 200 * time.Millisecond
 	f := newFixture(t)
-	conn, err := net.Dial("tcp", strings.TrimPrefix(f.host.URL, "http://"))
+	f.checkQueuedWriteOfADisconnectedClient(f.host.URL)
+}
+
+// The leader cannot see the connection of a write that a follower has forwarded.
+func TestForwardedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	f := &fixture{TB: t, directory: identitytest.Start(t)}
+	cluster, _ := startReplicatedHost(t, f.directory.URL)
+	leader, followers := cluster.WaitForLeader()
+	f.host = hosttest.Wrap(t, leader)
+	f.alice = f.host.CreateAccount("alice")
+	f.checkQueuedWriteOfADisconnectedClient(followers[0].URL)
+}
+
+// checkQueuedWriteOfADisconnectedClient sends the write to memberURL, while it occupies the processors of f.host.
+func (f *fixture) checkQueuedWriteOfADisconnectedClient(memberURL string) {
+	const adoptingWriteCount, queueDuration = 10, 200 * time.Millisecond
+	conn, err := net.Dial("tcp", strings.TrimPrefix(memberURL, "http://"))
 	f.check(err)
 	defer conn.Close()
 	responses := bufio.NewReader(conn)
@@ -81,7 +98,7 @@ func TestQueuedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
 	// The account's earlier turns block, so each holds its processor for two ticks, and all of them for 3 s.
 	var turns sync.WaitGroup
 	defer turns.Wait()
-	ctx, endTurns := context.WithCancel(t.Context())
+	ctx, endTurns := context.WithCancel(f.Context())
 	defer endTurns()
 	var started sync.WaitGroup
 	for range 300 * runtime.GOMAXPROCS(0) {
@@ -100,7 +117,7 @@ func TestQueuedWriteOfADisconnectedClientIsNotCommitted(t *testing.T) {
 	receiveResponse()
 	endTurns()
 	if _, records := f.verifyExport(f.alice); len(records) != adoptingWriteCount {
-		t.Errorf("%d records were committed, expected the %d whose client waited", len(records), adoptingWriteCount)
+		f.Errorf("%d records were committed, expected the %d whose client waited", len(records), adoptingWriteCount)
 	}
 }
 

@@ -13,3 +13,6 @@ check their client once they have the account.
 **Cost.** One more attempt for a write that meets a change of its account, and one system call for each such change.
 
 **Test.** `TestWriteThatWaitsForTheArchiveIsNotStartedAfterItsClientHasLeft`, through each member of a group.
+
+**The same mistake elsewhere.** A small write that a follower had forwarded could wait for the leader's processors for 5 s, and the leader cannot see its client. The follower now checks that client every
+200 ms while it waits, and cancels the request. That costs a timer for each forwarded write, and no system call for one that is answered sooner. `TestForwardedWriteOfADisconnectedClientIsNotCommitted` shows it.

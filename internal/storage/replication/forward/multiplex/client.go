@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication/transport"
 )
 
@@ -127,7 +128,11 @@ func (c *Client) CountPending() int {
 	return len(c.pending)
 }
 
-// Post sends r with body, and waits for the response until the context of r or routeCtx ends. After an error other than
+// clientCheckInterval is how soon the server learns that the client of a waiting request has left, which the context of a frequent
+// method does not show. It exceeds the time of an ordinary write, which so costs no system call.
+const clientCheckInterval = 200 * time.Millisecond
+
+// Post sends r with body, and waits for the response until the client of r leaves or routeCtx ends. After an error other than
 // ErrNotHandled, the handler may have run.
 func (c *Client) Post(routeCtx context.Context, r *http.Request, body []byte) (Response, error) {
 	results := make(chan result, 1)
@@ -141,11 +146,19 @@ func (c *Client) Post(routeCtx context.Context, r *http.Request, body []byte) (R
 		return Response{}, ErrNotHandled
 	}
 	c.writer.addFrame(func(dst []byte) []byte { return appendRequest(dst, id, r, body) })
-	select {
-	case received := <-results:
-		return received.Response, received.err
-	case <-r.Context().Done():
-	case <-routeCtx.Done():
+	checks := time.NewTicker(clientCheckInterval)
+	defer checks.Stop()
+	for isAwaited := true; isAwaited; {
+		select {
+		case received := <-results:
+			return received.Response, received.err
+		case <-checks.C:
+			isAwaited = !daemon.HasClientDisconnected(r.Context())
+		case <-r.Context().Done():
+			isAwaited = false
+		case <-routeCtx.Done():
+			isAwaited = false
+		}
 	}
 	c.writer.addControlFrame(kindCancel, id)
 	return Response{}, context.Canceled
