@@ -23,6 +23,8 @@ and the leader fences it, which hides it from every read on every member. A star
 
 A copy can end between an account's departure from another host and its arrival here. So an entry counts only if the copy has all that the host has read from the directory, and the entry follows the last import.
 
+**A mistake,** found by one of 1,000 simulated seeds: a renewal read the stored frontier in its own goroutine, and panicked when it outlasted the database at a shutdown. The host now ends such reads before it closes the database.
+
 **Cost.** A host that reaches neither the directory nor a relay no longer accepts writes. With a working directory, a write takes one more read lock, and a host with relays sends two more requests with each saved cursor, at most every 30 s.
 
 **What remains.** A relay that is cut off together with the host looks like one in an outage of the directory. A relay that needs over 0.2 s to answer a challenge can lag by its own delay. A standard directory signs nothing.

@@ -76,7 +76,9 @@ func (s *Service) serveCatchUp(w http.ResponseWriter, r *http.Request) error {
 	if err := c.waitForPoll(r.Context()); err != nil {
 		return err
 	}
-	s.waitForRelayRead(r.Context())
+	if s.waitForRelayRead(r.Context()); r.Context().Err() != nil {
+		return xrpc.Unavailable("the host is reading its relays' copies of the directory")
+	}
 	var did ids.DID
 	if account, err := s.Store.FindRepo(r.URL.Query().Get("repo")); err == nil {
 		did = account.DID

@@ -21,7 +21,9 @@ func (s *Service) FenceRelayedDepartures(ctx context.Context) error {
 		for _, did := range s.ListDepartures() {
 			err = errors.Join(err, s.fenceRelayedDeparture(ctx, did))
 		}
-		s.pollState.update(func() { s.pollState.relaysReadAt = time.Now() })
+		if ctx.Err() == nil {
+			s.pollState.update(func() { s.pollState.relaysReadAt = time.Now() })
+		}
 		return nil, err
 	})
 	return err
@@ -29,9 +31,11 @@ func (s *Service) FenceRelayedDepartures(ctx context.Context) error {
 
 // waitForRelayRead is FenceRelayedDepartures for a read, which does not wait while the periodic task runs.
 func (s *Service) waitForRelayRead(ctx context.Context) {
-	var isRecent bool
-	if s.pollState.update(func() { isRecent = time.Since(s.pollState.relaysReadAt) < catchUpValidity }); !isRecent {
-		_ = s.FenceRelayedDepartures(context.WithoutCancel(ctx)) // Reads continue without the relays, and that task reports a failure.
+	for isRecent := false; ctx.Err() == nil && !s.HasRecentUpdates(); { // The caller of a shared read may have canceled it.
+		if s.pollState.update(func() { isRecent = time.Since(s.pollState.relaysReadAt) < catchUpValidity }); isRecent {
+			return
+		}
+		_ = s.FenceRelayedDepartures(ctx) // Reads continue without the relays, and that task reports a failure.
 	}
 }
 
