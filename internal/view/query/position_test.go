@@ -37,6 +37,11 @@ func TestMinimumPositionHoldsWhileTheFeedStarts(t *testing.T) {
 			t.Fatal(err)
 		}
 		prompt, starting := startBubbleServer(t, Config{Routing: network.Routing}), startBubbleServer(t, Config{Routing: routing})
+		// Another reader's cache miss makes the partition retain its state, from which it answers the fills of starting.
+		current, _ := network.Partitions[0].Fill(t.Context(), viewstate.FeedPosition{}, nil)
+		if _, err := network.Partitions[0].Fill(viewstate.WithEarliestState(t.Context()), current.Position, nil); err != nil {
+			t.Fatal(err)
+		}
 		alice.Delete(post) // The first batch of starting is in transit, and lacks this.
 		synctest.Wait()
 		handler := starting.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(call *endpoint.Call) error {
