@@ -130,6 +130,34 @@ func TestEmptyRelayPublishesAnAccountThatALimitHadExcluded(t *testing.T) {
 	}
 }
 
+func TestEmptyRelayAdmitsTheSameAccountsUnderALimit(t *testing.T) {
+	n, _ := startArchivedNetwork(t)
+	established := n.host.CreateAccount("established")
+	n.waitForHead(established.DID, n.post(established))
+	n.updateHost(relay.HostUpdate{AccountLimit: new(int64(1))})
+	var excludedDIDs []ids.DID
+	for index := range 8 {
+		excludedDIDs = append(excludedDIDs, n.host.CreateAccount(fmt.Sprint("excluded", index)).DID)
+	}
+	n.waitForHostStatus("throttled")
+	lastRev := n.post(established) // A listing by the time of the last change ends with this account.
+	n.waitForHead(established.DID, lastRev)
+	daemontest.WaitUntil(t, "the archive has the admitted accounts", func() error {
+		for _, err := range n.relay.Node.Archive.OpenService("relay", n.relay.Node.PublicURL, "").ListObjects(t.Context(), "admitted-", "") {
+			return err
+		}
+		return errors.New("it has no such object")
+	})
+	n.startRelayOnEmptyDisk(func() {})
+	n.waitForHead(established.DID, lastRev)
+	n.waitForHostStatus("throttled")
+	for _, did := range excludedDIDs {
+		if status, err := n.getAPI().GetRepoStatus(t.Context(), did); err == nil {
+			t.Errorf("the relay has admitted %+v beyond the limit", status)
+		}
+	}
+}
+
 func TestRelayGroupReservesItsNumbersInAReplacedArchive(t *testing.T) {
 	n, group := newGroupNetwork(t, nil)
 	useArchive := func() {

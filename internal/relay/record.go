@@ -45,6 +45,7 @@ type recordKeeper struct {
 	isCurrent   bool  // The disk is known not to be old or empty.
 	isMerged    bool  // The disk has the archive's policies.
 	isReserved  bool  // This session has seen reservedSeq in the archive, which may have been replaced since an earlier one.
+	admitted    admittedProgress
 }
 
 func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, isCurrent bool) (_ *recordKeeper, err error) {
@@ -123,6 +124,9 @@ func (k *recordKeeper) adoptRecord(ctx context.Context, clockSeq int64) (nextSeq
 		if err != nil {
 			return 0, err
 		}
+	}
+	if err := k.reserveAdmitted(ctx); err != nil {
+		return 0, err
 	}
 	err = k.reserveSeqs(ctx, func(reservedSeq int64) int64 { nextSeq = k.selectNextSeq(reservedSeq, clockSeq); return nextSeq })
 	return nextSeq, err
@@ -204,7 +208,10 @@ func (k *recordKeeper) writeChanges(ctx context.Context) error {
 	if err := k.sink.published.saveThrottled(ctx, k.archive, k.listThrottledHosts()); err != nil {
 		return err
 	}
-	return k.sink.published.save(ctx, k.archive)
+	if err := k.sink.published.save(ctx, k.archive); err != nil {
+		return err
+	}
+	return k.saveAdmitted(ctx)
 }
 
 func (k *recordKeeper) listThrottledHosts() (hosts []repostate.HostID) {

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/accountlimit"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
@@ -124,6 +125,13 @@ func (e *Engine) GetSource(sourceURL string) (SourceStatus, bool) {
 		return SourceStatus{}, false
 	}
 	return e.describeSource(src), true
+}
+
+// ReserveAccounts is accountlimit.Limiter.ReserveAccounts. Call it before Run.
+func (e *Engine) ReserveAccounts(hostID repostate.HostID, hashes []accountlimit.AccountHash) {
+	e.env.Lock()
+	defer e.env.Unlock()
+	e.limiter.ReserveAccounts(hostID, hashes)
 }
 
 func (e *Engine) describeSource(src *peer.Source) SourceStatus {

@@ -23,7 +23,8 @@ type accountQuota struct {
 	storedCount  int64
 	isThrottled  bool // An account was refused since the last complete listing began.
 	isDirty      bool
-	refusedCount int64 // Those of count that have migrated here beyond the limit, and are hidden.
+	refusedCount int64                // Those of count that have migrated here beyond the limit, and are hidden.
+	reserved     map[AccountHash]bool // See ReserveAccounts.
 }
 
 // Limiter has the account count of each host. The engine's mutex guards it, and is held in its methods.
@@ -61,6 +62,9 @@ func (l *Limiter) ResetThrottle(h *peer.Host) bool {
 
 // CountChange counts a change of the entry, before it is queued.
 func (l *Limiter) CountChange(entry *repotable.Entry, change *repostate.Change) {
+	if quota := l.quotas[change.Head.Host]; quota != nil {
+		quota.endReservation(entry.DID)
+	}
 	l.recordArrival(entry, change)
 	l.countAccounts(change, func(quota *accountQuota, delta int64) { quota.count += delta })
 }
@@ -121,7 +125,11 @@ func (l *Limiter) forgetRefusal(entry *repotable.Entry) {
 
 // hasAccountCapacity reports whether h may add an account.
 func (l *Limiter) hasAccountCapacity(h *peer.Host) bool {
-	return h.Policy.AccountLimit == 0 || l.findQuota(h.ID).countAdmitted() < h.Policy.AccountLimit
+	if h.Policy.AccountLimit == 0 {
+		return true
+	}
+	quota := l.findQuota(h.ID)
+	return quota.countAdmitted()+quota.countReserved(h) < h.Policy.AccountLimit
 }
 
 // AdmitAccount reports whether inputs for the entry, whose current host is h, may be applied.
@@ -129,7 +137,7 @@ func (l *Limiter) AdmitAccount(h *peer.Host, entry *repotable.Entry) bool {
 	if entry.Head.Exists() && l.refusedMigrations[entry.DID] == nil {
 		return true
 	}
-	if l.hasAccountCapacity(h) {
+	if l.hasAccountCapacity(h) || l.findQuota(h.ID).isReserved(entry.DID) {
 		l.forgetRefusal(entry)
 		return true
 	}
