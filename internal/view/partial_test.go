@@ -251,3 +251,24 @@ func TestDataDirectoryKeepsItsCollections(t *testing.T) {
 		})
 	}
 }
+
+func TestPartialViewRefusesStreamsOfACollectionThatItDoesNotStore(t *testing.T) {
+	v, hostURL := newPartialView(t, func(*http.Request) int { return 0 })
+	v.config.Relays = []string{hostURL}
+	v.startNode()
+	// An accepted filter leads to the check of the WebSocket handshake.
+	for collection, expected := range map[string]int{
+		bsky.PostCollection: http.StatusNotImplemented, "app.bsky.feed.*": http.StatusNotImplemented,
+		bsky.FollowCollection: http.StatusUpgradeRequired, "app.bsky.graph.*": http.StatusUpgradeRequired,
+	} {
+		for _, target := range []string{"/xrpc/social.mumble.view.subscribeChanges?collection=", "/subscribe?wantedCollections="} {
+			response, err := http.Get(v.URL + target + collection)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _ = response.Body.Close(); response.StatusCode != expected {
+				t.Errorf("%s%s: status = %d, expected %d", target, collection, response.StatusCode, expected)
+			}
+		}
+	}
+}

@@ -134,7 +134,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	view.services, view.media = append(view.services, mediaServer), mediaServer
-	changestream.Register(node, view.routing, func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
+	changestream.Register(node, view.routing, config.Collections, func(ctx context.Context, partition viewstate.Partition, position viewstate.FeedPosition) error {
 		if position == (viewstate.FeedPosition{}) {
 			return view.labels.WaitUntilForwarded(ctx, partition.Slots())
 		}

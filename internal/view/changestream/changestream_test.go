@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 	f.routing, _ = viewstate.NewRouting()
 	f.replacePartitions(ids.SlotRange{First: 0, Last: 511}, ids.SlotRange{First: 512, Last: 1023})
 	f.node = daemontest.Start(t, "view", func(node *daemon.Node) (idleService, error) {
-		Register(node, f.routing, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
+		Register(node, f.routing, viewstate.Collections{}, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
 		return idleService{}, nil
 	})
 	return f
@@ -188,7 +188,7 @@ func (c *consumer) applyNextMessage() error {
 
 // findDifference compares the copy with the model. An empty repository differs from an absent one.
 func (c *consumer) findDifference() error {
-	filter, _ := parseFilter(c.params)
+	filter, _ := parseFilter(c.params, viewstate.Collections{})
 	for did, repository := range c.Repositories {
 		isExpected := repository.IsActive && (filter.dids == nil || slices.Contains(filter.dids, did))
 		if _, isPresent := c.repositories[did]; isPresent != isExpected {
@@ -210,7 +210,7 @@ func (c *consumer) findDifference() error {
 // isBackfilling reports whether resuming from the last cursor would continue a partition's backfill.
 func (c *consumer) isBackfilling() bool {
 	c.t.Helper()
-	filter, _ := parseFilter(c.params)
+	filter, _ := parseFilter(c.params, viewstate.Collections{})
 	cursors, err := parseCursor(c.params.Get("cursor"), filter)
 	if err != nil {
 		c.t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // Limits on the parameters of one subscription.
@@ -29,8 +31,8 @@ type filter struct {
 	hasBackfill  bool
 }
 
-func parseFilter(params url.Values) (filter, error) {
-	result, err := newFilter(params["collection"], params["did"], MaxDIDs)
+func parseFilter(params url.Values, stored viewstate.Collections) (filter, error) {
+	result, err := newFilter(params["collection"], params["did"], MaxDIDs, stored)
 	if err != nil {
 		return result, err
 	}
@@ -40,7 +42,8 @@ func parseFilter(params url.Values) (filter, error) {
 	return result, nil
 }
 
-func newFilter(collections, dids []string, maxDIDs int) (result filter, err error) {
+// newFilter refuses a collection that the view does not store, because its stream would pass for that of an empty one.
+func newFilter(collections, dids []string, maxDIDs int, stored viewstate.Collections) (result filter, err error) {
 	if len(collections) > MaxCollections || len(dids) > maxDIDs {
 		return result, xrpc.InvalidRequest("%d collections and %d DIDs exceed the limits of %d and %d", len(collections), len(dids), MaxCollections, maxDIDs)
 	}
@@ -52,6 +55,9 @@ func newFilter(collections, dids []string, maxDIDs int) (result filter, err erro
 		}
 		if _, err := syntax.ParseNSID(example); err != nil {
 			return result, xrpc.InvalidRequest("collection=%.100q is neither an NSID nor a prefix such as app.bsky.feed.*", collection)
+		}
+		if stored.IsPartial() && !slices.ContainsFunc(stored.Stored, func(name string) bool { return strings.HasPrefix(name+"/", prefix) }) {
+			return result, xrpc.NewError(http.StatusNotImplemented, "MethodNotImplemented", "this view does not store %s, but only %s; ask a full view", collection, strings.Join(stored.Stored, ", "))
 		}
 		result.pathPrefixes = append(result.pathPrefixes, prefix)
 	}

@@ -85,7 +85,7 @@ func TestJetstreamResumesAtACursorThatIsAheadOfTheNodesClock(t *testing.T) {
 	f.readEvents(params, "", isCommit)
 	f.node = daemontest.Start(t, "view", func(node *daemon.Node) (idleService, error) {
 		node.Now = func() time.Time { return time.Now().Add(-time.Hour) }
-		Register(node, f.routing, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
+		Register(node, f.routing, viewstate.Collections{}, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
 		return idleService{}, nil
 	})
 	f.readEvents(params, "", isCommit)

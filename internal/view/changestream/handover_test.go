@@ -55,7 +55,7 @@ func TestJetstreamEventsKeepTheirTimesAfterMovesAndSplits(t *testing.T) {
 		}
 		f.WaitUntilConverged(routing, slotRanges...)
 		f.routing, f.node = routing, daemontest.Start(t, "view", func(node *daemon.Node) (idleService, error) {
-			Register(node, routing, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
+			Register(node, routing, viewstate.Collections{}, func(context.Context, viewstate.Partition, viewstate.FeedPosition) error { return nil })
 			return idleService{}, nil
 		})
 	}

@@ -53,7 +53,8 @@ type jetstreamOptions struct {
 // jetstream is one connection to JetstreamPath.
 type jetstream struct {
 	*connection
-	options atomic.Pointer[jetstreamOptions]
+	options     atomic.Pointer[jetstreamOptions]
+	collections viewstate.Collections
 	// noteHello lets a subscription with requireHello start.
 	noteHello    func()
 	isCompressed bool
@@ -67,6 +68,7 @@ type jetstream struct {
 func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 	params, hello := parseLongQuery(r.URL.RawQuery), make(chan struct{})
 	stream := &jetstream{
+		collections:  s.collections,
 		noteHello:    sync.OnceFunc(func() { close(hello) }),
 		isCompressed: params.Get("compress") == "true" || strings.Contains(r.Header.Get("Socket-Encoding"), "zstd"),
 	}
@@ -125,7 +127,7 @@ func parseLongQuery(query string) url.Values {
 }
 
 func (j *jetstream) setOptions(options *jetstreamOptions) (err error) {
-	if options.filter, err = newFilter(options.Collections, options.DIDs, MaxJetstreamDIDs); err == nil {
+	if options.filter, err = newFilter(options.Collections, options.DIDs, MaxJetstreamDIDs, j.collections); err == nil {
 		j.options.Store(options)
 	}
 	return err

@@ -46,15 +46,16 @@ const (
 type server struct {
 	node                          *daemon.Node
 	routing                       *viewstate.Routing
+	collections                   viewstate.Collections
 	barrier                       CacheBarrier
 	subscribers, localSubscribers *scheduler.Budget
 	recordRate                    *rate.Limiter
 }
 
 // Register serves the partitions of routing on node.Router.
-func Register(node *daemon.Node, routing *viewstate.Routing, barrier CacheBarrier) {
+func Register(node *daemon.Node, routing *viewstate.Routing, collections viewstate.Collections, barrier CacheBarrier) {
 	s := &server{
-		node: node, routing: routing, barrier: barrier, subscribers: scheduler.NewBudget(MaxSubscribers), localSubscribers: scheduler.NewBudget(MaxSubscribers),
+		node: node, routing: routing, collections: collections, barrier: barrier, subscribers: scheduler.NewBudget(MaxSubscribers), localSubscribers: scheduler.NewBudget(MaxSubscribers),
 		recordRate: rate.NewLimiter(snapshotRecordsPerSecond, snapshotRecordsPerSecond),
 	}
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "view_change_subscribers", Help: "Open subscriptions to " + NSID + " and " + JetstreamPath + "."},
@@ -65,7 +66,7 @@ func Register(node *daemon.Node, routing *viewstate.Routing, barrier CacheBarrie
 }
 
 func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
-	filter, err := parseFilter(r.URL.Query())
+	filter, err := parseFilter(r.URL.Query(), s.collections)
 	if err != nil {
 		return err
 	}
