@@ -54,6 +54,7 @@ func Start(t testing.TB, apps ...app.App) *Network {
 	if err != nil {
 		t.Fatal(err)
 	}
+	set.DisableSharedRankings()
 	directory := identitytest.Start(t)
 	host := hosttest.Start(t, directory.URL)
 	instance := daemontest.Start(t, "view", func(node *daemon.Node) (*view.View, error) {
@@ -167,7 +168,7 @@ func (a *Account) applyWrites(writes ...Object) (uris []string) {
 		for _, result := range output.Results {
 			uris = append(uris, result.URI)
 		}
-		a.rev, a.network.changed[a] = output.Commit.Rev, true
+		a.rev, a.network.changed[a] = max(a.rev, output.Commit.Rev), true // A write that changes nothing has no commit.
 	}
 	return uris
 }

@@ -82,16 +82,24 @@ func (x *exchange) sendBody(w http.ResponseWriter, isCompressed bool) error {
 	if x.fields = append(x.fields, jsonField...); isCompressed {
 		x.fields = append(x.fields, "Content-Encoding: gzip\r\nVary: Accept-Encoding\r\n"...)
 	}
-	if x.call.IsIncomplete || x.call.OmitsGatedCount {
-		x.fields = x.fields.Add(headerIncomplete, "counts")
-	}
-	if x.call.OmitsRecords {
-		x.fields = x.fields.Add(headerIncomplete, "records")
-	} else if x.call.HasPartialTotals {
-		x.fields = x.fields.Add(headerIncomplete, "totals")
+	if marks := formatMarks(&x.call); marks != "" {
+		x.fields = x.fields.Add(headerIncomplete, marks)
 	}
 	fastconn.Send(w, http.StatusOK, x.fields, x.call.Body, sendTimeout)
 	return nil
+}
+
+// formatMarks returns the value of Mumble-Incomplete. It is one line, because many clients read only the first of a header.
+func formatMarks(call *endpoint.Call) (marks string) {
+	if call.OmitsRecords {
+		marks = "records"
+	} else if call.HasPartialTotals {
+		marks = "totals"
+	}
+	if call.IsIncomplete || call.OmitsGatedCount {
+		return strings.TrimSuffix("counts, "+marks, ", ")
+	}
+	return marks
 }
 
 func encodeError(fields fastconn.Fields, response *xrpc.Error) (_ fastconn.Fields, body []byte) {

@@ -71,7 +71,7 @@ func TestRepliesUnderAThreadgateThatTheViewNeverReceivedAreOmitted(t *testing.T)
 	client.Synchronize()
 	thread := client.Get(getPostThread, "uri", anchor)
 	expectFields(t, thread.JSON, map[string]string{"thread.post.uri": anchor, "thread.replies.0": "", "thread.post.replyCount": ""})
-	expectEqual(t, "Mumble-Incomplete", thread.Header.Values("Mumble-Incomplete"), []string{"counts", "records"})
+	expectEqual(t, "Mumble-Incomplete", thread.Header.Values("Mumble-Incomplete"), []string{"counts, records"})
 	expectAbsent(t, "refused", client.Get(threadV2Method, "anchor", anchor), client.As(carol).Get(notificationsMethod))
 
 	network.Partitions[0].Apply(viewstate.Account{DID: alice.DID, Status: "deleted"})

@@ -149,7 +149,7 @@ func expectIncompleteThread(t *testing.T, client querytest.Client, uri string) {
 	t.Helper()
 	thread := client.Get(getPostThread, "uri", uri)
 	expectFields(t, thread.JSON, map[string]string{"thread.post.uri": uri, "thread.parent": "", "thread.replies.0": ""})
-	expectEqual(t, "Mumble-Incomplete has records", slices.Contains(thread.Header.Values("Mumble-Incomplete"), "records"), true)
+	expectEqual(t, "Mumble-Incomplete has records", slices.Contains(strings.Split(thread.Header.Get("Mumble-Incomplete"), ", "), "records"), true)
 }
 
 func TestThreadIsIncompleteWhileItsGateNeedsTheFollowsOfAWithheldAuthor(t *testing.T) {

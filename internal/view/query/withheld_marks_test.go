@@ -83,7 +83,7 @@ func TestEveryResponseThatAWithheldAccountChangesIsMarked(t *testing.T) {
 						continue
 					}
 					changedCount++
-					mark := response.Header.Values("Mumble-Incomplete")
+					mark := strings.FieldsFunc(response.Header.Get("Mumble-Incomplete"), func(r rune) bool { return r == ',' || r == ' ' })
 					omitsItem := strings.Count(fmt.Sprint(response.Value), string(moving.DID)) < strings.Count(fmt.Sprint(complete[name].Value), string(moving.DID))
 					if len(mark) == 0 || omitsItem && !slices.Contains(mark, "records") {
 						t.Errorf("%s: %s has Mumble-Incomplete=%q, although it has changed from\n%v to\n%v", stage, name, mark, complete[name].Value, response.Value)
@@ -102,4 +102,43 @@ func TestEveryResponseThatAWithheldAccountChangesIsMarked(t *testing.T) {
 			expectMarks("after its entries have left")
 		})
 	}
+}
+
+func TestTimelineIsMarkedWhileAFollowedAccountHasOnlyItsOldEntries(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	partition := network.Partitions[0]
+	partition.WithheldKeys.Store(viewstate.NewKeySet(nil))
+	viewer, moving := network.CreateAccount("viewer"), network.CreateAccount("moving")
+	createFollow(viewer, moving)
+	createPost(moving, "old")
+	for range 3 {
+		createPost(viewer, "newer")
+	}
+	newest := createPost(moving, "newest")
+	expectMark := func(expected string) {
+		t.Helper()
+		client.Synchronize()
+		expectEqual(t, "Mumble-Incomplete", client.As(viewer).Get(getTimeline, "limit", "1").Header.Get("Mumble-Incomplete"), expected)
+	}
+	expectMark("")
+	moving.Withheld = true // As in a reactivation in parts.
+	partition.HasPartialCounts.Store(true)
+	moving.Delete(newest)
+	expectMark("records")
+}
+
+func TestFollowersCountExcludesTheListOfAWithheldOwner(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	owner, subscriber, blocked := network.CreateAccount("owner"), network.CreateAccount("subscriber"), network.CreateAccount("blocked")
+	createFollow(blocked, subscriber)
+	createFollow(network.CreateAccount("other"), subscriber)
+	blockNewList(subscriber, owner, blocked)
+	owner.Partition.WithheldKeys.Store(viewstate.NewKeySet([]uint64{viewstate.HashList("", string(owner.DID)+"/")}))
+	owner.Withheld, owner.SyncState = true, viewstate.AwaitingHost
+	owner.Publish()
+	client.Synchronize()
+	profile := client.Get(getProfile, "actor", subscriber.Handle)
+	expectEqual(t, "count and mark", []string{profile.Text("followersCount"), profile.Header.Get("Mumble-Incomplete")}, []string{"1", ""})
 }

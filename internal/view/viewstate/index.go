@@ -68,6 +68,8 @@ type Index struct {
 	// Text makes the keys terms, of which a record may have MaxTermsPerRecord, without values. They are
 	// in no change feed, and only QuerySearch reads them.
 	Text bool
+	// MaxTerms, if positive, replaces MaxTermsPerRecord.
+	MaxTerms int
 	// ExtractHandle, if set, makes a Text index one of accounts. It emits the terms of a verified handle.
 	// The index has one collection, and Extract must emit only for its AccountRecordKey. All terms of an
 	// account are at that record's path, with a SortTime of zero, even if the record does not exist.

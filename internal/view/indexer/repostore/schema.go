@@ -266,7 +266,7 @@ var collectorPool = sync.Pool{New: func() any {
 
 func (c *entryCollector) add(key string, value []byte) {
 	if c.index.Text {
-		c.terms.addTerm(key)
+		c.terms.addTerm(c.index, key)
 		return
 	}
 	own := c.entries[c.start:]

@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,8 +25,8 @@ func newTextPrefix(index StoredID) []byte { return []byte{tableText, byte(index)
 // termCollector builds the terms of a document. Its buffer is reused.
 type termCollector struct{ hashes []uint32 }
 
-func (c *termCollector) addTerm(term string) {
-	if len(c.hashes) < viewstate.MaxTermsPerRecord {
+func (c *termCollector) addTerm(index *indexSchema, term string) {
+	if len(c.hashes) < cmp.Or(index.MaxTerms, viewstate.MaxTermsPerRecord) {
 		c.hashes = append(c.hashes, postings.HashTerm(term))
 	}
 }
@@ -70,7 +71,7 @@ func (w *repoWriter) setHandleDocuments(isAdded, isBuild bool) {
 		}
 		var collector termCollector
 		if isAdded {
-			index.ExtractHandle(did, handle, collector.addTerm)
+			index.ExtractHandle(did, handle, func(term string) { collector.addTerm(index, term) })
 		}
 		entry := extractedEntry{index: index, value: postings.NewTerms(collector.hashes), version: hashHandleVersion(handle)}
 		w.setDocument(index.getAccountPosition(did), &entry, isAdded)

@@ -95,8 +95,9 @@ func (f *hostedFeed) appendPage(call *endpoint.Call, format feedFormat) error {
 
 func (f *hostedFeed) appendListedPage(call *endpoint.Call, format feedFormat) error {
 	limit, limitErr := call.ParseLimit()
-	after, cursorErr := endpoint.ParseCursor(call.Params.Get("cursor"))
-	if err := cmp.Or(limitErr, cursorErr); err != nil {
+	served, position, servedErr := endpoint.CutServedKeys(call.Params.Get("cursor"))
+	after, cursorErr := endpoint.ParseCursor(position)
+	if err := cmp.Or(limitErr, servedErr, cursorErr); err != nil {
 		return err
 	}
 	source := f.newReader(call)
@@ -105,17 +106,27 @@ func (f *hostedFeed) appendListedPage(call *endpoint.Call, format feedFormat) er
 		return source.failApp("has no GetPost in the feed %q, whose index %q has no posts", f.Name, lists[index].Index)
 	}
 	scan := source.startScan(lists, after)
-	call.ClosePage(source.visitItems(scan, limit, func(item *cache.Item) bool {
-		_, ownURI := item.Post()
-		uri := ownURI
-		if f.GetPost != nil {
-			uri = f.GetPost(source, scan.convertItem(item))
-		}
-		if uri == ownURI {
+	last := source.visitItems(scan, limit, func(item *cache.Item) (isAppended bool) {
+		if f.GetPost == nil {
 			return format.appendItem(item)
 		}
-		return bsky.IsPostURI(uri) && source.isItemShown(item) && format.appendPost(uri)
-	}))
+		_, ownURI := item.Post()
+		uri := f.GetPost(source, scan.convertItem(item))
+		switch {
+		case uri == ownURI && item.Flags&bsky.FeedRepost != 0: // As in a timeline, each repost is an item.
+			return format.appendItem(item)
+		case served.Contains(uri): // Several entries can name one post.
+		case uri == ownURI:
+			isAppended = format.appendItem(item)
+		default:
+			isAppended = bsky.IsPostURI(uri) && source.isItemShown(item) && format.appendPost(uri)
+		}
+		if isAppended {
+			served.Add(uri)
+		}
+		return isAppended
+	})
+	call.ClosePage(served, last)
 	return source.err
 }
 

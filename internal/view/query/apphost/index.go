@@ -9,6 +9,9 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
+// maxSearchedWords is the number of words of a record that a Text index has.
+const maxSearchedWords = 2048
+
 // hostedIndex is an index of an app, with its position in the view's schema.
 type hostedIndex struct {
 	app.Index
@@ -78,10 +81,15 @@ func convertIndex(appName string, index app.Index, lexicons *appLexicons) viewst
 	}
 	extract := index.Extract
 	if converted.Text {
-		converted.Digest += fulltext.UnicodeVersions
+		converted.Digest += fulltext.UnicodeVersions + " words"
+		converted.MaxTerms = 2 * maxSearchedWords // A character of an unspaced script is a word, and starts a pair.
 		extract = func(record app.Record, emit func(key, value string)) {
+			remainingCount := maxSearchedWords
 			for _, text := range index.Text(record) {
-				fulltext.EmitTerms(fulltext.Tokenize(text), func(term string) { emit(term, "") })
+				tokens := fulltext.Tokenize(text)
+				tokens = tokens[:min(len(tokens), remainingCount)]
+				remainingCount -= len(tokens)
+				fulltext.EmitTerms(tokens, func(term string) { emit(term, "") })
 			}
 		}
 	}

@@ -5,13 +5,16 @@ import (
 	"crypto/sha256"
 	"embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/bluesky-social/indigo/atproto/atdata"
 	"github.com/bluesky-social/indigo/atproto/lexicon"
+	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -33,18 +36,22 @@ type appLexicons struct {
 	digest string
 	// collections has each that has a lexicon, with the error of a reference that does not resolve. An indexed one has no error.
 	collections map[string]error
+	// keyTypes has the "key" of each record's lexicon, unless that is "any".
+	keyTypes map[string]string
 }
 
 func loadLexicons(declared app.App) (*appLexicons, error) {
-	l := &appLexicons{catalog: lexicon.NewBaseCatalog(), resolved: make(map[string]bool)}
+	l := &appLexicons{catalog: lexicon.NewBaseCatalog(), resolved: make(map[string]bool), keyTypes: make(map[string]string)}
 	var collections []string
 	for index, document := range declared.Lexicons {
 		file, err := l.addDocument(document)
 		if err != nil {
 			return nil, fmt.Errorf("lexicon %d: %w", index, err)
 		}
-		if _, isRecord := file.Defs["main"].Inner.(lexicon.SchemaRecord); isRecord {
-			collections = append(collections, file.ID)
+		if record, isRecord := file.Defs["main"].Inner.(lexicon.SchemaRecord); isRecord {
+			if collections = append(collections, file.ID); record.Key != "any" {
+				l.keyTypes[file.ID] = record.Key
+			}
 		}
 	}
 	for _, index := range declared.Indexes {
@@ -132,7 +139,9 @@ func (l *appLexicons) computeDigest() string {
 		encoded, _ := json.Marshal(value)
 		canonical = append(canonical, string(encoded))
 	}
-	slices.Sort(canonical)
+	if slices.Sort(canonical); len(l.keyTypes) > 0 {
+		canonical = append(canonical, "keys") // Earlier releases indexed records with any key.
+	}
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(canonical, ""))))
 }
 
@@ -141,9 +150,28 @@ func (l *appLexicons) validateRecord(record viewstate.Record) error {
 	if _, hasLexicon := l.collections[record.Collection()]; !hasLexicon {
 		return nil
 	}
+	if err := validateRecordKey(l.keyTypes[record.Collection()], path.Base(record.Path)); err != nil {
+		return err
+	}
 	value, err := atdata.UnmarshalCBOR(record.Value)
 	if err != nil {
 		return err
 	}
 	return lexicon.ValidateRecord(l.catalog, value, record.Collection(), 0)
+}
+
+// validateRecordKey takes the "key" of a record's lexicon, or "" for any key.
+func validateRecordKey(keyType, recordKey string) (err error) {
+	switch literal, isLiteral := strings.CutPrefix(keyType, "literal:"); {
+	case keyType == "tid":
+		_, err = syntax.ParseTID(recordKey)
+	case keyType == "nsid":
+		_, err = syntax.ParseNSID(recordKey)
+	case isLiteral && recordKey != literal:
+		err = errors.New("it differs from the literal")
+	}
+	if err != nil {
+		return fmt.Errorf("the record key %q is not of the lexicon's type %q: %w", recordKey, keyType, err)
+	}
+	return nil
 }

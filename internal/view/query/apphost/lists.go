@@ -2,6 +2,7 @@ package apphost
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/app"
@@ -41,7 +42,7 @@ func (r *reader) findIndex(name string) *hostedIndex {
 	return index
 }
 
-func isValidKey(key string) bool { return key != "" && len(key) <= viewstate.MaxKeyBytes }
+func isValidKey(key string) bool { return len(key) <= viewstate.MaxKeyBytes }
 
 func (r *reader) getListOrder(list app.List) order {
 	if index := r.app.indexes[list.Index]; index != nil {
@@ -72,7 +73,12 @@ func (r *reader) startScan(lists []app.List, after viewstate.Position) *listScan
 		case !isAdded[list]:
 			isAdded[list] = true
 			r.addList(&scan.merger, list)
+			r.markIfUnknown(list.Key)
 		}
+	}
+	if len(isAdded) == 1 && strings.HasPrefix(lists[0].Key, "did:") { // That account is the only subject.
+		did, _ := ids.ParseDID(lists[0].Key)
+		r.requireKnown(did)
 	}
 	return scan
 }
@@ -219,6 +225,7 @@ func (r *reader) Count(list app.List) int {
 		r.failApp("calls Count on the index %q, which is Uncounted", list.Index)
 		return 0
 	}
+	r.markIfUnknown(list.Key)
 	r.call.Reader.NoteUseOfAllAccounts() // An app can select its items by a count.
 	if list.Index == followersIndex {
 		return int(r.countFollowers(list.Key))

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"mumble.social/mumble/app"
@@ -19,24 +20,38 @@ func newQueryEndpoint(hosted *hostedApp, query app.Query, now func() time.Time) 
 		viewerUse = endpoint.ViewerRequired
 	}
 	return endpoint.Endpoint{NSID: query.NSID, Viewer: viewerUse, Handle: func(call *endpoint.Call) error {
-		source := &reader{call: call, app: hosted, now: now, isQuery: true}
-		result, err := query.Handle(source)
-		switch {
-		case call.Reader.HasMissed() || call.Load != nil || call.Labels.HasMissed():
-			return nil // The handler has seen zero values, and runs again.
-		case source.err != nil || source.lastUnknown != nil:
-			return cmp.Or(source.err, source.lastUnknown)
-		case err != nil:
-			return convertError(err)
+		// An app selects a page before it reads the records, so a result that is too large is built again with half the limit.
+		limit, limitErr := call.ParseLimit()
+		for params := call.Params; ; call.Params = endpoint.Params("limit="+strconv.Itoa(limit)+"&") + params {
+			source := &reader{call: call, app: hosted, now: now, isQuery: true}
+			canShrink := limitErr == nil && limit > 1
+			result, err := query.Handle(source)
+			switch limit /= 2; {
+			case call.Reader.HasMissed() || call.Load != nil || call.Labels.HasMissed():
+				return nil // The handler has seen zero values, and runs again.
+			case source.err != nil || source.lastUnknown != nil:
+				return cmp.Or(source.err, source.lastUnknown)
+			case err != nil:
+				return convertError(err)
+			case canShrink && source.countLargeRecordBytes() > endpoint.MaxPageBytes:
+				continue
+			}
+			if body, err := json.Marshal(result); !canShrink || len(body) <= endpoint.MaxPageBytes {
+				appendResult(call, body, query.OmitMutedFrom)
+				return err
+			}
 		}
-		body, err := json.Marshal(result)
-		if call.Body = append(call.Body, body...); query.OmitMutedFrom != "" && call.Viewer() != "" && bytes.HasPrefix(body, []byte(`{"`)) {
-			call.Body = call.Body[:len(call.Body)-1]
-			call.AppendString(`,"omitMutedFrom":`, query.OmitMutedFrom)
-			call.Append("}")
-		}
-		return err
 	}}
+}
+
+// appendResult names the array from which the viewer's host removes muted authors, unless that host has no mutes to apply.
+func appendResult(call *endpoint.Call, body []byte, mutedArray string) {
+	call.Body = append(call.Body, body...)
+	if mutedArray != "" && call.Viewer() != "" && call.Params.Get("omitMutedFrom") != "false" && bytes.HasPrefix(body, []byte(`{"`)) {
+		call.Body = call.Body[:len(call.Body)-1]
+		call.AppendString(`,"omitMutedFrom":`, mutedArray)
+		call.Append("}")
+	}
 }
 
 // convertError returns the response for an error of an app's handler.

@@ -25,11 +25,17 @@ const (
 	maxRankingBytes = 8 << 20
 )
 
+// ranking is one result of Rank, with the marks of the assembly that computed it.
+type ranking struct {
+	uris                           []string
+	omitsRecords, hasPartialTotals bool
+}
+
 // rankings caches the results of a feed's Rank by their time, in Unix microseconds. A ranking holds
 // only URIs: each page is hydrated from the current state, so deleted posts vanish at once.
 type rankings struct {
 	now    func() time.Time
-	byTime *otter.Cache[int64, []string]
+	byTime *otter.Cache[int64, ranking]
 	// latest is the last interval whose ranking is complete, and claimed the last that a read has begun.
 	latest, claimed atomic.Pointer[interval]
 }
@@ -70,11 +76,11 @@ func (r *rankings) selectTime(call *endpoint.Call) int64 {
 }
 
 func newRankings(now func() time.Time) *rankings {
-	return &rankings{now: now, byTime: otter.Must(&otter.Options[int64, []string]{
+	return &rankings{now: now, byTime: otter.Must(&otter.Options[int64, ranking]{
 		MaximumWeight: maxRankingBytes,
-		Weigher: func(_ int64, uris []string) uint32 {
+		Weigher: func(_ int64, value ranking) uint32 {
 			size := 128
-			for _, uri := range uris {
+			for _, uri := range value.uris {
 				size += 16 + len(uri)
 			}
 			return uint32(size)
@@ -96,32 +102,33 @@ func (r *rankings) parseCursor(call *endpoint.Call) (asOf int64, rest string, er
 	return int64(unixMicroseconds), rest, nil
 }
 
-func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) ([]string, error) {
-	if uris, isCached := f.rankings.byTime.GetIfPresent(asOf); isCached {
-		return uris, nil
+func (f *hostedFeed) getRanking(call *endpoint.Call, asOf int64) (result ranking, err error) {
+	call.Reader.NoteUseOfAllAccounts()
+	if cached, isCached := f.rankings.byTime.GetIfPresent(asOf); isCached {
+		return cached, nil
 	}
 	source := f.newReader(call)
 	source.isRanking = true
 	ranked := f.Rank(source, time.UnixMicro(asOf))
 	if source.err != nil || call.Reader.HasMissed() {
-		return nil, source.err
+		return result, source.err
 	}
-	var uris []string
+	result.omitsRecords, result.hasPartialTotals = source.omitsRankedRecords || call.Reader.MayOmitAccounts(), call.Reader.HasPartialCounts()
 	for _, uri := range ranked {
-		if len(uris) < app.MaxRankedPosts && bsky.IsPostURI(uri) {
-			uris = append(uris, strings.Clone(uri))
+		if len(result.uris) < app.MaxRankedPosts && bsky.IsPostURI(uri) {
+			result.uris = append(result.uris, strings.Clone(uri))
 		}
 	}
 	// A ranking for a time to come, which only a forged cursor asks for, would be stale by then.
 	age := f.rankings.now().Sub(time.UnixMicro(asOf))
 	if age < 0 {
-		return uris, nil
+		return result, nil
 	}
-	uris, isNew := f.rankings.byTime.SetIfAbsent(asOf, uris)
+	result, isNew := f.rankings.byTime.SetIfAbsent(asOf, result)
 	if claimed := f.rankings.claimed.Load(); isNew && claimed != nil && claimed.asOf == asOf {
 		f.rankings.latest.Store(&interval{asOf: asOf, mark: call.Reader.GetMark(age)})
 	}
-	return uris, nil
+	return result, nil
 }
 
 func (f *hostedFeed) appendRankedPage(call *endpoint.Call, format feedFormat) error {
@@ -133,9 +140,13 @@ func (f *hostedFeed) appendRankedPage(call *endpoint.Call, format feedFormat) er
 	if err != nil {
 		return err
 	}
-	uris, err := f.getRanking(call, asOf)
+	if f.app.ranksEachRequest && rest == "" {
+		asOf = f.now().UnixMicro()
+	}
+	result, err := f.getRanking(call, asOf)
 	if err != nil {
 		return err
 	}
-	return call.FinishRanking(uris, limit, fmt.Sprint(asOf, "~"), rest, format.appendPost)
+	call.OmitsRecords, call.HasPartialTotals = call.OmitsRecords || result.omitsRecords, call.HasPartialTotals || result.hasPartialTotals
+	return call.FinishRanking(result.uris, limit, fmt.Sprint(asOf, "~"), rest, format.appendPost)
 }

@@ -19,6 +19,9 @@ import (
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
+// largeRecordBytes is the size below which the records of one page cannot much exceed endpoint.MaxPageBytes.
+const largeRecordBytes = 16 << 10
+
 // reader implements app.Reader for one run of a handler. Its methods for lists are in lists.go.
 type reader struct {
 	call    *endpoint.Call
@@ -28,6 +31,10 @@ type reader struct {
 	// isRanking hides the request from the app, because a ranking is shared between requests. Like a
 	// count, a ranking includes the entries of withheld accounts, so it need not load their authors.
 	isRanking bool
+	// omitsRankedRecords means that a ranking has asked for a profile or a list of an unknown account.
+	omitsRankedRecords bool
+	// largeRecordSizes has, by URI, those of the records that the app has read that exceed largeRecordBytes.
+	largeRecordSizes map[string]int
 	// err fails the request, whatever the app returns.
 	err error
 	// lastUnknown is set if the view could not say whether a record or an account exists. It fails a query, whereas a feed omits the post.
@@ -78,9 +85,23 @@ func (r *reader) isItemShown(item *cache.Item) bool {
 }
 
 // requireKnown reports the revision of did, unless that is empty, and fails a query if the view cannot say which records it has.
+// A feed is marked instead. A ranking loads no account for this, because it includes the entries of withheld ones.
 func (r *reader) requireKnown(did ids.DID) {
-	if !r.isRanking && did != "" {
-		r.lastUnknown = cmp.Or(endpoint.CheckWithheld(r.call.ReportDID(did)), r.lastUnknown)
+	if r.isRanking || did == "" {
+		return
+	}
+	if err := endpoint.CheckWithheld(r.call.ReportDID(did)); err != nil {
+		r.lastUnknown, r.call.OmitsRecords = err, true
+	}
+}
+
+// markIfUnknown marks the response if text is the DID of an account for which IsUnknown holds.
+func (r *reader) markIfUnknown(text string) {
+	if !strings.HasPrefix(text, "did:") {
+		return
+	}
+	if did, err := ids.ParseDID(text); err == nil && endpoint.CheckWithheld(r.call.Reader.Actor(did)) != nil {
+		r.call.OmitsRecords, r.omitsRankedRecords = true, true
 	}
 }
 
@@ -95,13 +116,27 @@ func (r *reader) findRecord(uri string) (_ *viewstate.Record, isShown bool) {
 }
 
 // requireRecord is findRecord for any text, with requireKnown.
-func (r *reader) requireRecord(uri string) (_ *viewstate.Record, isShown bool) {
+func (r *reader) requireRecord(uri string) (record *viewstate.Record, isShown bool) {
 	if !bsky.IsRecordURI(uri) {
 		return nil, false
 	}
 	did, _ := bsky.SplitURI(uri)
 	r.requireKnown(did)
-	return r.findRecord(uri)
+	if record, isShown = r.findRecord(uri); isShown && r.isQuery && len(record.Value) > largeRecordBytes {
+		if r.largeRecordSizes == nil {
+			r.largeRecordSizes = make(map[string]int)
+		}
+		r.largeRecordSizes[uri] = len(record.Value)
+	}
+	return record, isShown
+}
+
+// countLargeRecordBytes estimates the size of a result without encoding it.
+func (r *reader) countLargeRecordBytes() (byteCount int) {
+	for _, size := range r.largeRecordSizes {
+		byteCount += size
+	}
+	return byteCount
 }
 
 func (r *reader) Record(uri string) (app.Record, bool) {
@@ -195,6 +230,7 @@ func (r *reader) ResolveActor(actor string) (string, error) {
 	did, err := r.call.ResolveIdentifier("actor", actor)
 	switch response := xrpc.ToError(cmp.Or(err, errActorNotFound)); {
 	case did != "":
+		r.requireKnown(did)
 		return string(did), nil
 	case response.Status == http.StatusBadRequest:
 		return "", &app.Error{Name: response.Name, Message: response.Message}
@@ -213,6 +249,7 @@ func (r *reader) GetProfile(didText string) (profile app.Profile, isFound bool) 
 	r.requireKnown(did)
 	actor := r.call.Reader.Actor(did)
 	if actor == nil || !actor.Visible || !r.isShown(did) {
+		r.markIfUnknown(didText)
 		return profile, false
 	}
 	r.decodeView(&profile, func(builder *hydrate.Builder) { builder.AppendProfileBasic(actor) })

@@ -33,6 +33,15 @@ type hostedApp struct {
 	app.App
 	indexes  map[string]*hostedIndex
 	lexicons *appLexicons
+	// ranksEachRequest is set by DisableSharedRankings.
+	ranksEachRequest bool
+}
+
+// DisableSharedRankings makes each first page of a feed with Rank reflect every write that the node has, for tests. It must precede any other use of the set.
+func (s *Set) DisableSharedRankings() {
+	for _, hosted := range s.apps {
+		hosted.ranksEachRequest = true
+	}
 }
 
 // NewSet validates apps.

@@ -14,8 +14,8 @@ import (
 type Candidates struct {
 	Positions []viewstate.Position
 	HasMore   bool
-	// covered is a snapshot whose records the search or TakeLaterRecords has seen.
-	covered *snapshot
+	// Changes starts at a snapshot whose records the search has seen.
+	Changes ChangeCursor
 }
 
 // Search sends a QuerySearch to every partition, and fails unless all answer. As with ReadUncached, each
@@ -43,28 +43,31 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 		}
 		err := calls.Wait()
 		candidates = mergeCandidates(results, query.Limit)
-		candidates.covered = start
+		candidates.Changes = ChangeCursor{current, start}
 		return err
 	})
 	return candidates, err
 }
 
-// TakeLaterRecords returns the records that were written between the search and the snapshot of reader, and some
-// from just before. It returns none of them twice.
-func (c *Candidates) TakeLaterRecords(reader *Reader) (records []*viewstate.Record) {
-	for c.covered != nil && c.covered != reader.pin {
-		if c.covered = c.covered.next.Load(); c.covered == nil {
-			break // The search was of an earlier instance.
-		}
-		for _, change := range c.covered.changes {
-			for index := range change.Records {
-				if !change.Records[index].Deleted {
-					records = append(records, &change.Records[index].Record)
-				}
-			}
+// ChangeCursor is a position in the changes that the cache applies. It retains the later ones.
+type ChangeCursor struct {
+	instance *instance
+	covered  *snapshot
+}
+
+// Advance visits the changes up to the snapshot of reader, which must have been pinned after the cursor was made.
+// It returns false if the cache was replaced or a feed was reset in between, so that some changes are unknown.
+func (c *ChangeCursor) Advance(reader *Reader, visit func(*viewstate.Change)) (isContinuous bool) {
+	if c.instance != reader.instance || c.covered.version < reader.pin.latestStart {
+		return false
+	}
+	for c.covered.version < reader.pin.version {
+		c.covered = c.covered.next.Load()
+		for index := range c.covered.changes {
+			visit(&c.covered.changes[index])
 		}
 	}
-	return records
+	return true
 }
 
 // mergeCandidates ends where the first truncated result does.

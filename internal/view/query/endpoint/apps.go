@@ -1,6 +1,9 @@
 package endpoint
 
 import (
+	"slices"
+	"strings"
+
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/fulltext"
 	"mumble.social/mumble/internal/view/query/cache"
@@ -8,6 +11,9 @@ import (
 )
 
 // These are the parts of the standard endpoints that package apphost builds on.
+
+// MaxPageBytes is the size at which a page ends early.
+const MaxPageBytes = maxPageBytes
 
 // ParseCursor is the inverse of AppendCursor. Empty text is the start of the list.
 func ParseCursor(text string) (viewstate.Position, error) { return parseCursor(text) }
@@ -17,9 +23,39 @@ func (c *Call) VisitItemsFrom(merger *cache.Merger, limit int, minSortTime int64
 	return c.visitItemsUntil(merger, limit, func(item *cache.Item) bool { return item.SortTime < minSortTime }, appendItem)
 }
 
+// servedKeysSeparator ends the ServedKeys at the start of a cursor. No position has it.
+const servedKeysSeparator = "!"
+
+// ServedKeys has the fingerprints of the results that a client already has. A cursor keeps the last maxServedResults.
+type ServedKeys []uint32
+
+// Contains reports whether key was added.
+func (s ServedKeys) Contains(key string) bool {
+	return slices.Contains(s, fingerprintPosition(viewstate.Position{Path: key}))
+}
+
+// Add appends key.
+func (s *ServedKeys) Add(key string) {
+	*s = append(*s, fingerprintPosition(viewstate.Position{Path: key}))
+}
+
+// CutServedKeys splits a cursor of ClosePage, or empty text.
+func CutServedKeys(text string) (_ ServedKeys, position string, err error) {
+	served, position, hasServed := strings.Cut(text, servedKeysSeparator)
+	if !hasServed {
+		return nil, text, nil
+	}
+	cursor, err := parseRankedCursor(served)
+	return cursor.served, position, err
+}
+
 // ClosePage closes the open array, adds the cursor that follows last unless that is nil, and closes the response.
-func (c *Call) ClosePage(last *cache.Item) {
-	c.Append("]")
+func (c *Call) ClosePage(served ServedKeys, last *cache.Item) {
+	if c.Append("]"); last != nil && len(served) > 0 {
+		prefix := (&rankedCursor{served: served}).String() + servedKeysSeparator
+		c.AppendIdentifier(`,"cursor":`, string(AppendCursor([]byte(prefix), last.Position())))
+		last = nil
+	}
 	c.closeResponse(last)
 }
 
@@ -60,10 +96,11 @@ func (c *Call) SearchTexts(search TextSearch) (matches []viewstate.Position, cur
 	} else if len(tier.search.Clauses) == 0 {
 		return nil, "", newQueryError("the search needs a word that is not an exclusion")
 	}
-	tier.matchesRecord = func(record viewstate.Record) bool { return filter.matches(nil, search.ListTexts(record)) }
+	matchesRecord := func(record viewstate.Record) bool { return filter.matches(nil, search.ListTexts(record)) }
+	tier.emitCandidates = newRecordEmitter(matchesRecord)
 	tier.evaluate = func(position viewstate.Position) (_ int64, isMatch bool) {
 		record, isShown := search.FindRecord(position)
-		return 0, isShown && record.SortTime == position.SortTime && tier.matchesRecord(*record)
+		return 0, isShown && record.SortTime == position.SortTime && matchesRecord(*record)
 	}
 	page, err := c.parseRankedPage(defaultPageLength, func(position viewstate.Position) { matches = append(matches, position) })
 	if err == nil && c.appendRanked(page, []resultTier{tier}) {

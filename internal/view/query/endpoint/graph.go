@@ -1,7 +1,7 @@
 package endpoint
 
 import (
-	"slices"
+	"strings"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/bsky"
@@ -48,9 +48,12 @@ func (c *Call) finishRankedGraph(list graphList, subject *cache.Actor) error {
 	if err != nil {
 		return err
 	}
-	tier := resultTier{evaluate: func(position viewstate.Position) (int64, bool) {
+	evaluate := func(position viewstate.Position) (score int64, isMatch bool) {
+		if accounts[position] == "" {
+			return 0, false
+		}
 		return c.Reader.Count(bsky.IndexFollows, string(accounts[position])), true
-	}}
+	}
 	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && page.cursor.tier == 0; windowCount++ {
 		var window cache.Candidates
 		c.merger.Reset(c.Reader, page.cursor.after)
@@ -60,20 +63,24 @@ func (c *Call) finishRankedGraph(list graphList, subject *cache.Actor) error {
 			return true
 		})
 		window.HasMore = last != nil
-		candidates := newCandidateWindow(window)
-		candidates.remaining = slices.DeleteFunc(candidates.remaining, func(index int) bool { return accounts[window.Positions[index]] == "" })
-		matches := page.cursor.findMatches(candidates, &tier)
+		matches := rankCandidates(window.Positions, evaluate)
 		if c.Reader.HasMissed() {
 			return errMissed
 		}
 		if page.cursor.after.IsZero() && len(window.Positions) > 0 { // Unlike a time, a greater path also precedes the items of a source list.
 			page.cursor.after = window.Positions[0]
-			page.cursor.after.Path += "-"
+			page.cursor.after.Path = getGreaterPath(page.cursor.after.Path)
 		}
 		page.serveMatches(window, matches, c.isPageFull)
 	}
 	c.closeRankedPage(page, page.cursor.tier == 0)
 	return nil
+}
+
+// getGreaterPath returns a valid path above that of a record, in a collection that follows the record's own.
+func getGreaterPath(path string) string {
+	collection, _, _ := strings.Cut(path, "/")
+	return collection + "z/-"
 }
 
 func getFollows(c *Call) error {

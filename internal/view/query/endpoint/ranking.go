@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/viewstate"
 )
@@ -38,8 +36,10 @@ type resultTier struct {
 	isRanked bool
 	// evaluate checks a candidate against the cache's state. A higher score is listed first.
 	evaluate func(viewstate.Position) (score int64, isMatch bool)
-	// matchesRecord, if set, recognizes the candidates that were written after the search.
-	matchesRecord func(viewstate.Record) bool
+	// emitCandidates emits at least the matches that a change after the search has created. A tier that is searched requires it.
+	emitCandidates func(change *viewstate.Change, emit func(viewstate.Position))
+	// unindexed, unless it is zero, is a candidate that the index may lack.
+	unindexed viewstate.Position
 }
 
 // rankedCursor follows all results up to after in its tier, and those whose fingerprints are in served.
@@ -86,68 +86,6 @@ func (r *rankedCursor) String() string {
 	return string(AppendCursor([]byte(text), r.after))
 }
 
-// candidateWindow is the result of one query.
-type candidateWindow struct {
-	cache.Candidates
-	// remaining has the indexes of the candidates that no assembly has rejected. Each window takes
-	// further assemblies, which would otherwise check all earlier candidates again.
-	remaining []int
-}
-
-func newCandidateWindow(candidates cache.Candidates) *candidateWindow {
-	window := &candidateWindow{Candidates: candidates}
-	for index := range candidates.Positions {
-		window.remaining = append(window.remaining, index)
-	}
-	return window
-}
-
-// windowKey has the tier, because two tiers can have the same query and reject different candidates.
-type windowKey struct {
-	tier  int
-	query viewstate.Query
-}
-
-// loadedWindows is the Call.Loaded of a search.
-type loadedWindows map[windowKey]*candidateWindow
-
-// findWindow returns false, and has the handler run again, if the window is not loaded yet.
-func (c *Call) findWindow(key windowKey) (_ *candidateWindow, isLoaded bool) {
-	c.Reader.NoteUseOfAllAccounts()
-	windows, _ := c.Loaded.(loadedWindows)
-	window, isLoaded := windows[key]
-	if !isLoaded {
-		c.Load = func(ctx context.Context, source *cache.Cache) (any, error) {
-			if windows == nil {
-				windows = make(loadedWindows)
-			}
-			candidates, err := source.Search(ctx, key.query)
-			windows[key] = newCandidateWindow(candidates)
-			return windows, err
-		}
-	}
-	return window, isLoaded
-}
-
-// addLaterCandidates adds the matches that were written between the search and the read's snapshot, whose revisions the response reports.
-func (c *Call) addLaterCandidates(window *candidateWindow, after viewstate.Position, tier *resultTier) {
-	if tier.matchesRecord == nil {
-		return
-	}
-	var added []viewstate.Position
-	for _, record := range window.TakeLaterRecords(c.Reader) {
-		position := viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path}
-		isInWindow := (after.IsZero() || after.Compare(position) < 0) && (!window.HasMore || position.Compare(window.Positions[len(window.Positions)-1]) <= 0)
-		if isInWindow && ids.ValidatePath(record.Path) == nil && tier.matchesRecord(*record) {
-			added = append(added, position)
-		}
-	}
-	if len(added) > 0 {
-		window.Positions = slices.Compact(slices.SortedFunc(slices.Values(append(added, window.Positions...)), viewstate.Position.Compare))
-		*window = *newCandidateWindow(window.Candidates)
-	}
-}
-
 // rankedPage is the state of one page of a search.
 type rankedPage struct {
 	cursor         rankedCursor
@@ -162,30 +100,41 @@ func (c *Call) parseRankedPage(defaultLimit int64, appendResult func(viewstate.P
 }
 
 // appendRanked appends the results of page to an open array, and reports whether more may follow.
+//
+// Each window takes further assemblies, which would all evaluate the earlier windows again. So a first pass, which appends nothing,
+// uses their last matches to find the window to load. Only the second pass, which reuses nothing of an earlier assembly, produces results.
 func (c *Call) appendRanked(page *rankedPage, tiers []resultTier) (hasMore bool) {
-	cursor, unrankedLength := &page.cursor, page.remainingCount+1
-	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && cursor.tier < len(tiers) && !c.isPageFull(); windowCount++ {
-		tier := &tiers[cursor.tier]
-		query := viewstate.Query{Kind: viewstate.QuerySearch, Index: tier.index, Key: tier.search.FormatKey(), After: cmp.Or(cursor.after, tier.start), Limit: rankedWindowLength}
-		if !tier.isRanked {
-			query.Limit = min(unrankedLength<<(2*windowCount), rankedWindowLength)
+	var evaluated []*candidateWindow // In this assembly.
+	plan := rankedPage{cursor: page.cursor, remainingCount: page.remainingCount, appendResult: func(viewstate.Position) {}}
+	plan.cursor.served = slices.Clone(plan.cursor.served)
+	for _, pass := range [...]*rankedPage{&plan, page} {
+		cursor, unrankedLength := &pass.cursor, pass.remainingCount+1
+		for windowCount := 0; windowCount < maxWindowsPerPage && pass.remainingCount > 0 && cursor.tier < len(tiers) && !c.isPageFull(); windowCount++ {
+			tier := &tiers[cursor.tier]
+			query := viewstate.Query{Kind: viewstate.QuerySearch, Index: tier.index, Key: tier.search.FormatKey(), After: cmp.Or(cursor.after, tier.start), Limit: rankedWindowLength}
+			if !tier.isRanked {
+				query.Limit = min(unrankedLength<<(2*windowCount), rankedWindowLength)
+			}
+			window, isLoaded := c.findWindow(windowKey{cursor.tier, query}, tier)
+			if !isLoaded {
+				return false
+			}
+			if !window.isEvaluated || pass == page && !slices.Contains(evaluated, window) {
+				matches := rankCandidates(window.Positions, func(position viewstate.Position) (score int64, isMatch bool) {
+					if c.isRevealed(position.Source) {
+						return 0, false
+					}
+					return tier.evaluate(position)
+				})
+				if c.Reader.HasMissed() {
+					return false
+				}
+				window.lastMatches, window.isEvaluated, evaluated = matches, true, append(evaluated, window)
+			}
+			pass.serveMatches(window.Candidates, window.lastMatches, c.isPageFull)
 		}
-		window, isLoaded := c.findWindow(windowKey{cursor.tier, query})
-		if !isLoaded {
-			return false
-		}
-		c.addLaterCandidates(window, query.After, tier)
-		matches := cursor.findMatches(window, tier)
-		if c.Reader.HasMissed() {
-			return false
-		}
-		window.remaining = window.remaining[:0]
-		for _, match := range matches {
-			window.remaining = append(window.remaining, match.index)
-		}
-		page.serveMatches(window.Candidates, matches, c.isPageFull)
 	}
-	return cursor.tier < len(tiers)
+	return page.cursor.tier < len(tiers)
 }
 
 // finishRankedPage is FinishPage for a search.
@@ -205,17 +154,14 @@ type rankedMatch struct {
 	score int64
 }
 
-// findMatches returns the matches in window that have not been served.
-func (r *rankedCursor) findMatches(window *candidateWindow, tier *resultTier) (matches []rankedMatch) {
-	for _, index := range window.remaining {
-		position := window.Positions[index]
-		if slices.Contains(r.served, fingerprintPosition(position)) {
-			continue
-		}
-		if score, isMatch := tier.evaluate(position); isMatch {
+// rankCandidates returns the matches among positions, the best first.
+func rankCandidates(positions []viewstate.Position, evaluate func(viewstate.Position) (score int64, isMatch bool)) (matches []rankedMatch) {
+	for index, position := range positions {
+		if score, isMatch := evaluate(position); isMatch {
 			matches = append(matches, rankedMatch{index, score})
 		}
 	}
+	slices.SortStableFunc(matches, func(a, b rankedMatch) int { return cmp.Compare(b.score, a.score) })
 	return matches
 }
 
@@ -225,11 +171,13 @@ func (p *rankedPage) serveResult(position viewstate.Position) {
 	p.remainingCount--
 }
 
-// serveMatches appends the best matches, and moves the cursor to the first one that remains.
+// serveMatches appends the first matches that have not been served, and moves the cursor to the first one that remains.
 func (p *rankedPage) serveMatches(window cache.Candidates, matches []rankedMatch, isPageFull func() bool) {
-	slices.SortStableFunc(matches, func(a, b rankedMatch) int { return cmp.Compare(b.score, a.score) })
-	cursor, finishedCount := &p.cursor, len(window.Positions)
+	cursor, finishedCount, earlier := &p.cursor, len(window.Positions), p.cursor.served
 	for _, match := range matches {
+		if slices.Contains(earlier, fingerprintPosition(window.Positions[match.index])) {
+			continue
+		}
 		if p.remainingCount > 0 && !isPageFull() {
 			p.serveResult(window.Positions[match.index])
 		} else {

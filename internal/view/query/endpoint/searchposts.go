@@ -93,7 +93,7 @@ func (c *Call) finishPostSearch(filter *postFilter, isFollowedOnly bool) error {
 	if err := cmp.Or(err, orderErr, filter.err); err != nil {
 		return err
 	}
-	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: order == "top", matchesRecord: filter.matchesPost}
+	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: order == "top", emitCandidates: newRecordEmitter(filter.matchesPost)}
 	if isFollowedOnly {
 		c.addFollowedAuthors(&tier.search)
 	}
@@ -131,14 +131,19 @@ func (c *Call) addFollowedAuthors(search *viewstate.Search) {
 	}
 }
 
-// listNewestCandidates returns the records of those among the first candidates of search that the viewer may see.
-func (c *Call) listNewestCandidates(search viewstate.Search, limit int) (records []hydrate.Record) {
-	window, isLoaded := c.findWindow(windowKey{query: viewstate.Query{Kind: viewstate.QuerySearch, Index: bsky.IndexPostSearch, Key: search.FormatKey(), Limit: limit}})
+// listNewestCandidates returns the records of those among the first candidates of filter that the viewer may see.
+func (c *Call) listNewestCandidates(filter *postFilter, limit int) (records []hydrate.Record) {
+	search := filter.planSearch()
+	if len(search.Clauses) == 0 {
+		return nil
+	}
+	query := viewstate.Query{Kind: viewstate.QuerySearch, Index: bsky.IndexPostSearch, Key: search.FormatKey(), Limit: limit}
+	window, isLoaded := c.findWindow(windowKey{query: query}, &resultTier{emitCandidates: newRecordEmitter(filter.matchesPost)})
 	if !isLoaded {
 		return nil
 	}
-	for _, position := range window.Positions {
-		if record, isShown := c.FindRecord(bsky.FormatURI(position.Source, position.Path)); isShown && !c.HasBlock(record.Author) {
+	for _, position := range window.Positions[:min(len(window.Positions), limit)] {
+		if record, isShown := c.FindRecord(bsky.FormatURI(position.Source, position.Path)); isShown && !c.HasBlock(record.Author) && !c.isRevealed(position.Source) {
 			records = append(records, record)
 		}
 	}

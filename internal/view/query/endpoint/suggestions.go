@@ -49,8 +49,8 @@ func (c *Call) suggestAuthors(defaultLimit int64) error {
 		}
 	} else if filter := c.newPostFilter(category); filter.err != nil {
 		return filter.err
-	} else if search := filter.planSearch(); len(search.Clauses) > 0 {
-		for _, record := range c.listNewestCandidates(search, suggestionSourceCount) {
+	} else {
+		for _, record := range c.listNewestCandidates(filter, suggestionSourceCount) {
 			if filter.matchesPost(record.Content.Record) {
 				authors = append(authors, record.Content.DID)
 			}

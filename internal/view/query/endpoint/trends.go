@@ -9,7 +9,6 @@ import (
 	"mumble.social/mumble/internal/view/fulltext"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/render"
-	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -29,7 +28,9 @@ type trend struct {
 // listTrends returns the hashtags of the newest tagged posts, by their number of authors.
 func (c *Call) listTrends() (trends []*trend) {
 	byTag := make(map[string]*trend)
-	for _, post := range c.listNewestCandidates(viewstate.Search{Clauses: [][]string{{bsky.AttributeKind.FormatTerm(bsky.KindTagged)}}}, rankedWindowLength) {
+	filter := c.newPostFilter("")
+	filter.addClause([]condition{{term: bsky.AttributeKind.FormatTerm(bsky.KindTagged)}}, false)
+	for _, post := range c.listNewestCandidates(filter, rankedWindowLength) {
 		var counted []*trend
 		for _, tag := range bsky.ListTags(post.Content.Value) {
 			key := fulltext.Normalize(tag)

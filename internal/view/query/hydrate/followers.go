@@ -81,6 +81,11 @@ func (b *Builder) listBlockCandidates(actor *cache.Actor, followerCount int64) m
 			key := bsky.GetListKey(item.Value())
 			memberCount, isKnown := b.Reader.OptionalCount(bsky.IndexListItems, key)
 			blockedCount, listKeys, b.HasPartialTotals = blockedCount+memberCount, append(listKeys, key), b.HasPartialTotals || !isKnown
+			// The members of a withheld owner's list stay blocked after they have left IndexListItems, so only the followers include them.
+			ownerDID, _ := bsky.SplitURI(item.Value())
+			if owner := b.Reader.Actor(ownerDID); owner != nil && owner.Found && b.Reader.MayLackEntriesOf(owner) {
+				blockedCount += followerCount + 1
+			}
 		}
 	}
 	size := min(followerCount, blockedCount)

@@ -128,6 +128,7 @@ func (p *Partition) Apply(account viewstate.Account, writes ...Write) {
 			change.PreviousHandle = stored.account.Handle
 		}
 		change.HasSameIdentity = stored.account.DID != "" && account.WithIdentityOf(&stored.account) == account
+		change.IsRevealed = stored.account.DID != "" && !stored.account.Visible() && account.Visible()
 		stored.account = account
 		if p.withheld = slices.DeleteFunc(p.withheld, func(did ids.DID) bool { return did == account.DID }); account.IsUnknown() {
 			p.withheld = append(p.withheld, account.DID)
