@@ -91,7 +91,7 @@ func (g *Group) ArchiveRetention() time.Duration { return g.config.Archive.Reten
 
 // IsArchiveAvailable reports whether WaitUntilArchiveIsAvailable would return nil at once.
 func (g *Group) IsArchiveAvailable() bool {
-	return g.archiver.log == nil || g.archiver.progress.IsAvailable()
+	return g.archiver.progress.IsAvailable() || !g.needsArchive()
 }
 
 // WaitUntilArchiveIsAvailable precedes the proposal of a command whose acknowledgement needs the archive. It returns nil once
@@ -124,7 +124,7 @@ func (g *Group) WaitUntilArchiveIsAvailable(ctx context.Context) error {
 // WaitUntilArchived returns once the archive has every command that this member had applied before the call, or at once
 // for a service without one. It returns ErrNotArchived after a few seconds, or at once during a known outage.
 func (g *Group) WaitUntilArchived(ctx context.Context) error {
-	if g.archiver.log == nil {
+	if !g.needsArchive() {
 		return nil
 	}
 	g.mutex.Lock()
@@ -145,6 +145,16 @@ func (g *Group) WaitUntilArchived(ctx context.Context) error {
 		progress.SetFailure(err)
 	}
 	return ErrNotArchived
+}
+
+// needsArchive reports whether commands wait for the archive. Those of a recovery that precedes the registration do not, because
+// the registration waits for them. The role acknowledges nothing during that recovery, and the first snapshot has its result.
+func (g *Group) needsArchive() bool {
+	return g.archiver.log != nil && (g.isArchived() || !g.isRecovering())
+}
+
+func (g *Group) isRecovering() bool {
+	return g.Continuity() != StateCurrent || g.config.CanArchive != nil && !g.config.CanArchive()
 }
 
 // isArchived reports whether the service has bound itself to the archive, which then needs its log.

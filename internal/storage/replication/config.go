@@ -79,7 +79,8 @@ type Config struct {
 	// ArchivesMembers keeps only the changes of membership there, for a role that starts again from empty disks.
 	ArchivesMembers bool
 	// CanArchive, if set, delays the registration and the first snapshot of an existing service until it returns true.
-	// The leader calls it repeatedly, also while its Lead function runs.
+	// The leader calls it repeatedly, also while its Lead function runs. Until then no command waits for the archive, so the role
+	// must accept no change of a client.
 	CanArchive func() bool
 	// CheckIsNew, if set, runs on the leader before a service on empty disks registers. An error stops the member, and
 	// leaves the archive free for the backup of the service that exists.

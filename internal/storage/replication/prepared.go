@@ -78,7 +78,7 @@ func (g *Group) failProposals(err error) {
 // of Propose can be applied before it. It first calls WaitUntilArchiveIsAvailable, so it can block, and fail as that does.
 // If the upload then fails, the result is ErrArchiveCanceled. It is Propose for a service without an archive.
 func (g *Group) ProposeArchived(command []byte, local any) *Proposal {
-	if g.archiver.log == nil {
+	if !g.needsArchive() {
 		return g.Propose(command, local)
 	}
 	proposal := &Proposal{entryType: entryPrepare, command: command, local: local}

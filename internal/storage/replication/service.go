@@ -173,7 +173,7 @@ func (g *Group) checkRegistrable() error {
 		return fmt.Errorf("the members %v are down or have no --archive; start them with it, or remove them from the group", missingURLs)
 	case !isUpgraded:
 		return errors.New("its upgrade to this release's format has not finished")
-	case g.Continuity() != StateCurrent || g.config.CanArchive != nil && !g.config.CanArchive():
+	case g.isRecovering():
 		return errors.New("it has not finished its recovery, which needs the directory and every --relay")
 	}
 	return nil
