@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/durable"
@@ -130,16 +132,23 @@ func (g *Group) proposeService(ctx context.Context, service serviceState) error 
 	return err
 }
 
-// waitUntilRegistrable returns once an existing service can bind itself to the archive. After a few seconds it returns what
-// it waits for, since changes are refused meanwhile.
+// waitUntilRegistrable returns once an existing service can bind itself to the archive. It logs what it waits for, since changes
+// are refused meanwhile. That is no failure of the archive, which would refuse the first changes after the wait too.
 func (g *Group) waitUntilRegistrable(ctx context.Context) error {
 	const checksPerPoll = 50
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for checkCount := 0; ctx.Err() == nil; syncutil.Sleep(ctx, g.config.Archive.PollInterval/checksPerPoll, nil) {
 		obstacle := g.checkRegistrable()
 		if checkCount++; obstacle != nil && checkCount > archiveWaitPolls*checksPerPoll {
-			return fmt.Errorf("the service cannot register in the archive yet: %w", obstacle)
-		} else if obstacle != nil && checkCount > 1 {
+			warnings.Do(func() {
+				g.logger.Error("the service cannot register in the archive yet, so changes are refused", "reason", obstacle)
+			})
+		}
+		if obstacle != nil && checkCount > 1 {
 			continue
+		}
+		if checkCount > 1 { // A change that has timed out has made the others fail at once.
+			g.archiver.progress.SetFailure(nil)
 		}
 		switch _, err := g.archiver.log.ReadManifest(ctx); {
 		case err == nil:
