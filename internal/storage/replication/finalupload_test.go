@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/replication/logarchive"
@@ -60,9 +62,33 @@ func TestCommitThatIsAcknowledgedAfterRaftStopsIsArchived(t *testing.T) {
 	}
 }
 
+func TestFinalUploadContinuesAfterTheSegmentsThatRetentionHasDeleted(t *testing.T) {
+	t.Parallel()
+	service := newArchivedService(t, 0)
+	service.configure = func(config *replication.Config) { config.Archive.Retention = time.Second }
+	member := service.members[0]
+	store := &lateWriteStore{Store: member.store, writeStarted: make(chan struct{}), dropsWrite: true}
+	member.Config.Archive = archivetest.OpenLocation(store)
+	service.start(member)
+	service.commitArchived("a=1")
+	service.waitUntilArchived()
+	daemontest.WaitUntil(t, "retention has deleted every segment", func() error {
+		if segments := service.listObjects("/log/"); len(segments) > 0 {
+			return fmt.Errorf("the segments are %v", segments)
+		}
+		return nil
+	})
+	store.isArmed.Store(true)
+	service.commit("a=2")
+	<-store.writeStarted
+	stopMembers(t, member.listInstance)
+	service.requireRestorable("a", "12")
+}
+
 // lateWriteStore executes a canceled write of a segment just before the next one, as a remote store can.
 type lateWriteStore struct {
 	objectstore.Store
+	dropsWrite   bool // The canceled write never takes effect.
 	isArmed      atomic.Bool
 	writeStarted chan struct{}
 	pendingWrite atomic.Pointer[func() error]
@@ -79,7 +105,7 @@ func (s *lateWriteStore) Swap(ctx context.Context, key string, expected objectst
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	if write := s.pendingWrite.Swap(nil); write != nil {
+	if write := s.pendingWrite.Swap(nil); write != nil && !s.dropsWrite {
 		if err := (*write)(); err != nil {
 			return err
 		}

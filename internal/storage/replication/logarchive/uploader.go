@@ -212,8 +212,9 @@ func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Po
 // Flush uploads the remaining entries after Run has returned. That is valid until a restore or a start has fenced the log.
 func (u *Uploader) Flush(ctx context.Context) error {
 	manifest, known := u.getPosition()
-	if manifest == nil { // The leadership has ended before its first upload.
-		stored, err := u.ReadManifest(ctx)
+	stored, err := u.ReadManifest(ctx)
+	switch {
+	case manifest == nil: // The leadership has ended before its first upload.
 		if err != nil || len(stored.ListSnapshots(time.Time{})) == 0 {
 			return err
 		}
@@ -223,8 +224,14 @@ func (u *Uploader) Flush(ctx context.Context) error {
 			return err
 		}
 		manifest = &stored
+	case err == nil && stored.ServiceID == manifest.ServiceID && stored.Incarnation == manifest.Incarnation &&
+		stored.getLastTimeline().Number == manifest.getLastTimeline().Number:
+		manifest = &stored // Retention may have deleted every segment that follows the snapshots of the earlier one.
 	}
 	end, err := u.FindEnd(ctx, manifest)
+	if end.Segment < known.Segment { // No restore would read a segment there.
+		end.Position = known
+	}
 	for err == nil && !end.IsFenced && end.ID.Index < u.source.Describe().AppliedIndex {
 		if end.followsStartFence && end.Segment > known.Segment { // Another process may have started without these entries.
 			return fmt.Errorf("%w: a start has fenced the log at segment %d", ErrChanged, end.Segment-1)
