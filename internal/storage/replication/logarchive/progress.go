@@ -53,11 +53,15 @@ func (p *Progress) NoteApplied(lastIndex uint64, now time.Time) {
 func (p *Progress) RequestUpload() { p.applied.Notify() }
 
 // SetArchivedIndex implies NoteAvailable.
-func (p *Progress) SetArchivedIndex(index uint64) {
+func (p *Progress) SetArchivedIndex(index uint64) { p.advance(index, false) }
+
+// advance ends a failure. With hasBacklog it does not end a suspicion, because a new command could time out behind that backlog.
+func (p *Progress) advance(index uint64, hasBacklog bool) {
 	p.update(func() {
 		p.archivedIndex.Store(index)
-		p.marks, p.failure = p.marks[p.findMark(index+1):], nil
-		p.isAvailable.Store(true)
+		if p.marks, p.failure = p.marks[p.findMark(index+1):], nil; !hasBacklog {
+			p.isAvailable.Store(true)
+		}
 	})
 }
 

@@ -37,7 +37,7 @@ type Source interface {
 	ReadEntries(ctx context.Context, afterID EntryID, maxBytes uint64) ([]*raftpb.Entry, error)
 	// WriteSnapshot writes the applied state, with the events after afterSeq, and returns its last entry and its time.
 	WriteSnapshot(ctx context.Context, output io.Writer, afterSeq int64) (EntryID, time.Time, error)
-	// NoteArchived follows each Progress.SetArchivedIndex of the uploader.
+	// NoteArchived follows each change that the uploader makes to the archived index.
 	NoteArchived()
 }
 
@@ -114,13 +114,13 @@ func (u *Uploader) getPosition() (*Manifest, Position) {
 	return u.manifest, u.end
 }
 
-func (u *Uploader) setPosition(manifest Manifest, end Position) {
+func (u *Uploader) setPosition(manifest Manifest, end Position, hasBacklog bool) {
 	u.mutex.Lock()
 	u.noteEnd(end.Segment)
 	u.manifest, u.end = &manifest, end
 	u.mutex.Unlock()
 	u.failedAt = time.Time{}
-	u.progress.SetArchivedIndex(end.ID.Index)
+	u.progress.advance(end.ID.Index, hasBacklog)
 	u.source.NoteArchived()
 }
 
@@ -192,10 +192,11 @@ func (u *Uploader) uploadSegment(ctx context.Context, manifest *Manifest, end Po
 	if err != nil {
 		return end, false, err
 	}
-	if u.setPosition(*manifest, end); len(entries) > 0 {
+	hasBacklog = end.ID.Index < appliedIndex
+	if u.setPosition(*manifest, end, hasBacklog); len(entries) > 0 {
 		err = u.segments.Wait(ctx) // After the upload, so that the entries of the wait share the next segment.
 	}
-	return end, end.ID.Index < appliedIndex, err
+	return end, hasBacklog, err
 }
 
 func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Position, entries []*raftpb.Entry) (Position, error) {
