@@ -168,14 +168,25 @@ func TestViewMeetsARevisionThatARepeatedRestoreBringsBack(t *testing.T) {
 	waitForResult(lost.Commit.Rev, false)
 }
 
+// copyArchive reads the record first, so that the copy has every segment that it names.
+func (f *restoreFixture) copyArchive() *objectstoretest.Memory {
+	f.Helper()
+	copied := objectstoretest.NewMemory()
+	for _, isRecord := range []bool{true, false} {
+		for info := range f.store.List(f.Context(), "", "") {
+			if strings.HasSuffix(info.Key, "/record") == isRecord {
+				content, _, err := f.store.Read(f.Context(), info.Key)
+				f.check(err)
+				f.check(copied.Upload(f.Context(), info.Key, bytes.NewReader(content)))
+			}
+		}
+	}
+	return copied
+}
+
 func TestRestoreFromACopyOfTheArchiveLeavesTheRealHostRunning(t *testing.T) {
 	f := newRestoreFixture(t, 1, withArchive)
-	original, copied := f.store, objectstoretest.NewMemory()
-	for info := range original.List(t.Context(), "", "") {
-		content, _, err := original.Read(t.Context(), info.Key)
-		f.check(err)
-		f.check(copied.Upload(t.Context(), info.Key, bytes.NewReader(content)))
-	}
+	copied := f.copyArchive()
 	rehearsal := hosttest.New(t, f.directory.URL)
 	rehearsal.Config.PublicURL, rehearsal.Config.Archive, f.store = f.cluster.URL, archivetest.OpenLocation(copied), copied
 	f.restoreArchive(rehearsal.Config.DataDir, time.Time{})

@@ -11,9 +11,12 @@
 
 **Rejected.** Writing the record before each acknowledgement would leave no window, but makes three sequential requests of one, and Cloudflare R2 allows one write of a key per second.
 
-**What remains.** The segments of the last second before a crash, and an archive whose record is as old as its log. The latter looks like the loss of asynchronous commits, so a relay's later commits
-cannot show it in every mode.
+**An old copy of the whole archive** is consistent, so only a relay can reveal it. One later commit proves nothing, because a commit is published before it is archived. But by default a host stops committing
+within seconds of an outage. So if the commits that it recovers span over two minutes, it treats the archive as an old disk, and disables every credential. That also happens to a host that ran with `async`
+through an outage of that length, and is restored without that flag.
+
+**What remains.** The segments of the last second before a crash, and an old copy that no such commits reveal.
 
 **Cost.** A busy service reads and writes its record once more per second. The uploader no longer does that between two segments. `mumble_archive_lag_seconds` stays above 0 until the record has the end.
 
-**Test.** `TestRestoreNoticesThatTheLastSegmentsAreMissing`.
+**Tests.** `TestRestoreNoticesThatTheLastSegmentsAreMissing`, `TestRestoreFromAnOldCopyOfTheArchiveRevivesNoPassword`.

@@ -38,6 +38,8 @@ type comparison struct {
 	baseRevs map[historyStart]ids.TID
 	// minRevs holds, for some repositories, the lowest revision that the current pass of replayStreams applies.
 	minRevs map[ids.DID]ids.TID
+	// firstLackedRevs holds the first argument of checkArchiveAge before each start of the host. It may be nil.
+	firstLackedRevs map[ids.TID]ids.TID
 	// heldFrames accumulates the results of readHeldCommits.
 	heldFrames [][]byte
 	// directoryKeys caches fetchDirectoryKeys.

@@ -130,6 +130,9 @@ func (c *comparison) replayFrame(ctx context.Context, replayer *commit.Replayer,
 			return err
 		}
 		c.noteMissing(account, checked.Commit.Rev, true) // If it follows a gap, it is the proof of that gap.
+		if err := c.checkArchiveAge(ctx, checked); err != nil {
+			return err
+		}
 	}
 	if err := replayer.Add(frame); errors.Is(err, commit.ErrNotReplayable) {
 		return nil
