@@ -20,8 +20,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -176,7 +176,7 @@ type objectReader struct {
 
 	cached []byte
 	stream *archive.Stream
-	timer  *activetime.Timer // Ends the stream if a read makes no progress.
+	timer  *objectstore.StallTimer // Ends the stream if a read makes no progress.
 }
 
 func (r *objectReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -190,12 +190,10 @@ func (r *objectReader) ReadAt(buffer []byte, offset int64) (count int, err error
 		return bytes.NewReader(r.cached).ReadAt(buffer, offset)
 	}
 	if r.timer == nil {
-		var cancel context.CancelFunc
-		r.ctx, cancel = context.WithCancel(r.ctx) // It ends with the request.
-		r.timer = activetime.NewTimer(cancel)
+		r.ctx, r.timer = objectstore.WithStallTimer(r.ctx, archiveTimeout) // It ends with the request.
 	}
-	r.timer.Reset(archiveTimeout)
-	defer r.timer.Stop()
+	r.timer.Restart()
+	defer r.timer.Pause()
 	if r.stream == nil {
 		if r.stream, err = r.getArchive().OpenStream(r.ctx, r.stored.object.formatName()); err != nil {
 			return 0, err
@@ -206,7 +204,7 @@ func (r *objectReader) ReadAt(buffer []byte, offset int64) (count int, err error
 
 // loadObject outlives ctx, because other requests can wait for its result.
 func (d downloader) loadObject(ctx context.Context, id objectID) ([]byte, error) {
-	ctx, cancel := activetime.WithTimeout(context.WithoutCancel(ctx), archiveTimeout)
+	ctx, cancel := objectstore.WithStallTimeout(context.WithoutCancel(ctx), archiveTimeout)
 	defer cancel()
 	return d.getArchive().ReadObject(ctx, id.formatName())
 }

@@ -14,8 +14,8 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
-	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/platform/objectstore"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -25,10 +25,8 @@ import (
 
 const (
 	objectPrefix = "blobs/"
-	// archiveTimeout is how long a transfer waits for the archive to make progress, plus the time of sending what may be
-	// buffered at minArchiveBytesPerSecond.
-	archiveTimeout           = 10 * time.Second
-	minArchiveBytesPerSecond = 256 << 10
+	// archiveTimeout is how long a transfer waits for the archive to make progress.
+	archiveTimeout = 10 * time.Second
 	// retentionMargin allows for the delay between the time in a row and its command, and for the members' clocks.
 	retentionMargin = 10 * time.Minute
 	// maxBatchCount bounds the blobs or objects in one command.
@@ -77,27 +75,22 @@ func (s service) convertArchiveError(err error) error {
 
 func (s service) writeObject(ctx context.Context, body io.Reader) (id objectID, err error) {
 	_, _ = rand.Read(id[:]) // It never fails.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watched := &watchedBody{Reader: body, timer: activetime.NewTimer(cancel)}
-	watched.timer.Reset(archiveTimeout)
-	defer watched.timer.Stop()
+	ctx, timer := objectstore.WithStallTimer(ctx, archiveTimeout)
+	defer timer.Close()
+	watched := watchedBody{body, timer}
 	return id, s.convertArchiveError(s.getArchive().WriteStream(ctx, id.formatName(), watched))
 }
 
 // watchedBody runs timer between its reads, which is while the archive and not the client is waited for.
 type watchedBody struct {
 	io.Reader
-	timer     *activetime.Timer
-	byteCount int64
+	timer *objectstore.StallTimer
 }
 
-func (b *watchedBody) Read(buffer []byte) (int, error) {
-	b.timer.Stop()
-	count, err := b.Reader.Read(buffer)
-	b.byteCount += int64(count)
-	b.timer.Reset(archiveTimeout + time.Duration(min(b.byteCount, maxUploadBufferBytes)/minArchiveBytesPerSecond)*time.Second)
-	return count, err
+func (b watchedBody) Read(buffer []byte) (int, error) {
+	b.timer.Pause()
+	defer b.timer.Restart()
+	return b.Reader.Read(buffer)
 }
 
 func (s service) markUnreferenced(command *state.Command, id objectID) {
