@@ -193,13 +193,14 @@ func TestOutputAndFailureOfFFmpegAreServed(t *testing.T) {
 	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa3", "video/mp4", []byte("damaged")).Text("playlist"), http.StatusUnprocessableEntity)
 }
 
-func TestPlaylistOmitsTrimmedFrames(t *testing.T) {
+// requireFFmpeg returns a function that runs ffmpeg in directory, and returns its standard output.
+func requireFFmpeg(t *testing.T) (ffmpegPath, directory string, runFFmpeg func(arguments string) []byte) {
 	ffmpegPath, err := exec.LookPath("ffmpeg")
 	if err != nil {
 		t.Skip("requires ffmpeg, which scripts/test installs")
 	}
-	directory := t.TempDir()
-	runFFmpeg := func(arguments string) []byte {
+	directory = t.TempDir()
+	return ffmpegPath, directory, func(arguments string) []byte {
 		command := exec.CommandContext(t.Context(), ffmpegPath, strings.Fields("-loglevel error "+arguments)...)
 		command.Dir = directory
 		output, err := command.Output()
@@ -208,6 +209,10 @@ func TestPlaylistOmitsTrimmedFrames(t *testing.T) {
 		}
 		return output
 	}
+}
+
+func TestPlaylistOmitsTrimmedFrames(t *testing.T) {
+	ffmpegPath, directory, runFFmpeg := requireFFmpeg(t)
 	runFFmpeg("-f lavfi -i color=black:size=64x64:duration=1 -f lavfi -i color=white:size=64x64:duration=2 -filter_complex [0][1]concat -pix_fmt yuv420p -sc_threshold 0 whole.mp4")
 	runFFmpeg("-ss 1.5 -i whole.mp4 -c copy trimmed.mp4")
 	trimmed, err := os.ReadFile(filepath.Join(directory, "trimmed.mp4"))
@@ -221,5 +226,62 @@ func TestPlaylistOmitsTrimmedFrames(t *testing.T) {
 	}
 	if pixels := runFFmpeg("-i stream.mp4 -f rawvideo -pix_fmt gray -"); len(pixels) == 0 || slices.Min(pixels) < 200 {
 		t.Errorf("the stream has %d pixels, expected only white ones", len(pixels))
+	}
+}
+
+func TestPlaylistOmitsTrimmedAudio(t *testing.T) {
+	ffmpegPath, directory, runFFmpeg := requireFFmpeg(t)
+	// The negative offset gives the audio an edit list that hides its tone. No frame of the video is hidden.
+	runFFmpeg("-f lavfi -i sine=duration=0.7 -af apad=whole_dur=3 tone.m4a")
+	runFFmpeg("-f lavfi -i color=size=64x64:duration=2 -itsoffset -1 -i tone.m4a -pix_fmt yuv420p -c:a copy trimmed.mp4")
+	trimmed, err := os.ReadFile(filepath.Join(directory, "trimmed.mp4"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, alice := startMediaView(t, ffmpegPath, func(*http.Request) int { return 0 })
+	streamURL := strings.Replace(v.postMedia(alice, "3kaaaaaaaaaa2", "video/mp4", trimmed).Text("playlist"), "playlist.m3u8", "stream.mp4", 1)
+	if err := os.WriteFile(filepath.Join(directory, "stream.mp4"), waitForMedia(t, streamURL, http.StatusOK), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"trimmed.mp4", "stream.mp4"} {
+		if samples := runFFmpeg("-i " + name + " -f u8 -"); len(samples) == 0 || slices.Max(samples) > 130 {
+			t.Errorf("%s has %d samples, expected only silence", name, len(samples))
+		}
+	}
+}
+
+func TestTranscodingsDelayNoOtherVideo(t *testing.T) {
+	stubPath, err := filepath.Abs("testdata/ffmpeg-stub")
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, alice := startMediaView(t, stubPath, func(*http.Request) int { return 0 })
+	statuses, directories := make(chan int, 2), []string{t.TempDir(), t.TempDir()}
+	waitForFile := func(directory, name string) {
+		daemontest.WaitUntil(t, "the stub has created "+name, func() error { _, err := os.Stat(filepath.Join(directory, name)); return err })
+	}
+	for index, directory := range directories {
+		playlistURL := v.postMedia(alice, fmt.Sprint("3kaaaaaaaaaa", index+2), "video/mp4", []byte("trimmed "+directory)).Text("playlist")
+		waitForMedia(t, strings.Replace(playlistURL, "playlist.m3u8", "video.mp4", 1), http.StatusOK)
+		go func() {
+			response, err := http.Get(playlistURL)
+			if err != nil || response.Body.Close() != nil {
+				response = new(http.Response)
+			}
+			statuses <- response.StatusCode
+		}()
+		waitForFile(directory, "listed")
+		waitForFile(directories[0], "started")
+	}
+	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa4", "video/mp4", []byte("video")).Text("playlist"), http.StatusOK)
+	for _, directory := range directories {
+		if err := os.WriteFile(filepath.Join(directory, "released"), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range directories {
+		if status := <-statuses; status != http.StatusOK {
+			t.Errorf("the playlist of a trimmed video has status %d, expected 200", status)
+		}
 	}
 }

@@ -104,7 +104,8 @@ type Server struct {
 	results   *prometheus.CounterVec
 
 	pendingJobs, imageDownloads, videoDownloads *scheduler.Budget
-	decodedPixels, ffmpegProcesses              *semaphore.Weighted
+	decodedPixels                               *semaphore.Weighted
+	ffmpegProcesses, transcodings               processPool
 
 	// Jobs outlive the requests that start them, and end with lifetime.
 	lifetime context.Context
@@ -127,7 +128,9 @@ func Open(node *daemon.Node, config Config, authorize AuthorizeFunc, isBanned Ba
 		refusals:    otter.Must(&otter.Options[string, refusal]{MaximumSize: maxRefusals}),
 		results:     metrics.NewCounterVec(prometheus.CounterOpts{Name: "media_requests_total", Help: "Permitted requests for images and videos: hit, miss or failure."}, []string{"result"}),
 		pendingJobs: scheduler.NewBudget(maxPendingJobs), imageDownloads: scheduler.NewBudget(maxImageDownloads), videoDownloads: scheduler.NewBudget(maxVideoDownloads),
-		decodedPixels: semaphore.NewWeighted(resize.MaxPixels), ffmpegProcesses: semaphore.NewWeighted(maxFFmpegProcesses),
+		decodedPixels:   semaphore.NewWeighted(resize.MaxPixels),
+		ffmpegProcesses: processPool{semaphore.NewWeighted(maxFFmpegProcesses), ffmpegTimeout},
+		transcodings:    processPool{semaphore.NewWeighted(maxTranscodings), transcodingTimeout},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "media_cache_bytes", Help: "Size of the cached images and videos."}, func() float64 { return float64(files.getUsedBytes()) })
