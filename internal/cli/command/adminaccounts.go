@@ -60,7 +60,7 @@ func getSelection(command *cli.Command) (url.Values, error) {
 			selection.Set(flag.parameter, parsed.Format(time.RFC3339Nano))
 		case len(command.StringSlice(flag.name)) == 0:
 			return nil, newUsageError("--%s is empty", flag.name)
-		case flag.parameter == "email" || flag.parameter == "takedownRef": // These can contain a comma.
+		case flag.parameter == "takedownRef": // A reference can contain a comma.
 			selection[flag.parameter] = command.StringSlice(flag.name)
 		default:
 			selection[flag.parameter] = strings.Split(strings.Join(command.StringSlice(flag.name), ","), ",")

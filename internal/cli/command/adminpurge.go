@@ -58,7 +58,28 @@ func newPurgeCommands() (commands []*cli.Command) {
 	return commands
 }
 
+// checkMissingValues refuses a value that is itself a flag. An unquoted, unset shell variable leaves `--reason --dry-run`,
+// which would change the accounts. --takedown-ref is exempt, because earlier releases have stored such references.
+func checkMissingValues(command *cli.Command) error {
+	for _, flag := range slices.Concat(command.Flags, command.Lineage()[1].Flags) {
+		name := flag.Names()[0]
+		values, _ := command.Value(name).([]string)
+		if value, isText := command.Value(name).(string); isText {
+			values = []string{value}
+		}
+		for _, value := range values {
+			if strings.HasPrefix(value, "--") && name != "takedown-ref" {
+				return newUsageError("--%s has no value before %q", name, value)
+			}
+		}
+	}
+	return nil
+}
+
 func (p purgeCommand) run(ctx context.Context, command *cli.Command) error {
+	if err := checkMissingValues(command); err != nil {
+		return err
+	}
 	for _, name := range []string{"blob", "ref"} { // getSelection and the host check the others.
 		if command.IsSet(name) && strings.TrimSpace(command.String(name)) == "" {
 			return newUsageError("--%s is empty", name)

@@ -92,3 +92,24 @@ func TestAuditLogEndsWithTheLastChangeOfASubject(t *testing.T) {
 	}
 	shell.expect(0, "[]", "admin", "audit-log", "--json", "--since", "9999-01-01")
 }
+
+func TestPurgeRefusesAFlagAsTheValueOfAnother(t *testing.T) {
+	shell, _ := useHost(t, hosttest.Start(t, identitytest.Start(t).URL), "alice")
+	for _, flag := range []string{"--reason", "--ref", "--handle-pattern"} {
+		shell.expect(exitUsage, flag+" has no value", "admin", "delete-account", "--handle-pattern", "alice*", "--yes", flag, "--dry-run")
+	}
+	shell.expect(0, "1         active", "admin", "accounts", "--count-by", "status")
+}
+
+func TestListOfAlternativesIsAppliedOrRefused(t *testing.T) {
+	host := hosttest.Start(t, identitytest.Start(t).URL)
+	shell, accounts := useHost(t, host, "alice", "bob")
+	for _, account := range accounts {
+		input := map[string]string{"account": string(account.DID), "email": "user@" + account.Handle}
+		requireNoError(t, host.NewAdminClient().Procedure(t.Context(), "com.atproto.admin.updateAccountEmail", input, nil))
+	}
+	shell.expect(0, "2 accounts were taken down", "admin", "takedown", "--email-pattern", "*@alice.*,*@bob.*", "--ref", "first")
+	shell.expect(1, "repeat the flag", "admin", "reinstate", "--takedown-ref", "first,second")
+	shell.expect(1, "repeat the flag", "admin", "accounts", "--takedown-ref", "first,second")
+	shell.expect(1, "repeat the flag", "admin", "reinstate", "--handle-pattern", "alice*|bob*")
+}

@@ -3,6 +3,7 @@ package purge
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/netip"
 	"net/url"
@@ -24,6 +25,9 @@ func ListAccounts(ctx context.Context, client xrpc.Client, selection url.Values)
 			return nil, err
 		}
 		if accounts = append(accounts, page.Accounts...); page.Cursor == "" {
+			if refs := selection["takedownRef"]; len(accounts) == 0 && strings.Contains(strings.Join(refs, ""), ",") {
+				return nil, fmt.Errorf("no account matches --takedown-ref %q; a comma is part of the reference, so repeat the flag for alternatives", refs)
+			}
 			slices.SortStableFunc(accounts, func(a, b moderation.Account) int { return a.CreatedAt.Compare(b.CreatedAt) })
 			return accounts, nil
 		}

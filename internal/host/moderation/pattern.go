@@ -36,7 +36,7 @@ func compilePattern(text string) (*regexp.Regexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, escaped := range []string{`\[`, `\{`, `\(`} {
+	for _, escaped := range []string{`\[`, `\{`, `\(`, `\|`} {
 		if strings.Count(expression, escaped) > strings.Count(text, escaped) {
 			return nil, errors.New(escaped[1:] + " starts no class of characters; repeat the flag for alternatives, or write " + escaped + " for that character")
 		}

@@ -22,7 +22,7 @@ func TestPatternMatchesAsAShellDoes(t *testing.T) {
 			t.Errorf("pattern=%q must match %q and not %q; error = %v", test.pattern, test.matched, test.unmatched, err)
 		}
 	}
-	for _, invalid := range []string{"user[0-9", "[[:number:]]", "[z-a]", `a\`, "{a,b}*", "!(a*)", "*\x00a"} {
+	for _, invalid := range []string{"user[0-9", "[[:number:]]", "[z-a]", `a\`, "{a,b}*", "!(a*)", "a*|b*", "*\x00a"} {
 		if _, err := compilePatterns([]string{invalid}, ""); err == nil {
 			t.Errorf("pattern=%q is accepted, expected an error", invalid)
 		}
