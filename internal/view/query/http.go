@@ -138,7 +138,7 @@ func (x *exchange) buildFields() {
 	if x.hasReachedPosition {
 		fields = fields.Add(headerPosition, x.server.cache.PositionToken())
 	}
-	if x.labels != nil {
+	if x.labels != nil && x.labels.ContentHeader() != "" {
 		fields = fields.Add(labels.ContentHeader, x.labels.ContentHeader())
 	}
 	if x.viewerRev != 0 {

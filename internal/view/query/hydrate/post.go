@@ -302,7 +302,8 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	}
 	parent, rootLink := b.ResolveLink(parentLink), &post.Content.Links.Root
 	parent.SetThreadgate(gate) // findReplyGate has searched from the parent, if that is visible.
-	parent = b.HideIfBlockedFrom(b.HideIfRefused(parent), post)
+	unblockedParent := b.HideIfBlockedFrom(parent, post)
+	parent = b.HideIfRefused(unblockedParent)
 	root := parent
 	if rootLink.Key != parentLink.Key {
 		root = b.HideIfBlockedFrom(b.HideIfBlockedFrom(b.HideIfRefused(b.ResolveLink(rootLink)), post), &parent)
@@ -320,7 +321,7 @@ func (b *Builder) OpenFeedViewPost(post *Post) {
 	} else {
 		b.AppendPostOrPlaceholder(&root)
 	}
-	b.appendGrandparentAuthor(&parent)
+	b.appendGrandparentAuthor(&unblockedParent) // Clients filter by it, and it has nothing of a refused parent.
 	b.Append("}")
 }
 
