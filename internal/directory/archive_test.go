@@ -137,3 +137,23 @@ func TestEmptyDirectoryRegistersOnlyOnceItsRelayConfirmsThatItIsNew(t *testing.T
 		})
 	}
 }
+
+func TestDirectoryKeepsWaitingForWhatARestoreToATimeHasGivenUp(t *testing.T) {
+	t.Parallel()
+	group, _ := startArchivedGroup(t, 1)
+	relay := group.startCopy()
+	group.CreateAccount("alice.test", hostURL)
+	at := time.Now()
+	time.Sleep(time.Millisecond) // The log has microseconds.
+	requireEpoch(t, group.CreateAccount("bob.test", hostURL), relay)
+	requireNoError(t, relay.Stop())
+	group.config.RelayURLs = []string{relay.URL}
+	log := logarchive.New(group.Config.Archive.OpenService("directory", group.URL, ""), logarchive.Options{}, time.Now)
+	for _, at := range []time.Time{at, {}} {
+		group.eraseDisks()
+		_, err := replication.RestoreArchive(t.Context(), vfs.Default, group.Config.DataDir, "directory", log, at)
+		requireNoError(t, err)
+		group.startMembers()
+		group.requireRecovering(relay.URL)
+	}
+}

@@ -169,10 +169,11 @@ func (d *Directory) establishState(ctx context.Context) error {
 }
 
 // hasWholeLog reports whether the archive has restored every entry that the directory ever served. Silent relays are
-// not waited for. One that answers can still show that the archive itself is an old copy.
+// not waited for. One that answers can still show that the archive itself is an old copy. After any restore to a point in
+// time, the archive may lack what that has given up, because the catch-up may not have ended.
 func (d *Directory) hasWholeLog(ctx context.Context) bool {
 	restoration := d.GetRestoration()
-	if d.Continuity() != replication.StateRestored || !restoration.IsFromArchive || restoration.IsPointInTime || d.machine.isRebuilding.Load() {
+	if d.Continuity() != replication.StateRestored || !restoration.IsFromArchive || d.GetPointInTimeIncarnation() != 0 || d.machine.isRebuilding.Load() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryQuietPeriod)

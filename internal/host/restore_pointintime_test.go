@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,6 +90,7 @@ func TestRestoreToATimeAnnouncesAndListsOnlyWhatItUndoes(t *testing.T) {
 	idleRev, at := f.post(idle).Commit.Rev, f.markTime()
 	f.post(f.alice)
 	f.check(f.trySetTakedown(hidden, true))
+	absent := f.host.CreateAccount("absent")
 	lastSeq := f.readLastSeq()
 	f.restoreToTime(at)
 	daemontest.WaitUntil(t, "the heads are signed again", func() error {
@@ -109,6 +111,9 @@ func TestRestoreToATimeAnnouncesAndListsOnlyWhatItUndoes(t *testing.T) {
 	}
 	var report recovery.Report
 	f.check(f.host.NewAdminClient().Query(t.Context(), recovery.MethodGetRecovery, nil, &report))
+	if !slices.Equal(report.GivenUpAccounts, []ids.DID{absent.DID}) {
+		t.Errorf("GivenUpAccounts = %v, expected %s", report.GivenUpAccounts, absent.DID)
+	}
 	if !slices.Equal(announced, []ids.DID{hidden.DID}) || len(report.LostCommits) != 1 || report.LostCommits[0].DID != f.alice.DID {
 		t.Errorf("the stream has the status of %v, expected %s; the lost commits are %v, expected those of %s", announced, hidden.DID, report.LostCommits, f.alice.DID)
 	}
@@ -200,4 +205,25 @@ func TestRestoreFromACopyOfTheArchiveLeavesTheRealHostRunning(t *testing.T) {
 		t.Errorf("the copy has stopped with %v", err)
 	}
 	f.post(f.alice)
+}
+
+func TestBlobOfAGivenUpTimelineOutlivesAnEarlierMark(t *testing.T) {
+	var clockOffset atomic.Int64
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay, func(f *restoreFixture) {
+		f.cluster.Members[0].Config.Now = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+	})
+	bob := f.host.CreateAccount("bob")
+	f.referenceBlob(bob, "key", "text/plain", []byte("content"))
+	clockOffset.Store(int64(-2 * time.Hour)) // The deletion's mark is that much older than the restore.
+	f.callAsAdministrator("deleteAccount", object{"did": bob.DID})
+	f.check(f.host.Service.CollectBlobs(t.Context(), time.Now()))
+	clockOffset.Store(0)
+	f.post(f.alice)
+	at := f.markTime()
+	f.post(f.alice)
+	f.restoreToTime(at)
+	for index, age := range []time.Duration{beyondRetention - time.Hour, beyondRetention} {
+		f.check(f.host.Service.CollectBlobs(t.Context(), time.Now().Add(age)))
+		newBlobStore(t, f.store).expectCount(1 - index)
+	}
 }

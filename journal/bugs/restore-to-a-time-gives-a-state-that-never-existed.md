@@ -11,9 +11,14 @@
 | Passwords and app passwords that were replaced after T worked again. | Nothing read the later log. | The host reads it before it serves, and disables what it replaces. If it is incomplete, it disables all. | `TestRestoreToATimeRevivesNoReplacedCredential` |
 | No `#account` event announced an undone takedown or activation, and `getRecovery` listed every account. | The same | The same pass announces and lists the accounts that have changed. | `TestRestoreToATimeAnnouncesAndListsOnlyWhatItUndoes` |
 | After a repeated restore, a view answered a restored post's revision with `NotYet` for good. | A view only added to the lost revisions. | The commit before each range that the host reports is in its history, which ends the lost range up to there. | `TestViewMeetsARevisionThatARepeatedRestoreBringsBack` |
+| A directory that waited for its relay after `--at`, and was restored again, served the state of T. | It looked only at the last restore. | After any restore to a time, every later restore waits for the relays. | `TestDirectoryKeepsWaitingForWhatARestoreToATimeHasGivenUp` |
+| A third `--at` lacked blobs. | The second restore's timeline deleted objects by its own old marks, although the first one's referred to them. | No object is deleted within the retention after such a restore. | `TestBlobOfAGivenUpTimelineOutlivesAnEarlierMark` |
+| Nothing named an account that had moved in after T, which views then deleted. | The state lacks it. | The log and `getRecovery` name it. | `TestRestoreToATimeAnnouncesAndListsOnlyWhatItUndoes` |
+| `--at ""` stopped the host, and restored everything. | Empty counted as absent. | It is refused. | `TestEmptyRestoreTimeIsRefused` |
 
 See [the decision](../decisions/restore-to-a-time.md).
 
 **Cost.** One log entry of 16 bytes for each batch of proposals. The first start after `--at` reads the given-up log. An indexer's format rises to 8.
+A directory that has once been restored to a time waits for its relays after every restore.
 
 **What remains.** No event announces an account that was created after T, since the state lacks it. A restore that goes back too far, is started, and is then repeated can disable a password that was set between the two times.

@@ -57,6 +57,8 @@ func restoreArchive(ctx context.Context, command *cli.Command) error {
 	switch {
 	case command.String("archive") == "" || role == "" || publicURL == "":
 		return newUsageError("`mumble restore` takes the name of a file that `mumble backup` wrote, or --archive, --archive-key-file, --public-url and --role")
+	case command.IsSet("at") && strings.TrimSpace(command.String("at")) == "":
+		return newUsageError("--at is empty; omit it to restore the latest state")
 	case role != "host" && role != "directory":
 		return newUsageError("--role=%s is neither host nor directory; a relay or a view starts on an empty disk, and takes its policies from the archive", role)
 	}

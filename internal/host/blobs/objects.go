@@ -128,6 +128,10 @@ func MarkOrphans(ctx context.Context, b *backend.Backend, now time.Time) error {
 
 // deleteExpiredObjects deletes the objects that have been unreferenced for the archive's retention.
 func (s service) deleteExpiredObjects(ctx context.Context, now time.Time) error {
+	// A timeline that a restore has given up can refer to an object that this one has marked earlier.
+	if givenUpAt, err := s.Store.ReadGivenUpAt(); err != nil || now.Sub(givenUpAt)-retentionMargin <= s.Store.Group.ArchiveRetention() {
+		return err
+	}
 	prefix := state.BlobObjectKey(nil)
 	for bounds := store.PrefixBounds(prefix); s.getArchive() != nil; {
 		var expired []objectID

@@ -33,11 +33,16 @@ func (s *Service) readCompletedPointInTime() (incarnation uint64, isPending bool
 	return incarnation, incarnation < s.Store.Group.GetPointInTimeIncarnation(), err
 }
 
-// givenUpChanges is what the given-up commands have done to one account of the restored state.
+// buildGivenUpKey returns the key that lists an account with givenUpChanges.isAbsent.
+func buildGivenUpKey(did ids.DID) []byte { return state.MetadataKey("given up account " + string(did)) }
+
+// givenUpChanges is what the given-up commands have done to one account.
 type givenUpChanges struct {
 	hasCommits, hasOtherStatus, hasOtherPassword bool
 	revokedAppPasswordIDs                        []int
 	endedSessionIDs                              []int64
+	// isAbsent means that the restored state lacks the account.
+	isAbsent bool
 	// isUnknown stands for every possible change.
 	isUnknown bool
 }
@@ -76,6 +81,13 @@ func (s *Service) completePointInTime(ctx context.Context, stored record) error 
 	// This waits for the archive, because a restore that lacks it gives up every commit that only a relay has.
 	var command state.Command
 	ownership.RevokeCodes(&command)
+	command.SetGivenUpAt(s.Now())
+	for did, changed := range changes {
+		if changed.isAbsent {
+			s.Logger.Error("the account was created, or moved here, after the restored time, and is given up; a restore with a later --at brings it back", "did", did)
+			command.Set(buildGivenUpKey(did), []byte{1})
+		}
+	}
 	command.Set(revokedPointInTimeKey, strconv.AppendUint(nil, s.Store.Group.GetPointInTimeIncarnation(), 10))
 	return s.Store.Execute(ctx, &command)
 }
@@ -87,6 +99,9 @@ func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command
 	}
 	account := s.Store.GetRepo(command.DID)
 	if account == nil {
+		if later != nil {
+			changes[command.DID] = givenUpChanges{isAbsent: !later.IsDeleted()}
+		}
 		return nil
 	}
 	changed.hasOtherStatus = changed.hasOtherStatus || later != nil && later.Status() != account.Status()

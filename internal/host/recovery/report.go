@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -23,8 +24,10 @@ type Report struct {
 	// IncompleteAccounts lack commits, and are hidden until their owner imports an export or activates them.
 	IncompleteAccounts []ids.DID `json:"incompleteAccounts,omitempty"`
 	// RecreatedAccounts were missing from the state, so they have lost everything but their repository.
-	RecreatedAccounts []ids.DID     `json:"recreatedAccounts,omitempty"`
-	LostCommits       []LostCommits `json:"lostCommits,omitempty"`
+	RecreatedAccounts []ids.DID `json:"recreatedAccounts,omitempty"`
+	// GivenUpAccounts were created, or moved here, after the time of a restore, and are absent.
+	GivenUpAccounts []ids.DID     `json:"givenUpAccounts,omitempty"`
+	LostCommits     []LostCommits `json:"lostCommits,omitempty"`
 }
 
 // LostCommits holds the revisions that an account's history has skipped.
@@ -49,6 +52,8 @@ func (s *Service) getRecovery(w http.ResponseWriter, _ *http.Request) error {
 	skipping, skippingErr := s.Store.ListAccountsWithLostRevs()
 	recreated, err := s.Store.ListDIDs(buildRecreatedKey(""))
 	report.RecreatedAccounts, err = recreated, errors.Join(recordErr, incompleteErr, skippingErr, err)
+	givenUp, givenUpErr := s.Store.ListDIDs(buildGivenUpKey(""))
+	report.GivenUpAccounts, err = slices.DeleteFunc(givenUp, func(did ids.DID) bool { return s.Store.GetRepo(did) != nil }), errors.Join(err, givenUpErr)
 	for _, did := range incomplete {
 		if account := s.Store.GetRepo(did); account.IsDesynchronized() {
 			report.IncompleteAccounts = append(report.IncompleteAccounts, did)

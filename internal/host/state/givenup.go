@@ -3,6 +3,8 @@ package state
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"time"
 
 	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
@@ -16,4 +18,17 @@ func (s *Store) VisitGivenUpCommands(ctx context.Context, afterIncarnation uint6
 		}
 		return visit(&command)
 	})
+}
+
+var givenUpAtKey = MetadataKey("given up at")
+
+// ReadGivenUpAt returns when the last restore to a point in time was completed, or the zero time.
+func (s *Store) ReadGivenUpAt() (at time.Time, err error) {
+	err = s.ReadJSONRow(givenUpAtKey, &at)
+	return at, err
+}
+
+// SetGivenUpAt stores the result of ReadGivenUpAt.
+func (c *Command) SetGivenUpAt(at time.Time) {
+	c.Set(givenUpAtKey, strconv.AppendQuote(nil, at.UTC().Format(time.RFC3339Nano)))
 }
