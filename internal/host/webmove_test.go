@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/identities"
@@ -121,5 +122,35 @@ func TestAbandonedMoveOfAWebAccountIsErased(t *testing.T) {
 	m.check(m.newHost.Service.EraseDepartedAccounts(t.Context(), getTimeAfterWebRetention()))
 	if !m.newHost.Service.GetBackend().Store.GetRepo(m.source.DID).IsDeleted() {
 		t.Error("the account was not erased")
+	}
+}
+
+func (m *webMove) fetchHead(host *hosttest.Host) hostapi.SignedHead {
+	m.Helper()
+	heads, err := host.API.GetHeads(m.Context(), []ids.DID{m.source.DID})
+	m.check(err)
+	return heads[0]
+}
+
+func TestUndoneMoveOfAWebAccountReportsTheLostRevisions(t *testing.T) {
+	m := completeWebMove(t)
+	keptRev := m.fetchHead(m.host).Rev
+	m.post(m.destination)
+	lostRev := m.fetchHead(m.newHost).Rev
+	m.source.document.Store(m.formerDocument)
+	m.check(m.call(m.source.Client, activateAccount, nil))
+	m.post(m.source.Account)
+	head := m.fetchHead(m.host)
+	if lost := head.ListLostRevs(); !hostapi.ContainsRev(lost, lostRev) || hostapi.ContainsRev(lost, keptRev) || hostapi.ContainsRev(lost, head.Rev) {
+		t.Errorf("lost revisions = %v, expected %s among them, but neither %s nor %s", lost, lostRev, keptRev, head.Rev)
+	}
+}
+
+// Without SourceStart, a view that has missed a deletion before the move takes it for a loss.
+func TestMoveOfAWebAccountReportsTheStartOfItsPreviousStay(t *testing.T) {
+	m := completeWebMove(t)
+	source, lastImport := m.fetchHead(m.host), m.fetchHead(m.newHost).LastImport
+	if start := lastImport.SourceStart; start == 0 || start != source.LastImport.NextRev || start >= source.Rev || lastImport.Rev != source.Rev {
+		t.Errorf("lastImport = %+v, expected the activation %s before the previous host's revision %s", lastImport, source.LastImport.NextRev, source.Rev)
 	}
 }

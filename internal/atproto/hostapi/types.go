@@ -78,6 +78,7 @@ type RevRange struct {
 }
 
 // Import is the point at which a host continued an imported repository. Its history has no revision between Rev and NextRev.
+// A did:web also has one for an activation without an import. Rev is then the head that the host had kept, or zero.
 type Import struct {
 	Rev     ids.TID `json:"rev"`     // Of the imported head.
 	NextRev ids.TID `json:"nextRev"` // Of the host's first commit after it.

@@ -37,6 +37,8 @@ type Change struct {
 	MinRev ids.TID
 	// SourceStart is stored as that of hostapi.Import if SignHead continues an import.
 	SourceStart ids.TID
+	// StartsStay makes SignHead store a hostapi.Import even without an import, so that it reports the revisions that other hosts have signed.
+	StartsStay bool
 	// PublishHead emits a #sync event for Head, after the account's status.
 	PublishHead bool
 	// IsAssignment overtakes the account's earlier requests, even if the stored values stay the same.
@@ -249,7 +251,7 @@ func (c *Committer) signHead(change *Change) error {
 		return err
 	}
 	change.Head = newHead(base.Head, built.Head, nil, built.Nodes)
-	if !isFirst && change.Current.RevisionFloor != 0 {
+	if !isFirst && (change.Current.RevisionFloor != 0 || change.StartsStay) {
 		if err := cmp.Or(c.recordImport(change), c.clearPendingImport(change)); err != nil {
 			return err
 		}
@@ -279,6 +281,9 @@ func (c *Committer) clearPendingImport(change *Change) error {
 // recordImport stores that change.Head continues the imported head of change.Current.
 func (c *Committer) recordImport(change *Change) error {
 	lastImport := hostapi.Import{Rev: change.Current.Rev, NextRev: change.Head.Rev}
+	if current := change.Current; current.RevisionFloor == 0 && current.RecordCount == 0 && !current.HasDeparted() {
+		lastImport.Rev = 0 // The account starts empty, so it has no write of any earlier revision.
+	}
 	previous, err := c.store.ReadLastImport(change.DID)
 	if previous.NextRev < change.SourceStart { // Otherwise the previous import was that of the move.
 		lastImport.SourceStart = change.SourceStart

@@ -224,6 +224,8 @@ func (s *Service) activateAccount(w http.ResponseWriter, r *http.Request, accoun
 		if err := cmp.Or(recordWebOrigin(change), s.RetainRecentOperations(change.Command, account.Account, o.History)); err != nil {
 			return err
 		}
+		// No log has the moves of a did:web, so only this host can tell a view what the activation leaves behind.
+		change.StartsStay = !change.DID.IsPLC() && (change.Current.HasDeparted() || change.Current.Phase() == handover.MigratingIn)
 		if err := transfer.InheritLostRevs(s.Store, change, input.LostRevs); err != nil {
 			return err
 		}
@@ -231,7 +233,9 @@ func (s *Service) activateAccount(w http.ResponseWriter, r *http.Request, accoun
 		preferences.ClearMovers(change)
 		change.IsAssignment = true
 		change.AnnounceIdentity = change.Current.IsFenced()
-		change.SourceStart = s.findSourceStart(o.History)
+		if change.SourceStart = s.findSourceStart(o.History); !change.DID.IsPLC() && change.Current.Rev == fetched.Source.Rev {
+			change.SourceStart = fetched.Source.LastImport.NextRev
+		}
 		change.SignHead = change.Current.IsFenced() || change.Current.RevisionFloor != 0
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, key, input.Precondition) })
 	})

@@ -84,6 +84,8 @@ type FetchResult struct {
 	IsFinal bool
 	// OmittedRev, if set, is its revision, whose last commits follow the move and were not adopted.
 	OmittedRev ids.TID
+	// Source is the head that it has reported.
+	Source hostapi.SignedHead
 }
 
 // FetchRemainingCommits brings an incoming account up to the head of its previous host, with the blobs. It fails rather
@@ -136,7 +138,7 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 		return result, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
 			"a blob could not be copied from %s (%v); try again, upload those of listMissingBlobs, or send skipPreviousHost=true", move.Host, err)
 	}
-	if result.IsFinal = isFinal; latest > account.Rev {
+	if result.IsFinal, result.Source = isFinal, reported; latest > account.Rev {
 		result.OmittedRev = latest
 		b.Logger.Warn("the previous host has commits that follow the move, and they are not adopted", "did", account.DID, "host", move.Host, "rev", latest)
 	}

@@ -10,12 +10,12 @@ import (
 )
 
 // InheritLostRevs makes change keep the revisions that an imported repository had lost elsewhere, and those that the
-// previous import has skipped, whose record the next commit replaces. It does nothing without a pending import.
+// previous import has skipped, whose record the next commit replaces. It does nothing unless that commit stores another import.
 //
 // Only ranges below the imported head count. The import itself skips those above it, and has undone a loss that
 // contains it. So no caller can make views refuse a revision that this host signs later.
 func InheritLostRevs(store *state.Store, change *commit.Change, reported []hostapi.RevRange) error {
-	if change.Current.RevisionFloor == 0 {
+	if change.Current.RevisionFloor == 0 && !change.StartsStay {
 		return nil
 	}
 	stored, storedErr := store.ReadInheritedRevs(change.DID)
