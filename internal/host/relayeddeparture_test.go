@@ -11,9 +11,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/directoryclient"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
@@ -141,4 +144,36 @@ func TestRelayCannotForgeAMove(t *testing.T) {
 	p.host.WaitUntilReady()
 	p.post(account)
 	p.export(account)
+}
+
+func TestFormerLeaderForgetsARelayedMoveThatWasUndoneInAnotherTerm(t *testing.T) {
+	p := startPartitionedHost(t, false)
+	mover, rotationKey := p.signUpWithKey("mover")
+	backend := p.host.Service.GetBackend()
+	formerLeader := directoryclient.New(backend.Node, backend.Store, time.Now, p.host.HostConfig.DirectoryURL, p.host.HostConfig.RelayURLs)
+	var homeData plc.Data
+	p.lacksDirectory.Store(true)
+	p.publishUpdate(mover, rotationKey, func(data plc.Data) plc.Data { homeData = data.Clone(); return moveToOtherHost(data) })
+	daemontest.WaitUntil(t, "the former leader has read the move", func() error {
+		if err := formerLeader.ReadRelayCopies(t.Context()); err != nil || len(formerLeader.ListDepartures()) == 0 {
+			return fmt.Errorf("it has no departure, error %v", err)
+		}
+		return nil
+	})
+	p.publishUpdate(mover, rotationKey, func(plc.Data) plc.Data { return homeData })
+	p.lacksDirectory.Store(false)
+	daemontest.WaitUntil(t, "the account has returned", func() error {
+		return errors.Join(p.call(mover.Client, activateAccount, nil), p.tryPost(mover))
+	})
+	seq, err := p.directory.PLC.FetchHeadSeq(t.Context())
+	p.check(err)
+	daemontest.WaitUntil(t, "the former leader has forgotten the move", func() error {
+		var command state.Command
+		backend.AddAnchor(t.Context(), &command, seq) // As the leader does with its cursor.
+		err := backend.Store.Execute(t.Context(), &command)
+		if _, isFound, findErr := formerLeader.FindDeparture(mover.DID); isFound || findErr != nil {
+			return fmt.Errorf("it would refuse writes, error %v", errors.Join(err, findErr))
+		}
+		return nil
+	})
 }

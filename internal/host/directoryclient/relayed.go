@@ -243,12 +243,24 @@ func (c *Client) ListDepartures() []ids.DID {
 	return slices.Collect(maps.Keys(c.relayed.departures))
 }
 
+func (l *relayedLog) getDeparture(did ids.DID) (_ Departure, isFound bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	departure, isFound := l.departures[did]
+	return departure, isFound
+}
+
 // FindDeparture returns a move that only a relay has reported, and that has not fenced the account yet.
 func (c *Client) FindDeparture(did ids.DID) (_ Departure, isFound bool, _ error) {
-	c.relayed.mutex.RLock()
-	departure, isFound := c.relayed.departures[did]
-	c.relayed.mutex.RUnlock()
+	departure, isFound := c.relayed.getDeparture(did)
 	if !isFound {
+		return departure, false, nil
+	}
+	// Another leader may have reconciled the move and its reversal since. Its later anchor discards what this member has read.
+	if _, err := c.loadAnchor(); err != nil {
+		return departure, false, err
+	}
+	if departure, isFound = c.relayed.getDeparture(did); !isFound {
 		return departure, false, nil
 	}
 	account := c.store.GetRepo(did)
