@@ -14,7 +14,7 @@ A restore and a recovery sign older content at a higher revision, and blobs and 
 | Set a backup aside and continue, with status 0 | Nobody reads the output of a timer, and the owner should learn of the loss while the other copies exist. |
 | Compare the time of a move with the stored revision | The clocks are those of two operators. The key that signed the stored commit shows its epoch without a clock. |
 
-Preferences are kept if the list loses an item across a restore or a move, or loses a whole type between two backups. The second condition covers a sign-in with an app password, which cannot read the birth date.
+Preferences are kept if the list loses an item across a restore or a move, or loses a whole type between two backups. A session that cannot read the birth date [keeps the stored one](../bugs/app-password-backup-drops-birth-date.md).
 
-**What remains.** A standard host does not report its restores. The web client's move has no storage, so a return replaces what a recovery has left on that host, which would erase it within 72 hours anyway.
+**What remains.** A standard host does not report its restores. The web client's move has no storage, so it [refuses a return](../bugs/return-replaces-writes-of-the-earlier-stay.md) that would replace lost writes.
 A blob that no record refers to is not moved: no method lists it, the host would expire it, and a write that names it gets `BlobNotFound`.

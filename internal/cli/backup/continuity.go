@@ -69,12 +69,12 @@ func (b Backup) IsLackedBy(stored repo.Head, successor hostapi.LatestCommit, los
 	if stored.CID == successor.CID {
 		return false
 	}
-	return successor.Rev <= stored.Commit.Rev || hostapi.ContainsRev(lostRevs, stored.Commit.Rev) || b.isLostInMove(stored)
+	return successor.Rev <= stored.Commit.Rev || hostapi.ContainsRev(lostRevs, stored.Commit.Rev) || b.IsLostInMove(stored)
 }
 
-// isLostInMove reports whether a move, after the epoch that signed stored, has kept an earlier revision. A standard host
+// IsLostInMove reports whether a move, after the epoch that signed stored, has kept an earlier revision. A standard host
 // does not report that.
-func (b Backup) isLostInMove(stored repo.Head) (isLost bool) {
+func (b Backup) IsLostInMove(stored repo.Head) (isLost bool) {
 	var isAfterSigner bool
 	var previousKeptRev ids.TID
 	for _, operation := range b.History.Operations {

@@ -31,6 +31,21 @@ type Preferences struct {
 // derivedPreferenceType is computed by the host, and not stored.
 const derivedPreferenceType = "app.bsky.actor.defs#declaredAgePref"
 
+// personalDetailsType has the birth date, from which the host derives that.
+const personalDetailsType = "app.bsky.actor.defs#personalDetailsPref"
+
+func (p Preferences) findItem(itemType string) json.RawMessage {
+	for _, item := range p.Items {
+		var fields struct {
+			Type string `json:"$type"`
+		}
+		if json.Unmarshal(item, &fields) == nil && fields.Type == itemType {
+			return item
+		}
+	}
+	return nil
+}
+
 // indexTypes returns the type of each stored item, by its JSON with sorted keys.
 func (p Preferences) indexTypes() map[string]string {
 	typeByItem := make(map[string]string)
@@ -87,6 +102,15 @@ func (b Backup) updatePreferences(ctx context.Context, host *client.Client, foll
 		return err
 	}
 	stored, _ := b.ReadPreferences() // A damaged file is replaced.
+	// A host withholds the birth date from the session of an app password, but not the age that it derives from it.
+	if received.findItem(derivedPreferenceType) != nil && received.findItem(personalDetailsType) == nil {
+		if details := stored.findItem(personalDetailsType); details != nil {
+			received.Items = append(received.Items, details)
+			preferences, _ = xrpc.MarshalUnescaped(received) // Decoded JSON always encodes.
+		} else if b.IncludesStatus {
+			b.ReportWarning("the backup lacks the birth date, which this session may not read; sign in with the account's own password, and repeat it once")
+		}
+	}
 	if (followsLoss || b.RetainsEveryRevision) && !received.Contains(stored) || b.IncludesStatus && !received.hasTypesOf(stored) {
 		path, err := WritePreferencesCopy(cmp.Or(b.RetainedDirectory, b.Directory), stored)
 		if err != nil {

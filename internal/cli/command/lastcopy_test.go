@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -27,6 +28,7 @@ import (
 const (
 	beforeCreation = "Creating the account"
 	blobContent    = "content of the only blob"
+	birthDate      = "1990-02-03T00:00:00Z"
 )
 
 // postBlob returns the CID of a blob with blobContent, to which a new record refers.
@@ -277,6 +279,92 @@ func TestReturnKeepsTheLostWriteOfTheEarlierStay(t *testing.T) {
 	u.expect(0, "is kept", "account", "migrate", "--to", u.hosts[0].URL)
 	u.expectPosts(0, "first")
 	expectFileWithContent(t, u.configDirectory, "lost post", true)
+}
+
+// cutOffFirstHost restarts hosts[0] behind a gateway to the directory, which refuses every request while the result is true.
+func (u *movingUser) cutOffFirstHost() (isCutOff *atomic.Bool) {
+	target, err := url.Parse(u.directory.BaseURL)
+	requireNoError(u.t, err)
+	proxy, isCutOff := httputil.NewSingleHostReverseProxy(target), new(atomic.Bool)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isCutOff.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	u.t.Cleanup(gateway.Close)
+	requireNoError(u.t, u.hosts[0].Stop())
+	u.hosts[0].HostConfig.DirectoryURL = gateway.URL
+	u.hosts[0].Start()
+	u.hosts[0].WaitUntilReady()
+	isCutOff.Store(true)
+	return isCutOff
+}
+
+func TestReturnKeepsAWriteThatTheFormerHostAcknowledgedAfterTheRecovery(t *testing.T) {
+	u := startMovingUser(t)
+	directory, isCutOff := u.takeBackup(), u.cutOffFirstHost()
+	app := u.openApp(0)
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", directory)
+	_, err := app.Post(t.Context(), "lost post")
+	requireNoError(t, err)
+	isCutOff.Store(false)
+	u.createPost("later")
+	requireNoError(t, u.hosts[0].API.XRPC.Procedure(t.Context(), "com.atproto.identity.refreshIdentity", map[string]string{"identifier": u.did}, nil))
+	u.expect(0, "is kept", "account", "migrate", "--to", u.hosts[0].URL)
+	u.expectPosts(0, "first", "later")
+	expectFileWithContent(t, u.configDirectory, "lost post", true)
+}
+
+func TestReturnAfterACompleteMoveKeepsNoCopy(t *testing.T) {
+	u := startMovingUser(t)
+	u.postBlob(0)
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	u.createPost("later")
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[0].URL)
+	expectFileWithContent(t, u.configDirectory, blobContent, false)
+}
+
+func TestResumedRecoveryImportsNothingThatTheRevokedHostHasSignedSince(t *testing.T) {
+	u := startMovingUser(t)
+	post := decodeOutput[client.WriteResult](t, u.expect(0, "", "post", "in the backup", "--json"))
+	directory, isCutOff := u.takeBackup(), u.cutOffFirstHost()
+	app := u.openApp(0)
+	u.interruptMigration(beforeImport, "--to", u.hosts[1].URL, "--from-backup", directory)
+	if hostURL := u.fetchIdentity().Host(); hostURL != u.hosts[1].URL {
+		t.Fatalf("the directory names %s, expected %s", hostURL, u.hosts[1].URL)
+	}
+	_, deleteErr := app.DeleteRecord(t.Context(), post.URI)
+	_, err := app.Post(t.Context(), "signed with the revoked key")
+	requireNoError(t, errors.Join(deleteErr, err))
+	isCutOff.Store(false)
+	u.expect(0, "is now", "account", "migrate")
+	u.expectPosts(1, "first", "in the backup")
+}
+
+func (u *movingUser) putBirthDate() {
+	input := map[string]any{"preferences": []any{map[string]string{"$type": "app.bsky.actor.defs#personalDetailsPref", "birthDate": birthDate}}}
+	requireNoError(u.t, u.openApp(0).Procedure(u.t.Context(), "app.bsky.actor.putPreferences", input, nil))
+}
+
+func (u *movingUser) signInWithAppPassword() {
+	var created struct{ Password string }
+	requireNoError(u.t, u.openApp(0).Procedure(u.t.Context(), "com.atproto.server.createAppPassword", map[string]string{"name": "backup job"}, &created))
+	u.t.Setenv("MUMBLE_PASSWORD", created.Password)
+	u.expect(0, "Signed in", "account", "login", u.did)
+	u.t.Setenv("MUMBLE_PASSWORD", shellPassword)
+}
+
+func TestBackupWithAnAppPasswordKeepsTheBirthDate(t *testing.T) {
+	u := startMovingUser(t)
+	u.putBirthDate()
+	directory := u.takeBackup()
+	u.signInWithAppPassword()
+	u.expect(0, "lacks the birth date", "account", "backup", t.TempDir())
+	u.expect(0, "verified", "account", "backup", directory)
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", directory)
+	u.expectInterest(1, birthDate)
 }
 
 func TestLostRevisionsTravelWithTheRepository(t *testing.T) {

@@ -28,8 +28,10 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := m.saveLostCopy(ctx, status); err != nil {
-		return err
+	if status.RepoCommit != head.CID.String() {
+		if err := m.saveLostCopy(ctx, status); err != nil {
+			return err
+		}
 	}
 	if m.Source != nil {
 		return m.checkSourceIsNotBehind(ctx, head, status)
@@ -58,8 +60,7 @@ func (m *migration) checkRetainedCopy(ctx context.Context) error {
 
 // saveLostCopy downloads the new host's copy if a recovery has given up its last writes, which nothing else may have.
 func (m *migration) saveLostCopy(ctx context.Context, status accountStatus) error {
-	lostRevs, err := m.openBackup().ReadLostRevs()
-	if rev, _ := ids.ParseTID(status.RepoRev); err != nil || status.IndexedRecords == 0 || !hostapi.ContainsRev(lostRevs, rev) {
+	if isLost, err := m.hasLostCopy(ctx, status); !isLost {
 		return err
 	}
 	if _, err := m.openOtherCopy().Update(ctx, m.destination); err != nil {
@@ -67,6 +68,25 @@ func (m *migration) saveLostCopy(ctx context.Context, status accountStatus) erro
 	}
 	m.addWarning("the backup %s is kept, because it has writes of the earlier stay on %s that the account had lost", m.OtherCopyDirectory, m.state.Destination.Host)
 	return m.SaveState(m.state)
+}
+
+// hasLostCopy also asks the directory, because no range covers a write that the former host acknowledged after the next
+// host's activation, and a standard host reports no range.
+func (m *migration) hasLostCopy(ctx context.Context, status accountStatus) (bool, error) {
+	moved := m.openBackup()
+	lostRevs, err := moved.ReadLostRevs()
+	if err != nil || status.IndexedRecords == 0 {
+		return false, err
+	}
+	if rev, _ := ids.ParseTID(status.RepoRev); hostapi.ContainsRev(lostRevs, rev) {
+		return true, nil
+	}
+	moved.History = m.observation.History
+	if !slices.ContainsFunc(moved.History.Operations, func(operation plc.AcceptedOperation) bool { return operation.Data.KeptRev() != 0 }) {
+		return false, nil
+	}
+	head, err := backup.FetchHead(ctx, m.destination)
+	return err == nil && moved.IsLostInMove(head), err
 }
 
 // checkSourceIsNotBehind detects a restore of the old host whose loss that host does not report. status is the new host's.

@@ -3,9 +3,9 @@
 import { config } from '../api/config.js';
 import { resolveDid } from '../api/identity.js';
 import { callHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
-import { addToTid } from '../api/syntax.js';
-import { XrpcError, callXrpc, hasErrorCode, iteratePages, sendXrpc } from '../api/xrpc.js';
+import { XrpcError, hasErrorCode, iteratePages, sendXrpc } from '../api/xrpc.js';
 import { computeSha256, formatCid } from '../proof/encoding.js';
+import { fetchLostRevs } from './lost-writes.js';
 
 export const TRANSFER_TIMEOUT_MS = 10 * 60_000;
 /** CID version 1, the raw codec, and a SHA-256 digest of 32 bytes. */
@@ -86,16 +86,6 @@ async function fetchRepositoryAndBlobList() {
     if ((await fetchRevision()) === rev) return { repository, cids: [...new Set(cids)] };
   }
   throw new Error('Your account kept changing during the backup. Try again.');
-}
-
-/** Returns the ranges of revisions that restores and moves have lost, which a recovery passes to the new host. A standard host reports none. */
-async function fetchLostRevs() {
-  const { did, hostUrl } = requireSession();
-  const { heads: [{ lostRevs = [], lastImport } = {}] = [] } = await callXrpc(hostUrl, 'social.mumble.sync.getHeads', { input: { dids: [did] } }).catch((error) => {
-    if (error instanceof XrpcError && [400, 401, 404, 405, 501].includes(error.status)) return {};
-    throw error;
-  });
-  return lastImport ? [...lostRevs, { first: addToTid(lastImport.rev, 1n), last: addToTid(lastImport.nextRev, -1n) }] : lostRevs;
 }
 
 async function isDeactivated() {

@@ -9,6 +9,7 @@ import { callNotifications } from '../api/view.js';
 import { callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
 import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
 import { fetchRotationKeys } from './keys.js';
+import { hasLostWrites } from './lost-writes.js';
 import { copyHandleChange, describeCredentials, fetchEmail, removeHostDomain } from './move-credentials.js';
 import { readMoveRecord, storeMoveRecord } from './move-record.js';
 /** @import { HostClient } from '../api/host-client.js' */
@@ -191,11 +192,20 @@ async function checkSourceIsNotBehind() {
   }
 }
 
+/** Throws if the move would replace the last copy of writes that a recovery or a restore has left out. */
+async function checkDestinationHasNoLostWrites() {
+  const { indexedRecords, repoRev } = await fetchStatus(destinationHost);
+  if (indexedRecords > 0 && (await hasLostWrites(destinationHost, repoRev))) {
+    throw new Error('The new host has changes that your account lost in a recovery or a restore, so a move would erase them. The command "mumble account migrate" saves them, and then moves.');
+  }
+}
+
 /** Copies the data while the old host still accepts writes. @param {ProgressListener} reportProgress */
 export async function prepareMove(reportProgress) {
   if (await isPublished()) return adoptDestination(); // Another device has moved the account, so this copy would be outdated.
   await destinationHost.callMethod('com.atproto.server.deactivateAccount', { input: { onlyIfMoved: true } });
   await checkSourceIsNotBehind();
+  await checkDestinationHasNoLostWrites();
   await copyData(reportProgress, isPublished);
 }
 
@@ -218,6 +228,7 @@ async function isOperationOutdated() {
 
 /** @param {string} token The old host's confirmation code, unless it has signed already. @param {ProgressListener} reportProgress */
 async function publishMove(token, reportProgress) {
+  await checkDestinationHasNoLostWrites(); // The account may have stayed there since this browser's first copy.
   if (!destinationHost.requireSession().operation) await signMove(token);
   const { did, operation } = destinationHost.requireSession();
   try {

@@ -33,14 +33,18 @@ export async function resolveDid(did) {
   return { did, documentUrl, hostUrl: normalizeServerUrl(endpoint), signingKey, handles: listHandles(didDocument) };
 }
 
+/** Returns the verified data of each operation of a did:plc, oldest first. @param {string} did */
+export async function fetchHistory(did) {
+  return verifyOperations(did, await readJson(await sendRequest(`${locateDocument(did)}/log`)));
+}
+
 /**
  * Is resolveDid without trust in the directory. It also returns every handle and host that a did:plc has named.
  * @param {string} did @returns {Promise<Identity & {formerHandles: string[], formerHostUrls: string[]}>}
  */
 export async function resolveVerifiedDid(did) {
   if (!did.startsWith('did:plc:')) return { ...(await resolveDid(did)), formerHandles: [], formerHostUrls: [] };
-  const documentUrl = locateDocument(did);
-  const history = await verifyOperations(did, await readJson(await sendRequest(`${documentUrl}/log`)));
+  const [documentUrl, history] = [locateDocument(did), await fetchHistory(did)];
   const head = history[history.length - 1];
   if (!head.endpoint || !head.signingKey) throw new Error(`${did} lacks a host or a signing key.`);
   const [hostUrl, signingKey] = [normalizeServerUrl(head.endpoint), head.signingKey.replace('did:key:', '')];

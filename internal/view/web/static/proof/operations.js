@@ -13,9 +13,10 @@ export class InvalidLogError extends Error {}
 /** Converts the legacy format. A tombstone has no fields. @param {any} operation */
 function readData(operation) {
   const { type, signingKey, recoveryKey, handle, service, rotationKeys = [], verificationMethods, alsoKnownAs, services } = operation;
+  const keptRev = /^urn:mumble:rev:(\w{13})$/.exec(services?.mumble_move?.endpoint)?.[1];
   return type === 'create'
     ? { rotationKeys: [recoveryKey, signingKey], signingKey, alsoKnownAs: [`at://${handle.replace(/^(at|https?):\/\//, '')}`], endpoint: service }
-    : { rotationKeys, signingKey: verificationMethods?.atproto, alsoKnownAs, endpoint: services?.atproto_pds?.endpoint };
+    : { rotationKeys, signingKey: verificationMethods?.atproto, alsoKnownAs, endpoint: services?.atproto_pds?.endpoint, keptRev };
 }
 
 /** @param {any} operation @param {string[]} didKeys */

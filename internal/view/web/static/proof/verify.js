@@ -9,8 +9,8 @@ import { parsePublicKey, verifySignature } from './signature.js';
 /** The proof is valid, and shows that the repository has no such record. */
 export class AbsentRecordError extends Error {}
 
-/** @param {Bytes} block @param {Identity} identity */
-async function verifyCommit(block, { did, signingKey }) {
+/** @param {Bytes} block @param {Pick<Identity, 'did' | 'signingKey'>} identity */
+export async function verifyCommit(block, { did, signingKey }) {
   const commit = decodeCbor(block);
   if (commit?.version !== 3 || typeof commit.rev !== 'string' || !(commit.data instanceof Link) || !(commit.sig instanceof Uint8Array)) {
     throw new Error('The root of the proof is not a version 3 commit.');
