@@ -75,7 +75,7 @@ type Directory struct {
 // Open opens the member's storage and registers its routes.
 func Open(node *daemon.Node, config Config) (*Directory, error) {
 	config.Replication.Migrations = migrations
-	config.Replication.ArchivesLog = true
+	config.Replication.ArchivesLog, config.Replication.WaitsForArchive = true, true
 	node.GuardDiskSpace()
 	return openMember(node, config)
 }

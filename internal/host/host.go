@@ -83,7 +83,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	node.GuardDiskSpace()
 	var store *state.Store
 	var recoveryService *recovery.Service
-	config.Replication.ArchivesLog = true
+	config.Replication.ArchivesLog, config.Replication.WaitsForArchive = true, !config.ArchivesCommitsAsync
 	config.Replication.CanArchive = func() bool { return recoveryService.IsMigrated() }
 	config.Replication.CheckIsNew = func(ctx context.Context) error { return recoveryService.CheckIsNew(ctx) }
 	config.Replication.GetBackupOrigin = func() (string, error) {

@@ -76,6 +76,9 @@ type Config struct {
 	// ArchivesLog keeps the log and snapshots in the node's archive, if it has one. The service registers there once it has
 	// the latest format version, so a role that turns this on also adds a Migration.
 	ArchivesLog bool
+	// WaitsForArchive means that the role acknowledges only what the archive has. A majority with the archive's end then starts
+	// without a proof, once the other members have not answered for DeadMemberTimeout.
+	WaitsForArchive bool
 	// ArchivesMembers keeps only the changes of membership there, for a role that starts again from empty disks.
 	ArchivesMembers bool
 	// CanArchive, if set, delays the registration and the first snapshot of an existing service until it returns true.

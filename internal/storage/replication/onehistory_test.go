@@ -256,3 +256,35 @@ func TestReplacedProcessDoesNotUploadBeyondTheFenceOfACopy(t *testing.T) {
 	successor.waitUntilCurrent()
 	requireList(t, successor.listInstance, "a", "1")
 }
+
+func TestRebootedMajorityGivesUpASilentMemberOnlyIfTheArchiveHasEverything(t *testing.T) {
+	for _, waitsForArchive := range []bool{false, true} {
+		t.Run(fmt.Sprintf("waitsForArchive=%t", waitsForArchive), func(t *testing.T) {
+			t.Parallel()
+			service := newArchivedService(t, 3)
+			service.configure = func(config *replication.Config) {
+				config.WaitsForArchive, config.DeadMemberTimeout = waitsForArchive, testDeadMemberTimeout
+			}
+			service.start(service.members...)
+			lagging, current, silent := service.members[0], service.members[1], service.members[2]
+			service.commitArchived("a=1")
+			requireSameEvents(t, service.Members)
+			lagging.cutPower()
+			service.commitArchived("a=2")
+			service.cutPower()
+			lagging.Start()
+			current.Start()
+			if !waitsForArchive {
+				for range 2 { // Together they exceed the timeout.
+					current.requireWaiting("waiting for")
+				}
+				return
+			}
+			lagging.waitUntilCurrent()
+			service.commitArchived("a=3")
+			service.start(silent)
+			requireList(t, silent.listInstance, "a", "123")
+			service.requireRestoreCount(0)
+		})
+	}
+}

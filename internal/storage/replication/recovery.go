@@ -44,7 +44,7 @@ func (g *Group) recoverState(ctx context.Context) error {
 	if err := g.waitUntilMember(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.startup.loggedState.membership, founderURLs: g.config.Members}
+	attempts := recovery{Group: g, startedAt: time.Now(), newest: g.startup.loggedState.membership, founderURLs: g.config.Members, answeredAt: make(map[string]time.Time)}
 	for delay, warnedAt := minRecoveryDelay, time.Now(); ; delay = min(delay*5/4, maxRecoveryDelay) {
 		err := attempts.attemptStart(ctx)
 		if _, isConflict := errors.AsType[conflictError](err); isConflict {
@@ -79,8 +79,9 @@ func (g *Group) setStartupError(err error) {
 type recovery struct {
 	*Group
 	startedAt        time.Time
-	newest           membership // The latest that this disk or a peer has.
-	founderURLs      []string   // The last result of listFounderURLs.
+	newest           membership           // The latest that this disk or a peer has.
+	founderURLs      []string             // The last result of listFounderURLs.
+	answeredAt       map[string]time.Time // By URL, of the last poll that each member has answered.
 	hasNewGeneration bool
 }
 
@@ -110,9 +111,11 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 		}
 	}
 	current, decision := r.newest.mergeRecord(state), startup.Decision{Action: startup.StartUnverified}
+	omitsSilentVoters := false
 	if r.config.ArchivesLog {
 		input := r.buildStartInput(state, poll, current)
-		decision = startup.Decide(input)
+		input.MayOmitSilentVoters = r.config.WaitsForArchive && r.measureSilence(poll, input.Voters) > r.config.DeadMemberTimeout
+		decision, omitsSilentVoters = startup.Decide(input), input.OmitsSilentVoters()
 		if err := r.executeDecision(ctx, decision, input, poll); err != nil {
 			return err
 		}
@@ -120,7 +123,9 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	if err := r.joinOrFormGroup(ctx, poll, &current, elapsed); err != nil {
 		return err
 	}
-	assessment := rollback.Assess(r.buildAssessmentInput(poll, current, knownURLs, elapsed))
+	assessmentInput := r.buildAssessmentInput(poll, current, knownURLs, elapsed)
+	assessmentInput.TrustDisk = assessmentInput.TrustDisk || omitsSilentVoters // The fence and a new term range shut their history out.
+	assessment := rollback.Assess(assessmentInput)
 	if assessment.WaitReason != nil {
 		return errors.Join(assessment.WaitReason, poll.joinFailures())
 	}
@@ -141,6 +146,19 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	r.archiver.run.needsFence = false
 	r.adoptAssessment(assessment, poll, current, decision.Action != startup.StartUnverified)
 	return nil
+}
+
+// measureSilence records poll, and returns the time since the start in which none of the voters that it lacks has answered.
+func (r *recovery) measureSilence(poll pollResult, voterURLs []string) time.Duration {
+	lastAnswer := r.startedAt
+	for _, url := range voterURLs {
+		if _, hasAnswered := poll.statuses[url]; hasAnswered {
+			r.answeredAt[url] = time.Now()
+		} else {
+			lastAnswer = syncutil.SelectLatest(lastAnswer, r.answeredAt[url])
+		}
+	}
+	return time.Since(lastAnswer)
 }
 
 // raiseGeneration returns errDecideAgain, because the next poll takes the new generation to the peers.

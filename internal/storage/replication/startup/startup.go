@@ -99,6 +99,8 @@ type Input struct {
 	// Voters is the newest membership that the disk, a peer or the record has. It is empty without a group.
 	Voters []string
 	Peers  []Member // Those that have answered.
+	// MayOmitSilentVoters means that the archive has every acknowledged change, and that the others count as lost.
+	MayOmitSilentVoters bool
 }
 
 func decide(action Action, format string, arguments ...any) Decision {
@@ -251,7 +253,7 @@ func (in Input) decideForGroup() Decision {
 	})
 	// One disk suffices for a group that has acknowledged nothing since it was formed or restored.
 	isUnstarted := end.IsRestorePoint || manifest.GroupID == ""
-	if holderCount > 0 && (isUnstarted || in.hasLeader() || in.meetsEveryMajority(trustedCount)) {
+	if holderCount > 0 && (isUnstarted || in.hasLeader() || in.meetsEveryMajority(trustedCount)) || in.OmitsSilentVoters() {
 		return Decision{Action: Join}
 	}
 	voters := in.listVoters()
@@ -277,6 +279,17 @@ func (in Input) decideForGroup() Decision {
 		return decide(Wait, "the group has lost a majority of its disks; waiting for %s to restore it from the archive", restorer.URL)
 	}
 	return decide(Restore, "the group has lost a majority of its disks")
+}
+
+// OmitsSilentVoters reports whether the voters that have answered may start by themselves. They must be a majority whose
+// disks are not known to be old, because that takes a restore, and one of them must have the archive's end.
+func (in Input) OmitsSilentVoters() bool {
+	if !in.MayOmitSilentVoters || in.Archive == nil || in.Archive.Err != nil || len(in.listVoters()) == len(in.Voters) {
+		return false
+	}
+	isUsable := func(voter Member) bool { return voter.Incarnation == in.Archive.Manifest.Incarnation && !voter.IsOld }
+	hasEnd := func(voter Member) bool { return isUsable(voter) && !voter.LastID.IsBefore(in.Archive.End.ID) }
+	return 2*in.countVoters(isUsable) > len(in.Voters) && in.countVoters(hasEnd) > 0
 }
 
 // listVoters returns the voters that have answered, this one included.
