@@ -41,12 +41,17 @@ type changeSubscriber struct {
 	latest map[string]history.Message // By DID.
 	// shownRevs has the highest revision of each account that has been visible.
 	shownRevs map[string]string
+	resumedAt time.Time // Of the first message after the last start on a disk that may be old.
 }
 
 // mayBeUnconfirmed reports whether the view with storage may still hide an account after a start on a disk that may be old.
-// Once it has shown a commit from after that start, it has confirmed the account.
+// Once it has shown a commit from after it has resumed serving, it has confirmed the account. It applies earlier ones before
+// it withholds anything. Each message must be passed, at its arrival.
 func (c *changeSubscriber) mayBeUnconfirmed(storage *service, did string) bool {
-	return !storage.unprovenStartAt.IsZero() && c.shownRevs[did] < ids.NewTID(storage.unprovenStartAt, 0).String()
+	if c.resumedAt.Before(storage.unprovenStartAt) {
+		c.resumedAt = time.Now()
+	}
+	return !storage.unprovenStartAt.IsZero() && c.shownRevs[did] < ids.NewTID(c.resumedAt, 0).String()
 }
 
 // startSubscribers starts goroutines that run until the end of the simulation.
