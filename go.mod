@@ -27,9 +27,9 @@ require (
 	go.etcd.io/raft/v3 v3.7.0
 	go.yaml.in/yaml/v3 v3.0.6
 	golang.org/x/crypto v0.59.0
-	golang.org/x/image v0.48.0
+	golang.org/x/image v0.49.0
 	golang.org/x/sync v0.25.0
-	golang.org/x/sys v0.50.0
+	golang.org/x/sys v0.51.0
 	golang.org/x/term v0.48.0
 	golang.org/x/time v0.14.0
 )
@@ -44,6 +44,7 @@ require (
 
 require (
 	filippo.io/age v1.3.2
+	github.com/abema/go-mp4 v1.8.0
 	github.com/agnivade/levenshtein v1.2.2
 	github.com/aws/aws-sdk-go-v2 v1.49.0
 	github.com/aws/aws-sdk-go-v2/config v1.33.26
@@ -53,6 +54,7 @@ require (
 	github.com/aws/smithy-go v1.28.11
 	github.com/clipperhouse/uax29/v2 v2.7.0
 	github.com/gofrs/flock v0.13.2
+	github.com/kovidgoyal/imaging v1.12.0
 	golang.org/x/net v0.62.0
 	mvdan.cc/sh/v3 v3.15.0
 )
@@ -71,6 +73,7 @@ require (
 	github.com/aws/aws-sdk-go-v2/service/sso v1.39.8 // indirect
 	github.com/aws/aws-sdk-go-v2/service/ssooidc v1.44.8 // indirect
 	github.com/aws/aws-sdk-go-v2/service/sts v1.54.0 // indirect
+	github.com/kovidgoyal/go-parallel v1.1.1 // indirect
 	github.com/molecule-man/go-brrr v1.3.1 // indirect
 )
 

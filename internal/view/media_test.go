@@ -171,8 +171,8 @@ func TestTakedownAtADistantHostEndsACachedImage(t *testing.T) {
 
 func TestPlaylistIsTheOriginalWithoutFFmpeg(t *testing.T) {
 	v, alice := startMediaView(t, "", func(*http.Request) int { return 0 })
-	embed := v.postMedia(alice, "3kaaaaaaaaaa2", "video/mp4", []byte("video"))
-	if body := waitForMedia(t, embed.Text("playlist"), http.StatusOK); string(body) != "video" {
+	embed := v.postMedia(alice, "3kaaaaaaaaaa2", "video/mp4", wrapInMP4("video"))
+	if body := waitForMedia(t, embed.Text("playlist"), http.StatusOK); !bytes.Equal(body, wrapInMP4("video")) {
 		t.Errorf("the playlist is %q, expected the original", body)
 	}
 	waitForMedia(t, embed.Text("thumbnail"), http.StatusNotFound)
@@ -185,12 +185,12 @@ func TestOutputAndFailureOfFFmpegAreServed(t *testing.T) {
 		t.Fatal(err)
 	}
 	v, alice := startMediaView(t, stubPath, func(*http.Request) int { return 0 })
-	playlistURL := v.postMedia(alice, "3kaaaaaaaaaa2", "video/mp4", []byte("video")).Text("playlist")
+	playlistURL := v.postMedia(alice, "3kaaaaaaaaaa2", "video/mp4", wrapInMP4("video")).Text("playlist")
 	playlist, stream := waitForMedia(t, playlistURL, http.StatusOK), waitForMedia(t, strings.Replace(playlistURL, "playlist.m3u8", "stream.mp4", 1), http.StatusOK)
-	if string(playlist) != "#EXTM3U\n" || string(stream) != "video" {
+	if string(playlist) != "#EXTM3U\n" || !bytes.Equal(stream, wrapInMP4("video")) {
 		t.Errorf("the playlist is %q and the stream %q, expected the output of the stub", playlist, stream)
 	}
-	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa3", "video/mp4", []byte("damaged")).Text("playlist"), http.StatusUnprocessableEntity)
+	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa3", "video/mp4", wrapInMP4("damaged")).Text("playlist"), http.StatusUnprocessableEntity)
 }
 
 // requireFFmpeg returns a function that runs ffmpeg in directory, and returns its standard output.
@@ -261,7 +261,7 @@ func TestTranscodingsDelayNoOtherVideo(t *testing.T) {
 		daemontest.WaitUntil(t, "the stub has created "+name, func() error { _, err := os.Stat(filepath.Join(directory, name)); return err })
 	}
 	for index, directory := range directories {
-		playlistURL := v.postMedia(alice, fmt.Sprint("3kaaaaaaaaaa", index+2), "video/mp4", []byte("trimmed "+directory)).Text("playlist")
+		playlistURL := v.postMedia(alice, fmt.Sprint("3kaaaaaaaaaa", index+2), "video/mp4", wrapInMP4("trimmed "+directory)).Text("playlist")
 		waitForMedia(t, strings.Replace(playlistURL, "playlist.m3u8", "video.mp4", 1), http.StatusOK)
 		go func() {
 			response, err := http.Get(playlistURL)
@@ -273,7 +273,7 @@ func TestTranscodingsDelayNoOtherVideo(t *testing.T) {
 		waitForFile(directory, "listed")
 		waitForFile(directories[0], "started")
 	}
-	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa4", "video/mp4", []byte("video")).Text("playlist"), http.StatusOK)
+	waitForMedia(t, v.postMedia(alice, "3kaaaaaaaaaa4", "video/mp4", wrapInMP4("video")).Text("playlist"), http.StatusOK)
 	for _, directory := range directories {
 		if err := os.WriteFile(filepath.Join(directory, "released"), nil, 0o600); err != nil {
 			t.Fatal(err)

@@ -116,7 +116,7 @@ func startContentView(t *testing.T) *contentView {
 func (v *contentView) createContent() {
 	author, other, viewer := v.author, v.other, v.viewer
 	v.imageURL = v.postMedia(author, "3kaaaaaaaaaa2", "image/jpeg", encodeNoise(8, 8)).Text("images.0.thumb")
-	video := v.postMedia(author, "3kaaaaaaaaaa3", "video/mp4", []byte("\x00\x00\x00\x14ftypisom\x00\x00\x02\x00isom"))
+	video := v.postMedia(author, "3kaaaaaaaaaa3", "video/mp4", wrapInMP4("video"))
 	v.videoURL = strings.Replace(video.Text("playlist"), mediaurl.PlaylistFile, mediaurl.OriginalFile, 1)
 	for _, recordKey := range []string{"3kaaaaaaaaaa2", "3kaaaaaaaaaa3"} {
 		var record struct{ URI, CID string }

@@ -19,7 +19,6 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -38,6 +37,10 @@ const (
 
 	// maxPendingJobs bounds the conversions that run or wait. One host's accounts can have half of what the others leave.
 	maxPendingJobs = 4096
+	// maxAccountJobs leaves most of a host's share to its other accounts.
+	maxAccountJobs = 512
+	// conversionVersion changes with the content of converted files, so that no cache keeps those of an earlier release.
+	conversionVersion = "2"
 	// A blob that was refused for its content is not fetched again for refusalLifetime.
 	refusalLifetime = time.Minute
 	maxRefusals     = 10_000
@@ -77,7 +80,7 @@ type hostedBlob struct {
 // formatName returns the name of a file in the store. Another account with the same blob has its own files.
 func (b hostedBlob) formatName(variant string) string {
 	owner := sha256.Sum256([]byte(b.DID))
-	return fmt.Sprintf("%x-%s-%s", owner[:12], b.CID, variant)
+	return fmt.Sprintf("%x-%s-%s-%s", owner[:12], b.CID, conversionVersion, variant)
 }
 
 // recipe says how some files of a blob are made.
@@ -104,15 +107,16 @@ type Server struct {
 	results   *prometheus.CounterVec
 
 	pendingJobs, imageDownloads, videoDownloads *scheduler.Budget
-	decodedPixels                               *semaphore.Weighted
+	accountImages, accountVideos, decodedPixels *fairQueue
 	ffmpegProcesses, transcodings               processPool
 
 	// Jobs outlive the requests that start them, and end with lifetime.
-	lifetime context.Context
-	stop     context.CancelFunc
-	workers  sync.WaitGroup
-	mutex    sync.Mutex
-	jobs     map[string]*job // By the name of the first file.
+	lifetime  context.Context
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
+	mutex     sync.Mutex
+	jobs      map[string]*job // By the name of the first file.
+	jobCounts map[ids.DID]int
 }
 
 // Open registers the routes of package mediaurl.
@@ -124,13 +128,15 @@ func Open(node *daemon.Node, config Config, authorize AuthorizeFunc, isBanned Ba
 	}
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
-		node: node, config: config, authorize: authorize, isBanned: isBanned, files: files, jobs: make(map[string]*job),
+		node: node, config: config, authorize: authorize, isBanned: isBanned, files: files, jobs: make(map[string]*job), jobCounts: make(map[ids.DID]int),
 		refusals:    otter.Must(&otter.Options[string, refusal]{MaximumSize: maxRefusals}),
 		results:     metrics.NewCounterVec(prometheus.CounterOpts{Name: "media_requests_total", Help: "Permitted requests for images and videos: hit, miss or failure."}, []string{"result"}),
 		pendingJobs: scheduler.NewBudget(maxPendingJobs), imageDownloads: scheduler.NewBudget(maxImageDownloads), videoDownloads: scheduler.NewBudget(maxVideoDownloads),
-		decodedPixels:   semaphore.NewWeighted(resize.MaxPixels),
-		ffmpegProcesses: processPool{semaphore.NewWeighted(maxFFmpegProcesses), ffmpegTimeout},
-		transcodings:    processPool{semaphore.NewWeighted(maxTranscodings), transcodingTimeout},
+		accountImages:   &fairQueue{capacity: maxPendingJobs, accountCapacity: maxAccountImages},
+		accountVideos:   &fairQueue{capacity: maxPendingJobs, accountCapacity: maxAccountVideos},
+		decodedPixels:   &fairQueue{capacity: resize.MaxPixels, accountCapacity: resize.MaxPixels / 2},
+		ffmpegProcesses: newProcessPool(maxFFmpegProcesses, ffmpegTimeout),
+		transcodings:    newProcessPool(maxTranscodings, transcodingTimeout),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "media_cache_bytes", Help: "Size of the cached images and videos."}, func() float64 { return float64(files.getUsedBytes()) })
@@ -201,7 +207,7 @@ func (s *Server) serveFile(w http.ResponseWriter, r *http.Request, blob hostedBl
 	xrpc.AllowAnyOrigin(header) // A cache may give this response to a script.
 	header.Set("Content-Type", contentType)
 	header.Set("Cache-Control", cacheControl)
-	header.Set("Etag", fmt.Sprintf(`"%s-%s"`, blob.CID, variant))
+	header.Set("Etag", fmt.Sprintf(`"%s-%s-%s"`, blob.CID, conversionVersion, variant))
 	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	header.Set("X-Content-Type-Options", "nosniff")
 	http.ServeContent(w, r, "", time.Time{}, file)
@@ -264,6 +270,9 @@ func (s *Server) startJob(blob hostedBlob, source recipe) (*job, error) {
 	if running := s.jobs[key]; running != nil {
 		return running, nil
 	}
+	if s.jobCounts[blob.DID] >= maxAccountJobs {
+		return nil, xrpc.Unavailable("too many images and videos of this account wait for their conversion")
+	}
 	started := &job{done: make(chan struct{})}
 	err := s.startWorker(blob, func() {
 		defer close(started.done)
@@ -273,11 +282,15 @@ func (s *Server) startJob(blob hostedBlob, source recipe) (*job, error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.jobs, key)
+		if s.jobCounts[blob.DID]--; s.jobCounts[blob.DID] == 0 {
+			delete(s.jobCounts, blob.DID)
+		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.jobs[key] = started
+	s.jobCounts[blob.DID]++
 	return started, nil
 }
 

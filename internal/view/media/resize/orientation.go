@@ -1,29 +1,11 @@
 package resize
 
 import (
-	"bytes"
 	"encoding/binary"
 	"image"
 )
 
-// findOrientation returns the Exif orientation of a JPEG, from 1 to 8. It is 1, upright, for any other input.
-func findOrientation(encoded []byte) int {
-	const markerPrefix, exifMarker, scanMarker = 0xff, 0xe1, 0xda
-	rest, isJPEG := bytes.CutPrefix(encoded, []byte{markerPrefix, 0xd8})
-	for isJPEG && len(rest) >= 4 && rest[0] == markerPrefix && rest[1] != scanMarker {
-		end := 2 + int(binary.BigEndian.Uint16(rest[2:]))
-		if end < 4 || end > len(rest) {
-			break
-		}
-		if tiff, isExif := bytes.CutPrefix(rest[4:end], []byte("Exif\x00\x00")); isExif && rest[1] == exifMarker {
-			return findTIFFOrientation(tiff)
-		}
-		rest = rest[end:]
-	}
-	return 1
-}
-
-// findTIFFOrientation reads the first directory of a TIFF structure.
+// findTIFFOrientation returns the Exif orientation, from 1 to 8, in the first directory of a TIFF structure. The default is 1, upright.
 func findTIFFOrientation(tiff []byte) int {
 	const headerBytes, entryBytes, valueOffset, orientationTag = 8, 12, 8, 0x0112
 	if len(tiff) < headerBytes {
@@ -48,7 +30,7 @@ func findTIFFOrientation(tiff []byte) int {
 
 // applyOrientation returns source as it is meant to be seen.
 func applyOrientation(source *image.RGBA, orientation int) *image.RGBA {
-	if orientation == 1 {
+	if orientation <= 1 {
 		return source
 	}
 	width, height := source.Rect.Dx(), source.Rect.Dy()

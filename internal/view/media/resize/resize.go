@@ -5,16 +5,11 @@ package resize
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"image"
 	"image/draw"
-	_ "image/gif" // A decoder.
 	"image/jpeg"
-	_ "image/png" // A decoder.
 	"io"
 	"math"
-
-	_ "golang.org/x/image/webp" // A decoder.
 )
 
 const (
@@ -43,33 +38,36 @@ type StepFunc func() error
 
 // CountPixels reads only the header of an image, and fails if it exceeds MaxPixels or MaxSide.
 func CountPixels(encoded []byte) (int, error) {
-	config, _, err := image.DecodeConfig(bytes.NewReader(extractFirstFrame(encoded)))
-	switch {
-	case err != nil || config.Width < 1 || config.Height < 1:
-		return 0, ErrInvalid
-	case max(config.Width, config.Height) > MaxSide || config.Width*config.Height > MaxPixels:
-		return 0, fmt.Errorf("%w: it has %d by %d pixels, expected at most %d in all and %d on a side", ErrTooLarge, config.Width, config.Height, MaxPixels, MaxSide)
-	}
-	return config.Width * config.Height, nil
+	frame, err := findFirstFrame(encoded)
+	return frame.pixelCount, err
 }
 
-// Convert returns the first frame of an image, upright and on a white background.
+// Convert returns the first frame of an image in sRGB, upright and on a white background.
 func Convert(encoded []byte, limits Limits, step StepFunc) ([]byte, error) {
-	if _, err := CountPixels(encoded); err != nil {
+	return ConvertWithMetadata(encoded, ReadMetadata(encoded, step), limits, step)
+}
+
+// ConvertWithMetadata is Convert for pixels that another decoder has extracted. It ignores the metadata in encoded.
+func ConvertWithMetadata(encoded []byte, metadata Metadata, limits Limits, step StepFunc) ([]byte, error) {
+	frame, err := findFirstFrame(encoded)
+	if err != nil {
 		return nil, err
 	}
-	input := &steppingStream{reader: bytes.NewReader(extractFirstFrame(encoded)), step: step}
-	source, _, err := image.Decode(input)
+	input := &steppingStream{reader: bytes.NewReader(frame.encoded), step: step}
+	source, err := frame.decode(input)
 	if input.err != nil {
 		return nil, input.err
 	} else if err != nil || source.Bounds().Empty() {
 		return nil, ErrInvalid
 	}
-	scaled, err := scaleDown(source, limits.MaxSide, step)
+	scaled, err := scaleDown(source, frame.canvas, limits.MaxSide, step)
 	if err != nil {
 		return nil, err
 	}
-	upright := applyOrientation(scaled, findOrientation(encoded))
+	if err := metadata.convertToSRGB(scaled, source, step); err != nil {
+		return nil, err
+	}
+	upright := applyOrientation(scaled, metadata.orientation)
 	for quality := highQuality; ; quality = lowQuality {
 		output := &steppingStream{step: step}
 		if err := jpeg.Encode(output, upright, &jpeg.Options{Quality: quality}); err != nil {
@@ -81,7 +79,7 @@ func Convert(encoded []byte, limits Limits, step StepFunc) ([]byte, error) {
 		}
 		// The lower quality saves about a third.
 		if ratio := float64(limits.MaxBytes) / float64(len(output.written)); quality == lowQuality || ratio < 0.6 {
-			if upright, err = scaleDown(upright, max(1, int(float64(side)*0.95*math.Sqrt(ratio))), step); err != nil {
+			if upright, err = scaleDown(upright, upright.Rect, max(1, int(float64(side)*0.95*math.Sqrt(ratio))), step); err != nil {
 				return nil, err
 			}
 		}
@@ -113,8 +111,7 @@ func (s *steppingStream) Write(data []byte) (int, error) {
 
 // scaleDown gives each pixel of the result the mean of the area that it covers. It converts one row of source at a time, whereas the
 // filters of golang.org/x/image/draw hold 32 bytes for each pixel of an intermediate image, and cannot be interrupted.
-func scaleDown(source image.Image, maxSide int, step StepFunc) (*image.RGBA, error) {
-	bounds := source.Bounds()
+func scaleDown(source image.Image, bounds image.Rectangle, maxSide int, step StepFunc) (*image.RGBA, error) {
 	sourceWidth, sourceHeight := bounds.Dx(), bounds.Dy()
 	longSide := max(sourceWidth, sourceHeight, maxSide)
 	width, height := max(1, (sourceWidth*maxSide+longSide/2)/longSide), max(1, (sourceHeight*maxSide+longSide/2)/longSide)
@@ -127,6 +124,7 @@ func scaleDown(source image.Image, maxSide int, step StepFunc) (*image.RGBA, err
 		clear(sums)
 		for sourceY := y * sourceHeight / height; sourceY*height < (y+1)*sourceHeight; sourceY++ {
 			if sourceY != convertedY {
+				clear(row.Pix) // What source does not cover is transparent.
 				draw.Draw(row, row.Rect, source, bounds.Min.Add(image.Pt(0, sourceY)), draw.Src)
 				convertedY = sourceY
 			}

@@ -1,0 +1,189 @@
+package resize
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+	"iter"
+	"math"
+	"net/http"
+
+	"github.com/kovidgoyal/imaging/prism/meta"
+	"github.com/kovidgoyal/imaging/prism/meta/icc"
+	"github.com/kovidgoyal/imaging/prism/meta/pngmeta"
+	"github.com/kovidgoyal/imaging/prism/meta/webpmeta"
+)
+
+// maxProfileBytes is above the size of the profiles for printing presses, which are the largest.
+const maxProfileBytes = 4 << 20
+
+// Metadata says how the pixels of an image are displayed. The zero value is upright sRGB.
+type Metadata struct {
+	orientation int // That of Exif, or 0.
+	profile     []byte
+	codePoints  meta.CodingIndependentCodePoints
+	gamma       float64 // The exponent that a PNG has applied to linear light, or 0.
+}
+
+// NewVideoMetadata describes RGB pixels by the code points of ITU-T H.273.
+func NewVideoMetadata(primaries, transfer uint8) Metadata {
+	return Metadata{codePoints: meta.CodingIndependentCodePoints{ColorPrimaries: primaries, TransferCharacteristics: transfer, VideoFullRange: 1, IsSet: true}}
+}
+
+// ReadMetadata ignores what is damaged, as browsers do. Like Chromium, it also ignores the orientation of a WebP.
+func ReadMetadata(encoded []byte, step StepFunc) (metadata Metadata) {
+	var parsed *meta.Data
+	switch input := (&steppingStream{reader: bytes.NewReader(encoded), step: step}); http.DetectContentType(encoded) {
+	case jpegType:
+		return readJPEGMetadata(encoded)
+	case pngType:
+		if parsed, _ = pngmeta.ExtractMetadata(input); parsed != nil {
+			metadata.orientation, metadata.gamma = findTIFFOrientation(parsed.ExifData()), findPNGGamma(encoded)
+		}
+	case webpType:
+		parsed, _ = webpmeta.ExtractMetadata(input)
+	}
+	if parsed != nil {
+		metadata.profile, _ = parsed.ICCProfileData()
+		metadata.codePoints = parsed.CICP
+	}
+	return metadata
+}
+
+// findPNGGamma returns 0 for an image that is sRGB or nearly so. The library does not report the chunk gAMA.
+func findPNGGamma(encoded []byte) (gamma float64) {
+	const signatureBytes, chunkOverheadBytes, srgbGamma, tolerance = 8, 12, 1 / 2.2, 0.05
+	for rest := encoded[signatureBytes:]; len(rest) >= chunkOverheadBytes && string(rest[4:8]) != "IDAT"; {
+		switch value := float64(binary.BigEndian.Uint32(rest[8:])) / 100_000; string(rest[4:8]) {
+		case "sRGB", "iCCP", "cICP":
+			return 0
+		case "gAMA":
+			if math.Abs(value/srgbGamma-1) > tolerance {
+				gamma = value
+			}
+		}
+		rest = rest[min(int64(len(rest)), chunkOverheadBytes+int64(binary.BigEndian.Uint32(rest))):]
+	}
+	return gamma
+}
+
+// applyGamma converts pixels to the transfer function of sRGB.
+func applyGamma(pixels *image.RGBA, gamma float64) {
+	var table [256]byte
+	for value := range table {
+		light := math.Pow(float64(value)/255, 1/gamma)
+		if table[value] = quantizeSample(12.92 * light); light > 0.0031308 {
+			table[value] = quantizeSample(1.055*math.Pow(light, 1/2.4) - 0.055)
+		}
+	}
+	for index, value := range pixels.Pix { // The alpha of 255 stays.
+		pixels.Pix[index] = table[value]
+	}
+}
+
+// readJPEGMetadata replaces the library's function, which fails at a fill byte.
+func readJPEGMetadata(encoded []byte) (metadata Metadata) {
+	const exifMarker, profileMarker = 0xe1, 0xe2
+	var profileParts [256][]byte
+	for marker, content := range listJPEGSegments(encoded) {
+		if tiff, isExif := bytes.CutPrefix(content, []byte("Exif\x00\x00")); isExif && marker == exifMarker && metadata.orientation == 0 {
+			metadata.orientation = findTIFFOrientation(tiff)
+		} else if part, isProfile := bytes.CutPrefix(content, []byte("ICC_PROFILE\x00")); isProfile && marker == profileMarker && len(part) > 2 {
+			profileParts[part[0]] = part[2:] // The two bytes are the part's number and the count of parts.
+		}
+	}
+	metadata.profile = bytes.Join(profileParts[:], nil)
+	return metadata
+}
+
+// listJPEGSegments yields the marker and the content of each segment before the first scan. Like the decoder, it skips other bytes between them.
+func listJPEGSegments(encoded []byte) iter.Seq2[byte, []byte] {
+	const markerPrefix, firstRestartMarker, startMarker, scanMarker = 0xff, 0xd0, 0xd8, 0xda
+	return func(yield func(byte, []byte) bool) {
+		for rest := encoded; len(rest) >= 4; {
+			marker, end := rest[1], 2+int(binary.BigEndian.Uint16(rest[2:]))
+			if rest[0] != markerPrefix || marker == markerPrefix || marker == 0 || firstRestartMarker <= marker && marker <= startMarker {
+				end = 1
+			} else if marker == scanMarker || end < 4 || end > len(rest) || !yield(marker, rest[4:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+// createTransform returns nil if the pixels are sRGB, or if the profile is unusable.
+func (m Metadata) createTransform() (transform *icc.Pipeline, channelCount int) {
+	if m.codePoints.IsSet {
+		if m.codePoints.IsSRGB() {
+			return nil, 0
+		} else if transform := m.codePoints.PipelineToSRGB(); transform != nil {
+			return transform, 3
+		}
+	}
+	if len(m.profile) == 0 || len(m.profile) > maxProfileBytes {
+		return nil, 0
+	}
+	profile, err := icc.DecodeProfile(bytes.NewReader(m.profile))
+	if err != nil || profile.IsSRGB() {
+		return nil, 0
+	}
+	channelCount = map[icc.ColorSpace]int{icc.ColorSpaceGray: 1, icc.ColorSpaceRGB: 3, icc.ColorSpaceCMYK: 4}[profile.Header.DataColorSpace]
+	// Browsers clip the colors that are outside of sRGB.
+	if transform, err = profile.CreateTransformerToSRGB(icc.PerceptualRenderingIntent, false, channelCount, true, false, true); err != nil {
+		return nil, 0
+	}
+	return transform, channelCount
+}
+
+// convertToSRGB changes pixels, the opaque and scaled copy of source. It ignores a profile of another color model than that of source.
+func (m Metadata) convertToSRGB(pixels *image.RGBA, source image.Image, step StepFunc) error {
+	if m.gamma > 0 {
+		applyGamma(pixels, m.gamma)
+	}
+	transform, channelCount := m.createTransform()
+	_, isCMYK := source.(*image.CMYK)
+	if transform == nil || isCMYK != (channelCount == 4) || channelCount == 1 && !isGray(pixels) {
+		return nil
+	}
+	var input, output [4]float64
+	// A transform takes 500 ns, and nearby pixels repeat their colors. No key is 0, because the alpha is 255.
+	recent := new([1 << 16]struct{ key, result [4]byte })
+	for index := 0; index < len(pixels.Pix); index += 4 {
+		if index%pixels.Stride == 0 {
+			if err := step(); err != nil {
+				return err
+			}
+		}
+		pixel := (*[4]byte)(pixels.Pix[index:])
+		entry := &recent[int(pixel[0]%32)<<11|int(pixel[1]%64)<<5|int(pixel[2]%32)]
+		if entry.key == *pixel {
+			*pixel = entry.result
+			continue
+		}
+		input = [4]float64{float64(pixel[0]) / 255, float64(pixel[1]) / 255, float64(pixel[2]) / 255}
+		if isCMYK {
+			input = [4]float64{1 - input[0], 1 - input[1], 1 - input[2]} // As in Chromium, the black ink is a part of the other three.
+		}
+		if channelCount == 3 {
+			output[0], output[1], output[2] = transform.Transform(input[0], input[1], input[2])
+		} else {
+			transform.TransformGeneral(output[:], input[:])
+		}
+		entry.key, entry.result = *pixel, [4]byte{quantizeSample(output[0]), quantizeSample(output[1]), quantizeSample(output[2]), 0xff}
+		*pixel = entry.result
+	}
+	return nil
+}
+
+func isGray(pixels *image.RGBA) bool {
+	for rest := pixels.Pix; len(rest) > 0; rest = rest[4:] {
+		if rest[0] != rest[1] || rest[0] != rest[2] {
+			return false
+		}
+	}
+	return true
+}
+
+// quantizeSample maps the interval from 0 to 1 to a byte.
+func quantizeSample(value float64) byte { return byte(max(0, min(value, 1))*255 + 0.5) }
