@@ -49,6 +49,7 @@ func TestJobWaitsForNoBacklogOfAnother(t *testing.T) {
 				}()
 			}
 			time.Sleep(time.Hour)
+			synctest.Wait()
 			if queue.root.held != 0 || len(queue.root.children) != 0 {
 				t.Errorf("%s: the idle queue has the state %+v", test.name, queue.root)
 			}
