@@ -181,3 +181,33 @@ func TestAlteredExportOfANamedViewIsNotImported(t *testing.T) {
 	fresh.waitForExport(current.Accounts[1].DID, exports[1])
 	fresh.waitForExportError(current.Accounts[0].DID, "ServiceUnavailable")
 }
+
+func TestDeletionAtOneNamedViewCountsAndItsOwnTakedownDoesNot(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(3)
+	current.WriteCommits(10)
+	lagging := current.startOtherView()
+	exports := current.waitForHostExports(current, lagging)
+	current.stopNodes(lagging)
+	current.DeleteAccount(current.Accounts[2])
+	current.waitForExportError(current.Accounts[2].DID, "RepoNotFound")
+	for index, view := range []*testView{current, lagging} {
+		if view == lagging {
+			current.stopNodes(current.Host)
+			lagging.Start()
+			lagging.WaitUntilReady()
+		}
+		if err := view.updateTakedown(hostapi.Subject{Type: hostapi.RepoSubjectType, DID: string(current.Accounts[index].DID)}, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	fresh := current.startOtherView(lagging.URL, current.URL)
+	if _, err := fresh.downloadRepo(fresh.URL, current.Accounts[2].DID); err == nil {
+		t.Error("the ready view exports the deleted account")
+	}
+	for index, account := range current.Accounts[:2] {
+		fresh.waitForExport(account.DID, exports[index])
+	}
+	fresh.waitForExportError(current.Accounts[2].DID, "RepoNotFound")
+}

@@ -62,6 +62,8 @@ type SignedHead struct {
 	Block Bytes `json:"block,omitempty"`
 	// HasArrived, which a host sends in getHeads for an inactive account, says that no move to this host is pending.
 	HasArrived bool `json:"hasArrived,omitempty"`
+	// IsActiveOnHost, which a view sends in getHeads with StatusTakendown, says that the takedown is only the view's own.
+	IsActiveOnHost bool `json:"activeOnHost,omitempty"`
 	// LastImport is sent by a host in getHeads.
 	LastImport Import `json:"lastImport,omitzero"`
 	// LostRevs, which a host or a view sends in getHeads, holds revisions that a restore or an earlier move has skipped.

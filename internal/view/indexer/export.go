@@ -55,7 +55,7 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 	}
 	switch {
 	case account.Status == hostapi.StatusTakendown:
-		head.Status = account.Status
+		head.Status, head.IsActiveOnHost = account.Status, account.IsActiveOnHost
 	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
 		head.Status = hostapi.StatusDesynchronized
 	case !account.Active:

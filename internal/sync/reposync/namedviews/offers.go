@@ -1,6 +1,7 @@
 package namedviews
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ const (
 // offer is the best answer of the views about one account.
 type offer struct {
 	hostapi.Head
+	statusRank statusRank
 	// hasLostRevs makes the repair read the head first, since an export lacks the lost revisions.
 	hasLostRevs bool
 	views       []*peer.Host // Those that have given it. It is empty if none has the account.
@@ -31,13 +33,40 @@ type offer struct {
 	isImported bool
 }
 
-// addAnswer keeps the highest revision. At the same revision an inactive status wins, because it can be the later one.
+// statusRank orders the answers about one revision.
+type statusRank uint8
+
+const (
+	rankTakenDownByView statusRank = iota // It is another operator's decision, and the host's status is active.
+	rankActive
+	rankInactive // It can be the later status.
+	rankDeleted  // It has no revision, and is taken to follow all of them.
+)
+
+func getStatusRank(head hostapi.SignedHead) statusRank {
+	switch {
+	case head.Active:
+		return rankActive
+	case head.IsActiveOnHost:
+		return rankTakenDownByView
+	case head.Status == hostapi.StatusDeleted:
+		return rankDeleted
+	}
+	return rankInactive
+}
+
+// addAnswer keeps a deletion, or else the highest revision with the highest statusRank.
 func (o *offer) addAnswer(view *peer.Host, head hostapi.SignedHead) {
+	rank := getStatusRank(head)
+	order := cmp.Compare(rank, o.statusRank)
+	if max(rank, o.statusRank) != rankDeleted {
+		order = cmp.Or(cmp.Compare(head.Rev, o.Rev), order)
+	}
 	switch {
 	case !IsUsable(head):
-	case len(o.views) == 0 || head.Rev > o.Rev || head.Rev == o.Rev && o.Active && !head.Active:
-		*o = offer{Head: head.Head, views: []*peer.Host{view}, hasLostRevs: len(head.LostRevs) > 0}
-	case head.Rev == o.Rev && head.Active == o.Active:
+	case len(o.views) == 0 || order > 0:
+		*o = offer{Head: head.Head, statusRank: rank, views: []*peer.Host{view}, hasLostRevs: len(head.LostRevs) > 0}
+	case order == 0:
 		o.views, o.hasLostRevs = append(o.views, view), o.hasLostRevs || len(head.LostRevs) > 0
 	}
 }
