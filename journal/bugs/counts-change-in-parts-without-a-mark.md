@@ -18,7 +18,7 @@ An account that has been withheld for under 2 s stays in counts without a mark. 
 
 ## Cost
 
-Every response has `totals` during such a change, which includes the first fetch of a large repository.
+Every response has `totals` during such a change. At first that [included the first fetch](first-fetch-marks-every-response.md) of a large repository.
 
 ## Test
 

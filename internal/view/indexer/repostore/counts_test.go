@@ -97,3 +97,31 @@ func TestCountsAreMarkedWhileAnAccountReturnsToThemInParts(t *testing.T) {
 	h.finishJobs()
 	expectMark(false)
 }
+
+func TestCountsAreMarkedDuringALargeRepairButNotAFirstFetch(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	var offset int64
+	h.onChange = func(change viewstate.Change) { offset = change.Offset }
+	for round, isRepair := range []bool{false, true} {
+		var writes []Write
+		for index := range 3 * commandBudget {
+			writes = append(writes, h.newPut(alice, fmt.Sprint("test.mumble.note/", round, "-", index), map[string]any{"tags": []any{fmt.Sprint(index)}}))
+		}
+		update := h.newUpdate(alice, writes...)
+		h.execute(&Command{Stage: &Stage{DID: alice, Writes: update.Writes}})
+		update.Writes, update.UsesStaged = nil, true
+		h.submit(update)
+		for partIndex := range 2 {
+			if hasJobs, err := HasJobs(h.db); err != nil || !hasJobs {
+				t.Fatalf("HasJobs = %t, error = %v in part %d, expected an unfinished job", hasJobs, err, partIndex)
+			}
+			if actual := h.machine.HasPartialCounts(offset); actual != isRepair {
+				t.Errorf("HasPartialCounts = %t in part %d with isRepair=%t", actual, partIndex, isRepair)
+			}
+			h.advanceJobs()
+		}
+		if h.finishJobs(); h.machine.HasPartialCounts(offset) {
+			t.Errorf("HasPartialCounts = true after the last part with isRepair=%t", isRepair)
+		}
+	}
+}

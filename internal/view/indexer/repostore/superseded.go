@@ -29,6 +29,9 @@ type supersededAccounts struct {
 	returned []ids.DID // In the command that is being applied.
 	// partialAccounts has the active accounts in a large repair or a reactivation, whose lists keys does not name.
 	partialAccounts map[ids.DID]bool
+	// firstFetches has the accounts whose first revision is being applied in parts. The counts only lag for those: they have
+	// verified records of one revision, and lose none. A reload cannot tell them from repairs, and takes them for those.
+	firstFetches map[ids.DID]bool
 	// keys has the lists that lack entries of those accounts, in every state from completeOffset on,
 	// unless unloadedCount is positive or hasTooManyKeys.
 	keys           *viewstate.KeySet
@@ -58,12 +61,16 @@ func (s *supersededAccounts) modify(tracked *supersededAccount, change func()) {
 	}
 }
 
-// observeAccount takes an account that is unknown, or was before its change.
-func (s *supersededAccounts) observeAccount(account *account) {
+// observeAccount takes an account that is unknown, or was before its change. hadRev is false if no revision preceded the change.
+func (s *supersededAccounts) observeAccount(account *account, hadRev bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tracked := s.accounts[account.did]
-	if delete(s.partialAccounts, account.did); account.isActive() && (account.isDraining || account.isSweeping() && tracked == nil && !account.isSuperseded) {
+	isFirstFetch := account.isDraining && account.isActive() && (!hadRev || s.firstFetches[account.did])
+	if delete(s.firstFetches, account.did); isFirstFetch {
+		s.firstFetches[account.did] = true
+	}
+	if delete(s.partialAccounts, account.did); account.isActive() && (account.isDraining && !isFirstFetch || account.isSweeping() && tracked == nil && !account.isSuperseded) {
 		s.partialAccounts[account.did] = true
 	}
 	if account.isActive() && isHeadSuperseded(account.head) {
@@ -114,7 +121,8 @@ func (s *supersededAccounts) reset() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.accounts, s.returned, s.keys = make(map[ids.DID]*supersededAccount), nil, viewstate.NewKeySet(nil)
-	s.completeOffset, s.unloadedCount, s.hasTooManyKeys, s.partialAccounts = 0, 0, false, make(map[ids.DID]bool)
+	s.completeOffset, s.unloadedCount, s.hasTooManyKeys = 0, 0, false
+	s.partialAccounts, s.firstFetches = make(map[ids.DID]bool), make(map[ids.DID]bool)
 }
 
 // GetWithheldKeys returns the lists that lack the entries of a superseded account in a state from offset on.

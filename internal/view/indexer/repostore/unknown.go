@@ -82,7 +82,7 @@ func (u *unknownAccounts) reload(reader writeback.Reader) error {
 		err := stored.decode(value)
 		if err == nil && (isHeadSuperseded(stored.head) || stored.hasJob()) {
 			stored.did, _, err = compact.DecodeDID(key[1:])
-			u.superseded.observeAccount(&stored)
+			u.superseded.observeAccount(&stored, true)
 		}
 		u.leaving.countChange(false, err == nil && stored.isLeavingCounts())
 		return err

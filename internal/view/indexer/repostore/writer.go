@@ -92,7 +92,7 @@ func (w *repoWriter) closeAccount(isVisibleChange bool) {
 	w.holders.flush()
 	w.duplicates.close()
 	if w.previous.IsUnknown() || account.isUnknown() {
-		w.unknown.superseded.observeAccount(account)
+		w.unknown.superseded.observeAccount(account, w.previous.Rev != 0)
 	}
 	w.unknown.leaving.countChange(w.wasLeaving, account.isLeavingCounts())
 	w.buffer = account.encode(w.buffer[:0])
