@@ -1,11 +1,21 @@
 package hydrate
 
-import "mumble.social/mumble/internal/view/query/cache"
+import (
+	"mumble.social/mumble/internal/view/bsky"
+	"mumble.social/mumble/internal/view/query/cache"
+	"mumble.social/mumble/internal/view/viewstate"
+)
 
 // A reply belongs to the thread of its parent, whichever root it names. So the root is found through the parents.
 
-// maxRootDistance is the number of ancestors through which a root is searched. It also ends a cycle.
-const maxRootDistance = 1000
+const (
+	// maxRootDistance is the number of ancestors through which a root is searched. It also ends a cycle.
+	maxRootDistance = 1000
+	// minPrefetchDistance spares an ordinary thread the list that prefetchAncestors reads.
+	minPrefetchDistance = 8
+	// maxScannedReplies bounds the work of prefetchAncestors in one assembly.
+	maxScannedReplies = 1000
+)
 
 // FindThreadgate returns the gate of the thread that a visible post is in, or nil.
 func (b *Builder) FindThreadgate(post *Post) *Gate {
@@ -27,12 +37,15 @@ func (p *Post) SetThreadgate(gate *Gate) { p.threadgate, p.hasThreadgate = gate,
 // searchThreadgate follows the parents of the post at uri, which must be Found. Each can take one fill, so
 // unless the search isExhaustive, it ends at once if the parent names the same root as the post.
 func (b *Builder) searchThreadgate(uri string, post *cache.Post, isExhaustive bool) *Gate {
-	for range maxRootDistance {
+	for distance := range maxRootDistance {
 		if !isReply(post) {
 			return b.findThreadgateOf(uri, b.Reader.Author(post))
 		}
 		link := &post.Links.Parent
 		parent := b.Reader.PartialPost(&link.Ref, link.URI)
+		if parent == nil && distance >= minPrefetchDistance {
+			b.prefetchAncestors(uri, post)
+		}
 		if parent == nil || !parent.Found || !isExhaustive && isReply(parent) && parent.Links.Root.Key == post.Links.Root.Key {
 			return b.findRootGate(post.Links)
 		}
@@ -42,6 +55,27 @@ func (b *Builder) searchThreadgate(uri string, post *cache.Post, isExhaustive bo
 		return b.findThreadgateOf(uri, b.Reader.Author(post))
 	}
 	return b.findRootGate(post.Links)
+}
+
+// prefetchAncestors requests the ancestors of a reply whose parent was missed, so that one fill loads many of them.
+// It takes them from the older nested replies of the root that the reply names. That is only a hint: the assembly
+// is repeated because of the miss, and searchThreadgate believes only the posts themselves.
+func (b *Builder) prefetchAncestors(uri string, reply *cache.Post) {
+	author, path := bsky.SplitURI(uri)
+	var older cache.Merger
+	older.Reset(b.Reader, viewstate.Position{SortTime: reply.SortTime, Source: author, Path: path})
+	older.AddList(b.Reader.List(bsky.IndexNestedReplies, reply.Links.Root.URI))
+	ancestor := reply.Links.Parent
+	for range maxScannedReplies {
+		item := older.Next()
+		if item == nil {
+			return
+		}
+		if item.URI() == ancestor.URI {
+			ancestor = cache.NewLink(item.Value())
+			b.Reader.PartialPost(&ancestor.Ref, ancestor.URI)
+		}
+	}
 }
 
 func isReply(post *cache.Post) bool { return post.Links != nil && post.Links.Parent.URI != "" }
