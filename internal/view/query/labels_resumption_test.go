@@ -100,3 +100,24 @@ func TestLabelWithACIDAppliesToThatVersionOnly(t *testing.T) {
 	putVersion(first)
 	waitForLabels(client, post, "any", "first", "later")
 }
+
+// The partitions of this test lack the takedown, so only the node's own table applies it.
+func TestDefaultLabelersTakedownWithACIDAppliesToThatVersionOnly(t *testing.T) {
+	t.Parallel()
+	network, labeler := querytest.NewNetwork(t, 1, bsky.Indexes()), labeltest.Start(t)
+	alice := network.CreateAccount("alice")
+	first, second := alice.NewWrite(bsky.PostCollection, object{"text": "first"}), alice.NewWrite(bsky.PostCollection, object{"text": "second"})
+	second.Path = first.Path
+	post := alice.FormatURI(first.Path)
+	alice.Commit(first)
+	_, client := startLabelingNode(t, network, &labels.Config{DefaultLabelers: []ids.DID{labeler.DID}})
+	labeler.Publish(labeler.SignLabel(post, "!takedown", object{"cid": cid.SumCBOR(second.Value).String()}), labeler.SignLabel(post, "any"))
+	waitForLabels(client, post, "any")
+	for index, version := range []querytest.Write{second, first} {
+		alice.Commit(version)
+		client.Synchronize()
+		for _, reader := range []querytest.Client{client, client.WithHeader(labels.AcceptHeader, "")} {
+			expectEqual(t, "number of posts", len(reader.Get(getPosts, "uris", post).Items("posts")), index)
+		}
+	}
+}
