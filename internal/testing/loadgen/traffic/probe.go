@@ -65,7 +65,7 @@ func (g *Generator) ProbePost(ctx context.Context, metric string, scheduled time
 	operation.Retained = true
 	change := observation{metric: metric, scheduled: scheduled, author: author}
 	change.rev, rejection = g.TryCommit(report.Write, scheduled, author, operation)
-	change.observe = func(viewIndex int) time.Time { return g.observePost(change, viewIndex, operation.Key) }
+	change.observe = func(viewIndex int) time.Time { return g.observePost(ctx, change, viewIndex, operation.Key) }
 	return operation.Key, g.await(ctx, change), rejection
 }
 
@@ -169,13 +169,20 @@ func (g *Generator) readAtRevision(exchange *transport.Exchange, change observat
 
 // observePost looks for a post in the follower's timeline. Once the view has the post's revision, its absence is a
 // wrong answer.
-func (g *Generator) observePost(change observation, viewIndex int, key population.Key) time.Time {
+func (g *Generator) observePost(ctx context.Context, change observation, viewIndex int, key population.Key) time.Time {
 	probe := g.probesByAuthor[change.author]
+	token := probe.tokens[viewIndex]
+	if g.Population.IsVolatile(probe.follower) { // An author without a follower reads its own timeline, and a move or a rotation ends its token.
+		var err error
+		if token, err = g.fetchToken(ctx, probe.follower, g.Network.Views[viewIndex], reading.Timeline); err != nil {
+			return time.Time{}
+		}
+	}
 	uri := g.Population.AppendURI(nil, change.author, key)
 	var firstPageAt time.Time
 	cursor := ""
 	for range maxSearchedPages {
-		exchange := transport.Query(reading.Timeline.NSID).Authorize(probe.tokens[viewIndex])
+		exchange := transport.Query(reading.Timeline.NSID).Authorize(token)
 		if cursor == "" {
 			exchange.Param("limit", "10")
 		} else {
