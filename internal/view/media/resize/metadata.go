@@ -2,20 +2,28 @@ package resize
 
 import (
 	"bytes"
+	"compress/zlib"
 	"encoding/binary"
 	"image"
+	"io"
 	"iter"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/kovidgoyal/imaging/prism/meta"
 	"github.com/kovidgoyal/imaging/prism/meta/icc"
-	"github.com/kovidgoyal/imaging/prism/meta/pngmeta"
 	"github.com/kovidgoyal/imaging/prism/meta/webpmeta"
 )
 
 // maxProfileBytes is above the size of the profiles for printing presses, which are the largest.
 const maxProfileBytes = 4 << 20
+
+// videoTransfers are the code points of BT.709's transfer function. Chromium displays such a PNG with videoGamma, the exponent of
+// BT.1886, whereas the library inverts the function of the camera.
+var videoTransfers = []uint8{1, 6, 14, 15}
+
+const srgbTransfer, videoGamma = 13, 1 / 2.4
 
 // Metadata says how the pixels of an image are displayed. The zero value is upright sRGB.
 type Metadata struct {
@@ -32,39 +40,51 @@ func NewVideoMetadata(primaries, transfer uint8) Metadata {
 
 // ReadMetadata ignores what is damaged, as browsers do. Like Chromium, it also ignores the orientation of a WebP.
 func ReadMetadata(encoded []byte, step StepFunc) (metadata Metadata) {
-	var parsed *meta.Data
-	switch input := (&steppingStream{reader: bytes.NewReader(encoded), step: step}); http.DetectContentType(encoded) {
+	switch http.DetectContentType(encoded) {
 	case jpegType:
 		return readJPEGMetadata(encoded)
 	case pngType:
-		if parsed, _ = pngmeta.ExtractMetadata(input); parsed != nil {
-			metadata.orientation, metadata.gamma = findTIFFOrientation(parsed.ExifData()), findPNGGamma(encoded)
-		}
+		return readPNGMetadata(encoded, step)
 	case webpType:
-		parsed, _ = webpmeta.ExtractMetadata(input)
-	}
-	if parsed != nil {
-		metadata.profile, _ = parsed.ICCProfileData()
-		metadata.codePoints = parsed.CICP
+		if parsed, _ := webpmeta.ExtractMetadata(&steppingStream{reader: bytes.NewReader(encoded), step: step}); parsed != nil {
+			metadata.profile, _ = parsed.ICCProfileData()
+		}
 	}
 	return metadata
 }
 
-// findPNGGamma returns 0 for an image that is sRGB or nearly so. The library does not report the chunk gAMA.
-func findPNGGamma(encoded []byte) (gamma float64) {
+// readPNGMetadata replaces the library's function, which ignores the chunk gAMA, and inflates every chunk iCCP to up to 64 MiB.
+// Like browsers, it uses the first chunk of each type.
+func readPNGMetadata(encoded []byte, step StepFunc) (metadata Metadata) {
 	const signatureBytes, chunkOverheadBytes, srgbGamma, tolerance = 8, 12, 1 / 2.2, 0.05
+	chunks := map[string][]byte{"eXIf": nil, "iCCP": nil, "cICP": nil, "sRGB": nil, "gAMA": nil}
 	for rest := encoded[signatureBytes:]; len(rest) >= chunkOverheadBytes && string(rest[4:8]) != "IDAT"; {
-		switch value := float64(binary.BigEndian.Uint32(rest[8:])) / 100_000; string(rest[4:8]) {
-		case "sRGB", "iCCP", "cICP":
-			return 0
-		case "gAMA":
-			if math.Abs(value/srgbGamma-1) > tolerance {
-				gamma = value
+		end := min(int64(len(rest)), chunkOverheadBytes+int64(binary.BigEndian.Uint32(rest)))
+		if content, isUsed := chunks[string(rest[4:8])]; isUsed && content == nil {
+			chunks[string(rest[4:8])] = rest[8 : end-4]
+		}
+		rest = rest[end:]
+	}
+	metadata.orientation = findTIFFOrientation(chunks["eXIf"])
+	if _, compressed, hasName := bytes.Cut(chunks["iCCP"], []byte{0, 0}); hasName { // The second byte is the compression method.
+		if reader, err := zlib.NewReader(&steppingStream{reader: bytes.NewReader(compressed), step: step}); err == nil {
+			if profile, err := io.ReadAll(io.LimitReader(reader, maxProfileBytes+1)); err == nil {
+				metadata.profile = profile
 			}
 		}
-		rest = rest[min(int64(len(rest)), chunkOverheadBytes+int64(binary.BigEndian.Uint32(rest))):]
 	}
-	return gamma
+	if points := chunks["cICP"]; len(points) == 4 {
+		metadata.codePoints = meta.CodingIndependentCodePoints{ColorPrimaries: points[0], TransferCharacteristics: points[1], MatrixCoefficients: points[2], VideoFullRange: points[3], IsSet: true}
+		if slices.Contains(videoTransfers, points[1]) {
+			metadata.codePoints.TransferCharacteristics, metadata.gamma = srgbTransfer, videoGamma
+		}
+	}
+	if len(chunks["gAMA"]) == 4 && chunks["sRGB"] == nil && chunks["iCCP"] == nil && chunks["cICP"] == nil {
+		if gamma := float64(binary.BigEndian.Uint32(chunks["gAMA"])) / 100_000; math.Abs(gamma/srgbGamma-1) > tolerance {
+			metadata.gamma = gamma
+		}
+	}
+	return metadata
 }
 
 // applyGamma converts pixels to the transfer function of sRGB.
@@ -121,7 +141,7 @@ func (m Metadata) createTransform() (transform *icc.Pipeline, channelCount int) 
 			return transform, 3
 		}
 	}
-	if len(m.profile) == 0 || len(m.profile) > maxProfileBytes {
+	if len(m.profile) == 0 || len(m.profile) > maxProfileBytes || hasExcessiveCurves(m.profile) {
 		return nil, 0
 	}
 	profile, err := icc.DecodeProfile(bytes.NewReader(m.profile))
