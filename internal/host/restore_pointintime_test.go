@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive/archivetest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
 
 // markTime returns a time that follows every earlier change, and precedes every later one.
@@ -225,5 +227,58 @@ func TestBlobOfAGivenUpTimelineOutlivesAnEarlierMark(t *testing.T) {
 	for index, age := range []time.Duration{beyondRetention - time.Hour, beyondRetention} {
 		f.check(f.host.Service.CollectBlobs(t.Context(), time.Now().Add(age)))
 		newBlobStore(t, f.store).expectCount(1 - index)
+	}
+}
+
+func TestRepeatedRestoreToATimeKeepsTheCredentialsOfThatTime(t *testing.T) {
+	const password = "a later password"
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+	kept, _ := f.signUpWithKey("kept")
+	reset, _ := f.signUpWithKey("reset")
+	hidden, _ := f.signUpWithKey("hidden")
+	f.openAppSession(kept, "revoked", false)
+	earlier := f.markTime()
+	f.check(f.call(kept.Client, "com.atproto.server.revokeAppPassword", object{"name": "revoked"}))
+	for _, account := range []*hosttest.Account{kept, reset, hidden} {
+		f.callAsAdministrator("updateAccountPassword", object{"did": account.DID, "password": password})
+	}
+	kept, err := f.host.OpenSession(t.Context(), "com.atproto.server.createSession", "", object{"identifier": kept.DID, "password": password})
+	f.check(err)
+	_, appPassword := f.openAppSession(kept, "later", false)
+	later := f.markTime()
+	f.post(f.alice)
+	f.restoreToTime(earlier)
+	f.check(f.trySetTakedown(hidden, true)) // Its row has the password that the restore has disabled.
+	f.callAsAdministrator("updateAccountPassword", object{"did": reset.DID, "password": "a password after the restore"})
+	f.restoreToTime(later)
+	if err := errors.Join(f.trySignIn(kept, password), f.trySignIn(kept, appPassword), f.trySignIn(hidden, password)); err != nil {
+		t.Errorf("a credential that nobody has replaced is refused: %v", err)
+	}
+	if f.trySignIn(reset, password) == nil {
+		t.Error("a password that was replaced after the first restore is valid")
+	}
+}
+
+func TestRestoreToATimeByAnEarlierReleaseDisablesOnlyReplacedPasswords(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+	changing, _ := f.signUpWithKey("changing")
+	unchanged, _ := f.signUpWithKey("unchanged")
+	at := f.markTime()
+	f.check(f.call(changing.Client, changePassword, object{"password": testPassword, "newPassword": "a later password"}))
+	f.waitUntilArchived()
+	f.loseMachines()
+	f.restoreArchive(f.host.Config.DataDir, at)
+	log := logarchive.New(archivetest.OpenLocation(f.store).OpenService("host", f.cluster.URL, ""), logarchive.Options{}, time.Now)
+	_, err := log.UpdateManifest(t.Context(), func(manifest *logarchive.Manifest) error {
+		manifest.Timelines[len(manifest.Timelines)-1].PointInTime = logarchive.PointInTime{} // 2ed7ce04 lacks the field.
+		return nil
+	})
+	f.check(err)
+	f.cluster.Start()
+	if err := f.trySignIn(unchanged, testPassword); err != nil {
+		t.Errorf("an unchanged password is refused: %v", err)
+	}
+	if f.trySignIn(changing, testPassword) == nil {
+		t.Error("a replaced password is valid")
 	}
 }

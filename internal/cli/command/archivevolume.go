@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"mumble.social/mumble/internal/cli/cluster"
 	"mumble.social/mumble/internal/platform/objectstore"
 )
 
@@ -47,6 +49,19 @@ func guardArchiveVolume(store objectstore.Store, command *cli.Command) {
 				_ = appendLine(notePath, root) // The key's directory may be read-only, and the other checks remain.
 			}
 		}
+	}
+}
+
+// forgetArchiveLocation removes an archive from the note beside its key, so that a network in a new data directory can create it again.
+func forgetArchiveLocation(options cluster.ArchiveOptions) {
+	location, err := url.Parse(strings.TrimSpace(options.URL))
+	if err != nil || location.Scheme != "file" {
+		return
+	}
+	notePath, root := options.KeyFile+"."+usedLocationsName, filepath.Clean(location.Path)
+	if lines := readLines(notePath); slices.Contains(lines, root) {
+		lines = slices.DeleteFunc(lines, func(line string) bool { return line == root })
+		_ = os.WriteFile(notePath, []byte(strings.Join(lines, "\n")), 0o600) // After a failure, the nodes wait and name the note.
 	}
 }
 

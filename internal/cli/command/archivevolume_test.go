@@ -11,22 +11,28 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/platform/archive"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
+
+// readRelayRecord sends the first request of a relay whose archive is in root.
+func readRelayRecord(t *testing.T, root, dataDir, keyPath string, flags ...string) error {
+	command := &cli.Command{
+		Name: "relay", Flags: append(newArchiveFlags(), &cli.StringFlag{Name: "data-dir"}, &cli.BoolFlag{Name: "new-service"}),
+		Action: func(ctx context.Context, command *cli.Command) error {
+			location, err := openArchive(ctx, command)
+			requireNoError(t, err)
+			_, err = location.OpenService("relay", "https://relay.test", "").ReadRecord(ctx)
+			return err
+		},
+	}
+	return command.Run(t.Context(), append([]string{"relay", "--archive", "file://" + root, "--archive-key-file", keyPath, "--data-dir", dataDir}, flags...))
+}
 
 func TestUnmountedVolumeDoesNotBecomeANewArchive(t *testing.T) {
 	mountPoint, dataDir, keyPath, otherKeyPath := filepath.Join(t.TempDir(), "volume"), t.TempDir(), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
 	requireNoError(t, errors.Join(createKeyFile(keyPath), createKeyFile(otherKeyPath)))
 	readRecord := func(dataDir, keyPath string, flags ...string) error {
-		command := &cli.Command{
-			Name: "relay", Flags: append(newArchiveFlags(), &cli.StringFlag{Name: "data-dir"}, &cli.BoolFlag{Name: "new-service"}),
-			Action: func(ctx context.Context, command *cli.Command) error {
-				location, err := openArchive(ctx, command)
-				requireNoError(t, err)
-				_, err = location.OpenService("relay", "https://relay.test", "").ReadRecord(ctx)
-				return err
-			},
-		}
-		return command.Run(t.Context(), append([]string{"relay", "--archive", "file://" + mountPoint + "/archive", "--archive-key-file", keyPath, "--data-dir", dataDir}, flags...))
+		return readRelayRecord(t, mountPoint+"/archive", dataDir, keyPath, flags...)
 	}
 	expectError := func(name string, err, expected error) {
 		t.Helper()
@@ -57,4 +63,46 @@ func TestMountTableShowsAnUnmountedVolume(t *testing.T) {
 			t.Errorf("root=%q: got %q, expected %q", root, mountPoint, expected)
 		}
 	}
+}
+
+func TestNewNetworkCreatesAnArchiveInPlaceOfADeletedOne(t *testing.T) {
+	dataDir, keyPath, otherRoot := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "key"), t.TempDir()
+	root := filepath.Join(dataDir, "archive")
+	requireNoError(t, createKeyFile(keyPath))
+	expectStart := func(name string, expected error) {
+		t.Helper()
+		up := newUpCommand()
+		up.Action = func(_ context.Context, command *cli.Command) error {
+			plan, err := planNetwork(command)
+			if err == nil {
+				plan.Release()
+			}
+			return err
+		}
+		requireNoError(t, up.Run(t.Context(), []string{"up", "--data-dir", dataDir, "--archive-key-file", keyPath, "--base-port", "0"}))
+		if err := readRelayRecord(t, root, t.TempDir(), keyPath); !errors.Is(err, expected) {
+			t.Errorf("%s: got %v, expected %v", name, err, expected)
+		}
+	}
+	_ = readRelayRecord(t, otherRoot, t.TempDir(), keyPath) // It adds a line to the note.
+	expectStart("a first start", archive.ErrNotFound)
+	requireNoError(t, errors.Join(os.RemoveAll(root), os.RemoveAll(otherRoot)))
+	expectStart("an existing network", archive.ErrUnavailable)
+	requireNoError(t, os.RemoveAll(dataDir))
+	expectStart("a deleted data directory", archive.ErrNotFound)
+	if err := readRelayRecord(t, otherRoot, t.TempDir(), keyPath); !errors.Is(err, archive.ErrUnavailable) {
+		t.Errorf("another archive of the key: got %v, expected %v", err, archive.ErrUnavailable)
+	}
+}
+
+func TestKnownIssueUnmountedVolumeBecomesANewArchiveOnANewMachine(t *testing.T) {
+	mountPoint, keyPath, copiedKeyPath := filepath.Join(t.TempDir(), "volume"), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
+	requireNoError(t, errors.Join(createKeyFile(keyPath), os.Link(keyPath, copiedKeyPath)))
+	_ = readRelayRecord(t, mountPoint+"/archive", t.TempDir(), keyPath) // It creates the archive.
+	requireNoError(t, errors.Join(os.Rename(mountPoint, mountPoint+".away"), os.Mkdir(mountPoint, 0o700)))
+	var violation error
+	if err := readRelayRecord(t, mountPoint+"/archive", t.TempDir(), copiedKeyPath); errors.Is(err, archive.ErrNotFound) {
+		violation = errors.New("the relay takes the mount point for a new archive")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

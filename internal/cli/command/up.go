@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"text/tabwriter"
@@ -82,7 +83,12 @@ func planNetwork(command *cli.Command) (*cluster.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cluster.NewPlan(topology, options)
+	entries, _ := os.ReadDir(options.DataDir) // A directory that is absent has no entries.
+	plan, err := cluster.NewPlan(topology, options)
+	if err == nil && len(entries) == 0 {
+		forgetArchiveLocation(plan.Archive)
+	}
+	return plan, err
 }
 
 // getClusterOptions reads --data-dir, --secret-file, the archive and --machines, and checks --machine against the last.

@@ -41,6 +41,8 @@ type givenUpChanges struct {
 	hasCommits, hasOtherStatus, hasOtherPassword bool
 	revokedAppPasswordIDs                        []int
 	endedSessionIDs                              []int64
+	// isDisabledByRestore means that a given-up restore to a point in time has disabled the password of its own state.
+	isDisabledByRestore bool
 	// isAbsent means that the restored state lacks the account.
 	isAbsent bool
 	// isUnknown stands for every possible change.
@@ -54,7 +56,13 @@ func (s *Service) completePointInTime(ctx context.Context, stored record) error 
 		return err
 	}
 	changes := make(map[ids.DID]givenUpChanges)
-	err = s.Store.VisitGivenUpCommands(ctx, completed, func(command *state.Command) error { return s.noteGivenUpCommand(changes, command) })
+	lastCompleted := completed
+	err = s.Store.VisitGivenUpCommands(ctx, completed, func(command *state.Command, pointInTimeIncarnation uint64) error {
+		if _, isWritten := command.FindRow(revokedPointInTimeKey); isWritten {
+			lastCompleted = pointInTimeIncarnation
+		}
+		return s.noteGivenUpCommand(changes, command, pointInTimeIncarnation > lastCompleted)
+	})
 	isUnknown := errors.Is(err, logarchive.ErrUnknownChanges)
 	if isUnknown {
 		s.Logger.Error("any credential may have been replaced after the restored time, so every password, app password and session is disabled; "+
@@ -92,7 +100,9 @@ func (s *Service) completePointInTime(ctx context.Context, stored record) error 
 	return s.Store.Execute(ctx, &command)
 }
 
-func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command *state.Command) error {
+// noteGivenUpCommand takes isRestoring for a command between an earlier restore to a point in time and its completion. No client
+// has sent that, and its credentials are those of another time. The changes that it has reacted to are visited too, if they are given up.
+func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command *state.Command, isRestoring bool) error {
 	changed, later := changes[command.DID], command.Account
 	if later == nil && (command.Head == nil || changed.hasCommits) {
 		return nil
@@ -110,8 +120,15 @@ func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command
 		return nil
 	}
 	changed.hasCommits = changed.hasCommits || command.Head != nil
+	isDisabled := later != nil && bytes.Equal(later.PasswordHash, disabledPasswordHash)
+	if isRestoring {
+		changed.isDisabledByRestore = changed.isDisabledByRestore || isDisabled
+		changes[command.DID] = changed
+		return nil
+	}
 	if later != nil {
-		changed.hasOtherPassword = changed.hasOtherPassword || !bytes.Equal(later.PasswordHash, account.PasswordHash)
+		isReplaced := !bytes.Equal(later.PasswordHash, account.PasswordHash) && (!isDisabled || !changed.isDisabledByRestore)
+		changed.hasOtherPassword = changed.hasOtherPassword || isReplaced
 		for _, session := range account.Sessions {
 			if later.FindSession(session.ID) < 0 && !slices.Contains(changed.endedSessionIDs, session.ID) {
 				changed.endedSessionIDs = append(changed.endedSessionIDs, session.ID)

@@ -10,13 +10,13 @@ import (
 )
 
 // VisitGivenUpCommands is that of replication.Group. A command is valid only during its call of visit.
-func (s *Store) VisitGivenUpCommands(ctx context.Context, afterIncarnation uint64, visit func(*Command) error) error {
+func (s *Store) VisitGivenUpCommands(ctx context.Context, afterIncarnation uint64, visit func(command *Command, pointInTimeIncarnation uint64) error) error {
 	var command Command
-	return s.Group.VisitGivenUpCommands(ctx, afterIncarnation, func(encoded []byte) error {
+	return s.Group.VisitGivenUpCommands(ctx, afterIncarnation, func(encoded []byte, pointInTimeIncarnation uint64) error {
 		if err := command.decode(encoded); err != nil {
 			return fmt.Errorf("%w: %w", logarchive.ErrUnknownChanges, err)
 		}
-		return visit(&command)
+		return visit(&command, pointInTimeIncarnation)
 	})
 }
 

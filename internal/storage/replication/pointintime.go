@@ -10,12 +10,14 @@ import (
 
 // VisitGivenUpCommands passes visit the commands that the restores to a point in time after an incarnation have given up.
 // Some may never have taken effect. It returns logarchive.ErrUnknownChanges if the archive lacks any.
-func (g *Group) VisitGivenUpCommands(ctx context.Context, afterIncarnation uint64, visit func(command []byte) error) error {
+// visit also gets the highest result of GetPointInTimeIncarnation in the log up to that command, and at least afterIncarnation.
+func (g *Group) VisitGivenUpCommands(ctx context.Context, afterIncarnation uint64, visit func(command []byte, pointInTimeIncarnation uint64) error) error {
+	pointInTimeIncarnation := afterIncarnation
 	prepared := make(map[uint64][]byte) // By index, until their decision.
 	visitPrepared := func(lastIndex uint64, isVisited bool) error {
 		for index, command := range prepared {
 			if index <= lastIndex && isVisited {
-				if err := visit(command); err != nil {
+				if err := visit(command, pointInTimeIncarnation); err != nil {
 					return err
 				}
 			}
@@ -32,13 +34,21 @@ func (g *Group) VisitGivenUpCommands(ctx context.Context, afterIncarnation uint6
 			}
 		}
 		switch previousIndex = entry.GetIndex(); entry.GetType() {
+		case entryService:
+			service, _ := decodeService(entry.GetData()) // updateMembership has checked it.
+			if service.PointInTimeIncarnation > pointInTimeIncarnation && !isKept {
+				if err := visitPrepared(entry.GetIndex(), true); err != nil { // Those precede the restore.
+					return err
+				}
+			}
+			pointInTimeIncarnation = max(pointInTimeIncarnation, service.PointInTimeIncarnation)
 		case entryPrepare:
 			prepared[entry.GetIndex()] = entry.GetData()
 		case entryRelease, entryCancel:
 			return visitPrepared(binary.BigEndian.Uint64(entry.GetData()), entry.GetType() == entryRelease && !isKept)
 		case raftpb.EntryNormal:
 			if !isKept && len(entry.GetData()) > 0 {
-				return visit(entry.GetData())
+				return visit(entry.GetData(), pointInTimeIncarnation)
 			}
 		}
 		return nil

@@ -64,6 +64,11 @@ func (l *Log) ReadGivenUpEntries(ctx context.Context, afterIncarnation uint64, v
 			number, endNumber = cmp.Or(number, timeline.PointInTime.FirstSegment), timeline.Start.Segment
 		}
 	}
+	if number == 0 && len(ancestry) > 1 { // An earlier release has not marked its restore, so any timeline may be that one.
+		if index := slices.IndexFunc(manifest.Snapshots, func(snapshot Snapshot) bool { return snapshot.Timeline == ancestry[0].Number }); index >= 0 {
+			number, endNumber = manifest.Snapshots[index].Segment, manifest.getLastTimeline().Start.Segment
+		}
+	}
 	if number == 0 || slices.ContainsFunc(manifest.Timelines, func(timeline Timeline) bool {
 		return timeline.Parent == 0 && timeline.Start.Segment > number && timeline.Start.Segment <= endNumber
 	}) {
