@@ -12,7 +12,8 @@ The shell drops an unquoted empty variable, and the parser takes the next word a
 
 ## Fix
 
-The commands of a purge refuse a value that starts with `--`. `--takedown-ref` is exempt, so that a takedown with such a reference can be reversed.
+The commands of a purge refuse a value that starts with `--`. A single `--takedown-ref` is exempt, so that a takedown with such a reference can be reversed.
+The first fix also exempted a repeated one, and a second independent test deleted accounts with `--takedown-ref wave --takedown-ref $UNSET --dry-run --yes`.
 
 ## Cost
 

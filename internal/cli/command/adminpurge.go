@@ -59,7 +59,8 @@ func newPurgeCommands() (commands []*cli.Command) {
 }
 
 // checkMissingValues refuses a value that is itself a flag. An unquoted, unset shell variable leaves `--reason --dry-run`,
-// which would change the accounts. --takedown-ref is exempt, because earlier releases have stored such references.
+// which would change the accounts. A single --takedown-ref is exempt, because earlier releases have stored such references,
+// and it selects no other account.
 func checkMissingValues(command *cli.Command) error {
 	for _, flag := range slices.Concat(command.Flags, command.Lineage()[1].Flags) {
 		name := flag.Names()[0]
@@ -68,7 +69,7 @@ func checkMissingValues(command *cli.Command) error {
 			values = []string{value}
 		}
 		for _, value := range values {
-			if strings.HasPrefix(value, "--") && name != "takedown-ref" {
+			if strings.HasPrefix(value, "--") && (name != "takedown-ref" || len(values) > 1) {
 				return newUsageError("--%s has no value before %q", name, value)
 			}
 		}

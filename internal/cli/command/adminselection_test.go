@@ -98,6 +98,7 @@ func TestPurgeRefusesAFlagAsTheValueOfAnother(t *testing.T) {
 	for _, flag := range []string{"--reason", "--ref", "--handle-pattern"} {
 		shell.expect(exitUsage, flag+" has no value", "admin", "delete-account", "--handle-pattern", "alice*", "--yes", flag, "--dry-run")
 	}
+	shell.expect(exitUsage, "--takedown-ref has no value", "admin", "delete-account", "--yes", "--takedown-ref", "wave", "--takedown-ref", "--dry-run")
 	shell.expect(0, "1         active", "admin", "accounts", "--count-by", "status")
 }
 
