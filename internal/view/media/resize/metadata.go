@@ -96,8 +96,10 @@ func applyGamma(pixels *image.RGBA, gamma float64) {
 			table[value] = quantizeSample(1.055*math.Pow(light, 1/2.4) - 0.055)
 		}
 	}
-	for index, value := range pixels.Pix { // The alpha of 255 stays.
-		pixels.Pix[index] = table[value]
+	for index, value := range pixels.Pix {
+		if index%4 != 3 { // The alpha stays.
+			pixels.Pix[index] = table[value]
+		}
 	}
 }
 
@@ -156,7 +158,7 @@ func (m Metadata) createTransform() (transform *icc.Pipeline, channelCount int) 
 	return transform, channelCount
 }
 
-// convertToSRGB changes pixels, the opaque and scaled copy of source. It ignores a profile of another color model than that of source.
+// convertToSRGB changes pixels, the result of scaleDown for source. It ignores a profile of another color model than that of source.
 func (m Metadata) convertToSRGB(pixels *image.RGBA, source image.Image, step StepFunc) error {
 	if m.gamma > 0 {
 		applyGamma(pixels, m.gamma)
@@ -167,7 +169,7 @@ func (m Metadata) convertToSRGB(pixels *image.RGBA, source image.Image, step Ste
 		return nil
 	}
 	var input, output [4]float64
-	// A transform takes 500 ns, and nearby pixels repeat their colors. No key is 0, because the alpha is 255.
+	// A transform takes 500 ns, and nearby pixels repeat their colors. An unused entry matches only a transparent pixel, whose color is not shown.
 	recent := new([1 << 16]struct{ key, result [4]byte })
 	for index := 0; index < len(pixels.Pix); index += 4 {
 		if index%pixels.Stride == 0 {
@@ -190,7 +192,7 @@ func (m Metadata) convertToSRGB(pixels *image.RGBA, source image.Image, step Ste
 		} else {
 			transform.TransformGeneral(output[:], input[:])
 		}
-		entry.key, entry.result = *pixel, [4]byte{quantizeSample(output[0]), quantizeSample(output[1]), quantizeSample(output[2]), 0xff}
+		entry.key, entry.result = *pixel, [4]byte{quantizeSample(output[0]), quantizeSample(output[1]), quantizeSample(output[2]), pixel[3]}
 		*pixel = entry.result
 	}
 	return nil

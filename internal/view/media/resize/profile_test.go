@@ -89,3 +89,13 @@ func TestOnlyTheFirstProfileOfAPNGIsInflated(t *testing.T) {
 func TestPNGWithTheTransferOfVideoLooksAsInChromium(t *testing.T) {
 	checkColor(t, convertAndDecode(t, encodeGrayPNG(encodePNGChunk("cICP", []byte{1, 1, 0, 1})), 1), 0, 0, [3]int{36, 36, 36})
 }
+
+func TestTransparencyIsBlendedInSRGB(t *testing.T) {
+	const headerBytes = 33
+	var encoded bytes.Buffer
+	_ = png.Encode(&encoded, &image.NRGBA{Pix: []byte{48, 48, 48, 128}, Stride: 4, Rect: image.Rect(0, 0, 1, 1)})
+	for _, linearChunk := range [][]byte{encodePNGChunk("gAMA", binary.BigEndian.AppendUint32(nil, 100_000)), encodePNGChunk("cICP", []byte{1, 8, 0, 1})} {
+		linear := slices.Concat(encoded.Bytes()[:headerBytes], linearChunk, encoded.Bytes()[headerBytes:])
+		checkColor(t, convertAndDecode(t, linear, 1), 0, 0, [3]int{187, 187, 187}) // The linear value 48 is 120 in sRGB.
+	}
+}

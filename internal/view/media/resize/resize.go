@@ -67,6 +67,7 @@ func ConvertWithMetadata(encoded []byte, metadata Metadata, limits Limits, step 
 	if err := metadata.convertToSRGB(scaled, source, step); err != nil {
 		return nil, err
 	}
+	blendWithWhite(scaled)
 	upright := applyOrientation(scaled, metadata.orientation)
 	for quality := highQuality; ; quality = lowQuality {
 		output := &steppingStream{step: step}
@@ -111,6 +112,7 @@ func (s *steppingStream) Write(data []byte) (int, error) {
 
 // scaleDown gives each pixel of the result the mean of the area that it covers. It converts one row of source at a time, whereas the
 // filters of golang.org/x/image/draw hold 32 bytes for each pixel of an intermediate image, and cannot be interrupted.
+// The colors of the result are not premultiplied, despite its type.
 func scaleDown(source image.Image, bounds image.Rectangle, maxSide int, step StepFunc) (*image.RGBA, error) {
 	sourceWidth, sourceHeight := bounds.Dx(), bounds.Dy()
 	longSide := max(sourceWidth, sourceHeight, maxSide)
@@ -143,7 +145,7 @@ func measureOverlap(index, length, otherIndex, otherLength int) int {
 	return min((index+1)*length, (otherIndex+1)*otherLength) - max(index*length, otherIndex*otherLength)
 }
 
-// averageColumns writes opaque pixels. sums has premultiplied RGBA values, and the weights of a pixel add up to totalWeight.
+// averageColumns writes colors that are not premultiplied. sums has premultiplied RGBA values, and the weights of a pixel add up to totalWeight.
 func averageColumns(pixels []byte, sums []uint32, totalWeight uint64) {
 	width, sourceWidth, scale := len(pixels)/4, len(sums)/4, 1/float64(totalWeight)
 	for x := range width {
@@ -154,10 +156,22 @@ func averageColumns(pixels []byte, sums []uint32, totalWeight uint64) {
 				total[channel] += weight * uint64(sum)
 			}
 		}
-		background := 0xff*totalWeight - total[3]
+		colorScale := 0xff / float64(max(total[3], 1))
 		for channel := range 3 {
-			pixels[4*x+channel] = byte(min(float64(total[channel]+background)*scale+0.5, 0xff))
+			pixels[4*x+channel] = byte(min(float64(total[channel])*colorScale+0.5, 0xff))
 		}
-		pixels[4*x+3] = 0xff
+		pixels[4*x+3] = byte(min(float64(total[3])*scale+0.5, 0xff))
+	}
+}
+
+// blendWithWhite makes the result of scaleDown opaque. Browsers blend after the conversion to sRGB.
+func blendWithWhite(pixels *image.RGBA) {
+	for rest := pixels.Pix; len(rest) >= 4; rest = rest[4:] {
+		if alpha := int(rest[3]); alpha != 0xff {
+			for channel, value := range rest[:3] {
+				rest[channel] = byte(0xff - ((0xff-int(value))*alpha+0x7f)/0xff)
+			}
+			rest[3] = 0xff
+		}
 	}
 }
