@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/moderation"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 )
 
@@ -91,13 +93,25 @@ func TestTakedownClosesAReportWhoseURIHasTheHandle(t *testing.T) {
 }
 
 func TestReturnStoresANewArrivalTime(t *testing.T) {
-	f := newFixtureWithPassword(t)
-	other := hosttest.Start(t, f.directory.URL)
-	moved := f.completeMove(f.alice, f.createIncomingAccount(f.alice, other))
-	leftAt := time.Now()
-	f.createIncomingAccount(moved, f.host)
-	listed := f.query(f.host.NewAdminClient(), moderation.MethodListAccounts, map[string][]string{"createdAfter": {leftAt.Format(time.RFC3339Nano)}})
-	if !strings.Contains(fmt.Sprint(listed), string(f.alice.DID)) {
-		t.Errorf("the accounts since the departure are %v, expected %s", listed, f.alice.DID)
+	for name, beginReturn := range map[string]func(f *fixture, moved *hosttest.Account){
+		"createAccount": func(f *fixture, moved *hosttest.Account) { f.createIncomingAccount(moved, f.host) },
+		"importRepo":    func(f *fixture, moved *hosttest.Account) { f.check(f.importArchive(f.alice, f.export(moved))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithPassword(t)
+			moved := f.completeMove(f.alice, f.createIncomingAccount(f.alice, hosttest.Start(t, f.directory.URL)))
+			daemontest.WaitUntil(t, "the host has seen the move", func() error {
+				if !f.host.Service.GetBackend().Store.GetRepo(f.alice.DID).HasDeparted() {
+					return errors.New("the account has not departed")
+				}
+				return nil
+			})
+			leftAt := time.Now()
+			beginReturn(f, moved)
+			listed := f.query(f.host.NewAdminClient(), moderation.MethodListAccounts, map[string][]string{"createdAfter": {leftAt.Format(time.RFC3339Nano)}})
+			if !strings.Contains(fmt.Sprint(listed), string(f.alice.DID)) {
+				t.Errorf("the accounts since the departure are %v, expected %s", listed, f.alice.DID)
+			}
+		})
 	}
 }

@@ -12,7 +12,7 @@ A return kept the stored sign-up.
 
 ## Fix
 
-A return stores its own time and address, and keeps the invite code.
+A return stores its own time and address, and keeps the invite code. The first fix covered only `createAccount`, and the script still failed: `account migrate` signs in to the old copy, and begins with the import.
 
 ## Tests
 

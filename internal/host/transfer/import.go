@@ -23,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/preferences"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
 // Limits of imports.
@@ -46,11 +47,22 @@ func Register(b *backend.Backend) {
 		}
 		// The owner vouches for the contents, which may be from a backup under a former key. Activation signs them again.
 		return importArchive(r.Context(), b, account.DID, mutation.ByOwner(r, account), body, acceptAnyHead, func(change *commit.Change, head repo.Head) error {
-			return cmp.Or(checkNotDelayed(r, change.Current, head), preferences.AddMovers(b.Store, change, b.Auth.FindClaims(r).SessionID))
+			return cmp.Or(checkNotDelayed(r, change.Current, head), recordReturn(b, r, change), preferences.AddMovers(b.Store, change, b.Auth.FindClaims(r).SessionID))
 		})
 	}
 	limit := admission.LimitConcurrencyPerAccount(b.Auth, "imports", MaxConcurrentImports)
 	b.Router.Procedure("com.atproto.repo.importRepo", b.Store.ServeUpdate(limit(b.Authenticate(importRepo))))
+}
+
+// recordReturn stores the arrival of an account that has moved away, whose return can begin with an import.
+func recordReturn(b *backend.Backend, r *http.Request, change *commit.Change) error {
+	if !change.Current.HasDeparted() || !b.Store.HasFormat(state.Format5) {
+		return nil
+	}
+	signup, err := b.Store.ReadSignup(change.DID)
+	signup.CreatedAt, signup.Address = b.Committer.Clock.Now(), ratelimit.GetClientKey(r)
+	change.SetSignup(change.DID, signup)
+	return err
 }
 
 func checkImportable(account *state.Repo) error {
