@@ -52,7 +52,7 @@ func (w *world) connectArchive(m *machine, p *process) *archive.Location {
 		p.blockIfDead()
 		w.runLocked(func() {
 			fault = w.drawArchiveFault(m.archiveCondition)
-			fault.IsRefused = fault.IsRefused || m.isCutOffFromArchive
+			fault.IsRefused = fault.IsRefused || m.isCutOffFromArchive || w.drawBlobRefusal(request)
 			if request.IsWrite() {
 				m.onDurableWrite.call()
 				w.count("archive writes")
@@ -62,6 +62,15 @@ func (w *world) connectArchive(m *machine, p *process) *archive.Location {
 		return fault
 	})
 	return archive.NewLocation(remoteStore{path, w}, w.archive.key)
+}
+
+// drawBlobRefusal fails some uploads of blobs at any time. During an outage a host refuses a blob before it sends it.
+func (w *world) drawBlobRefusal(request objectstoretest.Request) bool {
+	if request.Method != "Upload" || !strings.Contains(request.Key, "/blobs/") || !w.drawChance(5) {
+		return false
+	}
+	w.count("blobs that the archive has refused")
+	return true
 }
 
 func (w *world) drawArchiveFault(condition archiveCondition) objectstoretest.Fault {
