@@ -158,3 +158,21 @@ Two of the seeds 1 to 5,000 fail, so the goal of 10,000 seeds without a violatio
 - **2801.** All members of a host get disks that are 0.2 s old, and the only relay does not answer and then loses power. The disks pass for a reboot, an account writes, and its earlier commit is lost: the stated limit.
   But the host is restored from its archive 4 s later, and its final list of lost commits lacks that one, so the checks of P1 and P3 grant no exemption. Probably the restore ends the comparison that the boot had left pending.
 - **3481.** A spare has replaced a relay's member, and then all three get empty disks. Two of them wait for the destroyed member that their flags still name, and a restored host waits for that relay.
+
+## With commits archived before their acknowledgement
+
+**Seed 5728, at about df75f844:** "the message hides the account". The view had lost power, and started while its relay was recovering and the account's host was unreachable.
+It withheld the account for 4.9 s, and then showed the same revision. That is the documented result of [an earlier fix](../bugs/view-copy-at-recorded-position.md). The check still
+allowed it only without an archive, and b359b07f corrected that. This diagnosis is from the trace; the seed was not repeated.
+
+That commit also ends the exemption, which had lasted for the rest of a run, at the account's next commit. An account that never commits again keeps it, and only the final
+comparison requires it to be visible. `TestRebootKeepsServingTheAccountsOfAHostThatIsDown` and the dead host's check cover a reboot that must hide nothing.
+
+**Planted bugs.** Five patches matched only because the overlay ignores context, and were regenerated. `view-trusts-old-disk` had become a milder bug, since a replay now
+confirms the disk that it produced, so it now marks that disk as current. `blob-upload-error-ignored` survived about 800 seeds: a host now refuses an upload
+before the transfer during an outage, so the write of a blob hardly ever failed. The archive now refuses one blob in twenty at any time. The other 14 patches were not run again.
+
+| Patch | Seed that found it |
+|---|---|
+| `release-before-archived`, `blob-upload-error-ignored`, `restore-ignores-relays` | 1, 18, 36 |
+| `relay-forgets-bans`, `view-trusts-old-disk` | 69 |
