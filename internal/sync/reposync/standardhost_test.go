@@ -1,9 +1,11 @@
 package reposync
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +52,46 @@ func TestHostWhoseProxyRefusesOtherMethodsIsRepaired(t *testing.T) {
 			account.setStatus(hostapi.StatusDeactivated)
 			n.waitForHead(account.DID, "the account is hidden", func(head repostate.Head) bool { return head.Status == repostate.StatusDeactivated })
 		})
+	}
+}
+
+// The standard requests that follow the failures succeed, because the outage has ended by then or has spared them.
+func TestHostThatFailedInAnOutageIsStillAskedForLostRevisions(t *testing.T) {
+	for _, failedMethod := range []string{hostapi.MethodGetHeads, "social.mumble"} {
+		for _, endsAtOnce := range []bool{true, false} {
+			t.Run(fmt.Sprint(failedMethod, " endsAtOnce=", endsAtOnce), func(t *testing.T) {
+				n := newNetwork(t, withoutAudit)
+				h, hasEnded := n.hosts[0], false
+				h.refusalStatus, h.refuseRequest = http.StatusBadGateway, func(r *http.Request) bool {
+					hasEnded = hasEnded || endsAtOnce && strings.HasSuffix(r.URL.Path, "getRepoStatus")
+					return !hasEnded && strings.Contains(r.URL.Path, failedMethod)
+				}
+				h.replaceResponse = func(r *http.Request, body []byte) []byte {
+					if !strings.HasSuffix(r.URL.Path, hostapi.MethodGetHeads) {
+						return body
+					}
+					var output hostapi.SignedHeads
+					_ = json.Unmarshal(body, &output) // The mock has encoded it.
+					for index := range output.Heads {
+						output.Heads[index].LostRevs = []hostapi.RevRange{{First: 1, Last: 2}}
+					}
+					body, _ = json.Marshal(output)
+					return body
+				}
+				account := n.createAccount(h)
+				n.start()
+				if n.waitUntilSynchronized(account); !endsAtOnce {
+					n.waitUntilIdle()
+					h.update(func() { hasEnded = true })
+					account.commit(newPost()) // The next one reveals this gap.
+					n.publish(account.commit(newPost()))
+					n.waitUntilSynchronized(account)
+				}
+				if !slices.ContainsFunc(n.sink.getRepo(account.DID).Changes, func(change repostate.Change) bool { return len(change.LostRevs) > 0 }) {
+					t.Error("no change has the lost revisions that getHeads reports")
+				}
+			})
+		}
 	}
 }
 

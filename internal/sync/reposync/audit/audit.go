@@ -302,6 +302,7 @@ func requestPage[Page any](ctx context.Context, a *auditor, list func() (Page, e
 func (a *auditor) recordAnswer(isStandard bool, requestedAt time.Time) {
 	audit, now := &a.host.Audit, time.Now()
 	a.host.IsStandard, audit.HasAnswered, audit.IsBackfilling = isStandard, true, audit.IsBackfilling || a.isBackfill
+	a.host.MayHaveExtensions = isStandard && hostclient.MayBeOutage(a.refusal)
 	if audit.LastError != nil || now.Sub(requestedAt) > a.owner.env.Timing.SlowAnswerThreshold {
 		audit.ResumedAt, audit.LastError = now, nil
 	}

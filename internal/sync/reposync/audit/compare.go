@@ -288,7 +288,7 @@ func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head 
 		entry.NamedView.Host = nil
 	}
 	observe := entry.ObserveListing
-	if h := u.Peers.ByURL[entry.GetHostURL()]; h == listing && h.IsStandard {
+	if h := u.Peers.ByURL[entry.GetHostURL()]; h == listing && h.IsStandard && !h.MayHaveExtensions { // An export lacks the lost revisions.
 		observe = entry.ObserveStandardListing
 	}
 	observe(repostate.ParseAccountStatus(head.Active, head.Status), head.Rev, head.Commit, now)

@@ -36,3 +36,9 @@ func MayBeUnsupported(err error, failureCount int) bool {
 	isOverloaded := isResponse && (response.Status == http.StatusServiceUnavailable || response.Status == http.StatusTooManyRequests)
 	return failureCount >= MaxExtensionFailures && !isOverloaded && !netclient.IsDialError(err)
 }
+
+// MayBeOutage reports whether a host that serves an extension can fail it with err, as it does during a restart.
+func MayBeOutage(err error) bool {
+	response, isResponse := errors.AsType[*xrpc.Error](err)
+	return err != nil && (!isResponse || response.Status >= http.StatusInternalServerError && !hostapi.IsUnsupported(err))
+}

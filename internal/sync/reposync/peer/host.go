@@ -19,14 +19,16 @@ type Host struct {
 	Source *Source            // Nil in a view.
 	remove context.CancelFunc // Ends its goroutines.
 
-	Policy        hostpolicy.Policy
-	Usage         hostpolicy.Usage
-	UnbannedAt    time.Time
-	AccountCount  int64 // In the directory.
-	IsUnused      bool  // No identity names it any longer, so it is not audited.
-	IsStandard    bool  // It does not serve the extensions.
-	UnstoredBytes int   // Of its accounts' frames that a relay has queued and not stored.
-	Exchanges     exchangeTable
+	Policy       hostpolicy.Policy
+	Usage        hostpolicy.Usage
+	UnbannedAt   time.Time
+	AccountCount int64 // In the directory.
+	IsUnused     bool  // No identity names it any longer, so it is not audited.
+	IsStandard   bool  // It does not serve the extensions.
+	// MayHaveExtensions means that IsStandard rests only on an error that an outage causes too.
+	MayHaveExtensions bool
+	UnstoredBytes     int // Of its accounts' frames that a relay has queued and not stored.
+	Exchanges         exchangeTable
 
 	// Packages audit, repair and readiness each publish their progress here, for the others.
 	Audit        auditState

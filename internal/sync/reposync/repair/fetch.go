@@ -97,11 +97,15 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 		return heads, nil
 	}
 	r.owner.env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String()).Add(float64(len(r.jobs)))
-	if !r.isStandard {
+	var mayHaveExtensions bool
+	if r.isStandard {
+		r.owner.env.WithLock(func() { mayHaveExtensions = r.host.MayHaveExtensions || !r.host.IsStandard })
+	} else {
 		batch, err := r.client.GetHeads(ctx, r.listDIDs(), r.listKnownRevs()...)
 		if r.host.isNamedView || !hostclient.MayBeUnsupported(err, r.jobs[0].token.Attempts) {
 			return batch, err
 		}
+		mayHaveExtensions = hostclient.MayBeOutage(err)
 	}
 	for i, job := range r.jobs {
 		var err error
@@ -109,7 +113,20 @@ func (r *repairRequest) readHeads(ctx context.Context) ([]hostapi.SignedHead, er
 			return nil, err
 		}
 	}
-	r.owner.env.WithLock(func() { r.host.IsStandard = r.host.IsStandard || r.route == nil })
+	// The standard answers may only show that an outage has ended. They lack the lost revisions, which no later step asks for.
+	if mayHaveExtensions {
+		batch, err := r.client.GetHeads(ctx, r.listDIDs(), r.listKnownRevs()...)
+		if err == nil {
+			return batch, nil
+		}
+		if !hostclient.MayBeUnsupported(err, hostclient.MaxExtensionFailures) {
+			return nil, err
+		}
+		mayHaveExtensions = hostclient.MayBeOutage(err)
+	}
+	if r.route == nil {
+		r.owner.env.WithLock(func() { r.host.IsStandard, r.host.MayHaveExtensions = true, mayHaveExtensions })
+	}
 	return heads, nil
 }
 
