@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -91,4 +92,49 @@ func TestFormerGroupPassesNoBarrierAfterARestore(t *testing.T) {
 			requireNoError(t, readBarrier(proxy.URL, true))
 		})
 	}
+}
+
+// The proxy passes only every third request to a member that answers.
+func TestFaultyMembersBehindThePublicURLFailNoReadDuringAnArchiveOutage(t *testing.T) {
+	t.Parallel()
+	var memberURL atomic.Pointer[url.URL]
+	var requestCount atomic.Int64
+	forwarder := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(memberURL.Load()) }}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch requestCount.Add(1) % 3 {
+		case 1:
+			<-r.Context().Done()
+		case 2:
+			w.WriteHeader(http.StatusBadGateway)
+		default:
+			forwarder.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	store := objectstoretest.NewFaulty(objectstoretest.NewMemory())
+	member := daemontest.New(t, "directory", func(node *daemon.Node) (*directory.Directory, error) { return directory.Open(node, directory.Config{}) })
+	member.Config.PublicURL, member.Config.Archive = proxy.URL, archivetest.OpenLocation(store)
+	parsed, err := url.Parse(member.URL)
+	requireNoError(t, err)
+	memberURL.Store(parsed)
+	member.Start()
+	readBarrier := func() error {
+		_, err := plc.Client{HTTP: &http.Client{}, BaseURL: member.URL}.Export(t.Context(), plc.ExportRequest{Count: 1})
+		return err
+	}
+	daemontest.WaitUntil(t, "a barrier passes", readBarrier)
+
+	store.SetFault(objectstoretest.Fault{IsRefused: true})
+	// With one request for each read, no two reads in a row pass.
+	daemontest.WaitUntil(t, "three barriers in a row pass by asking the public URL", func() error {
+		for range 3 {
+			earlierCount := requestCount.Load()
+			if err := readBarrier(); err != nil {
+				return err
+			} else if requestCount.Load() == earlierCount {
+				return errors.New("the member still holds its lease")
+			}
+		}
+		return nil
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +24,13 @@ import (
 // identityPath returns a serviceIdentity. Unlike the paths between members, it is reached through the public URL.
 const identityPath = "/_service"
 
-// minIdentityInterval bounds the connections that a member opens to its public URL.
-const minIdentityInterval = 20 * time.Millisecond
+const (
+	// minIdentityInterval bounds the connections that a member opens to its public URL.
+	minIdentityInterval = 20 * time.Millisecond
+	// A proxy can pass a request to a member that is paused, down or empty. So further requests follow an unanswered one.
+	maxIdentityAttempts = 8
+	identityHedgeDelay  = 100 * time.Millisecond
+)
 
 type serviceIdentity struct {
 	ID          string `json:"id"`
@@ -90,12 +96,10 @@ func (g *Group) CheckNotReplaced(ctx context.Context) error {
 
 // checkPublicURL stops this member if the URL leads to a successor.
 func (g *Group) checkPublicURL() error {
-	reported, err := g.fetchPublicIdentity()
+	reported, err := g.fetchPublicIdentityHedged()
 	switch own := g.getServiceIdentity(); {
 	case err != nil:
 		return err
-	case reported.ID != own.ID:
-		return errors.New("it leads to a node without this service's state")
 	case reported.Incarnation <= own.Incarnation:
 		return nil
 	case reported.GroupID != "" && reported.GroupID == own.GroupID && g.CountMembers() > 1:
@@ -106,9 +110,38 @@ func (g *Group) checkPublicURL() error {
 	}
 }
 
-func (g *Group) fetchPublicIdentity() (reported serviceIdentity, _ error) {
+// fetchPublicIdentityHedged returns the first answer of a node with this service's state, or the last error.
+func (g *Group) fetchPublicIdentityHedged() (serviceIdentity, error) {
+	type answer struct {
+		identity serviceIdentity
+		err      error
+	}
+	var requests sync.WaitGroup
+	defer requests.Wait()
 	ctx, cancel := activetime.WithTimeout(g.lifetime, archiveGracePolls*g.config.Archive.PollInterval)
 	defer cancel()
+	answers := make(chan answer, maxIdentityAttempts)
+	for index := range maxIdentityAttempts {
+		requests.Go(func() {
+			_ = syncutil.Sleep(ctx, time.Duration(index)*identityHedgeDelay, nil) // The request then fails.
+			identity, err := g.fetchPublicIdentity(ctx)
+			if err == nil && identity.ID != g.archiver.service.Load().ID {
+				err = errors.New("it leads to a node without this service's state")
+			}
+			answers <- answer{identity, err}
+		})
+	}
+	last := <-answers
+	for count := 1; last.err != nil && count < maxIdentityAttempts; count++ {
+		last = <-answers
+	}
+	return last.identity, last.err
+}
+
+func (g *Group) fetchPublicIdentity(ctx context.Context) (reported serviceIdentity, _ error) {
+	if ctx.Err() != nil {
+		return reported, context.Cause(ctx)
+	}
 	g.node.Network.Trust(g.node.PublicURL)
 	client, clientErr := g.node.Network.NewUnpooledHTTP(g.node.PublicURL)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.node.PublicURL+identityPath, http.NoBody)
