@@ -134,7 +134,7 @@ func (g *Group) WaitUntilArchived(ctx context.Context) error {
 	if progress.GetFailure() != nil && progress.GetArchivedIndex() < index {
 		return ErrNotArchived
 	}
-	ctx, cancel := activetime.WithTimeoutCause(ctx, archiveWaitPolls*g.config.Archive.PollInterval, errArchiveTimeout)
+	ctx, cancel := activetime.WithTimeoutCause(ctx, g.computeUploadTimeout(), errArchiveTimeout)
 	defer cancel()
 	// The command is applied already, so an error could make its client repeat it. That is worse than the whole wait.
 	err := progress.WaitThroughFailures(ctx, index)
@@ -145,6 +145,15 @@ func (g *Group) WaitUntilArchived(ctx context.Context) error {
 		progress.SetFailure(err)
 	}
 	return ErrNotArchived
+}
+
+// computeUploadTimeout returns how long an applied command waits for the archive. Each successful upload admits new commands,
+// however slow it was. With a fixed timeout, a slower store would thus fail every one after applying it, and its client's
+// retries too. A command waits for the upload in flight and for its own.
+func (g *Group) computeUploadTimeout() time.Duration {
+	const uploadCount, maxPolls = 3, 45
+	pollInterval := g.config.Archive.PollInterval
+	return min(max(archiveWaitPolls*pollInterval, uploadCount*g.archiver.progress.GetUploadDuration()), maxPolls*pollInterval)
 }
 
 // needsArchive reports whether commands wait for the archive. Those of a recovery that precedes the registration do not, because

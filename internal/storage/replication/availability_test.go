@@ -59,3 +59,26 @@ func TestArchiveIsUnavailableUntilItHasTheBacklogOfAnOutage(t *testing.T) {
 		t.Errorf("the archive counted as available during %d uploads of the backlog", earlyCount.Load())
 	}
 }
+
+func TestAppliedCommandWaitsForAStoreThatIsKnownToBeSlow(t *testing.T) {
+	t.Parallel()
+	const uploadDelay = 10 * testPollInterval // That is twice the usual timeout.
+	service := startArchivedService(t, 0)
+	member := service.members[0]
+	service.waitUntilArchived()
+	member.store.SetFaultFunc(func(request objectstoretest.Request) (fault objectstoretest.Fault) {
+		if request.IsWrite() && strings.Contains(request.Key, "/log/") {
+			fault.Delay = uploadDelay
+		}
+		return fault
+	})
+	// Without the longer timeout, no attempt succeeds.
+	daemontest.WaitUntil(t, "an applied command is acknowledged", func() error {
+		if err := member.Service.WaitUntilArchiveIsAvailable(t.Context()); err != nil {
+			return err
+		}
+		service.commit("a=.")
+		return member.Service.WaitUntilArchived(t.Context())
+	})
+	member.store.SetFault(objectstoretest.Fault{})
+}

@@ -22,6 +22,8 @@ type Progress struct {
 	awaited       syncutil.Signal // Makes it skip its delay.
 	// isAvailable is false from the start, and from a failed or slow request, until the archive has answered the uploader.
 	isAvailable atomic.Bool
+	// uploadDuration is the time.Duration that the last successful upload of a segment has taken.
+	uploadDuration atomic.Int64
 
 	mutex   sync.Mutex
 	marks   []mark        // The batches that this member applied as leader, and that are not archived.
@@ -41,6 +43,9 @@ func NewProgress() *Progress {
 
 // GetArchivedIndex returns an index up to which the archive has the log.
 func (p *Progress) GetArchivedIndex() uint64 { return p.archivedIndex.Load() }
+
+// GetUploadDuration returns the time that this member's last successful upload of a segment has taken, or 0.
+func (p *Progress) GetUploadDuration() time.Duration { return time.Duration(p.uploadDuration.Load()) }
 
 // NoteApplied is called by a leader before it publishes the entries up to lastIndex.
 func (p *Progress) NoteApplied(lastIndex uint64, now time.Time) {

@@ -204,9 +204,11 @@ func (u *Uploader) appendSegment(ctx context.Context, manifest *Manifest, end Po
 		ID: raftlog.GetEntryID(entries[len(entries)-1]), Segment: end.Segment + 1, Offset: end.Offset + int64(countDataBytes(entries)) + segmentCostBytes,
 	}
 	content := &segment{incarnation: manifest.Incarnation, offset: next.Offset, entries: entries, timesMicros: u.progress.listTimes(entries, u.now())}
+	startedAt := time.Now()
 	if err := u.createSegmentHedged(ctx, end.Segment, content); err != nil {
 		return end, fmt.Errorf("upload entries %d to %d: %w", end.ID.Index+1, next.ID.Index, err)
 	}
+	u.progress.uploadDuration.Store(int64(time.Since(startedAt)))
 	return next, nil
 }
 
