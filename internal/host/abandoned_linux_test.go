@@ -115,6 +115,10 @@ func (f *fixture) checkQueuedWriteOfADisconnectedClient(memberURL string) {
 	time.Sleep(queueDuration)
 	f.check(conn.(*net.TCPConn).CloseWrite())
 	receiveResponse()
+	// A follower responds without waiting for the leader, which gets this request only after the cancellation.
+	client := f.alice.Client
+	client.BaseURL = memberURL
+	f.expectError(f.call(client, "com.atproto.repo.putRecord", object{}), "InvalidRequest")
 	endTurns()
 	if _, records := f.verifyExport(f.alice); len(records) != adoptingWriteCount {
 		f.Errorf("%d records were committed, expected the %d whose client waited", len(records), adoptingWriteCount)

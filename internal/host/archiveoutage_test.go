@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"testing"
 
@@ -101,7 +102,12 @@ func TestChangeThatTheDirectoryHasPublishedIsNotReportedAsRefused(t *testing.T) 
 func TestWriteThatWaitsForTheArchiveIsNotStartedAfterItsClientHasLeft(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
+			// The host's goroutines inherit the label, which tells them from those of parallel tests.
+			pprof.SetGoroutineLabels(pprof.WithLabels(t.Context(), pprof.Labels("test", t.Name())))
 			f := newRestoreFixture(t, memberCount, withArchive, withoutRelay)
+			isWaitingWrite := func(stack string) bool {
+				return strings.Contains(stack, t.Name()) && strings.Contains(stack, "(*Committer).acquireChangeGate")
+			}
 			for _, member := range f.cluster.Members {
 				f.waitUntilOperationsAreVerified(f.host) // The first upload is then that of the change.
 				f.waitUntilArchived()
@@ -113,8 +119,8 @@ func TestWriteThatWaitsForTheArchiveIsNotStartedAfterItsClientHasLeft(t *testing
 				conn := f.sendWithoutWaiting(member.URL, f.alice, "com.atproto.repo.createRecord", newItemWrite(f.alice, "abandoned", "text"))
 				daemontest.WaitUntil(t, "the write waits behind the change", func() error {
 					var stacks strings.Builder
-					if err := pprof.Lookup("goroutine").WriteTo(&stacks, 1); !strings.Contains(stacks.String(), "(*Committer).execute") {
-						return errors.Join(err, errors.New("no goroutine executes a commit"))
+					if err := pprof.Lookup("goroutine").WriteTo(&stacks, 1); !slices.ContainsFunc(strings.Split(stacks.String(), "\n\n"), isWaitingWrite) {
+						return errors.Join(err, errors.New("no commit of this host waits"))
 					}
 					return nil
 				})

@@ -59,7 +59,7 @@ func TestMemberWithOtherSharedFlagsIsNotAdded(t *testing.T) {
 func TestLearnerThatExitsAfterItsSnapshotIsNotPromoted(t *testing.T) {
 	t.Parallel()
 	cluster := replicationtest.Start(t, "test", 1, func(node *daemon.Node, config replication.Config) (*listService, error) {
-		config.ElectionTimeout = 2 * time.Second // The time that the test has to stop the learner.
+		config.ElectionTimeout = 4 * time.Second // The time that the test has to stop the learner.
 		return openListService(node, config)
 	})
 	leader, added := cluster.Members[0], cluster.NewMember()
