@@ -15,10 +15,13 @@ Since [the fix for false roots](false-root-of-a-parent-lifts-a-threadgate.md), a
 From the ninth ancestor on, a missed parent also requests the older nested replies of the named root. Their entries name their parents, so one fill loads up to 100 ancestors. The list is only a hint, and the gate is found as before.
 The same read takes 0.29 s. A lower limit on the search would have been simpler, but lets a shorter chain of false roots lift a gate.
 
+The first fix expected the list in the order of the chain. An independent, model-run test of it gave one of two participants a clock that was 2 minutes slow: a chain of 600 took 4.3 s, and one of 990 failed with 503 at 24 ms.
+Equal times had the same effect. The entries are now looked up by URI, and the chain of 600 takes 0.28 s.
+
 ## Cost
 
-None for a warm read, or for one with up to eight ancestors. A chain still takes one fill for each ancestor if about 100 other replies of its thread lie between each two, or if its replies name different roots.
+None for a warm read, or for one with up to eight ancestors. A chain still takes one fill for each ancestor if about 100 other replies of its thread lie between each two, if its replies name different roots, or if each is dated before its parent.
 
 ## Test
 
-`TestRootOfADeepReplyIsFoundInFewFills`
+`TestRootOfADeepReplyIsFoundInFewFills`, `TestSlowClockOfAParticipantAddsFewFills`

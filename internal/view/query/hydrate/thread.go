@@ -65,16 +65,19 @@ func (b *Builder) prefetchAncestors(uri string, reply *cache.Post) {
 	var older cache.Merger
 	older.Reset(b.Reader, viewstate.Position{SortTime: reply.SortTime, Source: author, Path: path})
 	older.AddList(b.Reader.List(bsky.IndexNestedReplies, reply.Links.Root.URI))
-	ancestor := reply.Links.Parent
+	parentByURI := make(map[string]string) // The authors' clocks differ, so the list is not in the order of the chain.
 	for range maxScannedReplies {
 		item := older.Next()
 		if item == nil {
-			return
+			break
 		}
-		if item.URI() == ancestor.URI {
-			ancestor = cache.NewLink(item.Value())
-			b.Reader.PartialPost(&ancestor.Ref, ancestor.URI)
-		}
+		parentByURI[item.URI()] = item.Value()
+	}
+	for ancestor := reply.Links.Parent; parentByURI[ancestor.URI] != ""; {
+		parentURI := parentByURI[ancestor.URI]
+		delete(parentByURI, ancestor.URI) // This ends a cycle.
+		ancestor = cache.NewLink(parentURI)
+		b.Reader.PartialPost(&ancestor.Ref, ancestor.URI)
 	}
 }
 
