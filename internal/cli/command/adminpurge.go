@@ -62,14 +62,20 @@ func newPurgeCommands() (commands []*cli.Command) {
 // which would change the accounts. A single --takedown-ref is exempt, because earlier releases have stored such references,
 // and it selects no other account.
 func checkMissingValues(command *cli.Command) error {
-	for _, flag := range slices.Concat(command.Flags, command.Lineage()[1].Flags) {
+	flags := slices.Concat(command.Flags, command.Lineage()[1].Flags)
+	isFlag := func(value string) bool { // The parser also accepts -dry-run.
+		name, hasHyphen := strings.CutPrefix(value, "-")
+		name, _, _ = strings.Cut(name, "=")
+		return strings.HasPrefix(value, "--") || hasHyphen && slices.ContainsFunc(flags, func(flag cli.Flag) bool { return slices.Contains(flag.Names(), name) })
+	}
+	for _, flag := range flags {
 		name := flag.Names()[0]
 		values, _ := command.Value(name).([]string)
 		if value, isText := command.Value(name).(string); isText {
 			values = []string{value}
 		}
 		for _, value := range values {
-			if strings.HasPrefix(value, "--") && (name != "takedown-ref" || len(values) > 1) {
+			if isFlag(value) && (name != "takedown-ref" || len(values) > 1) {
 				return newUsageError("--%s has no value before %q", name, value)
 			}
 		}

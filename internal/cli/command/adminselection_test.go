@@ -114,3 +114,13 @@ func TestListOfAlternativesIsAppliedOrRefused(t *testing.T) {
 	shell.expect(1, "repeat the flag", "admin", "accounts", "--takedown-ref", "first,second")
 	shell.expect(1, "repeat the flag", "admin", "reinstate", "--handle-pattern", "alice*|bob*")
 }
+
+func TestMissingValueCancelsNoSpellingOfDryRun(t *testing.T) {
+	shell, _ := useHost(t, hosttest.Start(t, identitytest.Start(t).URL), "alice")
+	shell.expect(0, "1 accounts were taken down", "admin", "takedown", "--handle-pattern", "alice*", "--ref", "first", "--reason", "-1 trust")
+	for _, flag := range []string{"-dry-run", "-dry-run=true", "-h"} {
+		shell.expect(exitUsage, "--reason has no value", "admin", "delete-account", "--yes", "--takedown-ref", "first", "--reason", flag)
+	}
+	shell.expect(0, "0 accounts were reinstated", "admin", "reinstate", "--takedown-ref", "--dry-run")
+	shell.expect(0, "1         takendown", "admin", "accounts", "--count-by", "status")
+}
