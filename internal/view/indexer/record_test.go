@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
@@ -207,5 +208,26 @@ func TestReversedDeclarationWithholdsTheAccountsOfAnOldDiskAfterARestart(t *test
 			return nil
 		})
 		requireNoError(t, member.Stop())
+	}
+}
+
+func TestRecordLosesItsShutdownMarkBeforeThePartitionServes(t *testing.T) {
+	view, store := newArchivedView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.waitUntilMatching(member.Service)
+	requireNoError(t, member.Stop())
+	member.SimulateReboot()
+	store.SetFaultFunc(func(request objectstoretest.Request) (fault objectstoretest.Fault) {
+		if request.IsWrite() {
+			fault.Delay = time.Second
+		}
+		return fault
+	})
+	member.Start()
+	member.WaitUntilReady()
+	if recorded, err := member.Service.readRecordedPosition(t.Context()); err != nil || recorded.IsStopped {
+		t.Errorf("record = %+v, error = %v; expected no mark of a shutdown", recorded, err)
 	}
 }
