@@ -28,6 +28,9 @@ type runFile struct {
 	Origin   string `json:"origin,omitempty"`
 	// IsDownload means that the disk has nothing but a part of the archive.
 	IsDownload bool `json:"download,omitempty"`
+	// IsRestoring means that a restore has begun, and has not started its incarnation. The disk may have the archive's end by
+	// now, but still lacks what only other services have received.
+	IsRestoring bool `json:"restoring,omitempty"`
 }
 
 // runState is what this process has established about its disk. Only the driver changes it.
@@ -274,7 +277,7 @@ func (g *Group) takeLease(ctx context.Context, state *startup.Archive) error {
 // enterRecord is the last step before Raft starts. It invalidates a recorded shutdown that this start relies on.
 func (g *Group) enterRecord(ctx context.Context, state *startup.Archive) error {
 	run := &g.archiver.run
-	if run.file.IsDownload { // The process ended just after its restore.
+	if run.file.IsDownload || run.file.IsRestoring { // The process ended just after its restore, or needs none any more.
 		if err := g.saveRunFile(runFile{IDs: run.file.IDs}); err != nil {
 			return conflictError{err}
 		}

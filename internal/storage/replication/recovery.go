@@ -94,7 +94,7 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	elapsed, knownURLs := time.Since(r.startedAt), slices.Concat(r.config.Members, r.listLaterVoterURLs(r.newest))
 	var poll pollResult
 	if r.id != standaloneID {
-		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.founderURLs, r.newest.mergeRecord(state).listVoterURLs()))
+		poll = r.pollMembers(ctx, slices.Concat(knownURLs, r.founderURLs, r.listPolledVoterURLs(state)))
 		if err := r.confirmMissingRecord(ctx, state, poll); err != nil {
 			return err
 		}
@@ -146,6 +146,16 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	r.archiver.run.needsFence = false
 	r.adoptAssessment(assessment, poll, current, decision.Action != startup.StartUnverified)
 	return nil
+}
+
+// listPolledVoterURLs returns the voters of the newest membership, unless this member replaces their group with a backup.
+// If it is one of them, or its flags name one, the poll shows that the backup has been put into a running group. state may be nil.
+func (r *recovery) listPolledVoterURLs(state *startup.Archive) []string {
+	urls := r.newest.mergeRecord(state).listVoterURLs()
+	if r.archiver.run.file.IsBackup && !slices.Contains(urls, r.config.MemberURL) {
+		return nil
+	}
+	return urls
 }
 
 // measureSilence records poll, and returns the time since the start in which none of the voters that it lacks has answered.

@@ -151,10 +151,13 @@ func (g *Group) restoreFromArchive(ctx context.Context, input startup.Input, pol
 		target.committed.id = g.log.GetLastID()
 	}
 	defer func() { err = errors.Join(err, g.reloadDisk(target.isInstalled)) }()
+	file := g.archiver.run.file
 	if input.Disk.LastID.Index == 0 {
-		if err := g.saveRunFile(runFile{IsDownload: true}); err != nil {
-			return err
-		}
+		file = runFile{IsDownload: true}
+	}
+	file.IsRestoring = true // The download removes the evidence that the disk is old.
+	if err := g.saveRunFile(file); err != nil {
+		return err
 	}
 	restore := g.archiver.log.NewRestore(state.Manifest, time.Time{}, target)
 	if input.Disk.Contains(state.End.ID) {

@@ -17,7 +17,8 @@ func (g *Group) IsDiskCurrent() bool {
 	return g.witness.IsDiskCurrent() || g.archiver.run.isProven.Load()
 }
 
-// isDiskOld reports whether the witness has refuted the disk, and the member has not caught up since. It requires mutex.
+// isDiskOld reports whether the witness has refuted the disk, and the member has not caught up since, or whether a restore
+// of the disk is unfinished. It requires mutex.
 func (g *Group) isDiskOld() bool {
-	return g.witness.IsDiskOld() && !g.IsDiskCurrent() && !g.isRecovered()
+	return g.archiver.run.file.IsRestoring || g.witness.IsDiskOld() && !g.IsDiskCurrent() && !g.isRecovered()
 }

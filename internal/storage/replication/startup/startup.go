@@ -162,7 +162,7 @@ func (in Input) decideWithoutArchive() Decision {
 	provenCount := in.countVoters(func(voter Member) bool { return voter.IsProven })
 	switch {
 	case disk.IsBackup:
-	case isSole && disk.IsProven && !disk.isEmpty():
+	case isSole && disk.IsProven && !disk.IsOld && !disk.isEmpty():
 		return Decision{Action: Resume}
 	case !isSole && len(in.Voters) > 0 && (disk.IsProven || in.hasLeader() || in.meetsEveryMajority(provenCount)):
 		return Decision{Action: Join}
@@ -236,7 +236,7 @@ func (in Input) decideForSoleVoter() Decision {
 	case !disk.Contains(in.Archive.End.ID):
 		return decide(Restore, "the disk ends at entry %d, and the archive at entry %d", disk.LastID.Index, in.Archive.End.ID.Index)
 	case disk.IsOld:
-		return decide(Restore, "the witness shows that the last process wrote more than the disk has")
+		return decide(Restore, "the witness or an unfinished restore shows that the last process wrote more than the disk had")
 	}
 	return Decision{Action: Resume}
 }

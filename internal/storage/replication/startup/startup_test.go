@@ -59,6 +59,7 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		unregistered change = func(in *Input) { in.Disk.ServiceID, in.Disk.IsRegistered, in.Disk.Incarnation = "", false, 0 }
 		sameOrigin   change = func(in *Input) { in.Disk.Origin = "origin" }
 		download     change = func(in *Input) { in.Disk.IsDownload = true }
+		restoring    change = func(in *Input) { in.Disk.IsOld = true }
 		expired      change = func(in *Input) { in.Archive.IsLeaseExpired = true }
 		released     change = func(in *Input) { in.Archive.Manifest.SetRun("a", logarchive.Run{ID: "run", IsStopped: true}) }
 		otherRun     change = func(in *Input) { in.Archive.Manifest.Lease.Holder = "other" }
@@ -90,6 +91,8 @@ func TestDecisionsOfASoleVoter(t *testing.T) {
 		"old disk of an earlier incarnation":    {Restore, []change{old, selfRestored, released}},
 		"refuted disk":                          {ChallengeLease, []change{refuted}},
 		"refuted disk, lease expired":           {Restore, []change{refuted, expired}},
+		"unfinished restore of a proven disk":   {Restore, []change{restoring}},
+		"unfinished restore, outage":            {Wait, []change{restoring, outage}},
 		"unfinished restore":                    {Restore, []change{old, download, replaced, released}},
 		"empty disk":                            {ChallengeLease, []change{empty}},
 		"empty disk, lease released":            {Restore, []change{empty, released}},
