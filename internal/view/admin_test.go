@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -122,5 +123,45 @@ func TestBanOfAHostReachesEveryPartitionAndLosesNothing(t *testing.T) {
 	}
 	for _, account := range accounts {
 		v.waitForResponse("app.bsky.feed.getAuthorFeed", url.Values{"actor": {string(account.DID)}}, "during the ban")
+	}
+}
+
+func TestReversedHostPolicyMakesUnfetchedAccountsUnknownAgain(t *testing.T) {
+	for name, startView := range map[string]func(*testing.T) *testView{
+		"standalone": func(t *testing.T) *testView { return startTestView(t) },
+		"partitioned": func(t *testing.T) *testView {
+			t.Parallel()
+			return startPartitionedView(t, indexertest.StartNetwork(t), 1, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := startView(t)
+			v.CreateAccounts(1)
+			account := v.Accounts[0]
+			waitForProfile := func(expected string) {
+				t.Helper()
+				for _, actor := range []string{string(account.DID), account.Handle} {
+					v.waitForResponse("app.bsky.actor.getProfile", url.Values{"actor": {actor}}, expected)
+				}
+			}
+			waitForProfile(`"did":`)
+			requireSuccess(t, errors.Join(v.Host.Stop(), v.Stop()))
+			for _, member := range v.indexers {
+				requireSuccess(t, member.Stop())
+				member.Config.DataDir = t.TempDir()
+				member.Start()
+			}
+			v.startNode()
+			waitForProfile("ServiceUnavailable")
+			for _, update := range []hostpolicy.Update{{Gone: new(true)}, {Gone: new(false)}, {Banned: new(true)}, {Banned: new(false)}} {
+				update.Hostname = v.Host.URL
+				requireSuccess(t, v.newAdminClient().Procedure(t.Context(), MethodUpdateHost, update, nil))
+				if *cmp.Or(update.Gone, update.Banned) {
+					waitForProfile("Profile not found")
+				} else {
+					waitForProfile("ServiceUnavailable")
+				}
+			}
+		})
 	}
 }

@@ -68,6 +68,18 @@ func (e *Engine) ReplaceHostPolicy(ctx context.Context, hostURL string, policy h
 	return e.storeHostPolicy(ctx, hostURL, policy)
 }
 
+// ListReturnedHosts returns the URLs of the hosts that have answered since they were declared gone.
+func (e *Engine) ListReturnedHosts() (hostURLs []string) {
+	e.env.Lock()
+	defer e.env.Unlock()
+	for hostURL, h := range e.peers.ByURL {
+		if e.peers.HasReturned(h) {
+			hostURLs = append(hostURLs, hostURL)
+		}
+	}
+	return hostURLs
+}
+
 // storeHostPolicy requires the engine's mutex.
 func (e *Engine) storeHostPolicy(ctx context.Context, hostURL string, policy hostpolicy.Policy) error {
 	value, err := json.Marshal(policy)

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/remote"
@@ -109,6 +111,34 @@ func (s *session) updateHost(ctx context.Context, update hostpolicy.Update) (res
 		return keys, err
 	})
 	return result, err
+}
+
+// endDeclarations clears Policy.Gone of each host that has returned, because the declaration would otherwise release
+// an old disk during a later outage. The change has a version like an operator's, and maintainRecord archives it.
+func (s *session) endDeclarations(ctx context.Context, engine *reposync.Engine) error {
+	for syncutil.Sleep(ctx, unconfirmedPollInterval, nil) == nil {
+		if len(engine.ListReturnedHosts()) == 0 {
+			continue
+		}
+		err := s.policies.applyChange(context.WithoutCancel(ctx), func(ctx context.Context) (keys []string, err error) {
+			for _, hostURL := range engine.ListReturnedHosts() { // No operator changes a policy during applyChange.
+				policy := engine.GetHostPolicy(hostURL)
+				policy.Gone = false
+				if err := engine.ReplaceHostPolicy(ctx, hostURL, policy); err != nil {
+					return nil, err
+				}
+				s.indexer.node.Logger.Info("the host has answered, and is no longer declared gone", "host", hostURL)
+				keys = append(keys, reposync.HostPolicyPrefix+hostURL)
+			}
+			return keys, nil
+		})
+		if errors.Is(err, reposync.ErrStopped) { // Engine.Run returns the cause.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // subjectVersions holds the version of the last update of each subject in this member's session. Subjects

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/fillcache"
 	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/indexer/wire"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -44,8 +45,11 @@ func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, 
 	defer x.metrics.observeFill(len(queries), time.Now())
 	return x.schema.FillReadyQueries(queries, snapshot.layout.Unready, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
 		results, err := x.readQueries(ctx, snapshot, queries, localFillClass)
+		hasHostPolicies := x.newHostPolicyCheck()
 		for index := range results {
-			results[index].IsUnconfirmed = x.isUnconfirmed(snapshot.unconfirmed, &queries[index], &results[index])
+			query, result := &queries[index], &results[index]
+			result.IsUnconfirmed = x.isUnconfirmed(snapshot.unconfirmed, query, result)
+			result.MayBecomeUnconfirmed = wire.HasAccountResult(query) && !result.Found && !result.IsUnconfirmed && hasHostPolicies()
 		}
 		return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
 	})
@@ -63,7 +67,7 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 	}
 	defer x.metrics.observeFill(len(queries), time.Now())
 	request := fillcache.Request{
-		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout,
+		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout, MayBecomeUnconfirmed: x.newHostPolicyCheck(),
 		Read: func(missed []viewstate.Query) ([]viewstate.Result, error) {
 			return x.readQueries(ctx, snapshot, missed, scheduler.Read)
 		},

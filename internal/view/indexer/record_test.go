@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/platform/objectstore/objectstoretest"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
+	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -229,5 +230,44 @@ func TestRecordLosesItsShutdownMarkBeforeThePartitionServes(t *testing.T) {
 	member.WaitUntilReady()
 	if recorded, err := member.Service.readRecordedPosition(t.Context()); err != nil || recorded.IsStopped {
 		t.Errorf("record = %+v, error = %v; expected no mark of a shutdown", recorded, err)
+	}
+}
+
+func TestDeclarationEndsWhenItsHostAnswers(t *testing.T) {
+	view, _ := newArchivedView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.waitUntilMatching(member.Service)
+	requireNoError(t, view.Host.Stop())
+	quota := hostpolicy.ByteQuota{BurstBytes: 1 << 30, BytesPerSecond: 1 << 30}
+	_, err := member.Service.UpdateHost(t.Context(), hostpolicy.Update{Hostname: view.Host.URL, Gone: new(true), HostQuota: &quota})
+	requireNoError(t, err, member.Stop())
+	diskWithDeclaration := copyDisk(t, member)
+	member.Start()
+	member.WaitUntilReady()
+	if policy := member.Service.getEngine().GetHostPolicy(view.Host.URL); !policy.Gone {
+		t.Fatalf("policy = %+v while the host is down, expected Gone", policy)
+	}
+
+	view.Host.Start()
+	view.WriteCommits(3)
+	view.waitUntilMatching(member.Service)
+	expected := hostpolicy.Policy{HostQuota: quota}
+	daemontest.WaitUntil(t, "the archive has the end of the declaration", func() error {
+		archived, err := member.Service.archive.MergePolicies(t.Context(), nil)
+		if value := archived[reposync.HostPolicyPrefix+view.Host.URL]; err != nil || value == "" || strings.Contains(value, `"gone"`) {
+			return fmt.Errorf("archived policy = %q, error = %v", value, err)
+		}
+		return nil
+	})
+	requireNoError(t, member.Stop(), view.Host.Stop())
+	startInDirectory(t, member, diskWithDeclaration)
+	member.WaitUntilReady()
+	if policy := member.Service.getEngine().GetHostPolicy(view.Host.URL); policy != expected {
+		t.Errorf("policy = %+v, expected %+v", policy, expected)
+	}
+	if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed {
+		t.Errorf("the account of an old disk is confirmed; error = %v", err)
 	}
 }

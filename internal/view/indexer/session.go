@@ -191,6 +191,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 			tasks.Go(func() error { return s.maintainRecord(ctx) })
 		}
 		tasks.Go(func() error { return s.unlistOverdueAccounts(ctx) })
+		tasks.Go(func() error { return s.endDeclarations(ctx, engine) })
 		return s.revealConfirmed(ctx)
 	})
 	return tasks.Wait()

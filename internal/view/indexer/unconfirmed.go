@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -45,6 +46,19 @@ func (x *Indexer) isUnfetched(unconfirmed repostate.Unconfirmed, did ids.DID) bo
 		return unconfirmed.Contains(did, repostate.NewHostID(identity.Host), false)
 	}
 	return x.unfetchedClaims.unknownAccounts.IsUnconfirmed(unconfirmed, x.directoryReplica.Resolver(), did) || unconfirmed.HasUnfetched() && x.directoryReplica.Ready() != nil
+}
+
+// newHostPolicyCheck returns a function that reports whether an operator has ever set a host's policy. It reads the store
+// at most once, and is for one goroutine. A reversed policy counts, because a retained state may precede the reversal.
+func (x *Indexer) newHostPolicyCheck() func() bool {
+	var isRead, hasPolicies bool
+	return func() bool {
+		if !isRead {
+			entries, err := repostore.ScanResumeState(x.group.Store(), reposync.HostPolicyPrefix, string(store.PrefixEnd([]byte(reposync.HostPolicyPrefix))), 1)
+			isRead, hasPolicies = true, len(entries) > 0 || err != nil
+		}
+		return hasPolicies
+	}
 }
 
 // withholdUnconfirmed runs before a state is served that may be old, or that is from another partition.

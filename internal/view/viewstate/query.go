@@ -98,6 +98,9 @@ type Result struct {
 	// account with its host yet: it may exist although it is not Found, or be newer than Account. The
 	// change feed does not report the confirmation, so a cache must repeat the query.
 	IsUnconfirmed bool
+	// MayBecomeUnconfirmed, for such a query that finds nothing, means that the reversal of a host's policy could set
+	// IsUnconfirmed. The change feed does not report that either.
+	MayBecomeUnconfirmed bool
 	// More reports that the listing may continue after this page.
 	More bool
 	// Cursor is the Query.Path of the next page, if More is set.

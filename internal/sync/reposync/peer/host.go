@@ -116,8 +116,8 @@ func (h *Host) NeedsImport() bool {
 	return h.Confirmation.AwaitsImport && !h.IsUnused && !h.Policy.Banned && (h.Audit.LastError != nil || h.IsStandard && !h.Confirmation.IsListed)
 }
 
-// CountsAsGone reports whether the operator has declared the host gone, and it is not answering. The declaration stays
-// when the host returns, and must not release an old disk that the host can confirm.
+// CountsAsGone reports whether the operator has declared the host gone, and it is not answering. The declaration ends only
+// after the host has answered, and must not release an old disk that the host can confirm.
 func (h *Host) CountsAsGone() bool {
 	return h.Policy.Gone && (!h.Audit.HasAnswered || h.Audit.LastError != nil)
 }

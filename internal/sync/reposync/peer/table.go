@@ -40,6 +40,7 @@ type Table struct {
 	Deadline           delivery.Deadline // For every wait for a source.
 	rejections         rejectionLog
 	dormant            dormantHosts
+	declaredAt         map[string]time.Time // By URL: when Policy.Gone was last set, if that followed the start.
 
 	// These are stored, by URL, also for hosts that are not followed now.
 	HostPolicies    map[string]hostpolicy.Policy // A view's.
@@ -53,6 +54,7 @@ func NewTable(environment *env.Env, maxHosts int, startHost func(lifetime contex
 	t := &Table{
 		env: environment, maxHosts: maxHosts, startHost: startHost, ConfirmedAt: environment.StartedAt,
 		ByURL: make(map[string]*Host), ByID: make(map[repostate.HostID]*Host), Sources: make(map[string]*Source),
+		declaredAt:   make(map[string]time.Time),
 		dormant:      dormantHosts{suspendedAt: make(map[string]time.Time)},
 		HostPolicies: make(map[string]hostpolicy.Policy), ListedHosts: make(map[string]bool), ComparisonTimes: make(map[string]time.Time),
 	}

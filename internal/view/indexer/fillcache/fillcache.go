@@ -70,6 +70,8 @@ type Request struct {
 	Read     func([]viewstate.Query) ([]viewstate.Result, error)
 	// IsUnconfirmed, if set, decides that field of a result. The feed does not report its changes, so it is not cached.
 	IsUnconfirmed func(*viewstate.Query, *viewstate.Result) bool
+	// MayBecomeUnconfirmed, if set, decides that field of each result that has no account and is confirmed.
+	MayBecomeUnconfirmed func() bool
 }
 
 // span is the location of one encoded result in a buffer.
@@ -110,10 +112,14 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 	encoder := wire.Encoder{Buffer: make([]byte, 0, 2*positionBytes+len(f.buffer))}
 	encoder.PutFeedPosition(f.getEarliestPosition())
 	for index, result := range f.spans {
-		if query := &f.Queries[index]; f.IsUnconfirmed != nil && wire.HasAccountResult(query) {
-			wire.MarkIfUnconfirmed(f.buffer[result.start:result.end], query, f.IsUnconfirmed)
+		query, encoded := &f.Queries[index], f.buffer[result.start:result.end]
+		if f.IsUnconfirmed != nil && wire.HasAccountResult(query) {
+			wire.MarkIfUnconfirmed(encoded, query, f.IsUnconfirmed)
 		}
-		encoder.Buffer = append(encoder.Buffer, f.buffer[result.start:result.end]...)
+		if f.MayBecomeUnconfirmed != nil && wire.HasAccountResult(query) && wire.IsEmptyResult(encoded) && f.MayBecomeUnconfirmed() {
+			encoded = wire.AppendResult(nil, query, &viewstate.Result{MayBecomeUnconfirmed: true})
+		}
+		encoder.Buffer = append(encoder.Buffer, encoded...)
 	}
 	return encoder.Buffer, nil
 }

@@ -102,7 +102,8 @@ func DecodeFillResponse(data []byte, queries []viewstate.Query) (viewstate.FillR
 func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) []byte {
 	e := &Encoder{Buffer: dst}
 	hasCounts := result.Count != 0 || len(result.Counts) > 0
-	hasScan := result.Cursor != "" || len(result.Records) > 0 || len(result.Accounts) > 0
+	// MayBecomeUnconfirmed is sent as an empty scan, which earlier releases ignore.
+	hasScan := result.Cursor != "" || len(result.Records) > 0 || len(result.Accounts) > 0 || result.MayBecomeUnconfirmed
 	hasEdges := len(result.Edges) > 0 || result.OmittedPostKey != 0 // It has the flag of Found, which QuerySourceEntries does not use.
 	e.PutFlags(result.Found || hasEdges, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan, result.IsUnconfirmed)
 	if result.Account != nil {
@@ -146,6 +147,9 @@ func MarkIfUnconfirmed(encoded []byte, query *viewstate.Query, isUnconfirmed fun
 	}
 }
 
+// IsEmptyResult reports whether an output of AppendResult is that of the zero Result.
+func IsEmptyResult(encoded []byte) bool { return encoded[0] == 0 }
+
 func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 	if len(d.data) > 0 && d.data[0] == 0 { // An empty result.
 		d.data = d.data[1:]
@@ -173,6 +177,7 @@ func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 		result.Entries = readEntries(d, query)
 	}
 	if hasScan {
+		result.MayBecomeUnconfirmed = HasAccountResult(query)
 		result.Cursor = d.ReadString()
 		result.Records = ReadList(d, readRecord)
 		result.Accounts = ReadList(d, readAccount)

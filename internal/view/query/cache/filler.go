@@ -71,6 +71,8 @@ type flight struct {
 	minVersion uint64
 	// isUnconfirmed means that one of the cell's results was.
 	isUnconfirmed bool
+	// mayBecomeUnconfirmed is the same for that field.
+	mayBecomeUnconfirmed bool
 	// omissionCause is the failure of a query whose result the cell lacks.
 	omissionCause error
 }

@@ -306,6 +306,7 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 	if result.Err == nil {
 		f.cell.loadResult(query, result)
 		f.isUnconfirmed = f.isUnconfirmed || result.IsUnconfirmed
+		f.mayBecomeUnconfirmed = f.mayBecomeUnconfirmed || result.MayBecomeUnconfirmed
 	} else if partial, isPartial := f.cell.(partialCell); isPartial && !errors.Is(result.Err, errSuperseded) && partial.omitResult(query) {
 		f.omissionCause = result.Err
 	} else {

@@ -12,6 +12,9 @@ import (
 // provisionalLifetime is how long the snapshots accept a cell that records the lack of an answer.
 const provisionalLifetime = clockTime(125 * time.Millisecond)
 
+// absenceLifetime is the same for the absence of an account that may become unconfirmed.
+const absenceLifetime = clockTime(time.Second)
+
 // publishFlights inserts the cells of flights that have all their results, unless they have failed or proved large. Every
 // feed has already reached the position of its fill.
 func (x *instance) publishFlights(flights []*flight) {
@@ -106,6 +109,10 @@ func (x *instance) publishCell(loaded *flight) {
 	references := uint32(allReferences)
 	if x.lastExpiry = max(x.lastExpiry, valid.expiry); loaded.isPreload {
 		references = 0
+	}
+	// No watcher waits for this expiry. Like a partial cell, the absence is kept while a feed is down.
+	if handle, isHandle := value.(*handleCell); loaded.mayBecomeUnconfirmed && valid.expiry == 0 && (!isHandle || len(handle.owners) == 0) {
+		valid.expiry, valid.isPartial = readClock()+absenceLifetime, true
 	}
 	x.store.putCell(loaded.key, value, valid, references, previous)
 }

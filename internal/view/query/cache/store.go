@@ -62,7 +62,7 @@ type validity struct {
 	// expiry is set if the cell records the lack of an answer, because no change announces that answer.
 	expiry    clockTime
 	partition int16
-	// isPartial means that a partition did not answer.
+	// isPartial means that a partition did not answer, or that the cell has an absenceLifetime.
 	isPartial bool
 }
 
