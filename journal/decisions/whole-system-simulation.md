@@ -176,3 +176,11 @@ before the transfer during an outage, so the write of a blob hardly ever failed.
 |---|---|
 | `release-before-archived`, `blob-upload-error-ignored`, `restore-ignores-relays` | 1, 18, 36 |
 | `relay-forgets-bans`, `view-trusts-old-disk` | 69 |
+
+**New seeds.** None of these 7,846 failed. The first and the last run were stopped for lack of time, so no single commit has had 10,000.
+
+| Source | Seeds |
+|---|---|
+| d321ed67 | 2,000,001 to 2,005,837 |
+| 016f2cdc, with the refused blobs | 3,000,001 to 3,000,500, at 2.03 s of CPU time each on a loaded machine |
+| 81a563d8 | 4,000,001 to 4,001,509 |
