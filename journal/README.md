@@ -937,6 +937,7 @@ These entries explain most of today's design.
 - [`trace` took a takedown for a missing commit](bugs/trace-misreports-takedown.md)
 - [A restore of `https://localhost` lost its sign-ups](bugs/bare-hostname-selects-wrong-scheme.md)
 - [An account of a deleted network made a name ambiguous](bugs/deleted-network-shadows-a-name.md)
+- [Cached reads of an absent account fail in an outage, once a view has had a host policy](bugs/host-policy-fails-cached-reads-in-an-outage.md)
 - [Intermittent test failures](bugs/intermittent-tests.md)
 - [The advice for a move's lost session did not help](bugs/advice-omits-new-host.md)
 - [The audit of a former host waited for a moved account](bugs/audit-waits-for-moved-account.md)

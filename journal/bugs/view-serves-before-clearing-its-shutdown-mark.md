@@ -12,7 +12,7 @@ Inferred, because the run's files were gone: the record's mark of a shutdown pro
 
 ## Fix
 
-A start clears the mark before it ingests anything. A copy from a running view's last second remains a known issue.
+A start clears the mark before it ingests anything. The first version waited for that write after a reboot, and an independent, model-run test found that a view then served nothing while its archive refused writes. It now waits for at most 2 s. A copy from a running view's last second remains a known issue.
 
 ## Cost
 
@@ -20,4 +20,4 @@ One more write at a start. A crash during the catch-up leaves the disk as unprov
 
 ## Tests
 
-`TestRecordLosesItsShutdownMarkBeforeThePartitionServes`.
+`TestRecordLosesItsShutdownMarkBeforeThePartitionServes`, `TestRebootedPartitionServesWhileItsArchiveRefusesWrites`.

@@ -125,10 +125,11 @@ func (s *session) checkDisk(ctx context.Context, metadata *repostore.Metadata) (
 	}
 	s.diskAge = assessDisk(continuity, recorded, metadata, x.group.Events().LastSeq())
 	if err == nil && recorded.IsStopped && s.diskAge == diskCurrent {
-		// The mark would prove a copy of this disk current after the partition has served a later change.
+		// The mark would prove a copy of this disk current after the partition has served a later change. An archive that
+		// refuses writes must not stop reads, so maintainRecord clears it then.
 		running := recorded
 		running.IsStopped = false
-		_, err = x.awaitArchive(ctx, continuity == replication.StateCurrent && metadata.IsPublished, func(ctx context.Context) error {
+		_, err = x.awaitArchive(ctx, true, func(ctx context.Context) error {
 			return x.writeRecord(ctx, metadata, running, func(stored recordedPosition) bool { return stored == recorded })
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/archive/archivetest"
@@ -222,7 +221,7 @@ func TestRecordLosesItsShutdownMarkBeforeThePartitionServes(t *testing.T) {
 	member.SimulateReboot()
 	store.SetFaultFunc(func(request objectstoretest.Request) (fault objectstoretest.Fault) {
 		if request.IsWrite() {
-			fault.Delay = time.Second
+			fault.Delay = archiveGraceTime / 10
 		}
 		return fault
 	})
@@ -270,4 +269,20 @@ func TestDeclarationEndsWhenItsHostAnswers(t *testing.T) {
 	if isUnconfirmed, err := view.reportsUnconfirmed(member.Service); !isUnconfirmed {
 		t.Errorf("the account of an old disk is confirmed; error = %v", err)
 	}
+}
+
+func TestRebootedPartitionServesWhileItsArchiveRefusesWrites(t *testing.T) {
+	view, store := newArchivedView(t)
+	member := view.newStandalone()
+	member.Start()
+	view.CreateAccounts(1)
+	view.waitUntilMatching(member.Service)
+	requireNoError(t, member.Stop())
+	member.SimulateReboot()
+	store.SetFaultFunc(func(request objectstoretest.Request) objectstoretest.Fault {
+		return objectstoretest.Fault{IsRefused: request.IsWrite()}
+	})
+	member.Start()
+	member.WaitUntilReady()
+	requireNoError(t, view.CheckPartition(member.Service))
 }
