@@ -253,6 +253,7 @@ These entries explain most of today's design.
 - [The purges at a smaller scale](measurements/purges-at-a-smaller-scale.md)
 - [The redesigned read and write paths at full size](measurements/redesigned-paths-at-full-size.md)
 - [The runs on many machines after the spreading of leaders](measurements/final-runs-on-many-machines.md)
+- [Purges and a view of 30 million accounts, on many machines](measurements/limits-on-many-machines.md)
 - [The whole network on 1,000 machines](measurements/whole-network-run.md)
 - [The workloads at full size](measurements/full-size-runs.md)
 - [What limits a view's ingestion](measurements/view-ingestion-limits.md)
