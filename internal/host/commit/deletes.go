@@ -10,13 +10,19 @@ import (
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/host/linger"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // Every commit costs a signature here, and a verification in each relay and view. Deletes that wait at the same time
 // therefore share one. They have no precondition, so none can fail because of another. See journal/decisions/host-fairness.md.
 
-// lingerDuration is how long a batch of a purging account stays open. It is an eighth of the freshness target.
-const lingerDuration = 250 * time.Millisecond
+const (
+	// lingerDuration is how long a batch of a purging account stays open. It is an eighth of the freshness target.
+	lingerDuration = 250 * time.Millisecond
+	// maxLiveDeletes is the length above which a batch is bulk work. Each of its requests has cost as much as a write
+	// before any turn, so the turn is the only point at which a purge can be slowed for the sake of other accounts.
+	maxLiveDeletes = 2
+)
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
 type deleteBatch struct {
@@ -69,6 +75,22 @@ func (b *deleteBatch) waitForWrites(previous <-chan struct{}, shouldLinger bool)
 	}
 }
 
+func (q *deleteQueue) countWrites(batch *deleteBatch) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(batch.writes)
+}
+
+// admitDeletes waits for the turn of batch, which stays open meanwhile.
+func (c *Committer) admitDeletes(ctx context.Context, p *pipeline, batch *deleteBatch) (scheduler.Ticket, error) {
+	writeCount := 1
+	if p.deletes.countWrites(batch) > maxLiveDeletes {
+		writeCount = maxLiveWrites + 1
+	}
+	// The other requests of the batch must not depend on the first one's client.
+	return c.admit(context.WithoutCancel(ctx), p, writeCount)
+}
+
 // closeBatch returns the merged request of batch.
 func (q *deleteQueue) closeBatch(batch *deleteBatch) Request {
 	q.mutex.Lock()
@@ -84,8 +106,7 @@ func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Reque
 	batch, index, wait := p.deletes.add(request, time.Now())
 	if index == 0 {
 		wait()
-		// The other requests of the batch must not depend on this one's client.
-		ticket, err := c.admit(context.WithoutCancel(ctx), p, 1)
+		ticket, err := c.admitDeletes(ctx, p, batch)
 		merged := p.deletes.closeBatch(batch)
 		if batch.err = err; err == nil {
 			batch.result, batch.err = c.execute(p, merged, &ticket)
