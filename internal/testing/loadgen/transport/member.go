@@ -38,7 +38,9 @@ type Member struct {
 	scheme      string
 	descriptors *descriptorBudget
 	poolLimit   atomic.Int64 // The last one that the clients were given.
-	client      *fasthttp.HostClient
+	// poolLimitMutex keeps a client from retaining an older limit than poolLimit, which no later request would correct.
+	poolLimitMutex sync.Mutex
+	client         *fasthttp.HostClient
 	// waitingClient sends the reads with a minimum revision, and bulk requests. While a node is saturated they hold
 	// their connections for seconds, and would otherwise leave none for the requests that it can answer.
 	waitingClient *fasthttp.HostClient
@@ -79,6 +81,7 @@ func newMember(node cluster.Node, timeout time.Duration, descriptors *descriptor
 	}
 	m := &Member{Node: node, host: parsed.Host, scheme: parsed.Scheme, descriptors: descriptors}
 	m.client, m.waitingClient, m.healthClient = m.newHostClient(timeout), m.newHostClient(timeout), m.newHostClient(healthTimeout)
+	descriptors.pools = append(descriptors.pools, m.client, m.waitingClient)
 	m.connections.Store(newConnectionGroup())
 	return m, nil
 }
@@ -127,7 +130,10 @@ func (m *Member) updatePoolLimits() {
 	if m.Role == cluster.RoleHost {
 		maxConnections = max(maxConnections, maxBulkConnections/m.descriptors.shareCount)
 	}
+	m.descriptors.reclaimIdleConnections()
 	if limit := m.descriptors.getPoolLimit(maxConnections); m.poolLimit.Load() != int64(limit) {
+		m.poolLimitMutex.Lock()
+		defer m.poolLimitMutex.Unlock()
 		m.poolLimit.Store(int64(limit))
 		m.client.SetMaxConns(min(limit, maxConnectionsPerClient))
 		m.waitingClient.SetMaxConns(limit)

@@ -1,0 +1,49 @@
+package transport
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/cli/cluster"
+)
+
+// sendConcurrently returns once a new member has had requestCount requests in progress at the same time.
+func sendConcurrently(t *testing.T, descriptors *descriptorBudget, requestCount int) {
+	t.Helper()
+	var arrivals, requests sync.WaitGroup
+	arrivals.Add(requestCount)
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		arrivals.Done()
+		arrivals.Wait()
+	}))
+	t.Cleanup(server.Close)
+	member, err := newMember(cluster.Node{URL: server.URL}, time.Minute, descriptors)
+	if err != nil {
+		t.Fatal(err)
+	}
+	descriptors.reclaimedAt.Store(0) // reclaimInterval has passed.
+	if member.updatePoolLimits(); int(member.poolLimit.Load()) < 2*requestCount {
+		t.Fatalf("the pool's limit is %d, expected room for %d connections and as many unused descriptors", member.poolLimit.Load(), requestCount)
+	}
+	descriptors.reclaimedAt.Store(time.Now().Add(time.Hour).UnixNano())
+	for range requestCount {
+		requests.Go(func() {
+			exchange := Get("/")
+			defer exchange.Release()
+			if exchange.attempt(member); !exchange.OK() {
+				t.Error(exchange.Failure())
+			}
+		})
+	}
+	requests.Wait()
+}
+
+func TestIdleConnectionsOfPastStallsDoNotStarveOtherPools(t *testing.T) {
+	descriptors := newDescriptorBudget(testFileLimit)
+	for range 8 {
+		sendConcurrently(t, descriptors, testFileLimit/8)
+	}
+}
