@@ -3,6 +3,7 @@ package viewstate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -16,6 +17,8 @@ var (
 	// ErrUnavailable means that the partition cannot answer now: it has no leader, is being
 	// rebuilt, or no longer owns its slots. The caller retries with the current routing table.
 	ErrUnavailable = errors.New("partition is unavailable")
+	// ErrOverloaded is the ErrUnavailable of a partition that has too many fills. The caller repeats its call after a pause.
+	ErrOverloaded = fmt.Errorf("%w: it has too many fills", ErrUnavailable)
 	// ErrInvalidQuery means that a query is malformed or above a limit.
 	ErrInvalidQuery = errors.New("invalid query")
 	// ErrResponseTooLarge means that the results of a fill exceed the size limit of a response.

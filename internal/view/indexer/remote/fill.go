@@ -29,12 +29,14 @@ import (
 // twice its maxBytes, plus one for viewstate.WithEarliestState. That of a response is an HTTP status.
 
 const (
-	fillProtocol         = "mumble-fills"
+	fillProtocol = "mumble-fills"
+	// overloadErrorName is that of a refusal for too many fills. A member that cannot serve at all says PartitionUnavailable.
+	overloadErrorName    = "ServiceUnavailable"
 	fillFrameHeaderBytes = 4 + 8
 	// fillStreamBufferBytes lets one system call read the usual frame.
 	fillStreamBufferBytes = 16 << 10
-	// maxIdleFillStreams is above the number of a cache's concurrent batches.
-	maxIdleFillStreams = 16
+	// maxIdleFillStreams is above a cache's limit of calls in flight, so that no call has to connect again.
+	maxIdleFillStreams = 128
 	// A client closes a stream after fillStreamIdleTimeout. A server allows fillStreamTimeout for a whole exchange and the idle time before it.
 	fillStreamIdleTimeout = 5 * time.Second
 	fillStreamTimeout     = time.Minute
@@ -126,7 +128,9 @@ func (m Member) fill(ctx context.Context, request []byte, queries []viewstate.Qu
 			err = xrpc.NewError(int(status), refusal.Error, "%s", refusal.Message)
 		}
 	}
-	if err != nil {
+	if xrpc.HasErrorName(err, overloadErrorName) {
+		return viewstate.FillResponse{}, fmt.Errorf("%w: %s", viewstate.ErrOverloaded, err.Error())
+	} else if err != nil {
 		return viewstate.FillResponse{}, decodeError(err)
 	}
 	return wire.DecodeFillResponse(body, queries)

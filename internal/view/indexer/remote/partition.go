@@ -166,7 +166,7 @@ func (c *memberCalls[T]) awaitAnswer() (result T, err error) {
 				return result, c.ctx.Err()
 			}
 			c.members[finished.index].recordFailure(finished.err)
-			if failedCount++; !errors.Is(err, viewstate.ErrUnavailable) { // A member's own reason says more.
+			if failedCount++; !errors.Is(err, viewstate.ErrUnavailable) || errors.Is(finished.err, viewstate.ErrOverloaded) { // A member's own reason says more, and one that is overloaded may answer soon.
 				err = finished.err
 			}
 			c.startNext()

@@ -30,6 +30,11 @@ type feed struct {
 	// overdueTimer sets isOverdue once reconnectTimeout has passed without a batch.
 	overdueTimer *activetime.Timer
 	isOverdue    atomic.Bool
+	// storeCalls limits the fills of all lanes, except those of a straggler's memory, which must not wait behind them.
+	storeCalls, memoryCalls *callLimiter
+	// refusesAllCalls is set once the partition has done so for fillTimeout. overloadStarted then gets a value.
+	refusesAllCalls atomic.Bool
+	overloadStarted chan struct{}
 	// state is replaced by the goroutine that follows the feed, after the snapshot that has its position.
 	state atomic.Pointer[feedState]
 
@@ -55,6 +60,7 @@ type feedState struct {
 
 func newFeed(instance *instance, index int, partition viewstate.Partition) *feed {
 	f := &feed{instance: instance, index: index, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
+	f.storeCalls, f.memoryCalls, f.overloadStarted = newCallLimiter(), newCallLimiter(), make(chan struct{}, 1)
 	f.overdueTimer = activetime.NewTimer(func() { f.isOverdue.Store(true) })
 	f.state.Store(&feedState{updatedAt: time.Now(), replaced: make(chan struct{})})
 	return f

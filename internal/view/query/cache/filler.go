@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// promptCallers bounds the calls in flight of the prompt lane to each partition, and bulkWorkers the batches of the
-	// bulk lane. Misses that arrive while all are busy form the next one, so calls grow with the load.
+	// promptCallers bounds the calls of the prompt lane to each partition, including those that wait for its feed, and bulkWorkers the
+	// batches of the bulk lane. Misses that arrive while all are busy, or at the partition's callLimiter, form the next one, so calls grow with the load.
 	promptCallers, bulkWorkers = 8, 4
 	// Calls to many machines vary more in latency, so those are multiplied by the partition count, up to maxWorkerFactor.
 	// Their responses take memory, so each multiple needs cacheBytesPerWorkerFactor. See journal/decisions/fills-of-many-partitions.md.
@@ -192,12 +192,12 @@ func (l *lane) signalQueue() {
 func (f *filler) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() {
-		loader := f.newLaneLoader(ctx, f.workerFactor*promptCallers)
+		loader := f.newLaneLoader(ctx, f.workerFactor*promptCallers, false)
 		f.serveLane(ctx, &f.prompt, loader.startFlights)
 		loader.callers.Wait()
 	})
 	for range (f.workerFactor + 1) / 2 * bulkWorkers { // Their calls are long, and the indexers queue prompt ones behind them.
-		workers.Go(func() { f.serveLane(ctx, &f.bulk, f.newLaneLoader(ctx, 1).loadFlights) })
+		workers.Go(func() { f.serveLane(ctx, &f.bulk, f.newLaneLoader(ctx, 1, true).loadFlights) })
 	}
 	for range largeFillWorkers {
 		workers.Go(func() { f.runLargeWorker(ctx) })
@@ -205,8 +205,8 @@ func (f *filler) run(ctx context.Context) {
 	workers.Wait()
 }
 
-func (f *filler) newLaneLoader(ctx context.Context, maxCallers int) *loader {
-	loader := newLoader(f.instance, maxCallers)
+func (f *filler) newLaneLoader(ctx context.Context, maxCallers int, isBulk bool) *loader {
+	loader := newLoader(f.instance, maxCallers, isBulk)
 	loader.onAnswered = func(flights []*flight) {
 		f.instance.publishFlights(flights)
 		f.completeFlights(ctx, flights)
@@ -263,7 +263,7 @@ func (f *filler) isCached(queued *flight) bool {
 }
 
 func (f *filler) runLargeWorker(ctx context.Context) {
-	loader := newLoader(f.instance, 1)
+	loader := newLoader(f.instance, 1, true)
 	for {
 		select {
 		case large := <-f.largeQueue:

@@ -78,6 +78,7 @@ func (x *instance) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, feed := range x.feeds {
 		group.Go(func() error { return feed.follow(ctx) })
+		group.Go(func() error { return feed.runOverloadProbe(ctx) })
 		for range barrierWorkers {
 			group.Go(func() error { return feed.runBarrierWorker(ctx) })
 		}

@@ -44,6 +44,7 @@ type callQueue struct {
 	partitionIndex int
 	// allowsDeferral is that of the queries.
 	allowsDeferral bool
+	limiter        *callLimiter
 
 	mu      sync.Mutex
 	flights []*flight
@@ -62,6 +63,7 @@ type loader struct {
 	// storeQueues is parallel to instance.feeds, and so is memoryQueues, which only the queries of a straggler use.
 	storeQueues, memoryQueues []callQueue
 	maxCallers                int // Of each queue.
+	isBulk                    bool
 	callers                   sync.WaitGroup
 	// onAnswered, if set, takes over the flights that have all their results. Its calls are concurrent.
 	onAnswered func([]*flight)
@@ -69,10 +71,11 @@ type loader struct {
 	beforeFeedWait func()
 }
 
-func newLoader(instance *instance, maxCallers int) *loader {
-	l := &loader{planner: planner{instance: instance}, maxCallers: maxCallers}
+func newLoader(instance *instance, maxCallers int, isBulk bool) *loader {
+	l := &loader{planner: planner{instance: instance}, maxCallers: maxCallers, isBulk: isBulk}
 	l.storeQueues, l.memoryQueues = make([]callQueue, len(instance.feeds)), make([]callQueue, len(instance.feeds))
-	for index := range instance.feeds {
+	for index, feed := range instance.feeds {
+		l.storeQueues[index].limiter, l.memoryQueues[index].limiter = feed.storeCalls, feed.memoryCalls
 		l.storeQueues[index].partitionIndex = index
 		l.memoryQueues[index].partitionIndex, l.memoryQueues[index].allowsDeferral = index, true
 	}
@@ -98,7 +101,10 @@ func (l *loader) startFlights(ctx context.Context, flights []*flight) {
 			started.start = start
 			start.fillCount.Add(1)
 		}
-		if started.plan = l.planCell(started.cell); started.err != nil {
+		if started.plan = l.planCell(started.cell); started.err == nil {
+			started.err = x.checkOverload(&started.plan)
+		}
+		if started.err != nil {
 			failed = append(failed, started)
 			continue
 		}
@@ -155,11 +161,27 @@ func (l *loader) addCaller(ctx context.Context, queue *callQueue) {
 	queue.hasIdleCaller = true
 	l.callers.Go(func() {
 		growStack(0)
-		for flights, enqueueTime := l.takeFlights(ctx, queue, true); len(flights) > 0; flights, enqueueTime = l.takeFlights(ctx, queue, false) {
-			l.callPartition(ctx, queue, flights)
+		for hasFlights := true; hasFlights; hasFlights = queue.continueCaller() {
+			permit := queue.limiter.acquirePermit(ctx, l.isBulk) // The queue grows meanwhile.
+			flights, enqueueTime := l.takeFlights(ctx, queue)
+			l.callPartition(ctx, queue, permit, flights)
 			queue.delay.recordCall(enqueueTime, len(flights))
 		}
 	})
+}
+
+// continueCaller makes a caller that has finished a call the idle one, or returns false if it must exit.
+func (q *callQueue) continueCaller() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.flights) > 0 && !q.hasIdleCaller {
+		q.hasIdleCaller = true
+		return true
+	}
+	if q.callerCount--; q.callerCount == 0 {
+		q.delay.recordIdle()
+	}
+	return false
 }
 
 // growStack gives a new goroutine the stack of a call at once. Each doubling in the middle of a call would adjust all of its frames.
@@ -170,11 +192,11 @@ func growStack(index int) byte {
 	return frame[index]
 }
 
-// takeFlights returns as many flights as one call can load. The caller exits if there is none.
-func (l *loader) takeFlights(ctx context.Context, queue *callQueue, isNewCaller bool) (_ []*flight, enqueueTime clockTime) {
+// takeFlights returns as many flights as one call can load. Only the idle caller takes flights, so there is at least one.
+func (l *loader) takeFlights(ctx context.Context, queue *callQueue) (_ []*flight, enqueueTime clockTime) {
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
-	queue.hasIdleCaller = queue.hasIdleCaller && !isNewCaller
+	queue.hasIdleCaller = false
 	count, queryCount, rowCount := 0, 0, 0
 	for ; count < len(queue.flights); count++ {
 		queries := queue.flights[count].selectQueries(queue.partitionIndex)
@@ -189,16 +211,12 @@ func (l *loader) takeFlights(ctx context.Context, queue *callQueue, isNewCaller 
 	if queue.flights = queue.flights[count:]; len(queue.flights) == 0 {
 		queue.flights = nil
 	}
-	if count > 0 {
-		l.addCaller(ctx, queue)
-	} else if queue.callerCount--; queue.callerCount == 0 {
-		queue.delay.recordIdle()
-	}
+	l.addCaller(ctx, queue)
 	return taken, queue.enqueueTime
 }
 
-// callPartition loads the shares of flights. A partition that fails sets the error of those flights only that need it.
-func (l *loader) callPartition(ctx context.Context, queue *callQueue, flights []*flight) {
+// callPartition loads the shares of flights, and releases permit. A partition that fails sets the error of those flights only that need it.
+func (l *loader) callPartition(ctx context.Context, queue *callQueue, permit *callPermit, flights []*flight) {
 	queryCount := 0
 	for _, owner := range flights {
 		queryCount += len(owner.selectQueries(queue.partitionIndex))
@@ -214,10 +232,10 @@ func (l *loader) callPartition(ctx context.Context, queue *callQueue, flights []
 	if len(flights) > 1 {
 		fillCtx = viewstate.WithMaxFillBytes(ctx, int64(max(maxBatchBytes/len(l.storeQueues), minPartitionBatchBytes)))
 	}
-	results, state, err := l.executeFill(fillCtx, queue, queries)
+	results, state, err := l.executeFill(fillCtx, queue, permit, queries)
 	if errors.Is(err, viewstate.ErrResponseTooLarge) && len(flights) > 1 {
 		for part := range slices.Chunk(flights, (len(flights)+1)/2) {
-			l.callPartition(ctx, queue, part)
+			l.callPartition(ctx, queue, queue.limiter.acquirePermit(ctx, l.isBulk), part)
 		}
 		return
 	} else if err != nil {
@@ -238,7 +256,8 @@ func (l *loader) callPartition(ctx context.Context, queue *callQueue, flights []
 }
 
 // executeFill returns once the feed has reached the position of the response. The answer is nil after an error.
-func (l *loader) executeFill(ctx context.Context, queue *callQueue, queries []viewstate.Query) ([]viewstate.Result, *answer, error) {
+func (l *loader) executeFill(ctx context.Context, queue *callQueue, permit *callPermit, queries []viewstate.Query) ([]viewstate.Result, *answer, error) {
+	defer permit.release()
 	ctx, cancel := activetime.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	// No flight holds a later snapshot than start, so the log has every event after the response.
@@ -251,7 +270,8 @@ func (l *loader) executeFill(ctx context.Context, queue *callQueue, queries []vi
 		if start.version < before.startVersion {
 			minPosition = before.startPosition
 		}
-		response, err = feed.partition.Fill(viewstate.WithEarliestState(ctx), minPosition, queries)
+		response, err = feed.fillUntilAdmitted(viewstate.WithEarliestState(ctx), queue.limiter, minPosition, queries)
+		permit.release() // The wait for the feed costs the partition nothing.
 		answerTime = readClock()
 		metrics.callDuration.Observe(time.Duration(answerTime - startTime).Seconds())
 		if err == nil && len(response.Results) != len(queries) {
@@ -307,7 +327,7 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 		f.cell.loadResult(query, result)
 		f.isUnconfirmed = f.isUnconfirmed || result.IsUnconfirmed
 		f.mayBecomeUnconfirmed = f.mayBecomeUnconfirmed || result.MayBecomeUnconfirmed
-	} else if partial, isPartial := f.cell.(partialCell); isPartial && !errors.Is(result.Err, errSuperseded) && partial.omitResult(query) {
+	} else if partial, isPartial := f.cell.(partialCell); isPartial && !errors.Is(result.Err, errSuperseded) && !errors.Is(result.Err, viewstate.ErrOverloaded) && partial.omitResult(query) {
 		f.omissionCause = result.Err
 	} else {
 		f.err = result.Err

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers, restarts, preloadedCells prometheus.Counter
+	refusedCalls                                                                                                 prometheus.Counter
 	callDuration, feedWaitDuration                                                                               prometheus.Histogram
 	stragglers                                                                                                   prometheus.Gauge
 }
@@ -32,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		changes:          newCounter("changes", "Changes received from the feeds."),
 		waits:            newCounter("waits", "Times that a read waited for its misses."),
 		fillBatches:      newCounter("fill_batches", "Batches of misses sent to the indexers."),
+		refusedCalls:     newCounter("refused_calls", "Calls that an overloaded partition refused."),
 		filledCells:      newCounter("filled_cells", "Cells loaded from the indexers."),
 		preloadedCells:   newCounter("preloaded_cells", "Cells loaded for new posts, before a read missed them."),
 		restarts:         newCounter("restarts", "Times that a read started again at a later snapshot."),

@@ -67,7 +67,7 @@ func (p *preloader) preloadBatch(changes []viewstate.Change) {
 }
 
 func (p *preloader) run(ctx context.Context) error {
-	loader := newLoader(p.instance, 1)
+	loader := newLoader(p.instance, 1, false)
 	for {
 		select {
 		case <-p.queued:

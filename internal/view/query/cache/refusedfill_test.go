@@ -1,40 +1,126 @@
 package cache_test
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/cache"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
-// While one partition refuses fills, every read of a post makes the others count its likes again.
-func TestKnownIssueRefusedFillIsRepeatedAtEveryPartition(t *testing.T) {
-	var violation error
+// startWithRefusingPartition returns a post with one like, in a partition that refuses fills, and counts the fills of a healthy one.
+func startWithRefusingPartition(t *testing.T) (_ *cache.Cache, uri string, refusing *querytest.Partition, fillCount *atomic.Int64) {
+	network := querytest.NewNetwork(t, 3, bsky.Indexes())
+	liker := network.CreateAccount("liker")
+	uri = network.CreateAccount("author").FormatURI(bsky.PostCollection + "/first")
+	createLike(liker, uri)
+	cells := startCache(t, network, 2<<30)
+	synctest.Wait()
+	healthy := network.Partitions[0]
+	if healthy == liker.Partition {
+		healthy = network.Partitions[1]
+	}
+	fillCount = new(atomic.Int64)
+	healthy.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { fillCount.Add(1) }})
+	liker.Partition.RefusesFills.Store(true)
+	return cells, uri, liker.Partition, fillCount
+}
+
+func TestRefusedFillIsNotRepeatedAtEveryPartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 10
-		network := querytest.NewNetwork(t, 3, bsky.Indexes())
-		uri := network.CreateAccount("author").FormatURI(bsky.PostCollection + "/first")
-		cells := startCache(t, network, 2<<30)
-		synctest.Wait()
-		var fillCount atomic.Int64
-		network.Partitions[0].SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { fillCount.Add(1) }})
-		network.Partitions[1].RefusesFills.Store(true)
+		cells, uri, refusing, fillCount := startWithRefusingPartition(t)
 		for range readCount {
-			_ = cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) { // It fails with the partition.
-				reader.Post(&cache.Ref{Key: cache.HashString(uri)}, uri)
+			err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+				reader.PartialPost(&cache.Ref{Key: cache.HashString(uri)}, uri)
 			}, func() error { return nil }})
+			if !errors.Is(err, viewstate.ErrOverloaded) {
+				t.Errorf("error = %v, expected the refusal instead of a post without counts", err)
+			}
 			time.Sleep(time.Second)
 		}
-		if fillCount.Load() >= readCount {
-			violation = fmt.Errorf("a healthy partition got %d fills for %d reads of one post, expected one", fillCount.Load(), readCount)
+		if fillCount.Load() != 1 {
+			t.Errorf("a healthy partition got %d fills for %d reads of one post, expected one", fillCount.Load(), readCount)
+		}
+		refusing.RefusesFills.Store(false)
+		time.Sleep(time.Second)
+		if likeCount := readLikeCount(t, cells, uri); likeCount != 1 {
+			t.Errorf("likeCount = %d after the refusals ended, expected 1", likeCount)
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestReadsWaitThroughBriefRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cells, uri, refusing, fillCount := startWithRefusingPartition(t)
+		var reads sync.WaitGroup
+		for range 10 {
+			reads.Go(func() {
+				if likeCount := readLikeCount(t, cells, uri); likeCount != 1 {
+					t.Errorf("likeCount = %d, expected 1", likeCount)
+				}
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
+		refusing.RefusesFills.Store(false)
+		if reads.Wait(); fillCount.Load() != 1 {
+			t.Errorf("a healthy partition got %d fills, expected one", fillCount.Load())
+		}
+	})
+}
+
+// Each partition has one processor, and a call costs it as much as 200 queries. Small and large reads arrive together.
+func TestCallsInFlightToABusyPartitionAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, maxCallCount = 600, 12
+		network := querytest.NewNetwork(t, 8, bsky.Indexes())
+		var mu sync.Mutex
+		peakCallCount := 0
+		for _, partition := range network.Partitions {
+			var idleTime time.Time
+			callCount := 0
+			partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
+				mu.Lock()
+				idleTime = time.Now().Add(max(time.Until(idleTime), 0) + 20*time.Millisecond + time.Duration(len(queries))*100*time.Microsecond)
+				delay := time.Until(idleTime)
+				callCount++
+				peakCallCount = max(peakCallCount, callCount)
+				mu.Unlock()
+				time.Sleep(delay)
+				mu.Lock()
+				callCount--
+				mu.Unlock()
+			}})
+		}
+		cells := startCache(t, network, 2<<30)
+		synctest.Wait()
+		var reads sync.WaitGroup
+		for index := range readCount {
+			time.Sleep(4 * time.Millisecond)
+			handleCount := 1
+			if index%20 == 0 {
+				handleCount += cache.MaxPromptMisses
+			}
+			reads.Go(func() {
+				err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+					for number := range handleCount {
+						reader.ResolveHandle(fmt.Sprintf("user%d-%d.test", index, number))
+					}
+				}, func() error { return nil }})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if reads.Wait(); peakCallCount > maxCallCount {
+			t.Errorf("a partition had %d calls in flight, expected at most %d", peakCallCount, maxCallCount)
+		}
+	})
 }

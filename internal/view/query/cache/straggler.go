@@ -31,7 +31,8 @@ var errStraggler = errors.New("too many reads are waiting for it")
 // delayMeter estimates how long the next flight of a queue takes. Its atomic fields are for concurrent use, where a lost
 // update is harmless. The others belong to markStragglers.
 type delayMeter struct {
-	meanDuration atomic.Int64
+	// meanDuration weights each recent call by its flights, because small calls pass between the large ones. totalWeight is their sum.
+	meanDuration, totalWeight atomic.Int64
 	// flightCount includes those that are being loaded. flightLimit is zero unless it is limited.
 	flightCount, flightLimit atomic.Int64
 	// progressTime is when a call last ended, or the first began. It is zero while there is none.
@@ -49,10 +50,12 @@ func (m *delayMeter) recordStart() { m.progressTime.Store(int64(readClock())) }
 func (m *delayMeter) recordIdle() { m.progressTime.Store(0) }
 
 func (m *delayMeter) recordCall(start clockTime, flightCount int) {
-	const weightDivisor = 4
-	end := readClock()
+	const decayDivisor, weightPerFlight = 8, 64
+	end, weight := readClock(), int64(flightCount)*weightPerFlight
+	totalWeight := m.totalWeight.Load()*(decayDivisor-1)/decayDivisor + weight
+	m.totalWeight.Store(totalWeight)
 	m.flightCount.Add(-int64(flightCount))
-	m.meanDuration.Add((int64(end-start) - m.meanDuration.Load()) / weightDivisor)
+	m.meanDuration.Add((int64(end-start) - m.meanDuration.Load()) * weight / totalWeight)
 	m.progressTime.Store(int64(end))
 }
 

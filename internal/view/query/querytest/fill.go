@@ -13,7 +13,7 @@ import (
 // Fill implements viewstate.Partition.
 func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
 	if p.RefusesFills.Load() {
-		return viewstate.FillResponse{}, viewstate.ErrUnavailable
+		return viewstate.FillResponse{}, viewstate.ErrOverloaded
 	}
 	response, hook, err := p.readSnapshot(minPosition, queries, viewstate.PrefersEarliestState(ctx) && !p.RetainsNoStates.Load())
 	var recordBytes int64
