@@ -82,6 +82,9 @@ func (w *Words) Prefetch(index uint64, wordCount int) {
 	prefetch(uintptr(unsafe.Pointer(w.chunks[index>>chunkBits%maxChunks].Load()))+uintptr(index%ChunkWords*8), wordCount*8)
 }
 
+// PrefetchBytes starts loading data, and at least one cache line. It never faults.
+func PrefetchBytes(data []byte) { prefetch(uintptr(unsafe.Pointer(unsafe.SliceData(data))), len(data)) }
+
 // gatherBatchLength is the number of prefetched words that the first-level cache holds.
 const gatherBatchLength = 512
 

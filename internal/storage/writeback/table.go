@@ -7,16 +7,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"mumble.social/mumble/internal/storage/store"
 )
 
 // maxHeight makes the links of a bucket half a cache line. Each level has a quarter of the nodes of the one below.
 const maxHeight = 8
-
-// prefetchCount is the number of insertions whose buckets are loaded together.
-const prefetchCount = 32
 
 // table is an ordered set of row versions and range deletions, to which nothing is ever done but insertion. Each bucket
 // is a skip list. It is safe for concurrent use, except that concurrent insertions must concern different keys.
@@ -43,17 +39,24 @@ func newTable(layout bucketLayout) *table {
 	return &table{layout: layout, heads: make([]atomic.Uint32, bucketCount*maxHeight), occupied: make(bucketSet, bucketCount/64+1)}
 }
 
-// splice is the position of a new node: at each level, the link before it and that link's target.
+// splice is a position in a bucket: at each level, the links of the node before it, and the target of that level's link.
+// A target is never loaded before the one above it, so the targets do not descend from level to level.
 type splice struct {
-	links   [maxHeight]*atomic.Uint32
+	bucket  int
+	key     []byte // The position follows the newest version of this key. It is nil before the first search.
+	links   [maxHeight][]atomic.Uint32
 	targets [maxHeight]uint32
 }
 
 // search returns the last node of bucket that isBefore key and seq, and the next one. Each may be nil, as may position.
 func (t *table) search(bucket int, key []byte, seq uint32, position *splice) (previous, next node) {
-	links := t.heads[bucket*maxHeight:][:maxHeight]
+	return t.descend(t.heads[bucket*maxHeight:][:maxHeight], maxHeight-1, key, seq, position)
+}
+
+// descend is search from the links of a node that isBefore key and seq, in the levels up to topLevel.
+func (t *table) descend(links []atomic.Uint32, topLevel int, key []byte, seq uint32, position *splice) (previous, next node) {
 	var nextID uint32
-	for level := maxHeight - 1; level >= 0; level-- {
+	for level := topLevel; level >= 0; level-- {
 		for id := links[level].Load(); id != nextID; id = links[level].Load() {
 			if candidate := t.getNode(nodeID(id)); candidate != nil && candidate.isBefore(key, seq) {
 				previous, links = candidate, candidate.getLinks()
@@ -63,10 +66,30 @@ func (t *table) search(bucket int, key []byte, seq uint32, position *splice) (pr
 			}
 		}
 		if position != nil {
-			position.links[level], position.targets[level] = &links[level], nextID
+			position.links[level], position.targets[level] = links, nextID
 		}
 	}
 	return previous, next
+}
+
+// advance moves position to key and seq, and returns the next node. For a higher key of the same bucket, it searches only
+// the levels whose targets it passes. The result may skip nodes that were inserted after position was found.
+func (t *table) advance(position *splice, key []byte, seq uint32) (next node) {
+	if bucket := t.layout.findBucket(key); bucket != position.bucket || position.key == nil || bytes.Compare(position.key, key) >= 0 {
+		position.bucket = bucket
+		_, next = t.search(bucket, key, seq, position)
+		return next
+	}
+	passedCount := 0
+	for ; passedCount < maxHeight; passedCount++ {
+		if next = t.getNode(nodeID(position.targets[passedCount])); next == nil || !next.isBefore(key, seq) {
+			break
+		}
+	}
+	if passedCount > 0 {
+		_, next = t.descend(t.getNode(nodeID(position.targets[passedCount-1])).getLinks(), passedCount-1, key, seq, position)
+	}
+	return next
 }
 
 // findVersion returns the newest node of key up to seq, or nil.
@@ -102,37 +125,29 @@ func (t *table) findRange(key []byte, seq uint32) (newest *rangeDeletion) {
 func (t *table) insertWrites(batch *Batch, start int, firstSeq uint32) error {
 	nodes := t.acquireAllocator()
 	defer nodes.release()
+	var position splice
 	for index := start; index < len(batch.writes); index++ {
-		if (index-start)%prefetchCount == 0 {
-			t.prefetchBuckets(batch, index)
+		if (index-start)%PrefetchCount == 0 {
+			t.prefetchInsertions(batch, index)
 		}
 		kind, key, value := batch.getWrite(index)
 		if seq := firstSeq + uint32(index-start); kind == kindDeleteRange {
 			t.insertRange(rangeDeletion{bytes.Clone(key), bytes.Clone(value), seq})
-		} else if err := t.insertRow(nodes, kind, seq, key, value); err != nil {
+		} else if err := t.insertRow(nodes, &position, kind, seq, key, value); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// prefetchBuckets loads what the next insertions read first. These cache misses overlap, and those of a search do not.
-func (t *table) prefetchBuckets(batch *Batch, start int) {
-	var buckets [prefetchCount]int
-	var firstIDs [2 * prefetchCount]uint32
-	count := min(prefetchCount, len(batch.writes)-start)
+// prefetchInsertions loads what the insertions of the next writes of batch compare.
+func (t *table) prefetchInsertions(batch *Batch, start int) {
+	var keys [PrefetchCount][]byte
+	count := min(PrefetchCount, len(batch.writes)-start)
 	for index := range count {
-		_, key, _ := batch.getWrite(start + index)
-		buckets[index] = t.layout.findBucket(key)
+		_, keys[index], _ = batch.getWrite(start + index)
 	}
-	for index, bucket := range buckets[:count] {
-		firstIDs[2*index], firstIDs[2*index+1] = t.heads[bucket*maxHeight].Load(), t.heads[bucket*maxHeight+1].Load()
-	}
-	for _, id := range firstIDs[:2*count] {
-		if id != 0 {
-			(*atomic.Uint32)(unsafe.Pointer(&t.getNode(nodeID(id))[nodeHeaderBytes])).Load()
-		}
-	}
+	t.prefetchSearches(keys[:count])
 }
 
 func (t *table) insertRange(deletion rangeDeletion) {
@@ -141,11 +156,11 @@ func (t *table) insertRange(deletion rangeDeletion) {
 	t.ranges.Store(new(append(t.listRanges(), deletion)))
 }
 
-// insertRow adds a counter's delta to the table's previous version, so that a read needs one node of each table.
-func (t *table) insertRow(nodes *allocator, kind writeKind, seq uint32, key, value []byte) (err error) {
-	var position splice
-	bucket := t.layout.findBucket(key)
-	_, next := t.search(bucket, key, seq, &position)
+// insertRow adds a counter's delta to the table's previous version, so that a read needs one node of each table. position is
+// that of the batch's previous row. No concurrent insertion has this key, so advance does not skip a version of it.
+func (t *table) insertRow(nodes *allocator, position *splice, kind writeKind, seq uint32, key, value []byte) (err error) {
+	next := t.advance(position, key, seq)
+	bucket := position.bucket
 	if kind == kindMerge {
 		var sum resolution
 		if sum.delta, err = store.ParseCounter(value); err != nil {
@@ -168,12 +183,16 @@ func (t *table) insertRow(nodes *allocator, kind writeKind, seq uint32, key, val
 	id, added := nodes.newNode(kind, seq, height, key, value)
 	links := added.getLinks()
 	for level := 0; level < height; {
-		if links[level].Store(position.targets[level]); position.links[level].CompareAndSwap(position.targets[level], uint32(id)) {
+		if links[level].Store(position.targets[level]); position.links[level][level].CompareAndSwap(position.targets[level], uint32(id)) {
 			level++
 		} else {
-			t.search(bucket, key, seq, &position)
+			t.search(bucket, key, seq, position)
 		}
 	}
+	for level := height - 1; level >= 0; level-- {
+		position.links[level], position.targets[level] = links, links[level].Load()
+	}
+	position.key = added.getKey()
 	if !t.occupied.contains(bucket) {
 		t.occupied.add(bucket)
 	}
