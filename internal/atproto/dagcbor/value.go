@@ -47,12 +47,17 @@ func (v Value) Exists() bool { return len(v) > 0 }
 
 // Get returns the value of key in a map.
 func (v Value) Get(key string) Value {
-	for candidate, value := range v.Entries() {
-		if string(candidate) == key {
-			return value
-		}
-		if len(candidate) > len(key) {
+	if len(v) == 0 || v[0]&majorMask != majorMap {
+		return nil
+	}
+	reader := NewReader(v)
+	for range reader.ReadMapHeader() {
+		candidate := reader.readString(majorText)
+		if len(candidate) > len(key) { // Shorter keys are first.
 			break
+		}
+		if value := reader.SkipValue(); value == nil || string(candidate) == key {
+			return value
 		}
 	}
 	return nil
@@ -139,6 +144,18 @@ func (v Value) Link() cid.CID {
 // SkipValue returns the next value without validating more than its headers, or nil if they are malformed.
 func (r *Reader) SkipValue() Value {
 	start := r.offset
+	if rest := r.data[start:]; len(rest) > 1 { // Most values are short texts. After an error, rest is empty.
+		size := len(rest) + 1
+		if length := int(rest[0] - majorText); length < 24 {
+			size = 1 + length
+		} else if length == 24 && rest[1] >= 24 {
+			size = 2 + int(rest[1])
+		}
+		if size <= len(rest) {
+			r.offset += size
+			return rest[:size:size]
+		}
+	}
 	for pendingCount := 1; pendingCount > 0; pendingCount-- {
 		if r.offset == len(r.data) {
 			r.failType("a value")
