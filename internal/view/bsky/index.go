@@ -53,7 +53,7 @@ func Indexes() []viewstate.Index {
 		IndexBlocks:     {Name: "blocks", Collections: []string{BlockCollection}, Distinct: true, HasSubjectKeys: true, Extract: extractSubjectDID},
 		IndexAuthorFeed: {Name: "authorFeed", Collections: []string{PostCollection, RepostCollection}, Local: true, Uncounted: true, Extract: extractFeedItem},
 		IndexMediaFeed:  {Name: "mediaFeed", Version: 1, Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractMediaItem)},
-		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Extract: forPosts(extractAuthor)},
+		IndexPosts:      {Name: "posts", Collections: posts, Local: true, Uncounted: true, Unlisted: true, Extract: forPosts(extractAuthor)},
 		IndexLatest:     {Name: "latest", Collections: posts, Uncounted: true, Extract: forPosts(extractLatest)},
 
 		IndexNotifications: {Name: "notifications", Version: 1, Collections: []string{PostCollection, LikeCollection, RepostCollection, ProfileCollection}, Uncounted: true, Extract: extractRecipients},

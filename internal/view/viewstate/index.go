@@ -65,6 +65,9 @@ type Index struct {
 	Local bool
 	// Uncounted disables QueryCount for the index, which saves one stored row per entry.
 	Uncounted bool
+	// Unlisted modifies Uncounted to disable QueryList too, so that an entry has no stored row. QuerySourceCount,
+	// QuerySourceEntries and the change feed still have the entries. An index that ceases to be Unlisted needs a new Version.
+	Unlisted bool
 	// Text makes the keys terms, of which a record may have MaxTermsPerRecord, without values. They are
 	// in no change feed, and only QuerySearch reads them.
 	Text bool

@@ -47,6 +47,9 @@ type CatalogEntry struct {
 	Cursor      []byte     `json:"cursor,omitempty"`
 	// FeedOffset is the offset after which the member's feed has every change of a ready index.
 	FeedOffset int64 `json:"feedOffset,omitempty"`
+	// HasNoList means that the index has always been Unlisted in this store, so a removal needs no tombstone. A release
+	// that stores the list drops this field before it writes a row.
+	HasNoList bool `json:"hasNoList,omitempty"`
 }
 
 // Catalog describes the indexes in one member's store.
@@ -79,10 +82,11 @@ func (c *Catalog) reconcile(schema *Schema, memberURL string, initialState Index
 	}
 	c.Member = memberURL
 	for id, fingerprint := range schema.fingerprints {
-		if c.findIndex(fingerprint) != NoStoredID {
+		if stored := c.findIndex(fingerprint); stored != NoStoredID {
+			c.Entries[stored].HasNoList = c.Entries[stored].HasNoList && schema.indexes[id].Unlisted
 			continue
 		}
-		added := CatalogEntry{Name: schema.indexes[id].Name, Fingerprint: fingerprint, State: initialState, FeedOffset: pendingFeedOffset}
+		added := CatalogEntry{Name: schema.indexes[id].Name, Fingerprint: fingerprint, State: initialState, FeedOffset: pendingFeedOffset, HasNoList: schema.indexes[id].Unlisted}
 		switch unused := slices.IndexFunc(c.Entries, func(entry CatalogEntry) bool { return entry.State == IndexUnused }); {
 		case unused >= 0:
 			c.Entries[unused] = added

@@ -23,13 +23,26 @@ type iteratorReader struct {
 	expectsRows    bool                // Nearly every Get finds its key, so the filters of the last level are of no use.
 }
 
-func (r *iteratorReader) Get(key []byte) (value []byte, _ io.Closer, err error) {
-	if r.points == nil {
-		if r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: !r.expectsRows}); err != nil {
-			return nil, nil, err
-		}
+func (r *iteratorReader) Get(key []byte) ([]byte, io.Closer, error) {
+	iterator, err := r.getPointIterator()
+	if err != nil {
+		return nil, nil, err
 	}
-	return r.points.Get(key)
+	return iterator.Get(key)
+}
+
+// PrefetchKeys implements writeback.KeyPrefetcher. The next Get reports an error.
+func (r *iteratorReader) PrefetchKeys(keys [][]byte) {
+	if iterator, err := r.getPointIterator(); err == nil {
+		iterator.PrefetchKeys(keys)
+	}
+}
+
+func (r *iteratorReader) getPointIterator() (_ *writeback.Iterator, err error) {
+	if r.points == nil {
+		r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: !r.expectsRows})
+	}
+	return r.points, err
 }
 
 // getRangeIterator returns an iterator with bounds and no visited rows, which is valid until the next call.

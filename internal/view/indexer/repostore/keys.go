@@ -29,6 +29,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -98,6 +99,23 @@ func hashListKey(key string) listHash {
 	var buffer [128]byte
 	digest := sha256.Sum256(append(buffer[:0], key...))
 	return listHash(digest[:])
+}
+
+// listHashCache has the latest results of hashListKey. Several indexes have the author as their key, others have a
+// constant, and the records of one commit share both.
+type listHashCache struct {
+	keys      [4]string
+	hashes    [4]listHash
+	missCount uint
+}
+
+func (c *listHashCache) hashKey(key string) listHash {
+	if index := slices.Index(c.keys[:], key); index >= 0 && key != "" {
+		return c.hashes[index]
+	}
+	index := c.missCount % uint(len(c.keys))
+	c.keys[index], c.hashes[index], c.missCount = key, hashListKey(key), c.missCount+1
+	return c.hashes[index]
 }
 
 // appendListKey appends the key of a list's length, which is also the prefix of its entries. The hash

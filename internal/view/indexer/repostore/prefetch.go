@@ -1,7 +1,9 @@
 package repostore
 
 import (
+	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -9,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/storage/writeback"
+	"mumble.social/mumble/internal/view/indexer/compact"
 )
 
 // Reading the records that a batch replaces or deletes is most of the work of a purge. The leader
@@ -22,6 +25,8 @@ const (
 	// A batch in which less than one write in minReplacingDivisor needs a read leaves the reads to its writers.
 	minReplacingDivisor = 8
 	versionSlotBytes    = 8
+	// maxPooledScratchBytes keeps a commit of large records from holding their memory.
+	maxPooledScratchBytes = 1 << 20
 )
 
 // replacedRecord is what a write needs to know about the record that its path had.
@@ -80,7 +85,22 @@ type Prefetcher struct {
 	versions *recordVersions
 	// commandCount was read before reader was first used.
 	commandCount int64
+	scratch      *prefetchScratch
 }
+
+// prefetchScratch is the memory for one group of reads.
+type prefetchScratch struct {
+	writes    []*Write
+	keys      [][]byte
+	keyBuffer []byte
+	// rows has the stored values, and rowEnds the end of each. No stored value is empty, so an empty one is absent.
+	rows    []byte
+	rowEnds []int
+	value   []byte
+	entries []extractedEntry
+}
+
+var prefetchScratchPool = sync.Pool{New: func() any { return new(prefetchScratch) }}
 
 // NewPrefetcher takes the store to which the machine's commands are committed. The result must be closed.
 func (m *Machine) NewPrefetcher(db writeback.Reader) *Prefetcher {
@@ -97,19 +117,97 @@ func (m *Machine) newPrefetcher(reader store.Getter) *Prefetcher {
 }
 
 // Close releases the state of the store that p has read.
-func (p *Prefetcher) Close() error { return p.iterator.Close() }
+func (p *Prefetcher) Close() error {
+	if p.scratch != nil && cap(p.scratch.rows)+cap(p.scratch.value) <= maxPooledScratchBytes {
+		prefetchScratchPool.Put(p.scratch)
+	}
+	p.scratch = nil
+	return p.iterator.Close()
+}
 
 // Prefetch attaches to each write the record that it replaces. It is fastest for writes in path order.
-func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) (err error) {
+func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) error {
 	results := make([]prefetchedRecord, countUnread(writes))
-	for index := range writes {
-		if write := &writes[index]; write.needsRead() {
-			result := &results[0]
-			if result.replacedRecord, err = p.schema.loadReplacedRecord(p.reader, did, write.path); err != nil {
+	if len(results) > 0 && p.scratch == nil {
+		p.scratch = prefetchScratchPool.Get().(*prefetchScratch)
+	}
+	for len(results) > 0 {
+		writes = p.scratch.selectGroup(did, writes)
+		group := p.scratch.writes
+		err := p.readRows()
+		if err == nil {
+			err = p.extractRows(did, results[:len(group)])
+		}
+		if results = results[len(group):]; err != nil {
+			return err
+		}
+		clear(group)
+	}
+	return nil
+}
+
+// selectGroup takes the next writes that need a read, encodes their keys, and returns the writes after them.
+func (s *prefetchScratch) selectGroup(did ids.DID, writes []Write) (rest []Write) {
+	var prefixBuffer [keyCapacity]byte
+	prefix := compact.AppendDID(append(prefixBuffer[:0], tableRecord), did)
+	s.writes, s.keys, s.keyBuffer = s.writes[:0], s.keys[:0], s.keyBuffer[:0]
+	for ; len(writes) > 0 && len(s.writes) < writeback.PrefetchCount; writes = writes[1:] {
+		if write, start := &writes[0], len(s.keyBuffer); write.needsRead() {
+			s.keyBuffer = compact.AppendPath(append(s.keyBuffer, prefix...), write.path)
+			s.writes, s.keys = append(s.writes, write), append(s.keys, s.keyBuffer[start:])
+		}
+	}
+	return writes
+}
+
+// readRows copies the rows of the group. Reading all of them before parsing any keeps the code of each step in the processor's cache.
+func (p *Prefetcher) readRows() error {
+	s := p.scratch
+	s.rows, s.rowEnds = s.rows[:0], s.rowEnds[:0]
+	if prefetcher, isPrefetcher := p.reader.(writeback.KeyPrefetcher); isPrefetcher && len(s.keys) > 1 {
+		prefetcher.PrefetchKeys(s.keys)
+	}
+	for _, key := range s.keys {
+		if _, err := store.View(p.reader, key, func(value []byte) error { s.rows = append(s.rows, value...); return nil }); err != nil {
+			return err
+		}
+		s.rowEnds = append(s.rowEnds, len(s.rows))
+	}
+	return nil
+}
+
+// extractRows attaches results to the writes of the group. Their entries share one allocation.
+func (p *Prefetcher) extractRows(did ids.DID, results []prefetchedRecord) error {
+	s := p.scratch
+	var entryEnds [writeback.PrefetchCount]int
+	var collection string
+	var indexes []*indexSchema
+	rowStart := 0
+	s.entries = s.entries[:0]
+	for index, write := range s.writes {
+		result, value := &results[index], s.rows[rowStart:s.rowEnds[index]]
+		if rowStart = s.rowEnds[index]; len(value) > 0 {
+			row, err := decodeRecordRow(write.path, value)
+			if err != nil {
 				return err
 			}
-			result.versions, result.commandCount, write.prefetched, results = p.versions, p.commandCount, result, results[1:]
+			record, err := row.unpackInto(s.value, did, write.path)
+			if err != nil {
+				return err
+			}
+			if record.Collection() != collection {
+				collection, indexes = record.Collection(), p.schema.byCollection[record.Collection()]
+			}
+			s.value, s.entries = record.Value, p.schema.appendEntries(s.entries, indexes, &record, false)
+			result.replacedRecord = replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime}
 		}
+		entryEnds[index] = len(s.entries)
+	}
+	entries, entryStart := slices.Clone(s.entries), 0
+	for index, write := range s.writes {
+		result := &results[index]
+		result.entries, entryStart = entries[entryStart:entryEnds[index]:entryEnds[index]], entryEnds[index]
+		result.versions, result.commandCount, write.prefetched = p.versions, p.commandCount, result
 	}
 	return nil
 }
@@ -147,7 +245,8 @@ func (m *Machine) prefetchRemaining(tx Transaction, updates []Update) error {
 		prefetchers[index] = m.newPrefetcher(tx.NewBranch())
 	}
 	var startedCount atomic.Int64
-	return m.options.Workers.Run(len(prefetchers), func(worker int) error {
+	return m.options.Workers.Run(len(prefetchers), func(worker int) (err error) {
+		defer func() { err = errors.Join(err, prefetchers[worker].Close()) }()
 		for index := startedCount.Add(1) - 1; index < int64(len(tasks)); index = startedCount.Add(1) - 1 {
 			if err := prefetchers[worker].Prefetch(tasks[index].did, tasks[index].writes); err != nil {
 				return err

@@ -154,6 +154,9 @@ func (r *Reader) validateQuery(query *viewstate.Query) error {
 	if index.Text != (query.Kind == viewstate.QuerySearch) {
 		return fmt.Errorf("index %q does not support kind=%d", index.Name, query.Kind)
 	}
+	if query.Kind == viewstate.QueryList && index.Unlisted {
+		return fmt.Errorf("index %q has no lists", index.Name)
+	}
 	if query.Kind == viewstate.QueryCount && index.Uncounted {
 		return fmt.Errorf("index %q has no counts", index.Name)
 	}

@@ -52,8 +52,12 @@ func decodeRecordRow(path string, value []byte) (recordRow, error) {
 }
 
 func (row recordRow) unpackValue(did ids.DID, path string) ([]byte, error) {
+	return row.appendValue(nil, did, path)
+}
+
+func (row recordRow) appendValue(dst []byte, did ids.DID, path string) ([]byte, error) {
 	const usualGrowthBytes = 192
-	value, err := compact.UnpackRecord(make([]byte, 0, len(row.packed)+usualGrowthBytes), row.packed, compact.GetPathTime(path))
+	value, err := compact.UnpackRecord(slices.Grow(dst, len(row.packed)+usualGrowthBytes), row.packed, compact.GetPathTime(path))
 	if err != nil {
 		return nil, fmt.Errorf("stored record %s/%s: %w", did, path, err)
 	}
@@ -61,7 +65,12 @@ func (row recordRow) unpackValue(did ids.DID, path string) ([]byte, error) {
 }
 
 func (row recordRow) unpack(did ids.DID, path string) (viewstate.Record, error) {
-	value, err := row.unpackValue(did, path)
+	return row.unpackInto(nil, did, path)
+}
+
+// unpackInto returns a record whose Value is in buffer, if that is large enough.
+func (row recordRow) unpackInto(buffer []byte, did ids.DID, path string) (viewstate.Record, error) {
+	value, err := row.appendValue(buffer[:0], did, path)
 	if err != nil {
 		return viewstate.Record{}, err
 	}

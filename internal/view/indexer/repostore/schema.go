@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -66,6 +67,9 @@ func newIndexSchema(id viewstate.IndexID, definition viewstate.Index) (*indexSch
 	if definition.Name == "" || definition.Extract == nil || count == 0 || count > maxIndexCollections {
 		return nil, fmt.Errorf("an index needs a Name, an Extract function and 1 to %d Collections", maxIndexCollections)
 	}
+	if definition.Unlisted && !definition.Uncounted {
+		return nil, errors.New("an Unlisted index must be Uncounted")
+	}
 	index := &indexSchema{Index: definition, id: id}
 	for _, collection := range definition.Collections {
 		if _, err := syntax.ParseNSID(collection); err != nil {
@@ -78,7 +82,8 @@ func newIndexSchema(id viewstate.IndexID, definition viewstate.Index) (*indexSch
 	return index, nil
 }
 
-// formatDefinition describes everything but the name on which the rows of the index depend.
+// formatDefinition describes everything but the name on which the rows of the index depend. It omits Unlisted, so
+// that a release which still stores the list shares the index; see CatalogEntry.HasNoList.
 func (index *indexSchema) formatDefinition() string {
 	definition := fmt.Sprintf("%d %q %t %t%s", index.Version, index.pathPrefixes, index.Distinct, index.Uncounted, index.Digest)
 	if index.Text {
@@ -195,30 +200,32 @@ func (s *Schema) extractEntries(record viewstate.Record) []extractedEntry {
 
 // extractRemovedEntries is extractEntries for entries that will only be removed, which need no terms.
 func (s *Schema) extractRemovedEntries(record viewstate.Record) []extractedEntry {
-	return s.extract(s.byCollection[record.Collection()], record, false)
+	return s.appendEntries(nil, s.byCollection[record.Collection()], &record, false)
 }
 
 // extractFrom returns the entries of record in indexes.
 func (s *Schema) extractFrom(indexes []*indexSchema, record viewstate.Record) []extractedEntry {
-	return s.extract(indexes, record, true)
+	return s.appendEntries(nil, indexes, &record, true)
 }
 
-func (s *Schema) extract(indexes []*indexSchema, record viewstate.Record, needsTerms bool) []extractedEntry {
+// appendEntries appends the entries of record in indexes, which do not alias its Value.
+func (s *Schema) appendEntries(dst []extractedEntry, indexes []*indexSchema, record *viewstate.Record, needsTerms bool) []extractedEntry {
 	if len(indexes) == 0 || record.IsTakenDown {
-		return nil
+		return dst
 	}
 	collector := collectorPool.Get().(*entryCollector)
-	defer collectorPool.Put(collector)
 	collector.entries = collector.entries[:0]
 	collector.memo, record.Memo = viewstate.Memo{}, &collector.memo
 	for _, index := range indexes {
 		if index.Text && !needsTerms {
-			collector.entries = append(collector.entries, extractedEntry{index: index, version: hashRecordVersion(&record)})
+			collector.entries = append(collector.entries, extractedEntry{index: index, version: hashRecordVersion(record)})
 		} else {
-			s.collectEntries(collector, index, &record)
+			s.collectEntries(collector, index, record)
 		}
 	}
-	return append([]extractedEntry(nil), collector.entries...)
+	dst, record.Memo = append(dst, collector.entries...), nil
+	collectorPool.Put(collector)
+	return dst
 }
 
 // collectEntries adds no entry if Extract panics. Anyone can publish such a record, and replaying
@@ -248,14 +255,13 @@ func (s *Schema) collectEntries(collector *entryCollector, index *indexSchema, r
 }
 
 type entryCollector struct {
-	entries  []extractedEntry
-	terms    termCollector
-	memo     viewstate.Memo
-	lastKey  string // Consecutive indexes often have the author as their key.
-	lastList listHash
-	index    *indexSchema
-	start    int                            // entries[start:] belong to index.
-	emit     func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
+	entries []extractedEntry
+	terms   termCollector
+	memo    viewstate.Memo
+	lists   listHashCache
+	index   *indexSchema
+	start   int                            // entries[start:] belong to index.
+	emit    func(key string, value []byte) // The method add, which would otherwise be allocated for each record.
 }
 
 var collectorPool = sync.Pool{New: func() any {
@@ -276,8 +282,5 @@ func (c *entryCollector) add(key string, value []byte) {
 	if slices.ContainsFunc(own, func(entry extractedEntry) bool { return entry.key == key }) {
 		return
 	}
-	if key != c.lastKey || key == "" {
-		c.lastKey, c.lastList = key, hashListKey(key)
-	}
-	c.entries = append(c.entries, extractedEntry{index: c.index, key: key, list: c.lastList, value: append([]byte(nil), value...)})
+	c.entries = append(c.entries, extractedEntry{index: c.index, key: key, list: c.lists.hashKey(key), value: append([]byte(nil), value...)})
 }

@@ -304,8 +304,10 @@ func (w *repoWriter) replaceEntries(previous *viewstate.Record, removed []extrac
 // setListed inserts an entry into its list, or removes it, and adjusts both of its counts.
 func (w *repoWriter) setListed(record *viewstate.Record, extracted *extractedEntry, isListed bool) {
 	index, storedID, entry := extracted.index, w.storedIDs[extracted.index.id], extracted.toEntry(record)
-	w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], storedID, extracted.list), entry.Position, w.account.alias)
-	w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
+	if !index.Unlisted || !isListed && !w.catalog.Entries[storedID].HasNoList {
+		w.keyBuffer = index.appendPosition(appendListKey(w.keyBuffer[:0], storedID, extracted.list), entry.Position, w.account.alias)
+		w.lists.add(listChange{key: w.keyBuffer, value: entry.Value, isListed: isListed, isCounted: !index.Uncounted})
+	}
 	w.account.adjustEntryCount(storedID, isListed)
 	w.countErasedEntry()
 	if w.isPublished {

@@ -77,7 +77,9 @@ func routeChange(change *viewstate.Change, indexes []viewstate.Index, visit func
 
 func routeEntry(event event, source Key, definition *viewstate.Index, visit func(Key, event)) {
 	index, subject := event.entry.Index, HashString(event.entry.Key)
-	visit(subject.derive(roleList, index), event)
+	if !definition.Unlisted {
+		visit(subject.derive(roleList, index), event)
+	}
 	visit(source.derive(roleSourceCount, index), event)
 	if !definition.Uncounted {
 		visit(subject.derive(roleCount, index), event)

@@ -87,7 +87,8 @@ func (p *Partition) validateQuery(query viewstate.Query) error {
 	}
 	definition := p.indexes[query.Index]
 	isMisrouted := query.DID != "" && !p.slots.Contains(query.DID.Slot())
-	isUnsupported := (query.Kind == viewstate.QueryCount && definition.Uncounted) || (query.Kind == viewstate.QueryLookup && !definition.Distinct)
+	isUnsupported := (query.Kind == viewstate.QueryCount && definition.Uncounted) || (query.Kind == viewstate.QueryList && definition.Unlisted) ||
+		(query.Kind == viewstate.QueryLookup && !definition.Distinct)
 	if isMisrouted || isUnsupported || query.Limit > viewstate.MaxQueryLimit || query.Kind == viewstate.QueryAccounts {
 		return fmt.Errorf("%w: %+v", viewstate.ErrInvalidQuery, query)
 	}
