@@ -206,11 +206,8 @@ func (v *verifier) Deliver(now time.Time) {
 // in progress. Pipeline.deliver sends an input back if its key turns out to be another.
 func (v *verifier) Verify(permit *scheduler.Ticket) error {
 	g := v.pipeline
-	wallTime, recordCost := g.env.WallClock(), output.StoredRecordCost
+	wallTime := g.env.WallClock()
 	preparer, isPreparer := g.env.Sink.(repostate.OpsPreparer)
-	if isPreparer {
-		recordCost = output.PreparedRecordCost
-	}
 	for i := range v.tasks {
 		task := &v.tasks[i]
 		in, result := task.input, &task.input.Verification
@@ -236,7 +233,7 @@ func (v *verifier) Verify(permit *scheduler.Ticket) error {
 		task := &v.tasks[i]
 		if result := &task.input.Verification; result.Commit != nil && task.hasKey && result.Key != task.key {
 			if v.signatures.Add(result, task.key); g.env.Role.StoresRecords() && task.input.IsBulk {
-				permit.Charge(time.Duration(1+len(result.Commit.Ops)) * recordCost)
+				permit.Charge(output.EstimateStorageCost(result.Commit.Ops, isPreparer))
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/env"
@@ -270,3 +271,22 @@ const StoredRecordCost = 40 * time.Microsecond
 
 // PreparedRecordCost is what remains of StoredRecordCost after repostate.OpsPreparer.
 const PreparedRecordCost = 25 * time.Microsecond
+
+// PreparedDeleteCost replaces PreparedRecordCost for a delete, which stores no value and no terms. See journal/decisions/view-delete-cost.md.
+const PreparedDeleteCost = 10 * time.Microsecond
+
+// EstimateStorageCost returns the processor time that a view needs for a commit after it has verified it, and perhaps prepared its ops.
+func EstimateStorageCost(ops []repo.Op, isPrepared bool) time.Duration {
+	if !isPrepared {
+		return time.Duration(1+len(ops)) * StoredRecordCost
+	}
+	cost := PreparedRecordCost
+	for index := range ops {
+		if ops[index].Action == repo.ActionDelete {
+			cost += PreparedDeleteCost
+		} else {
+			cost += PreparedRecordCost
+		}
+	}
+	return cost
+}
