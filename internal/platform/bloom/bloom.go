@@ -12,10 +12,15 @@ type Filter []atomic.Uint64
 // New returns an empty filter.
 func New(sizeBytes int64) Filter { return make(Filter, max(1, sizeBytes/8)) }
 
-// selectBits uses the high bits of hash for the word, and the low ones for the mask.
 func (f Filter) selectBits(hash uint64) (word *atomic.Uint64, mask uint64) {
-	index, _ := bits.Mul64(hash, uint64(len(f)))
-	return &f[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+	index, mask := SelectBits(hash, uint64(len(f)))
+	return &f[index], mask
+}
+
+// SelectBits uses the high bits of hash for the index of a word, and the low ones for the mask. Nodes exchange filters, so it must not change.
+func SelectBits(hash, wordCount uint64) (index, mask uint64) {
+	index, _ = bits.Mul64(hash, wordCount)
+	return index, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
 // Add inserts hash.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -14,6 +15,19 @@ import (
 
 // feedBatchBytes is the size at which a batch of the change feed ends.
 const feedBatchBytes = 256 << 10
+
+// A batch costs a query node a packet, its acknowledgment and a snapshot, whatever its size. A partition with a small share of the slots
+// therefore merges the changes of a short time, so that the node gets about briefBatchesPerSecond from all partitions together.
+const (
+	briefBatchesPerSecond = 2500
+	maxBriefBatchInterval = 8 * time.Millisecond
+)
+
+// computeBriefBatchInterval returns zero for a partition that has all slots.
+func computeBriefBatchInterval(slots ids.SlotRange) time.Duration {
+	otherPartitionCount := ids.SlotCount/(slots.Last-slots.First+1) - 1
+	return min(time.Duration(otherPartitionCount)*time.Second/briefBatchesPerSecond, maxBriefBatchInterval)
+}
 
 // Follow implements viewstate.Partition. Its changes include entries of an index that is being built,
 // which no result of Fill precedes.
@@ -48,10 +62,22 @@ func (r *feedReader) deliverBatches(ctx context.Context, deliver func(remote.Fee
 		if err := deliver(batch); err != nil {
 			return err
 		}
+		if len(events) > 0 && r.minBatchInterval > 0 && !isFullBatch(events) {
+			time.Sleep(time.Until(batch.BuildTime.Add(r.minBatchInterval)))
+		}
 		if events, err = r.waitForEvents(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// isFullBatch reports whether the reader may be behind, so that a pause would limit its throughput.
+func isFullBatch(events []eventlog.Event) bool {
+	sizeBytes := 0
+	for index := range events {
+		sizeBytes += len(events[index].Payload)
+	}
+	return sizeBytes >= feedBatchBytes/8
 }
 
 // feedReader is the state of one call of Follow.
@@ -64,6 +90,8 @@ type feedReader struct {
 	watermark    int64
 	pending      *progress
 	openTime     time.Time
+	// minBatchInterval is the pause after a small batch of events.
+	minBatchInterval time.Duration
 	// advanceTime is when the feed last had events.
 	advanceTime time.Time
 	// storedIDs are those of the reader's indexes. The feed ends if they change.

@@ -82,6 +82,6 @@ func (s *server) newFeedHeadsHandler() xrpc.HandlerFunc {
 		if own := s.schema.Fingerprints(); min(len(own), len(fingerprints)) <= index || own[index] != fingerprints[index] {
 			return s.newUnavailableError("lacks the caller's index of author feeds")
 		}
-		return remote.ServeFeedHeads(w, r, s.Indexer, s.node.Stopping)
+		return remote.ServeChunks(w, r, s.node.Stopping, s.ReadFeedHeads)
 	}
 }

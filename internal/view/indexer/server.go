@@ -76,6 +76,7 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.ListLabelTakedownsNSID, onLeader(serveProcedure(x.ListLabelTakedowns)))
 	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
 	router.Query(remote.ReadFeedHeadsNSID, s.authenticate(convertErrors(s.newFeedHeadsHandler())))
+	router.Query(remote.ReadListFilterNSID, s.authenticate(convertErrors(s.newListFilterHandler())))
 	router.Query(remote.ExportNSID, s.authenticate(s.serveExport))
 	router.Procedure(remote.GetHeadsNSID, s.authenticate(convertErrors(serveProcedure(x.GetHeads))))
 	router.Procedure(remote.GetCommitBlocksNSID, s.authenticate(convertErrors(serveProcedure(x.GetCommitBlocks))))
@@ -212,6 +213,9 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	controller := http.NewResponseController(w)
 	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
 	reader.ignoresWithheldKeys = r.URL.Query().Get(remote.WithheldKeysParam) != "true"
+	if isBrief {
+		reader.minBatchInterval = computeBriefBatchInterval(s.config.Slots)
+	}
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {

@@ -55,12 +55,16 @@ func TestResponsesMatchModel(t *testing.T) {
 	for seed, scenario := range []struct {
 		partitionCount int
 		cacheBytes     int64
-	}{{1, 0}, {3, 0}, {1, 400 << 10}, {4, 400 << 10}} {
+		hasListFilters bool
+	}{{1, 0, false}, {3, 0, false}, {1, 400 << 10, false}, {4, 400 << 10, false}, {5, 400 << 10, true}} {
 		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) {
 			t.Parallel()
 			network, client := startNode(t, scenario.partitionCount, scenario.cacheBytes)
 			delayFills(network)
 			network.Partitions[0].RetainsNoStates.Store(scenario.partitionCount > 1)
+			for _, partition := range network.Partitions {
+				partition.SendsListFilter.Store(scenario.hasListFilters)
+			}
 			m := &model{random: rand.New(rand.NewPCG(uint64(seed), 1))}
 			for index := range 12 {
 				m.accounts = append(m.accounts, network.CreateAccount("user"+strconv.Itoa(index)))

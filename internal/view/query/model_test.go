@@ -210,10 +210,15 @@ func (m *model) listPagedReplies(viewer *querytest.Account, post *modelRecord, l
 }
 
 // describePost returns what describePostView must return for a visible post.
+// isWithheld reports whether a part of a response that shows the record at uri is omitted, without a placeholder.
+func (m *model) isWithheld(uri string) bool {
+	return slices.ContainsFunc(m.accounts, func(a *querytest.Account) bool { return a.Withheld && strings.HasPrefix(uri, a.FormatURI("")) })
+}
+
 func (m *model) describePost(viewer *querytest.Account, post *modelRecord) string {
 	author := post.author
 	quotedURI := post.subject
-	if slices.ContainsFunc(m.accounts, func(a *querytest.Account) bool { return a.Withheld && strings.HasPrefix(quotedURI, a.FormatURI("")) }) {
+	if m.isWithheld(quotedURI) {
 		quotedURI = ""
 	}
 	isQuoteVisible := post.subject != "" && m.isVisibleBeside(viewer, post.subject, author)
@@ -249,8 +254,11 @@ func (m *model) describeFeed(viewer *querytest.Account, isAuthor func(*querytest
 			continue
 		}
 		if post := m.findVisiblePost(viewer, postURI); post != nil && m.canSee(viewer, record.author) {
-			isParentVisible := m.isVisibleBeside(viewer, post.parent, post.author)
-			items = append(items, fmt.Sprintln(m.describePost(viewer, post), repostURI, post.parent, isParentVisible))
+			parentURI, isParentVisible := post.parent, m.isVisibleBeside(viewer, post.parent, post.author)
+			if m.isWithheld(parentURI) {
+				parentURI = ""
+			}
+			items = append(items, fmt.Sprintln(m.describePost(viewer, post), repostURI, parentURI, isParentVisible))
 		}
 	}
 	return items

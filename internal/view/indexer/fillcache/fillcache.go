@@ -59,6 +59,12 @@ func New(events *eventlog.Log, capacityBytes int64) *Cache {
 // Close releases the results.
 func (c *Cache) Close() { c.results.Reset() }
 
+// GetListFilter returns the filter of lists. If it isComplete, it has those of every state from firstOffset through position, whose layout is given.
+func (c *Cache) GetListFilter(ctx context.Context, position viewstate.FeedPosition, layout *repostore.Layout) (_ repostore.ListFilter, firstOffset int64, isComplete bool, _ error) {
+	covered, err := c.versions.advance(ctx, position, layout)
+	return c.versions.keys, covered.keysFirst, covered.hasAllKeys, err
+}
+
 // Request is one fill.
 type Request struct {
 	Queries []viewstate.Query

@@ -30,18 +30,20 @@ const (
 	feedHeadsIdleTimeout = 5 * feedHeadsHeartbeat
 )
 
-// ReadFeedHeads implements feedhead.Source. It asks one member at a time, until one has sent a chunk.
+// ReadFeedHeads implements feedhead.Source.
 func (p *Partition) ReadFeedHeads(ctx context.Context, minPosition viewstate.FeedPosition, visit func(chunk []byte) error) (position viewstate.FeedPosition, err error) {
 	coverage := p.coverage.Load()
 	if slices.Contains(coverage.missing, bsky.IndexAuthorFeed) {
 		return position, p.schema.NewUnreadyError(bsky.IndexAuthorFeed)
 	}
-	if minPosition.FeedID == coverage.start.FeedID {
-		minPosition.Offset = max(minPosition.Offset, coverage.start.Offset)
-	}
+	return p.readChunks(ctx, xrpc.Request{NSID: ReadFeedHeadsNSID, Params: formatFollowParams(coverage.raisePosition(minPosition), false)}, visit)
+}
+
+// readChunks asks one member at a time, until one has sent a chunk.
+func (p *Partition) readChunks(ctx context.Context, request xrpc.Request, visit func(chunk []byte) error) (position viewstate.FeedPosition, err error) {
 	for _, member := range p.rankMembers(false) {
 		hasVisited := false
-		position, err = member.readFeedHeads(ctx, minPosition, func(chunk []byte) error {
+		position, err = member.readChunks(ctx, request, func(chunk []byte) error {
 			hasVisited = true
 			return visit(chunk)
 		})
@@ -52,13 +54,13 @@ func (p *Partition) ReadFeedHeads(ctx context.Context, minPosition viewstate.Fee
 	return position, p.newUnavailableError(err)
 }
 
-func (m Member) readFeedHeads(ctx context.Context, minPosition viewstate.FeedPosition, visit func(chunk []byte) error) (position viewstate.FeedPosition, err error) {
+func (m Member) readChunks(ctx context.Context, request xrpc.Request, visit func(chunk []byte) error) (position viewstate.FeedPosition, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := activetime.NewTimer(func() { cancel(errFeedIdle) })
 	timer.Reset(feedHeadsIdleTimeout)
 	defer timer.Stop()
-	response, err := m.client.Send(ctx, xrpc.Request{NSID: ReadFeedHeadsNSID, Params: formatFollowParams(minPosition, false)})
+	response, err := m.client.Send(ctx, request)
 	if err != nil {
 		return position, replaceCancellation(ctx, decodeError(err))
 	}
@@ -73,7 +75,7 @@ func (m Member) readFeedHeads(ctx context.Context, minPosition viewstate.FeedPos
 			return position, err
 		}
 		if length > maxFeedHeadsChunkBytes {
-			return position, fmt.Errorf("a chunk of feed heads has %d bytes, more than %d", length, maxFeedHeadsChunkBytes)
+			return position, fmt.Errorf("a chunk of %s has %d bytes, more than %d", request.NSID, length, maxFeedHeadsChunkBytes)
 		}
 		chunk := make([]byte, length)
 		if _, err := io.ReadFull(response.Body, chunk); err != nil {
@@ -88,8 +90,11 @@ func (m Member) readFeedHeads(ctx context.Context, minPosition viewstate.FeedPos
 	}
 }
 
-// ServeFeedHeads answers a request of ReadFeedHeadsNSID, until stopping is closed. An error after the first byte aborts the response.
-func ServeFeedHeads(w http.ResponseWriter, r *http.Request, source feedhead.Source, stopping <-chan struct{}) error {
+// ReadChunksFunc has the form of feedhead.Source.ReadFeedHeads.
+type ReadChunksFunc func(ctx context.Context, minPosition viewstate.FeedPosition, visit func(chunk []byte) error) (viewstate.FeedPosition, error)
+
+// ServeChunks answers a request of ReadFeedHeadsNSID or ReadListFilterNSID, until stopping is closed. An error after the first byte aborts the response.
+func ServeChunks(w http.ResponseWriter, r *http.Request, stopping <-chan struct{}, readChunks ReadChunksFunc) error {
 	minPosition, err := ParseFollowParams(r.URL.Query())
 	if err != nil {
 		return err
@@ -100,7 +105,7 @@ func ServeFeedHeads(w http.ResponseWriter, r *http.Request, source feedhead.Sour
 	chunks := make(chan []byte)
 	go func() {
 		defer close(chunks)
-		position, err = source.ReadFeedHeads(ctx, minPosition, func(chunk []byte) error {
+		position, err = readChunks(ctx, minPosition, func(chunk []byte) error {
 			chunks <- chunk
 			return ctx.Err()
 		})

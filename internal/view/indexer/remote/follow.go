@@ -27,6 +27,14 @@ type feedCoverage struct {
 	start   viewstate.FeedPosition
 }
 
+// raisePosition returns the first position from minPosition on after which the feed has the changes of all indexes but the missing ones.
+func (c *feedCoverage) raisePosition(minPosition viewstate.FeedPosition) viewstate.FeedPosition {
+	if minPosition.FeedID == c.start.FeedID {
+		minPosition.Offset = max(minPosition.Offset, c.start.Offset)
+	}
+	return minPosition
+}
+
 // Follow implements viewstate.Partition. It resumes on another member at the same offset, and
 // returns once every member has failed without delivering a batch. Its changes lack the entries of
 // an index that no member has built.

@@ -178,9 +178,7 @@ func (c *memberCalls[T]) awaitAnswer() (result T, err error) {
 // Fill implements viewstate.Partition.
 func (p *Partition) Fill(ctx context.Context, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
 	coverage := p.coverage.Load()
-	if minPosition.FeedID == coverage.start.FeedID {
-		minPosition.Offset = max(minPosition.Offset, coverage.start.Offset)
-	}
+	minPosition = coverage.raisePosition(minPosition)
 	return p.schema.FillReadyQueries(queries, coverage.missing, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
 		return p.fillFromMembers(ctx, minPosition, queries)
 	})

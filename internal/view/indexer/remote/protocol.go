@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/sync/reposync"
 	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/listfilter"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -140,6 +141,7 @@ var partitionErrors = []struct {
 	{viewstate.ErrInvalidQuery, "InvalidQuery", http.StatusBadRequest},
 	{viewstate.ErrResponseTooLarge, "ResponseTooLarge", http.StatusBadRequest},
 	{viewstate.ErrUnavailable, "PartitionUnavailable", http.StatusServiceUnavailable},
+	{listfilter.ErrSaturated, "FilterSaturated", http.StatusConflict},
 	{repostore.ErrRejected, "CommandRejected", http.StatusConflict},
 }
 

@@ -2,12 +2,12 @@ package repostore
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/storage/writeback"
+	"mumble.social/mumble/internal/view/listfilter"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -26,9 +26,13 @@ func (f ListFilter) Add(index StoredID, key string) {
 	f.keys.addHash(hashFilteredList(hashListKey(key), index))
 }
 
-// hashFilteredList varies only the low bits with index, so that all lists of a key share one word of the filter.
 func hashFilteredList(list listHash, index StoredID) uint64 {
-	return binary.BigEndian.Uint64(list[:])&^math.MaxUint32 | (binary.BigEndian.Uint64(list[8:])*(2*uint64(index)+1))>>32
+	return listfilter.HashList(listfilter.KeyHash(list), uint8(index))
+}
+
+// Encode is listfilter.Encode of the filter.
+func (f ListFilter) Encode(storedIDs []uint8, maxBytes int64, visit func(chunk []byte) error) error {
+	return listfilter.Encode(f.keys.hashes, storedIDs, maxBytes, visit)
 }
 
 // AddStored adds the stored lists of whole buckets, from firstBucket on, until it has read minEntryCount

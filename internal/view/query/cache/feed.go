@@ -35,6 +35,7 @@ type feed struct {
 	// refusesAllCalls is set once the partition has done so for fillTimeout. overloadStarted then gets a value.
 	refusesAllCalls atomic.Bool
 	overloadStarted chan struct{}
+	filter          filterState
 	// state is replaced by the goroutine that follows the feed, after the snapshot that has its position.
 	state atomic.Pointer[feedState]
 
@@ -61,6 +62,7 @@ type feedState struct {
 func newFeed(instance *instance, index int, partition viewstate.Partition) *feed {
 	f := &feed{instance: instance, index: index, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
 	f.storeCalls, f.memoryCalls, f.overloadStarted = newCallLimiter(), newCallLimiter(), make(chan struct{}, 1)
+	f.filter.reloadDue = make(chan struct{}, 1)
 	f.overdueTimer = activetime.NewTimer(func() { f.isOverdue.Store(true) })
 	f.state.Store(&feedState{updatedAt: time.Now(), replaced: make(chan struct{})})
 	return f
@@ -123,6 +125,7 @@ func (f *feed) reset() {
 	clear(f.indexOffsets[:])
 	f.applied = feedSnapshot{startVersion: x.latest.Load().version + 1}
 	x.feedIndex.Reset(f.index)
+	f.discardFilter()
 	x.publishSnapshot(nil)
 	f.publishState(feedState{feedSnapshot: f.applied, updatedAt: time.Now()})
 	x.writeMu.Unlock()

@@ -79,6 +79,7 @@ func (x *instance) run(ctx context.Context) error {
 	for _, feed := range x.feeds {
 		group.Go(func() error { return feed.follow(ctx) })
 		group.Go(func() error { return feed.runOverloadProbe(ctx) })
+		group.Go(func() error { return feed.keepFilterLoaded(ctx) })
 		for range barrierWorkers {
 			group.Go(func() error { return feed.runBarrierWorker(ctx) })
 		}
@@ -130,6 +131,7 @@ func (x *instance) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		routeChange(&batch.Changes[index], x.cache.config.Indexes, routeEvent)
 	}
 	x.applyRoutedEvents()
+	feed.addToFilter(batch.Changes)
 	x.feedIndex.Apply(feed.index, &batch, version, store.pins.getOldest())
 	if feed.applied.position.IsZero() {
 		feed.applied.startVersion, feed.startPosition = version, batch.Position

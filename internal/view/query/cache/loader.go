@@ -94,27 +94,35 @@ func (l *loader) startFlights(ctx context.Context, flights []*flight) {
 	x.cache.metrics.fillBatches.Inc()
 	start := holdSnapshot(&x.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
 	defer start.fillCount.Add(-1)
-	var failed []*flight
-	byPartition := make([][]*flight, len(x.feeds))
+	var finished []*flight
+	byPartition, filters, askedCount, skippedCount := make([][]*flight, len(x.feeds)), x.listUsableFilters(start), 0, 0
 	for _, started := range flights {
 		if started.start == nil {
 			started.start = start
 			start.fillCount.Add(1)
 		}
-		if started.plan = l.planCell(started.cell); started.err == nil {
-			started.err = x.checkOverload(&started.plan)
-		}
-		if started.err != nil {
-			failed = append(failed, started)
+		if started.plan = l.planCell(started.cell); started.err != nil {
+			finished = append(finished, started)
 			continue
 		}
 		first, end := started.getPartitionRange(len(x.feeds))
-		started.pendingCount, started.shares = end-first, make([]share, end-first)
+		started.shares = make([]share, end-first)
+		answerCount := x.answerFromFilters(started, filters)
+		started.pendingCount, skippedCount = end-first-answerCount, skippedCount+answerCount
+		if started.err = x.checkOverload(started); started.err != nil || started.pendingCount == 0 {
+			finished = append(finished, started)
+			continue
+		}
+		askedCount += started.pendingCount
 		for index := first; index < end; index++ {
-			byPartition[index] = append(byPartition[index], started)
+			if started.shares[index-first].answer == nil {
+				byPartition[index] = append(byPartition[index], started)
+			}
 		}
 	}
-	l.reportAnswered(failed)
+	x.cache.metrics.askedPartitions.Add(float64(askedCount))
+	x.cache.metrics.skippedPartitions.Add(float64(skippedCount))
+	l.reportAnswered(finished)
 	l.markStragglers()
 	for index, queued := range byPartition {
 		if l.storeQueues[index].delay.isStraggler.Load() {

@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	changes, waits, fillBatches, filledCells, failedCells, evictions, resets, barriers, restarts, preloadedCells prometheus.Counter
-	refusedCalls                                                                                                 prometheus.Counter
+	refusedCalls, askedPartitions, skippedPartitions                                                             prometheus.Counter
 	callDuration, feedWaitDuration                                                                               prometheus.Histogram
 	stragglers                                                                                                   prometheus.Gauge
 }
@@ -24,22 +24,26 @@ func newMetrics(registerer prometheus.Registerer, cache *Cache) metrics {
 		func() float64 { return float64(cache.UsedBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_feed_index_bytes", Help: "Memory of the newest feed items of all accounts, in addition to the cache."},
 		func() float64 { return float64(cache.current.Load().feedIndex.CountBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_list_filter_bytes", Help: "Memory of the partitions' filters of lists, in addition to the cache."},
+		func() float64 { return float64(cache.current.Load().countFilterBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "query_identity_age_seconds", Help: "Age of the oldest partition's last identity barrier."},
 		func() float64 { return cache.IdentityAge().Seconds() })
 	return metrics{
-		stragglers:       factory.NewGauge(prometheus.GaugeOpts{Name: "query_cache_slow_partitions", Help: "Partitions whose fills were much slower than the median, at the last batch."}),
-		callDuration:     newDuration("fill_call", "Time until a partition answered a fill."),
-		feedWaitDuration: newDuration("fill_feed_wait", "Further time until the feed reached the position of that answer."),
-		changes:          newCounter("changes", "Changes received from the feeds."),
-		waits:            newCounter("waits", "Times that a read waited for its misses."),
-		fillBatches:      newCounter("fill_batches", "Batches of misses sent to the indexers."),
-		refusedCalls:     newCounter("refused_calls", "Calls that an overloaded partition refused."),
-		filledCells:      newCounter("filled_cells", "Cells loaded from the indexers."),
-		preloadedCells:   newCounter("preloaded_cells", "Cells loaded for new posts, before a read missed them."),
-		restarts:         newCounter("restarts", "Times that a read started again at a later snapshot."),
-		failedCells:      newCounter("failed_cells", "Cells that could not be loaded."),
-		evictions:        newCounter("evictions", "Cells evicted."),
-		resets:           newCounter("resets", "Times that the cells of one partition, or all cells, were discarded."),
-		barriers:         newCounter("barriers", "Identity barriers requested from the indexers."),
+		stragglers:        factory.NewGauge(prometheus.GaugeOpts{Name: "query_cache_slow_partitions", Help: "Partitions whose fills were much slower than the median, at the last batch."}),
+		callDuration:      newDuration("fill_call", "Time until a partition answered a fill."),
+		feedWaitDuration:  newDuration("fill_feed_wait", "Further time until the feed reached the position of that answer."),
+		changes:           newCounter("changes", "Changes received from the feeds."),
+		waits:             newCounter("waits", "Times that a read waited for its misses."),
+		fillBatches:       newCounter("fill_batches", "Batches of misses sent to the indexers."),
+		askedPartitions:   newCounter("asked_partitions", "Times that a partition was asked for a cell."),
+		skippedPartitions: newCounter("skipped_partitions", "Times that its filter of lists answered instead."),
+		refusedCalls:      newCounter("refused_calls", "Calls that an overloaded partition refused."),
+		filledCells:       newCounter("filled_cells", "Cells loaded from the indexers."),
+		preloadedCells:    newCounter("preloaded_cells", "Cells loaded for new posts, before a read missed them."),
+		restarts:          newCounter("restarts", "Times that a read started again at a later snapshot."),
+		failedCells:       newCounter("failed_cells", "Cells that could not be loaded."),
+		evictions:         newCounter("evictions", "Cells evicted."),
+		resets:            newCounter("resets", "Times that the cells of one partition, or all cells, were discarded."),
+		barriers:          newCounter("barriers", "Identity barriers requested from the indexers."),
 	}
 }

@@ -67,11 +67,11 @@ func (f *feed) runOverloadProbe(ctx context.Context) error {
 	}
 }
 
-// checkOverload fails a plan that needs a partition that refusesAllCalls, before any other partition works for it.
-func (x *instance) checkOverload(planned *plan) error {
-	first, end := planned.getPartitionRange(len(x.feeds))
-	for _, feed := range x.feeds[first:end] {
-		if feed.refusesAllCalls.Load() {
+// checkOverload fails a flight that needs a partition that refusesAllCalls, before any other partition works for it.
+func (x *instance) checkOverload(started *flight) error {
+	first, end := started.getPartitionRange(len(x.feeds))
+	for index, feed := range x.feeds[first:end] {
+		if started.shares[index].answer == nil && feed.refusesAllCalls.Load() {
 			return feed.wrapError(viewstate.ErrOverloaded)
 		}
 	}

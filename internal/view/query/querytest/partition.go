@@ -30,6 +30,8 @@ type Write struct {
 type Hooks struct {
 	// AfterFill runs between reading a fill's snapshot and returning it.
 	AfterFill func(queries []viewstate.Query)
+	// AfterListFilter runs between building a filter of lists and sending it.
+	AfterListFilter func()
 	// BeforeBarrier can apply the identity changes that a barrier discovers, or fail it.
 	BeforeBarrier func() error
 }
@@ -53,6 +55,8 @@ type Partition struct {
 	WithheldKeys atomic.Pointer[viewstate.KeySet]
 	// RefusesFills fails every fill while the feed continues, as an overloaded indexer does.
 	RefusesFills atomic.Bool
+	// SendsListFilter lets a query node skip the partition for lists that it does not have.
+	SendsListFilter atomic.Bool
 	// RetainsNoStates makes every fill use the current state, as an indexer of an earlier release does.
 	RetainsNoStates atomic.Bool
 

@@ -1,0 +1,1 @@
+# Each partition's filter of lists in every query node
