@@ -22,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
@@ -114,6 +115,7 @@ func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	config := Config{Role: repostate.RoleView, Replica: &identity.Replica{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
 	config.NamedViews, config.KnownHosts, config.Selection = s.config.NamedViews, s.config.KnownHosts, s.config.Selection
 	node.FS, config.RetainsSpool = failWrites(s.filesystem, s.hasFullDisk.Load), !s.isReplicated
+	node.Disk = diskspace.NewGuard(node.FS, node.DataDir, node.Logger)
 	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})
 	if err != nil {
 		s.t.Fatal(err)

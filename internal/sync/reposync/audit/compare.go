@@ -287,6 +287,9 @@ func (u *Audit) observeListing(listing *peer.Host, entry *repotable.Entry, head 
 	if !listing.IsStandard || !head.Active { // The cursor passes this head, so the host must answer the check that it causes.
 		entry.NamedView.Host = nil
 	}
+	if head.Active && head.Rev > entry.Head.Rev && entry.StoresRecords() && (!entry.IsRepairRequired() || entry.ListedRev != 0) {
+		entry.ListedRev = max(entry.ListedRev, head.Rev)
+	}
 	observe := entry.ObserveListing
 	if h := u.Peers.ByURL[entry.GetHostURL()]; h == listing && h.IsStandard && !h.MayHaveExtensions { // An export lacks the lost revisions.
 		observe = entry.ObserveStandardListing

@@ -56,11 +56,12 @@ func (d *LossDetector) newMissingCommit(did ids.DID, rev ids.TID, commit cid.CID
 // classifyDelivery collects what is known about a commit of h for delivery.Classify.
 func (d *LossDetector) classifyDelivery(h *peer.Host, missing *missingCommit, now time.Time) delivery.State {
 	var streams [3]delivery.Stream // Enough for most views.
+	awaitedSince := syncutil.SelectLatest(missing.CreatedAt, h.Audit.ResumedAt)
 	observation := delivery.Observation{
 		Commit: missing.Commit, Streams: streams[:0], ResumedAt: h.Audit.ResumedAt, OverdueAt: h.Audit.OverdueAt,
 		IsRefused:    h.Source == nil && (h.Policy.Banned || missing.CreatedAt.Before(h.UnbannedAt)),
 		IsInPipeline: d.isInPipeline(missing, now), IsSuspended: d.peers.IsSuspended(now),
-		IsExpired: d.peers.Deadline.HasExpired(syncutil.SelectLatest(missing.CreatedAt, h.Audit.ResumedAt)),
+		IsExpired: d.peers.Deadline.HasExpired(awaitedSince), IsExpiredUnslowed: d.peers.UnslowedDeadline.HasExpired(awaitedSince),
 	}
 	if entry := d.repos.Entries[missing.did]; entry != nil {
 		observation.IsDeferred = d.backlog.HasCommit(entry, missing.rev, missing.cid, now)

@@ -6,6 +6,7 @@ package backlog
 import (
 	"context"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -62,12 +63,14 @@ type sourceBacklog struct {
 	residentBytes int             // Of the deferred frames that are in memory.
 	overflow      []overflowFrame // Those that its reader has yet to write to the spool.
 
-	spoolMutex sync.Mutex // Keeps concurrent writers from each creating a file. It is taken before the engine's mutex.
-	spoolFile  *spoolFile // The one that takes its next frames, or nil.
+	spoolMutex  sync.Mutex // Keeps concurrent writers from each creating a file. It is taken before the engine's mutex.
+	spoolFile   *spoolFile // The one that takes its next frames, or nil.
+	spoolFullAt time.Time  // When one of its frames last found no room in the spool.
 
 	// These are for a relay only.
 	livePrefetcher, bulkPrefetcher *prefetcher
 	backlogCopier                  *copier
+	endangeredSeq                  int64 // The frames up to here will be trimmed, and find no room in the spool.
 	prefetch                       prefetchState
 }
 
@@ -144,9 +147,12 @@ func (d *Backlog) addFrame(src *sourceBacklog, entry *repotable.Entry, frame def
 	if frame.data == nil {
 		frame.token.Reduce(d.env.Memory, deferredOverheadBytes)
 	}
+	if frame.highestRev = frame.rev; pending.frames.Len() > 0 {
+		frame.highestRev = max(frame.rev, pending.frames.All()[pending.frames.Len()-1].highestRev)
+	}
 	pending.frames.Push(frame)
 	hasRestoredFrames := state.findQueue(d.restored.Source) != nil
-	startsBacklog := frame.isReference() && (frame.isBulk() || pending.frames.All()[0].isBulk()) || src.Health.HasExtensions && hasRestoredFrames
+	startsBacklog := frame.isReference() || src.Health.HasExtensions && hasRestoredFrames
 	if pending.isBacklog = pending.isBacklog || startsBacklog; pending.isBacklog {
 		src.backlogCopier.addFrame(backlogFrame{entry, pending, pending.removedCount + pending.frames.Len() - 1, frame.seq})
 	}

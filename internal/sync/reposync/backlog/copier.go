@@ -33,7 +33,7 @@ var errSpoolUnavailable = errors.New("the spool is full or has failed")
 type copier struct {
 	*Backlog
 	source *sourceBacklog
-	// frames has, in the relay's order, those that are bulk or arrived behind a bulk one. Some have left their queues.
+	// frames has, in the relay's order, those that were announced or arrived behind such a one. Some have left their queues.
 	frames syncutil.Queue[backlogFrame]
 	// postponed has the expiring ones whose request has failed, or that another request was about to supply.
 	postponed    []backlogFrame
@@ -142,6 +142,7 @@ func (c *copier) run(ctx context.Context) error {
 		}
 		c.env.WithLock(func() {
 			c.expiringSeq = expiringSeq
+			c.updateEndangeredSeq(time.Now())
 			c.startRequests(time.Now())
 		})
 	}
@@ -158,9 +159,24 @@ func (c *copier) skipToBacklog(now time.Time) bool {
 	return c.frames.Len()+len(c.postponed) > 0 && (c.restored.deferredCount > 0 || now.Sub(c.source.Cursor.Spans.Front().OpenedAt) >= delivery.FreshnessTarget)
 }
 
+// updateEndangeredSeq gives priority to the expiring frames while the spool takes no more, so that a backlog is lost only
+// if it is about as long as the relay's retention. In the fair order, the oldest frames can be the last.
+func (c *copier) updateEndangeredSeq(now time.Time) {
+	var seq int64
+	if c.spool.isUnavailable(c.source, now) {
+		seq = c.expiringSeq
+	}
+	if seq != c.source.endangeredSeq {
+		c.source.endangeredSeq = seq
+		for entry := range c.byEntry {
+			c.scheduleRepo(entry)
+		}
+	}
+}
+
 // canRequest reports whether a request may start. They go one at a time after repeated failures, and on a full link.
 func (c *copier) canRequest(now time.Time) bool {
-	if now.Sub(c.failedAt) < CopyRetryDelay || now.Sub(c.spool.failedAt) < peer.UnhealthyPeriod {
+	if now.Sub(c.failedAt) < CopyRetryDelay || now.Sub(c.source.spoolFullAt) < CopyRetryDelay || now.Sub(c.spool.failedAt) < peer.UnhealthyPeriod {
 		return false
 	}
 	return c.requestCount == 0 || c.requestCount < maxCopyRequests && c.failedAt.IsZero() && !c.source.MayHaveFullLink(now)

@@ -47,24 +47,32 @@ func (l *referenceList) checkEnvelope(index int, frame []byte) error {
 	return nil
 }
 
-// getFrames takes stream.FrameRequest.OmitsProof.
-func (l *referenceList) getFrames(ctx context.Context, client *http.Client, relayURL string, omitsProof []bool) ([][]byte, error) {
+// getFrames takes stream.FrameRequest.OmitsProof. A frame that the relay no longer has is nil if mayBeTrimmed allows that.
+func (l *referenceList) getFrames(ctx context.Context, client *http.Client, relayURL string, omitsProof, mayBeTrimmed []bool) ([][]byte, error) {
 	ctx, cancel := activetime.WithTimeout(ctx, hostclient.StallTimeout)
 	defer cancel()
-	frames, err := stream.GetFrames(ctx, client, relayURL, stream.FrameRequest{Seqs: l.listSeqs(), OmitsProof: omitsProof}, l.sizes)
-	for index, frame := range frames {
-		if err := l.checkEnvelope(index, frame); err != nil {
-			return nil, err
+	frames := make([][]byte, len(l.sizes))
+	err := stream.VisitFrames(ctx, client, relayURL, stream.FrameRequest{Seqs: l.listSeqs(), OmitsProof: omitsProof}, l.sizes, func(index int, result stream.FrameResult) error {
+		switch frames[index] = result.Frame; {
+		case result.Frame != nil:
+			return l.checkEnvelope(index, result.Frame)
+		case mayBeTrimmed[index]:
+			return nil
+		default:
+			return fmt.Errorf("%w: it has 0 bytes, not %d", stream.ErrFrameNotServed, l.sizes[index])
 		}
-	}
+	})
 	return frames, err
 }
 
-// fetchedFrame has either a frame with its proof, or the result of checking one against its repository's tree.
+// fetchedFrame has either a frame with its proof, or the result of checking one against its repository's tree, unless it is trimmed.
 type fetchedFrame struct {
-	data    []byte
-	checked *verify.Result
+	data      []byte
+	checked   *verify.Result
+	isTrimmed bool
 }
+
+func (f *fetchedFrame) needsProof() bool { return f.data == nil && f.checked == nil && !f.isTrimmed }
 
 // fetchFrames returns one element for each reference of request, unless it fails. The engine's mutex is not held.
 func (p *prefetcher) fetchFrames(ctx context.Context, client *http.Client, request *prefetchRequest) ([]fetchedFrame, error) {
@@ -75,7 +83,7 @@ func (p *prefetcher) fetchFrames(ctx context.Context, client *http.Client, reque
 		}
 	}
 	frames, err := p.watchRequest(ctx, request, func(ctx context.Context) ([][]byte, error) {
-		return request.getFrames(ctx, client, p.source.URL, omitsProof)
+		return request.getFrames(ctx, client, p.source.URL, omitsProof, request.mayBeTrimmed)
 	})
 	if err != nil {
 		return nil, err
@@ -86,22 +94,24 @@ func (p *prefetcher) fetchFrames(ctx context.Context, client *http.Client, reque
 		return nil, err
 	}
 	var unproven referenceList
+	var mayBeTrimmed []bool
 	for index, frame := range fetched {
-		if frame.data == nil && frame.checked == nil {
+		if frame.needsProof() {
 			unproven.addReference(request.references[index], request.sizes[index])
+			mayBeTrimmed = append(mayBeTrimmed, request.mayBeTrimmed[index])
 		}
 	}
 	if len(unproven.references) == 0 {
 		return fetched, nil
 	}
 	if frames, err = p.watchRequest(ctx, request, func(ctx context.Context) ([][]byte, error) {
-		return unproven.getFrames(ctx, client, p.source.URL, nil)
+		return unproven.getFrames(ctx, client, p.source.URL, nil, mayBeTrimmed)
 	}); err != nil {
 		return nil, err
 	}
 	for index := range fetched {
-		if frame := &fetched[index]; frame.data == nil && frame.checked == nil {
-			frame.data, frames = frames[0], frames[1:]
+		if frame := &fetched[index]; frame.needsProof() {
+			frame.data, frame.isTrimmed, frames = frames[0], frames[0] == nil, frames[1:]
 		}
 	}
 	return fetched, nil
@@ -112,8 +122,8 @@ func (p *prefetcher) checkFrames(ctx context.Context, request *prefetchRequest, 
 	fetched := make([]fetchedFrame, len(frames))
 	for index, frame := range frames {
 		lease := request.leases[index]
-		if len(frame) == request.sizes[index] {
-			if fetched[index].data = frame; lease != nil {
+		if frame == nil || len(frame) == request.sizes[index] {
+			if fetched[index] = (fetchedFrame{data: frame, isTrimmed: frame == nil}); lease != nil {
 				lease.Stop()
 			}
 			continue

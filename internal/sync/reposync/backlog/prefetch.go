@@ -10,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/hostclient"
@@ -102,9 +103,11 @@ type prefetchRun struct {
 // prefetchRequest is the work of one round trip, or of two if a frame turns out to need its proof.
 type prefetchRequest struct {
 	referenceList
-	runs      []prefetchRun
-	leases    []*purgetree.Lease // One for each reference. It is nil if the frame is requested with its proof.
-	startedAt time.Time
+	runs   []prefetchRun
+	leases []*purgetree.Lease // One for each reference. It is nil if the frame is requested with its proof.
+	// mayBeTrimmed says, for each reference, that it has waited in this node. Otherwise its relay is at fault for lacking it.
+	mayBeTrimmed []bool
+	startedAt    time.Time
 	// intervalCount is the number of silenceTimeout intervals that have passed. A pause of this process is only one.
 	intervalCount int
 }
@@ -193,36 +196,49 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	request.startedAt = time.Now()
 	// A repository gets one run per round trip, and a request takes every time slice that fits: a busy account's is the last.
 	maxRunBytes := max(repotable.MaxVerifyBatchBytes, maxPrefetchRequestBytes/waiting.Len())
-	for waiting.Len() > 0 && request.byteCount < maxPrefetchRequestBytes && len(request.sizes) < stream.MaxRequestedFrames {
-		item := p.takeRepo(&p.work)
-		if item == nil {
-			continue
-		}
-		if state := p.byEntry[item.Value]; p.source.prefetch.isFailing(request.startedAt) && state.selectQueue(request.startedAt) != state.next {
-			p.resumeRepo(item.Value, request.startedAt)
-			p.repos.ReleaseIfIdle(item.Value)
-			continue
-		}
-		run, runBytes := prefetchRun{entry: item.Value, queue: p.byEntry[item.Value].next}, 0
-		run.lease = p.acquireTree(run.entry, request.startedAt)
-		lease := run.lease
-		for index := range run.queue.frames.Len() {
-			frame := &run.queue.frames.All()[index]
-			if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
-				break
-			}
-			if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isReference() {
-				frame.isRequested, request.leases = true, append(request.leases, lease)
-				request.addFrame(run.entry, frame)
-			} else {
-				lease = nil // The tree will not have this commit's deletes before it is applied.
-			}
-		}
-		waiting.Charge(item.Key, p.computeCost(run.entry, runBytes)-item.Cost)
-		request.runs = append(request.runs, run)
+	for waiting.Len() > 0 && !request.isFull() {
+		p.addRun(&request, waiting.Pop(), maxRunBytes)
 	}
 	p.byteCount += request.byteCount
 	return request
+}
+
+func (r *prefetchRequest) isFull() bool {
+	return r.byteCount >= maxPrefetchRequestBytes || len(r.sizes) == stream.MaxRequestedFrames
+}
+
+// addRun adds the next frames of a repository whose item has just left the work queue.
+func (p *prefetcher) addRun(request *prefetchRequest, item *scheduler.Entry[*repotable.Entry], maxRunBytes int) {
+	entry, now := item.Value, request.startedAt
+	if !p.startTimeSlice(entry) {
+		return
+	}
+	state := p.byEntry[entry]
+	if p.source.prefetch.isFailing(now) && state.selectQueue(now) != state.next {
+		p.resumeRepo(entry, now)
+		p.repos.ReleaseIfIdle(entry)
+		return
+	}
+	run, runBytes := prefetchRun{entry: entry, queue: state.next, lease: p.acquireTree(entry, now)}, 0
+	if item.Key.Class == scheduler.Live { // It gets no other run until this one has passed the window.
+		maxRunBytes = maxPrefetchRequestBytes
+	}
+	lease := run.lease
+	for index := range run.queue.frames.Len() {
+		frame := &run.queue.frames.All()[index]
+		if runBytes >= maxRunBytes || len(request.sizes) == stream.MaxRequestedFrames || frame.isBulk() && !p.isBulk {
+			break
+		}
+		if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isReference() {
+			frame.isRequested, request.leases = true, append(request.leases, lease)
+			request.addFrame(entry, frame)
+			request.mayBeTrimmed = append(request.mayBeTrimmed, now.Sub(frame.token.Span.OpenedAt) >= delivery.FreshnessTarget)
+		} else {
+			lease = nil // The tree will not have this commit's deletes before it is applied.
+		}
+	}
+	p.work.waiting.Charge(item.Key, p.computeCost(entry, runBytes)-item.Cost)
+	request.runs = append(request.runs, run)
 }
 
 // finishRequest stores the frames of a request. Unless it will be repeated, missing frames are forgotten like any that a
@@ -231,7 +247,6 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames []fetchedFra
 	mayRetry := (frames != nil || err != nil) && p.source.prefetch.recordResult(request, err, now)
 	if err != nil && !mayRetry {
 		p.source.PrefetchFailedAt, p.lostFramesAt = now, now
-		p.source.ResumedSeq = nil // Its backlog is incomplete.
 		p.peers.Reject(request.runs[0].entry.DID, p.source.URL, verify.ReasonUnservedFrame, err.Error())
 	}
 	isLost := frames == nil && !mayRetry
@@ -244,11 +259,11 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames []fetchedFra
 		}
 		for index := range run.frameCount {
 			if isLost {
-				p.dropFrame(run.queue)
+				p.discardFrame(run.queue, now)
 			} else if frame := &run.queue.frames.All()[index]; frame.isRequested {
 				if frame.isRequested = false; frames != nil {
-					frame.data, frame.checked, frame.prefetcher, frames = frames[0].data, frames[0].checked, p, frames[1:]
-					p.observeFrame(run.entry, frame, now)
+					p.storeFrame(run.entry, frame, frames[0], now)
+					frames = frames[1:]
 				}
 			}
 		}
@@ -257,7 +272,12 @@ func (p *prefetcher) finishRequest(request *prefetchRequest, frames []fetchedFra
 	}
 }
 
-func (p *prefetcher) observeFrame(entry *repotable.Entry, frame *deferredFrame, now time.Time) {
+func (p *prefetcher) storeFrame(entry *repotable.Entry, frame *deferredFrame, fetched fetchedFrame, now time.Time) {
+	if frame.isTrimmed = fetched.isTrimmed; fetched.isTrimmed {
+		p.release(frame.sizeBytes)
+		return
+	}
+	frame.data, frame.checked, frame.prefetcher = fetched.data, fetched.checked, p
 	if frame.checked != nil {
 		p.env.Metrics.CommitsWithoutProof.Inc()
 	} else if frame.isBulk() && p.savesBytes {

@@ -78,6 +78,13 @@ func (d *Backlog) HasFrameBefore(entry *repotable.Entry, rev ids.TID, receivedAt
 	})
 }
 
+// MayCloseGap reports whether a reliable source has a deferred commit between the entry's head and rev.
+func (d *Backlog) MayCloseGap(entry *repotable.Entry, rev ids.TID, now time.Time) bool {
+	return slices.ContainsFunc(d.byEntry[entry].listQueues(), func(candidate *deferredQueue) bool {
+		return candidate.isReliable(now) && slices.ContainsFunc(candidate.frames.All(), func(frame deferredFrame) bool { return entry.Head.Rev < frame.rev && frame.rev < rev })
+	})
+}
+
 // FindLastReference returns the highest seq of the entry's frames that are only in a relay's log, or 0.
 func (d *Backlog) FindLastReference(entry *repotable.Entry) (lastSeq int64) {
 	for _, pending := range d.byEntry[entry].listQueues() {

@@ -21,14 +21,17 @@ import (
 // deferredFrame is an unverified commit that waits for its time slice, in data, in the spool or in its relay's log.
 type deferredFrame struct {
 	rev                ids.TID
+	highestRev         ids.TID // Of its queue, up to this frame.
 	commit             cid.CID
 	data               []byte
 	checked            *verify.Result // Set instead of data if the frame was fetched without its proof. It lacks only the signature check.
 	token              resumestate.Token
 	sizeBytes, opCount int
 	spooled            spooledFrame
-	isShared           bool      // Its source's reader may be copying data to the spool.
-	isRequested        bool      // A prefetcher is fetching it.
+	isShared           bool // Its source's reader may be copying data to the spool.
+	isRequested        bool // A prefetcher is fetching it.
+	isProvisional      bool
+	isTrimmed          bool      // It has waited until its relay no longer had it.
 	copyStartedAt      time.Time // When its relay's copier first requested it.
 	seq                int64
 	referencedSeq      int64       // 0 unless it arrived as an announcement.
@@ -36,7 +39,7 @@ type deferredFrame struct {
 }
 
 func newDeferredFrame(event *repotable.PeekedEvent, token resumestate.Token) deferredFrame {
-	frame := deferredFrame{seq: event.Summary.Seq, rev: event.Summary.Rev, commit: event.Summary.Commit, data: event.Frame, sizeBytes: len(event.Frame), opCount: event.Summary.OpCount, token: token}
+	frame := deferredFrame{seq: event.Summary.Seq, rev: event.Summary.Rev, commit: event.Summary.Commit, data: event.Frame, sizeBytes: len(event.Frame), opCount: event.Summary.OpCount, token: token, isProvisional: event.IsProvisional}
 	if event.ReferencedBytes > 0 {
 		frame.data, frame.sizeBytes, frame.referencedSeq = nil, event.ReferencedBytes, event.Summary.Seq
 	}
@@ -88,11 +91,12 @@ type frameWaiter struct {
 	onDone       func(now time.Time)
 }
 
-// reassignWaiters lets those whose frames came from a Byzantine source wait for another's copy. That happens only once, so
-// that relays cannot postpone a repair in turns.
-func (d *deferredRepo) reassignWaiters(now time.Time) {
+// reassignWaiters lets those whose frames were discarded, or came from a Byzantine source, wait for another's copy. That
+// happens only once, so that relays cannot postpone a repair in turns.
+func (d *deferredRepo) reassignWaiters(head *repostate.Head, now time.Time) {
 	for index, waiter := range d.waiters {
-		if waiter.isReassigned || !waiter.queue.source.Health.HasSentInvalidData(now) {
+		isDiscarded := waiter.queue.removedCount > waiter.position && head.Rev < waiter.rev
+		if waiter.isReassigned || !isDiscarded && !waiter.queue.source.Health.HasSentInvalidData(now) {
 			continue
 		}
 		if other, found := d.findCommit(waiter.rev, waiter.commit, now); found {
@@ -129,12 +133,25 @@ func (d *deferredRepo) findCommit(rev ids.TID, commit cid.CID, now time.Time) (w
 }
 
 func (q *deferredQueue) findReliableCommit(rev ids.TID, commit cid.CID, now time.Time) (index int, found bool) {
-	if q.source.Health.HasSentInvalidData(now) || q.isUnreliable(now) {
+	if !q.isReliable(now) {
 		return 0, false
 	}
 	frames := q.frames.All()
-	index = sort.Search(len(frames), func(index int) bool { return frames[index].rev >= rev })
-	return index, index < len(frames) && frames[index].commit == commit
+	index = sort.Search(len(frames), func(index int) bool { return frames[index].highestRev >= rev })
+	for end := min(len(frames), index+maxOvertakenFrames); index < end; index++ {
+		if frames[index].commit == commit {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// maxOvertakenFrames bounds the search behind a provisional commit, which a relay can send before older ones of its account.
+const maxOvertakenFrames = 64
+
+// isReliable reports whether the claims of its frames are waited for.
+func (q *deferredQueue) isReliable(now time.Time) bool {
+	return !q.source.Health.HasSentInvalidData(now) && !q.isUnreliable(now)
 }
 
 // selectQueue returns the queue that most probably continues the chain.

@@ -7,6 +7,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 	"mumble.social/mumble/internal/sync/stream"
 )
@@ -35,8 +36,12 @@ func (d *Backlog) scheduleRepo(entry *repotable.Entry) {
 	} else if !frame.isReady() {
 		work = nil // No worker may wait for a barrier, or the round trip to the directory would limit the throughput.
 	}
+	class := scheduler.Bulk // It only selects a weight.
+	if frame.referencedSeq != 0 && frame.referencedSeq <= src.endangeredSeq && frame.spooled.file == nil {
+		class = scheduler.Live
+	}
 	if state.item != nil {
-		if state.work == work {
+		if state.work == work && state.item.Key.Class == class {
 			return
 		}
 		state.work.waiting.Remove(state.item)
@@ -44,7 +49,7 @@ func (d *Backlog) scheduleRepo(entry *repotable.Entry) {
 	if state.item = nil; work == nil {
 		return
 	}
-	key := scheduler.Key{Tenant: src.URL, Account: string(entry.DID)}
+	key := scheduler.Key{Class: class, Tenant: src.URL, Account: string(entry.DID)}
 	if h := d.peers.ByID[entry.Head.Host]; h != nil {
 		key.Tenant = h.URL
 	}
@@ -68,18 +73,16 @@ func (d *Backlog) computeCost(entry *repotable.Entry, byteCount int) int64 {
 	return int64(byteCount)
 }
 
-// takeRepo starts the next time slice of a work queue. It returns nil if that repository's next frame has become useless.
-func (d *Backlog) takeRepo(work *workQueue) *scheduler.Entry[*repotable.Entry] {
-	item := work.waiting.Pop()
-	entry := item.Value
+// startTimeSlice follows the removal of the entry from its work queue. It returns false if its next frame has become useless.
+func (d *Backlog) startTimeSlice(entry *repotable.Entry) bool {
 	state := d.byEntry[entry]
 	state.item, state.isRunning = nil, true
 	if state.next.canDropFront(&entry.Head) {
 		d.resumeRepo(entry, time.Now())
 		d.repos.ReleaseIfIdle(entry)
-		return nil
+		return false
 	}
-	return item
+	return true
 }
 
 // selectWork returns a work queue with work of class for which the sink has capacity, or nil.
@@ -154,6 +157,30 @@ func (d *Backlog) dropFrame(pending *deferredQueue) {
 	d.output.Finish(frame.token)
 }
 
+// discardFrame drops a frame that is no duplicate. Its relay has delivered it, so the commit's absence is no evidence against that.
+func (d *Backlog) discardFrame(pending *deferredQueue, now time.Time) {
+	pending.source.DiscardedAt, pending.source.ResumedSeq = now, nil // Its backlog is incomplete.
+	d.dropFrame(pending)
+}
+
+// dropUselessFrames drops the duplicates and the frames that cannot be had from the front of a queue.
+func (d *Backlog) dropUselessFrames(pending *deferredQueue, head *repostate.Head, now time.Time) {
+	for pending.frames.Len() > 0 {
+		switch frame := &pending.frames.All()[0]; {
+		case pending.canDropFront(head):
+			d.dropFrame(pending)
+			d.env.Metrics.Duplicates.Inc()
+		case frame.isTrimmed && frame.isReference():
+			d.discardFrame(pending, now)
+			d.env.Metrics.TrimmedFrames.Inc()
+		case d.isObstructive(pending, now):
+			d.dropFrame(pending)
+		default:
+			return
+		}
+	}
+}
+
 // finishRun follows the delivery of consecutive frames of pending, from firstRev on.
 func (d *Backlog) finishRun(entry *repotable.Entry, pending *deferredQueue, firstRev ids.TID, now time.Time) {
 	// A restored queue has the frames of all relays, so the valid copy may follow an invalid one.
@@ -166,16 +193,10 @@ func (d *Backlog) resumeRepo(entry *repotable.Entry, now time.Time) {
 	state := d.byEntry[entry]
 	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
-		for pending.frames.Len() > 0 && pending.canDropFront(&entry.Head) {
-			d.dropFrame(pending)
-			d.env.Metrics.Duplicates.Inc()
-		}
-		for pending.frames.Len() > 0 && d.isObstructive(pending, now) {
-			d.dropFrame(pending)
-		}
+		d.dropUselessFrames(pending, &entry.Head, now)
 		return pending.frames.Len() == 0
 	})
-	state.reassignWaiters(now)
+	state.reassignWaiters(&entry.Head, now)
 	state.waiters = slices.DeleteFunc(state.waiters, func(waiter frameWaiter) bool {
 		isDone := waiter.queue.removedCount > waiter.position
 		if isDone {

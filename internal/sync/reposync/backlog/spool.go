@@ -11,6 +11,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/env"
@@ -32,6 +33,7 @@ type spool struct {
 	env        *env.Env
 	output     *output.Writer
 	filesystem vfs.FS
+	disk       *diskspace.Guard  // May be nil.
 	isRetained bool              // Its files are left for the node's next engine.
 	space      *scheduler.Budget // Bytes of whole files, by source.
 	files      map[*spoolFile]struct{}
@@ -41,7 +43,7 @@ type spool struct {
 
 func newSpool(environment *env.Env, writer *output.Writer, node *daemon.Node, isRetained bool) *spool {
 	return &spool{
-		env: environment, output: writer, filesystem: node.FS, isRetained: isRetained,
+		env: environment, output: writer, filesystem: node.FS, disk: node.Disk, isRetained: isRetained,
 		space: scheduler.NewBudget(spoolFactor * node.Memory.Capacity()), files: make(map[*spoolFile]struct{}),
 	}
 }
@@ -132,7 +134,7 @@ func (s *spool) writeFrame(src *sourceBacklog, data []byte) spooledFrame {
 	return spooledFrame{}
 }
 
-// allocate returns room for a frame, or the zero value if src has its share. The engine's mutex is not held.
+// allocate returns room for a frame, or the zero value if src has its share or the disk has too little space. The engine's mutex is not held.
 func (s *spool) allocate(src *sourceBacklog, sizeBytes int) (location spooledFrame, err error) {
 	src.spoolMutex.Lock()
 	defer src.spoolMutex.Unlock()
@@ -142,7 +144,11 @@ func (s *spool) allocate(src *sourceBacklog, sizeBytes int) (location spooledFra
 			current.sizeBytes, current.frameCount = current.sizeBytes+int64(sizeBytes), current.frameCount+1
 		}
 	})
-	if location.file != nil || !s.space.TryAcquire(src.URL, s.getFileCapacity()) {
+	if location.file != nil {
+		return location, nil
+	}
+	if !s.hasDiskSpace() || !s.space.TryAcquire(src.URL, s.getFileCapacity()) {
+		s.env.WithLock(func() { s.recordFull(src, time.Now()) })
 		return location, nil
 	}
 	file, path, err := s.createFile(src)
@@ -155,10 +161,26 @@ func (s *spool) allocate(src *sourceBacklog, sizeBytes int) (location spooledFra
 	return spooledFrame{file: created}, nil
 }
 
-func (s *spool) createFile(src *sourceBacklog) (_ vfs.File, retainedPath string, err error) {
-	if usage, err := s.filesystem.GetDiskUsage(s.env.DataDirectory); err == nil && usage.AvailBytes < uint64(s.space.Capacity()) {
-		return nil, "", fmt.Errorf("the disk has %d bytes available, expected at least %d", usage.AvailBytes, s.space.Capacity())
+// hasDiskSpace reports whether the spool, with another file, would be no larger than the space that then remains for the
+// sink. Storing its commits takes about as much, so the spool never fills the disk that has to take them.
+func (s *spool) hasDiskSpace() bool {
+	fileBytes := s.getFileCapacity()
+	return s.disk == nil || s.disk.GetAvailableBytes()-s.disk.GetGrowthFloor()-fileBytes >= s.space.Used()+fileBytes
+}
+
+func (s *spool) recordFull(src *sourceBacklog, now time.Time) {
+	if now.Sub(src.spoolFullAt) >= peer.UnhealthyPeriod {
+		s.env.Logger.Warn("the spool is full; further deferred commits stay in memory or in the relay's log", "source", src.URL, "spoolBytes", s.space.Used())
 	}
+	src.spoolFullAt = now
+}
+
+// isUnavailable reports whether a frame of src has recently found no room, or a write has failed.
+func (s *spool) isUnavailable(src *sourceBacklog, now time.Time) bool {
+	return now.Sub(src.spoolFullAt) < peer.UnhealthyPeriod || now.Sub(s.failedAt) < peer.UnhealthyPeriod
+}
+
+func (s *spool) createFile(src *sourceBacklog) (_ vfs.File, retainedPath string, err error) {
 	number := s.nameCount.Add(1)
 	name := fmt.Sprint("deferred-", number)
 	if s.isRetained {

@@ -94,8 +94,8 @@ func (w *worker) readSpooledFrames() error {
 
 func (w *worker) takeRuns() {
 	for work := w.selectWork(w.class); work != nil && !w.batch.IsFull(); work = w.selectWork(w.class) {
-		item := w.takeRepo(work)
-		if item == nil {
+		item := work.waiting.Pop()
+		if !w.startTimeSlice(item.Value) {
 			continue
 		}
 		entry, startBytes := item.Value, w.batch.GetByteCount()
@@ -133,7 +133,7 @@ func (w *worker) chargeFrame(frame *deferredFrame) bool {
 func (w *worker) addInput(entry *repotable.Entry, src *peer.Source, frame deferredFrame, isBulk bool) {
 	span := frame.token.Span
 	in := &repotable.Input{
-		PeekedEvent: repotable.PeekedEvent{Summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.DID, Rev: frame.rev, Commit: frame.commit}, Frame: frame.data},
+		PeekedEvent: repotable.PeekedEvent{Summary: firehose.Summary{Type: firehose.TypeCommit, DID: entry.DID, Rev: frame.rev, Commit: frame.commit}, Frame: frame.data, IsProvisional: frame.isProvisional},
 		Source:      src, ReceivedAt: span.OpenedAt, Entry: entry, Token: frame.token,
 		IsBulk: isBulk, HasPosition: true, WasDeferred: true,
 	}

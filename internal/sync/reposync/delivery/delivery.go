@@ -79,7 +79,9 @@ type Observation struct {
 	IsDeferred   bool // A copy from a reliable source is in this node's backlog.
 	IsInPipeline bool // Such a copy waits for verification or for its identity barrier.
 	IsExpired    bool // The Deadline for it has passed.
-	IsSuspended  bool // This node has applied nothing recently, because it was paused or without the directory.
+	// IsExpiredUnslowed says that it would have passed without this node's overload.
+	IsExpiredUnslowed bool
+	IsSuspended       bool // This node has applied nothing recently, because it was paused or without the directory.
 
 	ResumedAt time.Time // When the host last answered after a failure or a long wait.
 	OverdueAt time.Time // When a commit of the host was last fetched as Overdue.
@@ -142,6 +144,8 @@ func (o *Observation) mayDeliver(timing *Timing, stream *Stream, now time.Time) 
 	switch {
 	case stream.HostPosition.isSuperseded(timing, o.OverdueAt, now):
 		return false
+	case o.IsExpiredUnslowed && stream.Position.HasPassed(timing, commit):
+		return false // This node reads later commits from the stream, so its own backlog is not what delays this one.
 	case !stream.HasAttempted && !o.hasConnection():
 		return true
 	case stream.IsHost && now.Sub(stream.ReceivedAt) < timing.HostIdleTimeout:

@@ -12,7 +12,7 @@ const MetricPrefix = "sync_"
 type Metrics struct {
 	AppliedCommits, Duplicates, DeferredCommits, EpochChanges prometheus.Counter
 	AuditedHeads, HostResets, FetchedRecords, PrefetchedBytes prometheus.Counter
-	MissedCommits, CommitsWithoutProof                        prometheus.Counter
+	MissedCommits, CommitsWithoutProof, TrimmedFrames         prometheus.Counter
 	Rejections, Repairs, Demotions, CursorLosses              *prometheus.CounterVec
 	FetchedRepos, FetchedBytes                                *prometheus.CounterVec
 	CommitAge, BatchChanges, SignatureBatchSizes              prometheus.Histogram
@@ -36,6 +36,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		DeferredCommits:     newCounter("deferred_commits_total", "Copies of commits that gave way to live ones."),
 		MissedCommits:       newCounter("missed_commits_total", "Ordinary commits that one relay announced before another had sent them."),
 		CommitsWithoutProof: newCounter("commits_without_proof_total", "Commits of a purge that were checked against the tree of their repository."),
+		TrimmedFrames:       newCounter("trimmed_frames_total", "Deferred commits that left a relay's log before their turn."),
 		PrefetchedBytes:     newCounter("prefetched_bytes_total", "Bytes of announced commits that were fetched from relays."),
 		EpochChanges:        newCounter("epoch_changes_total", "Stored accounts whose key or host changed."),
 		AuditedHeads:        newCounter("audited_heads_total", "Heads that hosts listed."),

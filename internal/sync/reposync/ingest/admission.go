@@ -65,6 +65,9 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 	now, wallTime := time.Now(), g.env.WallClock()
 	g.env.Lock()
 	defer g.env.Unlock()
+	if src.Host == nil && src.Health.HasExtensions && src.Seq != nil {
+		batch.markProvisional(*src.Seq)
+	}
 	g.recordBatch(src, batch, now, wallTime)
 	cursor := ""
 	if src.Seq != nil {
@@ -143,6 +146,7 @@ func (g *Pipeline) refusesUnread(src *subscription, entry *repotable.Entry) bool
 	} else {
 		src.ResumedSeq = nil // Its backlog is incomplete.
 	}
+	src.DiscardedAt = time.Now()
 	g.peers.Reject(entry.DID, "", reason, "the commit was not read, and is fetched from the host once that is allowed")
 	return true
 }

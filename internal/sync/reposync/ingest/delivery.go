@@ -132,7 +132,7 @@ func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {
 		g.peers.Reject(entry.DID, entry.Identity.Host, restriction, "the commit is fetched once the quota allows it")
 		entry.ObserveUnproven(&result.Commit.SignedCommit, now)
 	case !in.IsCommit(): // A #sync proves only that the host has signed this head.
-		result.Commit.IsFromHost = g.isFromCurrentHost(in)
+		result.Commit.IsFromHost, entry.ListedRev = g.isFromCurrentHost(in), 0
 		entry.ObserveSync(result.Commit, g.mayBuffer(result.Commit), now)
 	case result.ProofError != nil:
 		g.peers.Reject(entry.DID, in.Source.URL, result.ProofError.Reason, result.ProofError.Detail)
@@ -142,6 +142,7 @@ func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {
 		commit.Source, commit.IsBulk, commit.IsFromHost = in.Source, in.IsBulk, g.isFromCurrentHost(in)
 		commit.MayBeOutdated = !entry.Head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.Rev)
 		entry.ObserveCommit(commit, g.mayBuffer(commit), now)
+		entry.HasProvisionalGap = entry.HasGap() && (entry.HasProvisionalGap || in.IsProvisional)
 		if h != nil && entry.AwaitsAccountConfirmation() && (h.Audit.IsFailing(now) || h.Repairs.RetryAt.After(now)) {
 			entry.RequireRepair() // A marker frees the stream's cursor, which must not wait for this host.
 		}

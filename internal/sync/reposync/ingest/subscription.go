@@ -225,6 +225,14 @@ func (g *Pipeline) peekFrames(frames [][]byte) receivedFrames {
 	return batch
 }
 
+// markProvisional finds the commits that repeat the seq before them.
+func (b *receivedFrames) markProvisional(previousSeq int64) {
+	for index := range b.events {
+		event := &b.events[index]
+		event.IsProvisional, previousSeq = event.Summary.Seq == previousSeq, event.Summary.Seq
+	}
+}
+
 // recordBatch records what a batch shows about its source.
 func (g *Pipeline) recordBatch(src *subscription, batch *receivedFrames, now, wallTime time.Time) {
 	if batch.commitCount > 0 {

@@ -48,11 +48,11 @@ func (w *omissionEvidence) RecordEvent(summary *firehose.Summary, wallTime time.
 }
 
 // RecordSkipped records evidence against the relays that have passed a commit of h. The caller has
-// checked that no stream has announced it.
+// checked that this node has no copy of it. A relay is not accountable for a commit that this node may have discarded.
 func (t *Table) RecordSkipped(h *Host, did ids.DID, rev ids.TID, commit *delivery.Commit) {
 	for src := range t.ListStreams(nil) {
 		evidence := &src.Omissions
-		isAccountable := src.Health.IsConnected && src.Health.ConnectedAt.Before(commit.CreatedAt)
+		isAccountable := src.Health.IsConnected && syncutil.SelectLatest(src.Health.ConnectedAt, src.DiscardedAt).Before(commit.CreatedAt)
 		if isAccountable && src.FindWatermark(h.ID).HasPassed(t.env.Timing, commit) && len(evidence.skipped[0]) < maxSkippedCommits {
 			if evidence.skipped[0] == nil {
 				evidence.skipped[0] = make(map[ids.DID]ids.TID)

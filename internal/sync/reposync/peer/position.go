@@ -115,10 +115,10 @@ func (t *Table) SamplePositions(now time.Time) {
 	}
 }
 
-// SampleLoad finds the sources that this node delays, and advances t.Deadline. It is called once in each TickInterval.
+// SampleLoad finds the sources that this node delays, and advances the deadlines. It is called once in each TickInterval.
 // hasWaitingCommits says that received commits wait for this node's processors or disk.
 func (t *Table) SampleLoad(hasWaitingCommits bool, now time.Time) {
-	load := delivery.LoadNormal
+	load, unslowedLoad := delivery.LoadNormal, delivery.LoadNormal
 	for _, src := range t.Sources {
 		isValid := src.Load.isMostlyValid() && !src.Health.HasSentInvalidData(now)
 		isDelayed := src.Load.sample(now) && now.Sub(src.PrefetchFailedAt) >= UnhealthyPeriod
@@ -132,7 +132,8 @@ func (t *Table) SampleLoad(hasWaitingCommits bool, now time.Time) {
 		}
 	}
 	if t.IsSuspended(now) {
-		load = delivery.LoadSuspended
+		load, unslowedLoad, t.SuspendedAt = delivery.LoadSuspended, delivery.LoadSuspended, now
 	}
 	t.Deadline.Advance(t.env.Timing, load, now)
+	t.UnslowedDeadline.Advance(t.env.Timing, unslowedLoad, now)
 }

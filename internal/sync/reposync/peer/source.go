@@ -36,6 +36,7 @@ type Source struct {
 	Omissions        omissionEvidence
 	DelayedAt        time.Time // When this node last kept it from delivering.
 	PrefetchFailedAt time.Time // When its referenced frames were last discarded.
+	DiscardedAt      time.Time // When this node last gave up a commit that the source had delivered or announced.
 	Progress         delivery.Watermark
 	Watermarks       map[repostate.HostID]*delivery.Watermark
 	laggingAccounts  map[ids.DID]time.Time // When a relay last delivered a part of their backlog.

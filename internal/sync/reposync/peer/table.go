@@ -38,9 +38,12 @@ type Table struct {
 	HasRelayHosts      bool              // A relay has listed its hosts since the start.
 	ConfirmedAt        time.Time         // When a periodic identity barrier last completed.
 	Deadline           delivery.Deadline // For every wait for a source.
-	rejections         rejectionLog
-	dormant            dormantHosts
-	declaredAt         map[string]time.Time // By URL: when Policy.Gone was last set, if that followed the start.
+	SuspendedAt        time.Time         // When IsSuspended last held in a sample.
+	// UnslowedDeadline ignores an overload. It ends the waits that this node's backlog does not explain.
+	UnslowedDeadline delivery.Deadline
+	rejections       rejectionLog
+	dormant          dormantHosts
+	declaredAt       map[string]time.Time // By URL: when Policy.Gone was last set, if that followed the start.
 
 	// These are stored, by URL, also for hosts that are not followed now.
 	HostPolicies    map[string]hostpolicy.Policy // A view's.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"math"
@@ -106,7 +107,7 @@ func (p *Repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 		}
 		step, _ := entry.GetNextStep()
 		isRestricted := (step == repostate.StepCommits || step == repostate.StepSnapshot) && task.host.GetRestriction(&entry.Usage, now) != ""
-		if isRestricted || p.isWaitingForInput(entry) || p.isWaitingForStream(task, now) {
+		if isRestricted || p.isWaitingForInput(entry) || p.isWaitingForGap(task, now) || p.isWaitingForStream(task, now) {
 			if entry.PreferCheck() {
 				p.Repos.Flush(entry, now)
 				continue
@@ -144,12 +145,26 @@ func (p *Repairer) isWaitingForInput(entry *repotable.Entry) bool {
 	return isConditional && (hasInput || p.Backlog.HasFrameBefore(entry, gapEnd, dueAt))
 }
 
+// isWaitingForGap reports whether the next step is for a gap that a deferred commit may close, whenever that has arrived,
+// or that a provisional commit has opened recently.
+func (p *Repairer) isWaitingForGap(task *repairTask, now time.Time) bool {
+	entry, postponedAt := task.entry, cmp.Or(task.postponedAt, now)
+	step, _ := entry.GetNextStep()
+	isConditional := step == repostate.StepHead && !entry.IsCheckRequested() || step == repostate.StepCommits
+	if !isConditional || len(entry.ListBuffered()) == 0 || entry.Head.State == repostate.AwaitingHost || p.Peers.UnslowedDeadline.HasExpired(postponedAt) {
+		return false
+	}
+	isOvertaken := entry.HasProvisionalGap && !entry.IsRepairRequired() && entry.Head.Commit.Defined() && !entry.Identity.KeyReused
+	isRecent := now.Sub(syncutil.SelectLatest(postponedAt, p.Peers.SuspendedAt)) < p.env.Timing.DeliveryTimeout
+	return isOvertaken && isRecent || p.Backlog.MayCloseGap(entry, entry.ListBuffered()[0].Rev, now)
+}
+
 // isWaitingForStream reports whether the entry's next step would fetch commits that are deferred, or that
 // are still in transit and that only a hint revealed, or that AwaitsTarget or NeedsEpochStart applies to.
 func (p *Repairer) isWaitingForStream(task *repairTask, now time.Time) bool {
 	entry := task.entry
 	step, _ := entry.GetNextStep()
-	if entry.IsRepairRequired() && !task.postponedAt.IsZero() && p.Peers.Deadline.HasExpired(task.postponedAt) {
+	if entry.IsKnownDamaged() && !task.postponedAt.IsZero() && p.Peers.UnslowedDeadline.HasExpired(task.postponedAt) {
 		return false // A relay can announce the target again whenever its frame has been refused.
 	}
 	if target := entry.GetTarget(); target != nil && len(entry.ListBuffered()) == 0 && entry.Head.State != repostate.AwaitingHost {
@@ -157,10 +172,12 @@ func (p *Repairer) isWaitingForStream(task *repairTask, now time.Time) bool {
 			return true
 		}
 	}
-	isHinted := !entry.IsRepairRequired() && len(entry.ListBuffered()) == 0 && entry.Head.Commit.Defined() && entry.Head.State == repostate.Synchronized
-	avoidsExport := task.host.IsStandard && entry.AwaitsTarget()
-	if step != repostate.StepCommits || !isHinted && !avoidsExport && !entry.NeedsEpochStart() {
-		return false
+	isHinted, mayWait := !entry.IsKnownDamaged() && len(entry.ListBuffered()) == 0 && entry.Head.State == repostate.Synchronized, false
+	switch step {
+	case repostate.StepCommits:
+		mayWait = isHinted && entry.Head.Commit.Defined() || task.host.IsStandard && entry.AwaitsTarget() || entry.NeedsEpochStart()
+	case repostate.StepSnapshot: // The streams deliver the whole history of a new account, unless they are filtered.
+		mayWait = isHinted && !entry.Head.Exists() && !entry.Identity.Rotated && p.env.Selection == nil
 	}
-	return p.Detector.IsInTransit(task.host.Host, entry.DID, entry.GetTarget(), now)
+	return mayWait && p.Detector.IsInTransit(task.host.Host, entry.DID, entry.GetTarget(), now)
 }

@@ -23,6 +23,7 @@ const maxPrioritizedQueue = 4096
 type Backlog interface {
 	HasFrames(entry *repotable.Entry) bool
 	HasCommit(entry *repotable.Entry, rev ids.TID, commit cid.CID, now time.Time) bool
+	MayCloseGap(entry *repotable.Entry, rev ids.TID, now time.Time) bool
 	HasFrameBefore(entry *repotable.Entry, rev ids.TID, receivedAt time.Time) bool
 }
 

@@ -126,7 +126,7 @@ func (p *Repairer) ScheduleRepair(entry *repotable.Entry, now time.Time) (suspen
 		}
 	}
 	if !entry.IsRepairActive() {
-		entry.NamedView = repotable.NamedView{}
+		entry.NamedView, entry.ListedRev, entry.HasProvisionalGap = repotable.NamedView{}, 0, false
 		entry.IsPrioritized = entry.IsPrioritized && previous != nil
 		return nil, false
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/cid"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -44,6 +45,10 @@ type Entry struct {
 	Usage             hostpolicy.Usage
 	// BehindSince is, during a repair, a time before which the host had nothing that the entry lacks, as far as this node knows.
 	BehindSince time.Time
+	// ListedRev is the highest revision in a listing, if only listings have made the repair required. Otherwise it is zero.
+	ListedRev ids.TID
+	// HasProvisionalGap says that a provisional commit has opened the gap. An honest relay will still send those that it has overtaken.
+	HasProvisionalGap bool
 	// CancelSnapshot ends the request that has locked the records.
 	CancelSnapshot func()
 }
@@ -58,6 +63,12 @@ type NamedView struct {
 	AnswerCount       int
 	HasFailed         bool
 	StartCount        int // How often the repair has been given to a view.
+}
+
+// IsKnownDamaged reports whether the repair is required, for a reason that the streams have not removed since. A new
+// account's listed commit, for example, may only have waited for the host's report that the account exists.
+func (entry *Entry) IsKnownDamaged() bool {
+	return entry.IsRepairRequired() && (entry.ListedRev == 0 || entry.ListedRev > entry.Head.Rev)
 }
 
 // SetStoredHead takes a head that was read while the entry existed.

@@ -28,7 +28,8 @@ const (
 type PeekedEvent struct {
 	Summary         firehose.Summary // Unverified.
 	Frame           []byte
-	ReferencedBytes int // Positive if frame is only the announcement of a commit of that size.
+	ReferencedBytes int  // Positive if frame is only the announcement of a commit of that size.
+	IsProvisional   bool // Its relay has sent it before it was in the log, so it repeats a seq.
 }
 
 // Input is one stream event on its way to a repository's machine. It is delivered once it is the

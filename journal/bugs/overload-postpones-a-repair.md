@@ -1,0 +1,16 @@
+# An overload postponed the repair of a withheld commit by 30 minutes
+
+**Found by** reasoning about [the deadline for streams](../decisions/deadline-for-streams.md). It was a known issue without a test.
+
+**Cause.** While valid commits overload a view, the deadline runs 15 times as slowly, and a busy reader restarts the other timeouts. That applied even if the view was reading
+*later* commits from that stream, so that its own backlog could not explain the missing one.
+
+**Fix.** A second deadline ignores the overload. After it, a stream that has passed the commit in any host's commits is no longer waited for, and neither is a repair's target that a relay keeps announcing.
+
+**What cannot be fixed.** If every relay keeps the view's reader busy with valid commits that are *older* than the missing one, the view's inputs are those of an honest backlog, up to the moment at which
+the commit would arrive. `TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver` is that history with an honest ending. Any rule that fetches after 2 minutes in one case does so in the other, for every
+active account at once. One honest relay ends the wait at the view's real lag, because each relay has its own share of the memory budget.
+
+Options that do not help: asking the relay for its log's end, or scanning ahead on a second connection, since the relay chooses both answers; and slowing the deadline only for hosts whose commits arrive, since it can feed those slowly.
+
+**Test.** `TestOverloadDoesNotPostponeTheRepairOfACommitThatTheStreamsHaveOvertaken`.
