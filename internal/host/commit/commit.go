@@ -300,7 +300,11 @@ func (c *Committer) propose(p *pipeline, request Request, isBusy bool) (_ state.
 	c.markExecuted(command, parts)
 	command.Events = []state.Event{c.encodeCommitEvent(buffers.frame[:0], built, appendDigests(p.unpublished.takeDigests(command), parts))}
 	buffers.blocks, buffers.frame, buffers.rows = built.Blocks, command.Events[0].Frame, command.Rows
-	return p.trackRequests(p.propose(c.store, base, command), parts), Result{Head: command.Head, IsUnchanged: isUnchanged, ops: built.Ops}, nil
+	proposeCommand := c.store.ProposeDeferred
+	if c.WaitsForArchive {
+		proposeCommand = c.store.ProposeBeforeUpload
+	}
+	return p.trackRequests(p.propose(proposeCommand, base, command), parts), Result{Head: command.Head, IsUnchanged: isUnchanged, ops: built.Ops}, nil
 }
 
 // build returns nil and no error if the writes are already in effect.

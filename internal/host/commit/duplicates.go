@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"hash/maphash"
@@ -66,7 +65,7 @@ func (c *Committer) checkDuplicates(p *pipeline, parts []Request) error {
 	for _, part := range parts {
 		if part.Origin.ID != "" {
 			if proposal, isInFlight := p.proposedRequests[part.digest]; isInFlight {
-				_ = proposal.Wait(context.Background()) // Its own request reports a failure.
+				proposal.WaitUntilResolved()
 			}
 			if isExecuted, err := c.store.HasExecuted(part.digest, c.Clock.Now()); err != nil {
 				return err

@@ -53,7 +53,7 @@ type pipeline struct {
 // drain waits for the commits in flight. It requires p.mutex.
 func (p *pipeline) drain() {
 	if p.proposed != nil {
-		_ = p.latest.Wait(context.Background()) // Its own request reports a failure.
+		p.latest.WaitUntilResolved()
 		p.proposed = nil
 	}
 }
@@ -71,13 +71,13 @@ func (p *pipeline) waitForProposal(proposal state.Proposal) error {
 	return err
 }
 
-// propose calls Store.ProposeDeferred for a command with a Head, which was built on base. It requires p.mutex.
-func (p *pipeline) propose(store *state.Store, base *state.Repo, command *state.Command) state.Proposal {
+// propose passes a command with a Head, which was built on base, to a method of the store. It requires p.mutex.
+func (p *pipeline) propose(proposeCommand func(*state.Command) state.Proposal, base *state.Repo, command *state.Command) state.Proposal {
 	p.proposed = &state.Repo{Account: base.Account, Head: *command.Head}
 	if command.Account != nil {
 		p.proposed.Account, command.Account.Version = command.Account, base.Version+1
 	}
-	p.latest = store.ProposeDeferred(command)
+	p.latest = proposeCommand(command)
 	return p.latest
 }
 

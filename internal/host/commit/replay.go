@@ -141,7 +141,7 @@ func (r *Replayer) propose(p *pipeline, checked repo.Checked, event state.Event)
 	if r.Publish || r.IsOwn {
 		c.markReplayedRequests(change.Command, event.Frame, r.IsOwn)
 	}
-	return p.propose(c.store, base, change.Command), nil
+	return p.propose(c.store.ProposeDeferred, base, change.Command), nil
 }
 
 func hasPrev(head state.Head, prev cid.CID) bool {

@@ -21,8 +21,19 @@ func (s *Store) ProposeDeferred(command *Command) Proposal {
 	return Proposal{s.Group.ProposeDeferred(command.encode)}
 }
 
+// ProposeBeforeUpload is replication.Group.ProposeBeforeUpload.
+func (s *Store) ProposeBeforeUpload(command *Command) Proposal {
+	return Proposal{s.Group.ProposeBeforeUpload(command.encode)}
+}
+
 // Advance is replication.Group.Advance.
 func (s *Store) Advance(proposal Proposal) { s.Group.Advance(proposal.inner) }
+
+// WaitUntilResolved is for a caller that depends on another request's command, whose failure that request reports.
+func (p Proposal) WaitUntilResolved() {
+	p.inner.EndHold()
+	<-p.inner.Done()
+}
 
 // Wait returns nil once the command is durable and applied. After an error other than
 // ErrConflict, the command may still take effect.

@@ -38,6 +38,7 @@ type archiver struct {
 	openedAt      time.Time
 	service       atomic.Pointer[serviceState] // As of the last entry that this member has applied, or had at its start.
 	prepared      preparedQueue
+	held          heldBatch
 	run           runState
 	replacement   replacementCheck
 	uploader      *logarchive.Uploader       // Of the last leadership.

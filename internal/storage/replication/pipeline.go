@@ -68,6 +68,9 @@ func (g *Group) runWorker(ctx context.Context) error {
 // Advance must follow ProposeDeferred. On a sole voter it runs the stages that are free on the calling goroutine, until proposal
 // is resolved, so it can block on the disk. The caller must hold no lock that Apply or an AfterCommit callback needs.
 func (g *Group) Advance(proposal *Proposal) {
+	if proposal.heldBy != nil {
+		return
+	}
 	defer g.pipeline.WakeWorker()
 	if !g.isSoleLeader.Load() || !g.pipeline.proposers.TryRLock() {
 		return

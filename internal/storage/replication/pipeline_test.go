@@ -65,3 +65,26 @@ func TestPanicInAStageOfAProposerStopsTheMember(t *testing.T) {
 		t.Errorf("the proposal failed with %v and the member with %v, expected ErrOutcomeUnknown and the panic", err, stopErr)
 	}
 }
+
+func TestHeldCommandsAreAppliedInOrderAndArchived(t *testing.T) {
+	t.Parallel()
+	service := startArchivedService(t, 0)
+	leader := service.Members[0].Service
+	const proposerCount, commandCount = 8, 30
+	var proposers errgroup.Group
+	for key := range proposerCount {
+		proposers.Go(func() error {
+			for index := range commandCount {
+				proposal := leader.ProposeBeforeUpload(func(buffer []byte) []byte { return fmt.Appendf(buffer, "%d=x", key) })
+				leader.Advance(proposal)
+				if result, err := proposal.Wait(t.Context()); err != nil || result != strings.Repeat("x", index+1) {
+					return fmt.Errorf("command %d of proposer %d returned %q, error %v", index, key, result, err)
+				}
+			}
+			return nil
+		})
+	}
+	requireNoError(t, proposers.Wait())
+	service.waitUntilArchived()
+	service.requireRestorable("0", strings.Repeat("x", commandCount))
+}

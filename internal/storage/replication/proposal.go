@@ -28,6 +28,7 @@ type Proposal struct {
 	local      any
 	id         entryID // Set when the command enters the log.
 	isDeferred bool    // See ProposeDeferred.
+	heldBy     *Group  // Set if ProposeBeforeUpload has held the command.
 	// leadership, if set, is the context of the only leadership that may take the command.
 	leadership context.Context
 
@@ -86,9 +87,13 @@ var commandBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // ProposeDeferred is Propose for the command that appendCommand appends to a reused buffer, which it must not retain.
 // It wakes no goroutine, so Advance or Submit must follow soon.
 func (g *Group) ProposeDeferred(appendCommand func(buffer []byte) []byte) *Proposal {
+	return g.enqueueProposal(newDeferredProposal(appendCommand))
+}
+
+func newDeferredProposal(appendCommand func(buffer []byte) []byte) *Proposal {
 	buffer := commandBuffers.Get().(*[]byte)
 	*buffer = appendCommand((*buffer)[:0])
-	return g.enqueueProposal(&Proposal{entryType: raftpb.EntryNormal, command: *buffer, buffer: buffer, isDeferred: true})
+	return &Proposal{entryType: raftpb.EntryNormal, command: *buffer, buffer: buffer, isDeferred: true}
 }
 
 // Submit has the commands of ProposeDeferred appended in the background.
@@ -104,8 +109,12 @@ func (g *Group) enqueueProposal(proposal *Proposal) *Proposal {
 }
 
 func (g *Group) enqueueValidProposal(proposal *Proposal) *Proposal {
+	sizeBytes := len(proposal.command) // The applier can clear that field once the proposal is queued.
 	isQueued := g.proposals.tryEnqueue(proposal)
-	if !isQueued {
+	if isQueued && proposal.heldBy != nil && g.tryHold(proposal, sizeBytes) {
+		return proposal
+	}
+	if proposal.heldBy = nil; !isQueued {
 		g.pipeline.WakeWorker()                             // The pending proposals may all be deferred.
 		_ = g.waitUntil(context.Background(), func() bool { // Fails only when the member stops.
 			if proposal.isObsolete() {

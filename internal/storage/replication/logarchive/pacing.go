@@ -2,18 +2,45 @@ package logarchive
 
 import (
 	"context"
+	"math"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 // Every commit waits for a segment, so a busy leader would upload one for each round trip to the store. These bound the requests,
 // the objects and the reads of a restore at any rate of commits. A commit waits for at most 20 ms longer, and only once the
-// burst is spent. See journal/decisions/acknowledged-means-archived.md.
+// burst is spent. A log that fills more segments of segmentCostBytes may have them, up to maxFullSegmentsPerSecond: their requests
+// cost a restore no more than their data does. See journal/decisions/one-batch-for-each-segment.md.
 const (
-	maxSegmentsPerSecond = 50
-	maxSegmentBurst      = 1000
+	maxSegmentsPerSecond     = 50
+	maxFullSegmentsPerSecond = 250
+	maxSegmentBurst          = 1000
+	// tokensPerSegment is the cost of a segment in a log that is too slow to fill maxSegmentsPerSecond of them.
+	tokensPerSegment = 100
 )
+
+// segmentLimiter is a token bucket in which a segment costs less the faster the log grows. It is not safe for concurrent use.
+type segmentLimiter struct {
+	tokens *rate.Limiter
+	// bytesPerSecond is a moving average as of updatedAt. The size of the last segment alone would make the intervals oscillate.
+	bytesPerSecond float64
+	updatedAt      time.Time
+}
+
+func newSegmentLimiter() *segmentLimiter {
+	return &segmentLimiter{tokens: rate.NewLimiter(maxSegmentsPerSecond*tokensPerSegment, maxSegmentBurst*tokensPerSegment)}
+}
+
+// waitAfterSegment returns when the segment that follows one of sizeBytes may start.
+func (l *segmentLimiter) waitAfterSegment(ctx context.Context, sizeBytes int) error {
+	now := time.Now()
+	l.bytesPerSecond, l.updatedAt = l.bytesPerSecond*math.Exp(-now.Sub(l.updatedAt).Seconds())+float64(sizeBytes), now
+	segmentsPerSecond := min(max(l.bytesPerSecond/segmentCostBytes, maxSegmentsPerSecond), maxFullSegmentsPerSecond)
+	return l.tokens.WaitN(ctx, int(math.Ceil(maxSegmentsPerSecond*tokensPerSegment/segmentsPerSecond)))
+}
 
 // At full speed a snapshot takes a processor, and triples the time of a small host's writes. So one that nothing waits for is paced.
 // See journal/decisions/tail-of-host-writes.md.

@@ -28,3 +28,27 @@ func TestPacerPausesInProportionToTheBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestRateOfSegmentsFollowsTheSizeOfTheLogWithinItsBounds(t *testing.T) {
+	for bytesPerSecond, expectedRate := range map[float64]float64{
+		0: 50, 1 << 20: 50, 4 << 20: 128, 8 << 20: 250, 1 << 30: 250,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter, previousAt := newSegmentLimiter(), time.Now()
+			countSegments := func(duration time.Duration) (count float64) {
+				for end := time.Now().Add(duration); time.Now().Before(end); count++ {
+					sizeBytes := int(bytesPerSecond * time.Since(previousAt).Seconds())
+					previousAt = time.Now()
+					if err := limiter.waitAfterSegment(t.Context(), sizeBytes); err != nil {
+						t.Fatal(err)
+					}
+				}
+				return count
+			}
+			countSegments(10 * time.Second) // The burst.
+			if rate := countSegments(10*time.Second) / 10; rate < 0.96*expectedRate || rate > expectedRate+1 {
+				t.Errorf("bytesPerSecond=%v: %v segments a second, expected %v", bytesPerSecond, rate, expectedRate)
+			}
+		})
+	}
+}

@@ -37,6 +37,8 @@ type Source interface {
 	ReadEntries(ctx context.Context, afterID EntryID, maxBytes uint64) ([]*raftpb.Entry, error)
 	// WriteSnapshot writes the applied state, with the events after afterSeq, and returns its last entry and its time.
 	WriteSnapshot(ctx context.Context, output io.Writer, afterSeq int64) (EntryID, time.Time, error)
+	// ApplyHeldCommands applies the commands that have waited for the next segment, and reports whether there were any.
+	ApplyHeldCommands(ctx context.Context) bool
 	// NoteArchived follows each change that the uploader makes to the archived index.
 	NoteArchived()
 }
@@ -48,7 +50,7 @@ type Uploader struct {
 	progress   *Progress
 	logger     *slog.Logger
 	warnings   rate.Sometimes
-	segments   *rate.Limiter
+	segments   *segmentLimiter
 	endChanged syncutil.Signal
 	// failedAt is the start of the first of the consecutive attempts that have failed, or zero.
 	failedAt, attemptedAt time.Time
@@ -62,7 +64,7 @@ type Uploader struct {
 func (l *Log) NewUploader(source Source, progress *Progress, logger *slog.Logger) *Uploader {
 	return &Uploader{
 		Log: l, source: source, progress: progress, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
-		segments: rate.NewLimiter(maxSegmentsPerSecond, maxSegmentBurst), endChanged: syncutil.NewSignal(),
+		segments: newSegmentLimiter(), endChanged: syncutil.NewSignal(),
 	}
 }
 
@@ -141,7 +143,7 @@ func (u *Uploader) uploadLog(ctx context.Context) error {
 	for err == nil {
 		var hasBacklog bool
 		u.attemptedAt = time.Now()
-		if end.Position, hasBacklog, err = u.uploadSegment(ctx, &manifest, end.Position); err == nil && !hasBacklog {
+		if end.Position, hasBacklog, err = u.uploadSegment(ctx, &manifest, end.Position); err == nil && !hasBacklog && !u.source.ApplyHeldCommands(ctx) {
 			err = u.waitForEntries(ctx)
 		}
 	}
@@ -194,7 +196,7 @@ func (u *Uploader) uploadSegment(ctx context.Context, manifest *Manifest, end Po
 	}
 	hasBacklog = end.ID.Index < appliedIndex
 	if u.setPosition(*manifest, end, hasBacklog); len(entries) > 0 {
-		err = u.segments.Wait(ctx) // After the upload, so that the entries of the wait share the next segment.
+		err = u.segments.waitAfterSegment(ctx, countDataBytes(entries)) // After the upload, so that the entries of the wait share the next segment.
 	}
 	return end, hasBacklog, err
 }
