@@ -103,7 +103,7 @@ func (f *timedFile) Sync() error {
 // Close does not wait, and deletes a staged file. A write was synced before, so no error is lost.
 func (f *timedFile) Close() error {
 	go func() {
-		if _ = f.file.Close(); filepath.Dir(f.file.Name()) == f.directory.getPath(stagingName) {
+		if _ = f.file.Close(); filepath.Dir(f.file.Name()) == f.directory.getPath(f.directory.stagingShard) {
 			_ = os.Remove(f.file.Name())
 		}
 	}()

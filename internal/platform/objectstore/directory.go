@@ -24,13 +24,9 @@ import (
 )
 
 const (
-	// stagingName is the subdirectory of the root that holds incomplete uploads.
-	stagingName = ".staging"
-	// abandonedUploadAge is the time without a write after which an incomplete upload is deleted.
-	abandonedUploadAge = 24 * time.Hour
-	lockName           = ".lock"
-	lockRetryInterval  = time.Millisecond
-	syncStepBytes      = 2 << 20
+	lockName          = ".lock"
+	lockRetryInterval = time.Millisecond
+	syncStepBytes     = 2 << 20
 	// maxConcurrentCalls bounds the threads that an unresponsive file system can block.
 	maxConcurrentCalls = 256
 	// maxReadBytes is the size of one read, after which a transfer counts as making progress.
@@ -40,6 +36,8 @@ const (
 // Directory is a Store with one file for each object. The file system must support hard links and flock.
 type Directory struct {
 	root string
+	// stagingShard is the subdirectory of stagingName in which this store creates its files.
+	stagingShard string
 	// isCreated is set once root has existed. From then on its absence, as after an unmount, is a failure of the store.
 	isCreated atomic.Bool
 	// callSlots has an element for each system call in progress.
@@ -53,7 +51,7 @@ type Directory struct {
 
 // NewDirectory returns the store in root, which its first request creates.
 func NewDirectory(root string) *Directory {
-	return &Directory{root: filepath.Clean(root), callSlots: make(chan struct{}, maxConcurrentCalls)}
+	return &Directory{root: filepath.Clean(root), stagingShard: selectStagingShard(), callSlots: make(chan struct{}, maxConcurrentCalls)}
 }
 
 func (d *Directory) getPath(key string) string { return filepath.Join(d.root, filepath.FromSlash(key)) }
@@ -74,13 +72,7 @@ func (d *Directory) checkRoot() error {
 	if !d.isCreated.Swap(true) && d.OnOpen != nil {
 		d.OnOpen(d.root)
 	}
-	entries, err := os.ReadDir(staging)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedUploadAge {
-			_ = os.Remove(filepath.Join(staging, entry.Name())) // Another process may have removed it.
-		}
-	}
-	return err
+	return deleteAbandonedUploads(staging)
 }
 
 func (d *Directory) checkCreation() error {
@@ -169,8 +161,17 @@ func (d *Directory) Swap(ctx context.Context, key string, expected Version, data
 		}
 		// A caller whose condition fails goes on to rely on the stored object, so its entry must be durable too.
 		publishErr := d.publishIfExpected(ctx, file.Name(), key, expected)
-		return cmp.Or(durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key))), publishErr)
+		return cmp.Or(d.syncParent(key), publishErr)
 	})
+}
+
+// syncParent makes the creation, replacement or deletion of key durable.
+func (d *Directory) syncParent(key string) error {
+	parent, err := os.Open(filepath.Dir(d.getPath(key)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncFile(parent), parent.Close())
 }
 
 // reportingFile counts each Sync as progress.
@@ -181,7 +182,7 @@ type reportingFile struct {
 
 func (f reportingFile) Sync() error {
 	defer f.timer.noteProgress(0)
-	return f.File.Sync()
+	return durable.SyncFile(f.File)
 }
 
 func (d *Directory) publishIfExpected(ctx context.Context, staged, key string, expected Version) error {
@@ -228,26 +229,12 @@ func (d *Directory) Upload(ctx context.Context, key string, body io.Reader) erro
 		if err := os.Rename(staged.file.Name(), d.getPath(key)); err != nil {
 			return err
 		}
-		return durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key)))
+		return d.syncParent(key)
 	})
 	if err != nil {
 		return errors.Join(err, staged.Close())
 	}
 	return nil
-}
-
-// createStagedFile also creates the directory of key.
-func (d *Directory) createStagedFile(key string) (*os.File, error) {
-	if err := d.checkRoot(); err != nil {
-		return nil, err
-	}
-	parent := filepath.Dir(d.getPath(key))
-	if _, err := os.Stat(parent); err != nil {
-		if err := durable.CreateDirectory(vfs.Default, parent); err != nil {
-			return nil, err
-		}
-	}
-	return os.CreateTemp(d.getPath(stagingName), "")
 }
 
 // copyAndSync syncs after every syncStepBytes, because the fsync of any log on the same disk waits for all that has been written.
@@ -347,6 +334,6 @@ func (d *Directory) Delete(ctx context.Context, key string) error {
 		if err != nil {
 			return err
 		}
-		return durable.SyncDirectory(vfs.Default, filepath.Dir(d.getPath(key)))
+		return d.syncParent(key)
 	})
 }

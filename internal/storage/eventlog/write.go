@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
-	"mumble.social/mumble/internal/storage/store"
 )
 
 const (
@@ -99,7 +98,7 @@ func (l *Log) syncFile() error {
 	if byteCount == 0 {
 		return nil
 	}
-	if err := store.SyncData(current.file); err != nil {
+	if err := durable.SyncData(current.file); err != nil {
 		return err
 	}
 	current.segment.syncedBytes.Store(current.writtenBytes)

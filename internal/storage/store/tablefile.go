@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -36,7 +37,7 @@ func newTableFile(file vfs.File, processors *scheduler.Scheduler) *tableFile {
 func (f *tableFile) Write(data []byte) (int, error) {
 	if f.unsyncedBytes >= tableSyncBytes {
 		f.endTurn()
-		if err := SyncData(f.File); err != nil { // The buffer stays, so that writes remain aligned.
+		if err := durable.SyncData(f.File); err != nil { // The buffer stays, so that writes remain aligned.
 			return 0, err
 		}
 		f.unsyncedBytes = 0

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
-	"mumble.social/mumble/internal/storage/store"
 )
 
 // The records of a log cannot show whether its last commit was damaged or was interrupted by a crash. So each commit
@@ -68,7 +67,7 @@ func (l *Log) MarkCommitted(id EntryID) error {
 }
 
 func (l *Log) syncMarkFile() error {
-	if err := store.SyncData(l.syncMark); err != nil {
+	if err := durable.SyncData(l.syncMark); err != nil {
 		return fmt.Errorf("sync %s of the Raft log: %w", syncMarkName, err)
 	}
 	return nil

@@ -1,6 +1,8 @@
-package store
+package durable
 
 import (
+	"os"
+	"runtime"
 	"syscall"
 	_ "unsafe" // For go:linkname.
 
@@ -15,19 +17,31 @@ func SyncData(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
 		return file.SyncData()
 	}
-	if errno := callFdatasync(file.Fd()); errno != 0 {
+	if errno := callSync(syscall.SYS_FDATASYNC, file.Fd()); errno != 0 {
 		return errno
 	}
 	return nil
 }
 
-// callFdatasync has no processor between its calls, so it must not grow the stack or be instrumented.
+// SyncFile is file.Sync for a file or directory that no other goroutine closes, and releases the processor as SyncData does.
+func SyncFile(file *os.File) error {
+	defer runtime.KeepAlive(file)
+	for {
+		if errno := callSync(syscall.SYS_FSYNC, file.Fd()); errno == 0 {
+			return nil
+		} else if errno != syscall.EINTR {
+			return &os.PathError{Op: "sync", Path: file.Name(), Err: errno}
+		}
+	}
+}
+
+// callSync has no processor between its calls, so it must not grow the stack or be instrumented.
 //
 //go:nosplit
 //go:norace
-func callFdatasync(descriptor uintptr) syscall.Errno {
+func callSync(number, descriptor uintptr) syscall.Errno {
 	enterBlockingSyscall()
-	_, _, errno := syscall.RawSyscall6(syscall.SYS_FDATASYNC, descriptor, 0, 0, 0, 0, 0)
+	_, _, errno := syscall.RawSyscall6(number, descriptor, 0, 0, 0, 0, 0)
 	exitSyscall()
 	return errno
 }

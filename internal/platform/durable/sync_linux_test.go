@@ -1,4 +1,4 @@
-package store
+package durable
 
 import (
 	"errors"
@@ -9,13 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-
-	"mumble.social/mumble/internal/platform/durable"
 )
 
 // A collection scans the stacks of goroutines that are in the system call, and fails if the runtime's state is wrong.
 func TestSyncDataSucceedsDuringGarbageCollection(t *testing.T) {
-	file, err := durable.CreateFile(vfs.Default, filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)
+	file, err := CreateFile(vfs.Default, filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		t.Fatal(err)
 	}
