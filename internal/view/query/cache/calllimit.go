@@ -11,8 +11,10 @@ import (
 // merge into fewer calls. See journal/decisions/calls-in-flight.md.
 
 const (
-	// The limit starts at initialCallLimit. Slow calls return it to that, and only refusals take it lower.
+	// The limit starts at initialCallLimit. Only refusals take it below callLimiter.busyLimit.
 	minCallLimit, initialCallLimit, maxCallLimit = 2, 8, 96
+	// minCallsInAll keeps the processors of a view with few partitions busy, where a slow call is often just a large one.
+	minCallsInAll = 16
 	// A call has waited in the partition if it took longer than twice the fastest recent one, plus queueingMargin.
 	queueingMargin = clockTime(2 * time.Millisecond)
 	// The fastest call is remembered for one to two of latencyWindow.
@@ -22,8 +24,10 @@ const (
 // callLimiter bounds the calls in flight from all lanes to one partition. The limit grows while it delays calls that the
 // partition answers without queueing, as a distant one does. Bulk calls take at most half of it.
 type callLimiter struct {
-	mu                   sync.Mutex
-	limit                float64
+	mu    sync.Mutex
+	limit float64
+	// busyLimit is what remains of limit while calls wait in the partition.
+	busyLimit            float64
 	callCount, bulkCount int
 	waiters              []*callPermit
 	// minDurations is for the window that began at windowStart, and the one before. Zero means that there was no call.
@@ -42,9 +46,9 @@ type callPermit struct {
 	granted chan struct{}
 }
 
-func newCallLimiter() *callLimiter {
+func newCallLimiter(partitionCount int) *callLimiter {
 	now := readClock()
-	return &callLimiter{limit: initialCallLimit, windowStart: now, reductionTime: now, answerTime: now}
+	return &callLimiter{limit: initialCallLimit, busyLimit: float64(min(max(minCallsInAll/partitionCount, minCallLimit), initialCallLimit)), windowStart: now, reductionTime: now, answerTime: now}
 }
 
 // acquirePermit waits in order of arrival. If ctx ends first, the permit exceeds the limit, and its call fails at once.
@@ -117,10 +121,12 @@ func (l *callLimiter) recordAnswer(start, end clockTime) {
 		minDuration = min(minDuration, l.minDurations[1])
 	}
 	switch l.answerTime = end; {
-	case l.limit < initialCallLimit:
+	case l.limit < l.busyLimit:
 		l.limit += 1 / (l.limit * l.limit)
 	case duration > 2*minDuration+queueingMargin:
-		l.limit = max(l.limit-0.5, initialCallLimit)
+		l.limit = max(l.limit-0.5, l.busyLimit)
+	case l.limit < initialCallLimit:
+		l.limit += 1 / l.limit
 	case l.callCount >= int(l.limit)/2:
 		l.limit = min(l.limit+1, maxCallLimit)
 	}

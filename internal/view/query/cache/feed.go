@@ -61,7 +61,8 @@ type feedState struct {
 
 func newFeed(instance *instance, index int, partition viewstate.Partition) *feed {
 	f := &feed{instance: instance, index: index, partition: partition, barriers: barrierQueue{queued: make(chan struct{}, 1)}}
-	f.storeCalls, f.memoryCalls, f.overloadStarted = newCallLimiter(), newCallLimiter(), make(chan struct{}, 1)
+	partitionCount := len(instance.table.Partitions())
+	f.storeCalls, f.memoryCalls, f.overloadStarted = newCallLimiter(partitionCount), newCallLimiter(partitionCount), make(chan struct{}, 1)
 	f.filter.reloadDue = make(chan struct{}, 1)
 	f.overdueTimer = activetime.NewTimer(func() { f.isOverdue.Store(true) })
 	f.state.Store(&feedState{updatedAt: time.Now(), replaced: make(chan struct{})})
