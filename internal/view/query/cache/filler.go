@@ -34,8 +34,8 @@ const (
 	maxBatchCells = viewstate.MaxFillQueries / 4
 	// maxBatchCellsInAll leaves a quarter of a call to the queries that only one partition receives.
 	maxBatchCellsInAll = 3 * maxBatchCells
-	// maxCallQueries divides a large batch among several callers.
-	maxCallQueries = viewstate.MaxFillQueries / 2
+	// maxCallQueries divides a large batch among several callers. A bulk call has fewer, because it occupies a permit that prompt ones share.
+	maxCallQueries, maxBulkCallQueries = viewstate.MaxFillQueries / 2, viewstate.MaxFillQueries / 4
 	// flightsPerWorkerFactor bounds the cells that are queued or being loaded.
 	flightsPerWorkerFactor = 65536
 	// maxLargeFlights bounds the queue of the large fill workers.
@@ -55,6 +55,8 @@ type flight struct {
 	waiters []*waiter // Guarded by filler.mu.
 	// lane is the last one that has queued the flight, or nil once a worker has taken it. It is guarded by filler.mu.
 	lane *lane
+	// batch counts the unanswered flights of the bulk worker that has taken this one.
+	batch *sync.WaitGroup
 	// isLarge moves the flight to the large fill workers instead of completing it.
 	isLarge bool
 	// isPreload means that no read has missed the cell.
@@ -196,13 +198,37 @@ func (f *filler) run(ctx context.Context) {
 		f.serveLane(ctx, &f.prompt, loader.startFlights)
 		loader.callers.Wait()
 	})
-	for range (f.workerFactor + 1) / 2 * bulkWorkers { // Their calls are long, and the indexers queue prompt ones behind them.
-		workers.Go(func() { f.serveLane(ctx, &f.bulk, f.newLaneLoader(ctx, 1, true).loadFlights) })
-	}
+	workers.Go(func() { f.runBulkWorkers(ctx) })
 	for range largeFillWorkers {
 		workers.Go(func() { f.runLargeWorker(ctx) })
 	}
 	workers.Wait()
+}
+
+// runBulkWorkers shares one loader among the workers, so that batches that wait for the same partition merge into one call.
+// A worker waits for its batch, which leaves the backlog in the lane, from where a small read can move a cell to the prompt one.
+func (f *filler) runBulkWorkers(ctx context.Context) {
+	workerCount := (f.workerFactor + 1) / 2 * bulkWorkers // Their calls are long, and the indexers queue prompt ones behind them.
+	loader := f.newLaneLoader(ctx, workerCount, true)
+	var startMu sync.Mutex
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			f.serveLane(ctx, &f.bulk, func(ctx context.Context, flights []*flight) {
+				var batch sync.WaitGroup
+				batch.Add(len(flights))
+				for _, started := range flights {
+					started.batch = &batch
+				}
+				startMu.Lock()
+				loader.startFlights(ctx, flights)
+				startMu.Unlock()
+				batch.Wait()
+			})
+		})
+	}
+	workers.Wait()
+	loader.callers.Wait()
 }
 
 func (f *filler) newLaneLoader(ctx context.Context, maxCallers int, isBulk bool) *loader {
@@ -210,6 +236,9 @@ func (f *filler) newLaneLoader(ctx context.Context, maxCallers int, isBulk bool)
 	loader.onAnswered = func(flights []*flight) {
 		f.instance.publishFlights(flights)
 		f.completeFlights(ctx, flights)
+		for index := 0; index < len(flights) && isBulk; index++ {
+			flights[index].batch.Done()
+		}
 	}
 	return loader
 }

@@ -57,7 +57,7 @@ type callQueue struct {
 }
 
 // loader has a queue for each partition, so that a cell waits only for those that it needs. See
-// journal/decisions/fill-queues.md. One goroutine starts the flights, and waits for callers before it exits.
+// journal/decisions/fill-queues.md. One goroutine at a time starts flights, and the last waits for callers.
 type loader struct {
 	planner
 	// storeQueues is parallel to instance.feeds, and so is memoryQueues, which only the queries of a straggler use.
@@ -205,13 +205,16 @@ func (l *loader) takeFlights(ctx context.Context, queue *callQueue) (_ []*flight
 	queue.mu.Lock()
 	defer queue.mu.Unlock()
 	queue.hasIdleCaller = false
-	count, queryCount, rowCount := 0, 0, 0
+	count, queryCount, rowCount, maxQueryCount := 0, 0, 0, maxCallQueries
+	if l.isBulk {
+		maxQueryCount = maxBulkCallQueries
+	}
 	for ; count < len(queue.flights); count++ {
 		queries := queue.flights[count].selectQueries(queue.partitionIndex)
 		for index := range queries {
 			rowCount += queries[index].RowCount()
 		}
-		if queryCount += len(queries); count > 0 && (queryCount > maxCallQueries || rowCount > viewstate.MaxFillRows) {
+		if queryCount += len(queries); count > 0 && (queryCount > maxQueryCount || rowCount > viewstate.MaxFillRows) {
 			break
 		}
 	}

@@ -76,6 +76,40 @@ func TestReadsWaitThroughBriefRefusals(t *testing.T) {
 	})
 }
 
+// A partition that has become slow allows one bulk call at a time, so the batches that wait for it must share the next.
+func TestBulkBatchesMergeWhileTheyWaitForAPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, fillDelay = 200, 100 * time.Millisecond
+		network := querytest.NewNetwork(t, 8, bsky.Indexes())
+		cells := startCache(t, network, 2<<30)
+		resolveHandles := func(prefix string, count int) {
+			err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+				for number := range count {
+					reader.ResolveHandle(fmt.Sprintf("%s-%d.test", prefix, number))
+				}
+			}, func() error { return nil }})
+			if err != nil {
+				t.Error(err)
+			}
+		}
+		resolveHandles("first", 1)
+		for _, partition := range network.Partitions {
+			partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { time.Sleep(fillDelay) }})
+		}
+		var reads sync.WaitGroup
+		for index := range readCount {
+			time.Sleep(fillDelay / 5)
+			reads.Go(func() {
+				start := time.Now()
+				if resolveHandles(fmt.Sprint("user", index), cache.MaxPromptMisses+1); time.Since(start) > 3*fillDelay {
+					t.Errorf("read %d took %v, expected its own call and the one before", index, time.Since(start))
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
 // Each partition has one processor, and a call costs it as much as 200 queries. Small and large reads arrive together.
 func TestCallsInFlightToABusyPartitionAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -84,7 +84,7 @@ func (m *delayMeter) updateLimit(now clockTime, isStraggler bool) {
 
 // markStragglers does nothing in a loader that waits for whole batches.
 func (l *loader) markStragglers() {
-	if l.maxCallers == 1 || len(l.storeQueues) < 2 {
+	if l.maxCallers == 1 || l.isBulk || len(l.storeQueues) < 2 {
 		return
 	}
 	now, delays := readClock(), make([]clockTime, len(l.storeQueues))
