@@ -51,6 +51,9 @@ func newIterator(base *version, layers []layer, options *pebble.IterOptions) *It
 	return it
 }
 
+// Clone returns an unbounded iterator over the same state, which the caller closes.
+func (it *Iterator) Clone() *Iterator { return newIterator(it.version, it.layers, nil) }
+
 // SetBounds copies its arguments, and invalidates the iterator.
 func (it *Iterator) SetBounds(lower, upper []byte) {
 	if upper == nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/storage/writeback"
@@ -283,8 +282,9 @@ func (in *mergeInput) readDocument() {
 	in.key = in.segment.getKey(len(in.newNumbers))
 }
 
-func (in *mergeInput) readPosting(target uint64) {
-	for in.posting = in.seek(target); in.posting != noPosting; in.posting = in.seek(in.posting + 1) {
+// readPosting moves to the first posting of a live document from posting on.
+func (in *mergeInput) readPosting(posting uint64) {
+	for in.posting = posting; in.posting != noPosting; in.posting = in.next() {
 		if document := int(in.posting & documentMask); document >= len(in.newNumbers) {
 			in.segment.rows.fail(errCorrupt)
 		} else if in.newNumbers[document] >= 0 {
@@ -299,12 +299,15 @@ func (j *job) merge(segments []segment) {
 	var inputs []*mergeInput
 	for _, merged := range segments {
 		if j.segments = slices.Delete(j.segments, j.findSegment(merged.id), j.findSegment(merged.id)+1); merged.countLive() > 0 {
-			inputs = append(inputs, &mergeInput{postingCursor: postingCursor{segment: j.rows.openSegment(merged)}, newNumbers: make([]int32, 0, merged.documentCount)})
+			inputs = append(inputs, &mergeInput{postingCursor: postingCursor{segment: j.rows.openSequentialSegment(merged)}, newNumbers: make([]int32, 0, merged.documentCount)})
 		}
 	}
 	j.addSegment(func(writer *segmentWriter) {
 		j.mergeDocuments(inputs, writer)
 		j.mergePostings(inputs, writer)
+		for _, input := range inputs {
+			j.rows.closeSequentialSegment(input.segment)
+		}
 	}, func(tx writeback.ReadWriter) {
 		for _, merged := range segments {
 			j.deleteSegment(tx, merged.id)
@@ -334,7 +337,7 @@ func (j *job) mergeDocuments(inputs []*mergeInput, writer *segmentWriter) {
 // mergePostings relies on the new numbers being in the order of the old ones.
 func (j *job) mergePostings(inputs []*mergeInput, writer *segmentWriter) {
 	for _, input := range inputs {
-		input.readPosting(0)
+		input.readPosting(input.seek(0))
 	}
 	for count := 0; len(inputs) > 0 && j.yieldPeriodically(count); count++ {
 		first := inputs[0]
@@ -347,7 +350,7 @@ func (j *job) mergePostings(inputs []*mergeInput, writer *segmentWriter) {
 			return
 		}
 		writer.addPosting(first.posting)
-		first.readPosting(first.current + 1)
+		first.readPosting(first.next())
 	}
 }
 
@@ -357,8 +360,10 @@ func (j *job) applyRemovals() {
 	var keys, logKeys [][]byte
 	addedCount, appliedCount := j.countAdditions(), j.appliedCount
 	j.rows.scanLog(kindRemovals, appliedCount, func(key []byte, items *wire.Decoder) bool {
-		for !items.IsAtEnd() {
-			keys = append(keys, items.ReadBytes())
+		for buffer := make([]byte, 0, items.Len()); !items.IsAtEnd(); {
+			start := len(buffer)
+			buffer = append(buffer, items.ViewBytes()...)
+			keys = append(keys, buffer[start:])
 		}
 		logKeys, appliedCount = append(logKeys, bytes.Clone(key)), parseKeyNumber(key)
 		return len(keys) < maxAppliedRemovals && j.yieldPeriodically(0)
@@ -380,7 +385,7 @@ func (j *job) applyRemovals() {
 func (j *job) markDeleted(keys, logKeys [][]byte) {
 	bitmaps, isApplied := make(map[string][]byte), make([]bool, len(keys))
 	for index := range j.segments {
-		segment := j.rows.openSegment(j.segments[index])
+		segment := j.rows.openSequentialSegment(j.segments[index])
 		document, changedNumber := 0, -1
 		for rank := 0; rank < len(keys) && j.yieldPeriodically(rank); rank++ {
 			if isApplied[rank] {
@@ -394,7 +399,7 @@ func (j *job) markDeleted(keys, logKeys [][]byte) {
 			if key == nil {
 				break
 			} else if !bytes.Equal(key, keys[rank]) {
-				rank += sort.Search(len(keys)-rank, func(offset int) bool { return bytes.Compare(keys[rank+offset], key) >= 0 }) - 1
+				rank += countKeysBelow(keys[rank:], key) - 1
 				continue
 			}
 			bits, mask := segment.locateBit(document)
@@ -404,6 +409,7 @@ func (j *job) markDeleted(keys, logKeys [][]byte) {
 			}
 		}
 		j.segments[index] = segment.segment
+		j.rows.closeSequentialSegment(segment)
 	}
 	j.commit(func(tx writeback.ReadWriter) {
 		for key, bitmap := range bitmaps {
@@ -412,4 +418,14 @@ func (j *job) markDeleted(keys, logKeys [][]byte) {
 		deleteKeys(tx, logKeys)
 		tx.Set(newManifestKey(j.Prefix), j.encode())
 	})
+}
+
+// countKeysBelow is fastest if few of the sorted keys are below target.
+func countKeysBelow(keys [][]byte, target []byte) int {
+	end := 1
+	for end < len(keys) && bytes.Compare(keys[end], target) < 0 {
+		end *= 2
+	}
+	count, _ := slices.BinarySearchFunc(keys[end/2:min(end, len(keys))], target, bytes.Compare)
+	return end/2 + count
 }

@@ -19,6 +19,7 @@
 package postings
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -54,6 +55,7 @@ func parseKeyNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(
 type rowReader struct {
 	prefix    []byte
 	iterator  *writeback.Iterator
+	bounds    []byte // The prefix of the keys that iterator can visit.
 	readCount int
 	err       error
 }
@@ -63,6 +65,11 @@ func openRows(reader writeback.Iterable, prefix []byte) (*rowReader, error) {
 	return &rowReader{prefix: prefix, iterator: iterator}, err
 }
 
+// clone returns a reader of the same state, for a second sequence of ascending seeks.
+func (r *rowReader) clone() *rowReader {
+	return &rowReader{prefix: r.prefix, iterator: r.iterator.Clone()}
+}
+
 func (r *rowReader) fail(err error) { r.err = cmp.Or(r.err, err) }
 
 func (r *rowReader) close() error { return cmp.Or(r.err, r.iterator.Close()) }
@@ -70,7 +77,11 @@ func (r *rowReader) close() error { return cmp.Or(r.err, r.iterator.Close()) }
 // seekRow returns the first row at or above start that shares prefixLength bytes with it, or a nil key.
 // The row is valid until the next read.
 func (r *rowReader) seekRow(start []byte, prefixLength int) (key, value []byte) {
-	r.iterator.SetBounds(start[:prefixLength], store.PrefixEnd(start[:prefixLength])) // Deleted segments follow most rows.
+	// Deleted segments follow most rows. Within unchanged bounds, the store finds a nearby row without a search.
+	if !bytes.Equal(r.bounds, start[:prefixLength]) {
+		r.bounds = append(r.bounds[:0], start[:prefixLength]...)
+		r.iterator.SetBounds(r.bounds, store.PrefixEnd(r.bounds))
+	}
 	if r.readCount++; r.err != nil || !r.iterator.SeekGE(start) {
 		r.fail(r.iterator.Error())
 		return nil, nil

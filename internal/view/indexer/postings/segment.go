@@ -3,6 +3,7 @@ package postings
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -26,9 +27,10 @@ func newPosting(term uint32, document int) uint64 {
 	return uint64(term)<<documentBits | uint64(document)
 }
 
-// documentBlock has the keys of consecutive documents. It is immutable.
+// documentBlock has the keys of consecutive documents. It is immutable, unless its reader is sequential.
 type documentBlock struct {
 	number int
+	value  []byte
 	keys   [][]byte
 }
 
@@ -39,8 +41,10 @@ func (b *documentBlock) endsAtOrAbove(target []byte) bool {
 // segmentReader reads one segment, and keeps the last block of documents and the last part of the bitmap.
 type segmentReader struct {
 	segment
-	rows   *rowReader
-	prefix []byte
+	rows, lastKeyRows *rowReader
+	prefix            []byte
+	// isSequential means that the reader has no forks, and that a key is used only until its next read.
+	isSequential bool
 
 	block *documentBlock
 	// sharedBlock is the last that this reader or one of its forks has loaded.
@@ -51,7 +55,19 @@ type segmentReader struct {
 }
 
 func (r *rowReader) openSegment(s segment) *segmentReader {
-	return &segmentReader{segment: s, rows: r, prefix: newNumberKey(r.prefix, kindSegment, s.id), sharedBlock: new(*documentBlock), bitmapNumber: -1}
+	return &segmentReader{segment: s, rows: r, lastKeyRows: r, prefix: newNumberKey(r.prefix, kindSegment, s.id), sharedBlock: new(*documentBlock), bitmapNumber: -1}
+}
+
+// openSequentialSegment returns a reader with iterators of its own, which keep their positions. The caller closes it.
+func (r *rowReader) openSequentialSegment(s segment) *segmentReader {
+	reader := r.clone().openSegment(s)
+	reader.lastKeyRows, reader.isSequential = r.clone(), true
+	return reader
+}
+
+// closeSequentialSegment takes over the error of s.
+func (r *rowReader) closeSequentialSegment(s *segmentReader) {
+	r.fail(errors.Join(s.rows.close(), s.lastKeyRows.close()))
 }
 
 // fork copies a reader that has read nothing. The groups of a search leapfrog, so each seeks in the block that another has just loaded.
@@ -64,8 +80,17 @@ func (s *segmentReader) loadBlock(number int) {
 	if s.block = *s.sharedBlock; s.block != nil && s.block.number == number {
 		return
 	}
-	s.block = &documentBlock{number, make([][]byte, min(documentsPerBlock, max(0, s.documentCount-number*documentsPerBlock)))}
-	decoder := wire.NewDecoder(s.rows.copyValue(nil, newNumberKey(s.prefix, kindDocuments, uint64(number))))
+	if s.block == nil || !s.isSequential {
+		s.block = new(documentBlock)
+	}
+	keyCount := min(documentsPerBlock, max(0, s.documentCount-number*documentsPerBlock))
+	start := newNumberKey(s.prefix, kindDocuments, uint64(number))
+	key, value := s.rows.seekRow(start, len(s.prefix)+1)
+	if !bytes.Equal(key, start) {
+		value = nil
+	}
+	*s.block = documentBlock{number, append(s.block.value[:0], value...), slices.Grow(s.block.keys[:0], keyCount)[:keyCount]}
+	decoder := wire.NewDecoder(s.block.value)
 	for index := range s.block.keys {
 		s.block.keys[index] = decoder.ViewBytes()
 	}
@@ -94,7 +119,7 @@ func (s *segmentReader) findDocument(target []byte) int {
 	case shared.endsAtOrAbove(target) && bytes.Compare(target, shared.keys[0]) > 0:
 		s.block = shared
 	default:
-		key, _ := s.rows.seekRow(slices.Concat(s.prefix, []byte{kindLastKey}, target), len(s.prefix)+1)
+		key, _ := s.lastKeyRows.seekRow(slices.Concat(s.prefix, []byte{kindLastKey}, target), len(s.prefix)+1)
 		if key == nil {
 			s.rows.fail(errCorrupt)
 			return s.documentCount
@@ -157,6 +182,17 @@ func (c *postingCursor) seek(target uint64) uint64 {
 		c.current, c.offset = c.current+difference, c.offset+size
 	}
 	return c.current
+}
+
+// next returns the posting after the current one, which must exist, or noPosting.
+func (c *postingCursor) next() uint64 {
+	if c.current < c.last {
+		if difference, size := binary.Uvarint(c.block[c.offset:]); size > 0 && difference > 0 {
+			c.current, c.offset = c.current+difference, c.offset+size
+			return c.current
+		}
+	}
+	return c.seek(c.current + 1)
 }
 
 // segmentWriter takes the documents of a segment, and then its postings, both in ascending order.
