@@ -116,6 +116,8 @@ func (n node) getLinks() []atomic.Uint32 {
 	return unsafe.Slice((*atomic.Uint32)(unsafe.Pointer(&n[nodeHeaderBytes])), n[13])
 }
 
+func (n node) getTower() tower { return tower{(*atomic.Uint32)(unsafe.Pointer(&n[nodeHeaderBytes]))} }
+
 func (n node) getKey() []byte {
 	start := nodeHeaderBytes + int(n[13])*linkBytes
 	end := start + int(binary.LittleEndian.Uint32(n[4:]))

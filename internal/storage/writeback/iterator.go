@@ -88,11 +88,37 @@ func (it *Iterator) openStored() bool {
 // Get implements store.Getter for a key within the bounds, and invalidates the iterator. It is cheaper than Snapshot.Get
 // for several keys, because the database's files stay open. The value is valid until the next call.
 func (it *Iterator) Get(key []byte) (value []byte, _ io.Closer, err error) {
-	it.key = nil
 	row, err := resolveKey(it.layers, key)
-	if err == nil && !row.isFinal {
+	if err == nil {
+		value, err = it.finishGet(key, &row)
+	}
+	if err != nil || !row.exists() {
+		return nil, nil, cmp.Or(err, pebble.ErrNotFound)
+	}
+	return value, noopCloser{}, nil
+}
+
+// GetGroup is Get for each of up to GroupSize keys, in their order, and is fastest if they ascend. A value is valid during its visit.
+func (it *Iterator) GetGroup(keys [][]byte, visit func(value []byte, found bool)) error {
+	var rows [GroupSize]resolution
+	if err := resolveGroup(it.layers, keys, rows[:len(keys)]); err != nil {
+		return err
+	}
+	for index, key := range keys {
+		value, err := it.finishGet(key, &rows[index])
+		if err != nil {
+			return err
+		}
+		visit(value, rows[index].exists())
+	}
+	return nil
+}
+
+// finishGet adds the database's version to what the tables have for key, and returns the value if the row exists.
+func (it *Iterator) finishGet(key []byte, row *resolution) (value []byte, err error) {
+	if it.key = nil; !row.isFinal {
 		if !it.openStored() {
-			return nil, nil, it.err
+			return nil, it.err
 		}
 		if row.hasValue = it.stored.SeekPrefixGE(key); row.hasValue {
 			row.value, err = it.stored.ValueAndErr()
@@ -101,10 +127,9 @@ func (it *Iterator) Get(key []byte) (value []byte, _ io.Closer, err error) {
 		}
 	}
 	if err != nil || !row.exists() {
-		return nil, nil, cmp.Or(err, pebble.ErrNotFound)
+		return nil, err
 	}
-	value, err = row.getValue(it.counterBuffer[:])
-	return value, noopCloser{}, err
+	return row.getValue(it.counterBuffer[:])
 }
 
 // First moves to the lowest key.

@@ -42,6 +42,30 @@ func resolveKey(layers []layer, key []byte) (r resolution, err error) {
 	return r, err
 }
 
+// resolveGroup is resolveKey for up to GroupSize keys.
+func resolveGroup(layers []layer, keys [][]byte, rows []resolution) error {
+	var group [GroupSize]splice
+	for _, l := range layers {
+		for index, key := range keys {
+			group[index].key, group[index].seq = key, l.seq
+		}
+		l.table.searchGroup(group[:len(keys)])
+		for index, key := range keys {
+			if rows[index].isFinal {
+				continue
+			}
+			version := l.table.getNode(nodeID(group[index].targets[0]))
+			if !version.hasKey(key) {
+				version = nil
+			}
+			if err := rows[index].addTable(version, l.table.findRange(key, l.seq)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (r *resolution) exists() bool { return r.hasValue || r.hasDelta }
 
 func (r *resolution) appendCounter(dst []byte) (_ []byte, err error) {

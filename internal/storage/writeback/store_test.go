@@ -123,6 +123,7 @@ func compareReaders(t *testing.T, random *rand.Rand, actual Reader, expected peb
 		compareGet(t, actual, expected, newRandomKey(random))
 		compareGet(t, iterator, expected, newRandomKey(random))
 	}
+	compareGroup(t, iterator, expected)
 	compareIterators(t, random, iterator, expectedIterator)
 }
 

@@ -39,59 +39,6 @@ func newTable(layout bucketLayout) *table {
 	return &table{layout: layout, heads: make([]atomic.Uint32, bucketCount*maxHeight), occupied: make(bucketSet, bucketCount/64+1)}
 }
 
-// splice is a position in a bucket: at each level, the links of the node before it, and the target of that level's link.
-// A target is never loaded before the one above it, so the targets do not descend from level to level.
-type splice struct {
-	bucket  int
-	key     []byte // The position follows the newest version of this key. It is nil before the first search.
-	links   [maxHeight][]atomic.Uint32
-	targets [maxHeight]uint32
-}
-
-// search returns the last node of bucket that isBefore key and seq, and the next one. Each may be nil, as may position.
-func (t *table) search(bucket int, key []byte, seq uint32, position *splice) (previous, next node) {
-	return t.descend(t.heads[bucket*maxHeight:][:maxHeight], maxHeight-1, key, seq, position)
-}
-
-// descend is search from the links of a node that isBefore key and seq, in the levels up to topLevel.
-func (t *table) descend(links []atomic.Uint32, topLevel int, key []byte, seq uint32, position *splice) (previous, next node) {
-	var nextID uint32
-	for level := topLevel; level >= 0; level-- {
-		for id := links[level].Load(); id != nextID; id = links[level].Load() {
-			if candidate := t.getNode(nodeID(id)); candidate != nil && candidate.isBefore(key, seq) {
-				previous, links = candidate, candidate.getLinks()
-			} else {
-				next, nextID = candidate, id
-				break
-			}
-		}
-		if position != nil {
-			position.links[level], position.targets[level] = links, nextID
-		}
-	}
-	return previous, next
-}
-
-// advance moves position to key and seq, and returns the next node. For a higher key of the same bucket, it searches only
-// the levels whose targets it passes. The result may skip nodes that were inserted after position was found.
-func (t *table) advance(position *splice, key []byte, seq uint32) (next node) {
-	if bucket := t.layout.findBucket(key); bucket != position.bucket || position.key == nil || bytes.Compare(position.key, key) >= 0 {
-		position.bucket = bucket
-		_, next = t.search(bucket, key, seq, position)
-		return next
-	}
-	passedCount := 0
-	for ; passedCount < maxHeight; passedCount++ {
-		if next = t.getNode(nodeID(position.targets[passedCount])); next == nil || !next.isBefore(key, seq) {
-			break
-		}
-	}
-	if passedCount > 0 {
-		_, next = t.descend(t.getNode(nodeID(position.targets[passedCount-1])).getLinks(), passedCount-1, key, seq, position)
-	}
-	return next
-}
-
 // findVersion returns the newest node of key up to seq, or nil.
 func (t *table) findVersion(key []byte, seq uint32) node {
 	if bucket := t.layout.findBucket(key); t.occupied.contains(bucket) {
@@ -125,29 +72,45 @@ func (t *table) findRange(key []byte, seq uint32) (newest *rangeDeletion) {
 func (t *table) insertWrites(batch *Batch, start int, firstSeq uint32) error {
 	nodes := t.acquireAllocator()
 	defer nodes.release()
-	var position splice
-	for index := start; index < len(batch.writes); index++ {
-		if (index-start)%PrefetchCount == 0 {
-			t.prefetchInsertions(batch, index)
+	var group [GroupSize]splice
+	for groupStart := start; groupStart < len(batch.writes); groupStart += GroupSize {
+		splices := group[:min(GroupSize, len(batch.writes)-groupStart)]
+		for index := range splices {
+			_, splices[index].key, _ = batch.getWrite(groupStart + index)
+			splices[index].seq = firstSeq + uint32(groupStart+index-start)
 		}
-		kind, key, value := batch.getWrite(index)
-		if seq := firstSeq + uint32(index-start); kind == kindDeleteRange {
-			t.insertRange(rangeDeletion{bytes.Clone(key), bytes.Clone(value), seq})
-		} else if err := t.insertRow(nodes, &position, kind, seq, key, value); err != nil {
-			return err
+		t.searchGroup(splices)
+		var previous *splice
+		for index := range splices {
+			position := &splices[index]
+			kind, key, value := batch.getWrite(groupStart + index)
+			if kind == kindDeleteRange {
+				t.insertRange(rangeDeletion{bytes.Clone(key), bytes.Clone(value), position.seq})
+				continue
+			}
+			t.refreshSplice(position, previous)
+			if err := t.insertRow(nodes, position, kind, value); err != nil {
+				return err
+			}
+			previous = position
 		}
 	}
 	return nil
 }
 
-// prefetchInsertions loads what the insertions of the next writes of batch compare.
-func (t *table) prefetchInsertions(batch *Batch, start int) {
-	var keys [PrefetchCount][]byte
-	count := min(PrefetchCount, len(batch.writes)-start)
-	for index := range count {
-		_, keys[index], _ = batch.getWrite(start + index)
+// refreshSplice makes the lowest target of s current, after the insertions that followed its search. previous, which may
+// be nil, is just after the last of those.
+func (t *table) refreshSplice(s, previous *splice) {
+	if previous != nil && s.follows(previous) {
+		for level := range maxHeight {
+			if s.targets[level] == previous.targets[level] {
+				s.towers[level] = previous.towers[level]
+			}
+		}
 	}
-	t.prefetchSearches(keys[:count])
+	if s.towers[0].first.Load() != s.targets[0] {
+		t.search(s.bucket, s.key, s.seq, s)
+	}
 }
 
 func (t *table) insertRange(deletion rangeDeletion) {
@@ -156,16 +119,16 @@ func (t *table) insertRange(deletion rangeDeletion) {
 	t.ranges.Store(new(append(t.listRanges(), deletion)))
 }
 
-// insertRow adds a counter's delta to the table's previous version, so that a read needs one node of each table. position is
-// that of the batch's previous row. No concurrent insertion has this key, so advance does not skip a version of it.
-func (t *table) insertRow(nodes *allocator, position *splice, kind writeKind, seq uint32, key, value []byte) (err error) {
-	next := t.advance(position, key, seq)
-	bucket := position.bucket
+// insertRow adds a counter's delta to the table's previous version, so that a read needs one node of each table.
+// No concurrent insertion has this key, so position stays just before that version. Afterwards it follows the new one.
+func (t *table) insertRow(nodes *allocator, position *splice, kind writeKind, value []byte) (err error) {
+	key, seq, bucket := position.key, position.seq, position.bucket
 	if kind == kindMerge {
 		var sum resolution
 		if sum.delta, err = store.ParseCounter(value); err != nil {
 			return err
 		}
+		next := t.getNode(nodeID(position.targets[0]))
 		if sum.hasDelta = true; !next.hasKey(key) {
 			next = nil
 		}
@@ -183,16 +146,15 @@ func (t *table) insertRow(nodes *allocator, position *splice, kind writeKind, se
 	id, added := nodes.newNode(kind, seq, height, key, value)
 	links := added.getLinks()
 	for level := 0; level < height; {
-		if links[level].Store(position.targets[level]); position.links[level][level].CompareAndSwap(position.targets[level], uint32(id)) {
+		if links[level].Store(position.targets[level]); position.towers[level].getLink(level).CompareAndSwap(position.targets[level], uint32(id)) {
 			level++
 		} else {
 			t.search(bucket, key, seq, position)
 		}
 	}
-	for level := height - 1; level >= 0; level-- {
-		position.links[level], position.targets[level] = links, links[level].Load()
+	for level := range height {
+		position.towers[level], position.targets[level] = added.getTower(), links[level].Load()
 	}
-	position.key = added.getKey()
 	if !t.occupied.contains(bucket) {
 		t.occupied.add(bucket)
 	}

@@ -2,7 +2,6 @@ package writeback
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -50,17 +49,41 @@ func TestInterleavedRunsKeepEveryLevelSorted(t *testing.T) {
 	}
 	iterator, err := s.NewIter(nil)
 	checkError(t, err)
-	for names := range slices.Chunk(slices.Sorted(maps.Keys(expected)), PrefetchCount) {
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(expected)), GroupSize) {
 		var keys [][]byte
 		for _, name := range names {
 			keys = append(keys, []byte(name))
 		}
-		iterator.PrefetchKeys(keys)
-		for _, key := range keys {
-			if value, _, err := iterator.Get(key); err != nil || !bytes.Equal(value, store.AppendCounter(nil, expected[string(key)])) {
-				t.Fatal(errors.Join(err, fmt.Errorf("key=%s has value=%x, expected count=%d", key, value, expected[string(key)])))
+		checkError(t, iterator.GetGroup(keys, func(value []byte, found bool) {
+			if !found || !bytes.Equal(value, store.AppendCounter(nil, expected[names[0]])) {
+				t.Fatalf("key=%s has value=%x, found=%t; expected count=%d", names[0], value, found, expected[names[0]])
 			}
-		}
+			names = names[1:]
+		}))
 	}
 	checkError(t, iterator.Close())
+}
+
+// compareGroup has a generator of its own, so that it does not change the caller's sequence.
+func compareGroup(t *testing.T, actual *Iterator, expected store.Getter) {
+	t.Helper()
+	random := rand.New(rand.NewPCG(uint64(actual.layerArray[0].seq), 3))
+	keys := make([][]byte, random.IntN(GroupSize+1))
+	for index := range keys {
+		keys[index] = newRandomKey(random)
+	}
+	if random.IntN(2) == 0 {
+		slices.SortFunc(keys, bytes.Compare)
+	}
+	remaining := keys
+	checkError(t, actual.GetGroup(keys, func(value []byte, found bool) {
+		expectedValue, expectedFound, err := store.Get(expected, remaining[0])
+		if checkError(t, err); found != expectedFound || !bytes.Equal(value, expectedValue) {
+			t.Fatalf("key %x has value=%.20x, found=%t; expected %.20x, %t", remaining[0], value, found, expectedValue, expectedFound)
+		}
+		remaining = remaining[1:]
+	}))
+	if len(remaining) > 0 {
+		t.Fatalf("GetGroup did not visit %d of %d keys", len(remaining), len(keys))
+	}
 }

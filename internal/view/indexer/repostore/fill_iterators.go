@@ -31,13 +31,6 @@ func (r *iteratorReader) Get(key []byte) ([]byte, io.Closer, error) {
 	return iterator.Get(key)
 }
 
-// PrefetchKeys implements writeback.KeyPrefetcher. The next Get reports an error.
-func (r *iteratorReader) PrefetchKeys(keys [][]byte) {
-	if iterator, err := r.getPointIterator(); err == nil {
-		iterator.PrefetchKeys(keys)
-	}
-}
-
 func (r *iteratorReader) getPointIterator() (_ *writeback.Iterator, err error) {
 	if r.points == nil {
 		r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: !r.expectsRows})

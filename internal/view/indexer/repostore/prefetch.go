@@ -8,10 +8,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"mumble.social/mumble/internal/atproto/cid/sha256lanes"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/view/indexer/compact"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // Reading the records that a batch replaces or deletes is most of the work of a purge. The leader
@@ -96,7 +98,8 @@ type prefetchScratch struct {
 	// rows has the stored values, and rowEnds the end of each. No stored value is empty, so an empty one is absent.
 	rows    []byte
 	rowEnds []int
-	value   []byte
+	values  []byte
+	records []viewstate.Record
 	entries []extractedEntry
 }
 
@@ -118,7 +121,7 @@ func (m *Machine) newPrefetcher(reader store.Getter) *Prefetcher {
 
 // Close releases the state of the store that p has read.
 func (p *Prefetcher) Close() error {
-	if p.scratch != nil && cap(p.scratch.rows)+cap(p.scratch.value) <= maxPooledScratchBytes {
+	if p.scratch != nil && cap(p.scratch.rows)+cap(p.scratch.values) <= maxPooledScratchBytes {
 		prefetchScratchPool.Put(p.scratch)
 	}
 	p.scratch = nil
@@ -133,15 +136,15 @@ func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) error {
 	}
 	for len(results) > 0 {
 		writes = p.scratch.selectGroup(did, writes)
-		group := p.scratch.writes
-		err := p.readRows()
-		if err == nil {
-			err = p.extractRows(did, results[:len(group)])
-		}
-		if results = results[len(group):]; err != nil {
+		if err := p.readRows(); err != nil {
 			return err
 		}
-		clear(group)
+		if err := p.scratch.unpackRows(did); err != nil {
+			return err
+		}
+		p.extractRecords(results)
+		results = results[len(p.scratch.writes):]
+		clear(p.scratch.writes)
 	}
 	return nil
 }
@@ -151,7 +154,7 @@ func (s *prefetchScratch) selectGroup(did ids.DID, writes []Write) (rest []Write
 	var prefixBuffer [keyCapacity]byte
 	prefix := compact.AppendDID(append(prefixBuffer[:0], tableRecord), did)
 	s.writes, s.keys, s.keyBuffer = s.writes[:0], s.keys[:0], s.keyBuffer[:0]
-	for ; len(writes) > 0 && len(s.writes) < writeback.PrefetchCount; writes = writes[1:] {
+	for ; len(writes) > 0 && len(s.writes) < writeback.GroupSize; writes = writes[1:] {
 		if write, start := &writes[0], len(s.keyBuffer); write.needsRead() {
 			s.keyBuffer = compact.AppendPath(append(s.keyBuffer, prefix...), write.path)
 			s.writes, s.keys = append(s.writes, write), append(s.keys, s.keyBuffer[start:])
@@ -164,42 +167,68 @@ func (s *prefetchScratch) selectGroup(did ids.DID, writes []Write) (rest []Write
 func (p *Prefetcher) readRows() error {
 	s := p.scratch
 	s.rows, s.rowEnds = s.rows[:0], s.rowEnds[:0]
-	if prefetcher, isPrefetcher := p.reader.(writeback.KeyPrefetcher); isPrefetcher && len(s.keys) > 1 {
-		prefetcher.PrefetchKeys(s.keys)
+	addRow := func(value []byte, _ bool) {
+		s.rows = append(s.rows, value...)
+		s.rowEnds = append(s.rowEnds, len(s.rows))
 	}
-	for _, key := range s.keys {
-		if _, err := store.View(p.reader, key, func(value []byte) error { s.rows = append(s.rows, value...); return nil }); err != nil {
+	if p.iterator.Reader != nil && len(s.keys) > 1 {
+		iterator, err := p.iterator.getPointIterator()
+		if err != nil {
 			return err
 		}
-		s.rowEnds = append(s.rowEnds, len(s.rows))
+		return iterator.GetGroup(s.keys, addRow)
+	}
+	for _, key := range s.keys {
+		if found, err := store.View(p.reader, key, func(value []byte) error { addRow(value, true); return nil }); err != nil {
+			return err
+		} else if !found {
+			addRow(nil, false)
+		}
 	}
 	return nil
 }
 
-// extractRows attaches results to the writes of the group. Their entries share one allocation.
-func (p *Prefetcher) extractRows(did ids.DID, results []prefetchedRecord) error {
+// unpackRows decodes the rows of the group. An absent record has no Path. Their CIDs are hashed together.
+func (s *prefetchScratch) unpackRows(did ids.DID) error {
+	hashes := sha256lanes.AcquireBatch()
+	defer hashes.Release()
+	var rows [writeback.GroupSize]recordRow
+	s.records, s.values = slices.Grow(s.records[:0], len(s.writes))[:len(s.writes)], s.values[:0]
+	rowStart := 0
+	for index, write := range s.writes {
+		row, value, valueStart := &rows[index], s.rows[rowStart:s.rowEnds[index]], len(s.values)
+		if s.records[index], rowStart = (viewstate.Record{}), s.rowEnds[index]; len(value) > 0 {
+			var err error
+			if *row, err = decodeRecordRow(write.path, value); err != nil {
+				return err
+			}
+			if s.values, err = row.appendValue(s.values, did, write.path); err != nil {
+				return err
+			}
+			s.records[index] = viewstate.Record{DID: did, Path: write.path, Value: slices.Clip(s.values[valueStart:]), SortTime: row.sortTime, IsTakenDown: row.isTakenDown}
+		}
+		hashes.Add(s.records[index].Value)
+	}
+	for index, digest := range hashes.Sum() {
+		s.records[index].CID = rows[index].newCID(digest)
+	}
+	return nil
+}
+
+// extractRecords attaches results to the writes of the group. Their entries share one allocation.
+func (p *Prefetcher) extractRecords(results []prefetchedRecord) {
 	s := p.scratch
-	var entryEnds [writeback.PrefetchCount]int
+	var entryEnds [writeback.GroupSize]int
 	var collection string
 	var indexes []*indexSchema
-	rowStart := 0
 	s.entries = s.entries[:0]
-	for index, write := range s.writes {
-		result, value := &results[index], s.rows[rowStart:s.rowEnds[index]]
-		if rowStart = s.rowEnds[index]; len(value) > 0 {
-			row, err := decodeRecordRow(write.path, value)
-			if err != nil {
-				return err
-			}
-			record, err := row.unpackInto(s.value, did, write.path)
-			if err != nil {
-				return err
-			}
+	for index := range s.records {
+		if record := &s.records[index]; record.Path != "" {
 			if record.Collection() != collection {
 				collection, indexes = record.Collection(), p.schema.byCollection[record.Collection()]
 			}
-			s.value, s.entries = record.Value, p.schema.appendEntries(s.entries, indexes, &record, false)
-			result.replacedRecord = replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime}
+			s.entries = p.schema.appendEntries(s.entries, indexes, record, false)
+			results[index].replacedRecord = replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime}
 		}
 		entryEnds[index] = len(s.entries)
 	}
@@ -209,7 +238,6 @@ func (p *Prefetcher) extractRows(did ids.DID, results []prefetchedRecord) error 
 		result.entries, entryStart = entries[entryStart:entryEnds[index]:entryEnds[index]], entryEnds[index]
 		result.versions, result.commandCount, write.prefetched = p.versions, p.commandCount, result
 	}
-	return nil
 }
 
 func (w *Write) needsRead() bool { return !w.isNew && w.prefetched == nil }

@@ -2,6 +2,7 @@ package repostore
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -65,22 +66,19 @@ func (row recordRow) appendValue(dst []byte, did ids.DID, path string) ([]byte, 
 }
 
 func (row recordRow) unpack(did ids.DID, path string) (viewstate.Record, error) {
-	return row.unpackInto(nil, did, path)
-}
-
-// unpackInto returns a record whose Value is in buffer, if that is large enough.
-func (row recordRow) unpackInto(buffer []byte, did ids.DID, path string) (viewstate.Record, error) {
-	value, err := row.appendValue(buffer[:0], did, path)
+	value, err := row.unpackValue(did, path)
 	if err != nil {
 		return viewstate.Record{}, err
 	}
-	record := viewstate.Record{DID: did, Path: path, Value: value, SortTime: row.sortTime, IsTakenDown: row.isTakenDown}
+	return viewstate.Record{DID: did, Path: path, CID: row.newCID(sha256.Sum256(value)), Value: value, SortTime: row.sortTime, IsTakenDown: row.isTakenDown}, nil
+}
+
+// newCID takes the hash of the unpacked record.
+func (row recordRow) newCID(digest [sha256.Size]byte) cid.CID {
 	if row.hasRawCodec {
-		record.CID = cid.SumRaw(value)
-	} else {
-		record.CID = cid.SumCBOR(value)
+		return cid.FromRawDigest(digest)
 	}
-	return record, nil
+	return cid.FromCBORDigest(digest)
 }
 
 // decodeRecord decodes a row of tableRecord. encodedPath is the key after the DID.
