@@ -40,5 +40,10 @@ func Regulate(policy Policy) {
 	if policy.MaxPercent > 0 {
 		debug.SetGCPercent(selectPercent(liveBytes, samples[1].Value.Uint64(), policy.MaxPercent))
 	}
-	runtime.AddCleanup(new(*byte), Regulate, policy) // The next collection frees that object.
+	runtime.SetFinalizer(new(sentinel), func(*sentinel) { Regulate(policy) }) // The next collection frees that object.
 }
+
+// sentinel makes Regulate run right after the marking, because the scannable size also counts whatever is allocated later. Without an
+// idle processor the sweep lasts almost until the next collection, and cleanups run only at its end. A finalizer runs once its object
+// is swept, and large objects with pointers are swept first. See journal/bugs/heap-grows-under-saturation.md.
+type sentinel [8 << 10]*byte

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -30,6 +32,42 @@ func TestPercentFallsAndTheLimitRisesWhenAHeapWithoutPointersGrows(t *testing.T)
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("percent = %d and limit = %d, expected at most 400 and above %d", percent[0].Value.Uint64(), debug.SetMemoryLimit(-1), len(cache))
+		}
+	}
+}
+
+var garbage atomic.Pointer[[64]*byte]
+
+// The garbage has pointers, so a sample that is taken late in a cycle counts it as scanned.
+func TestGarbageDoesNotRaiseThePercentWhileNoProcessorIsIdle(t *testing.T) {
+	const cacheBytes, objectBytes, allocatorCount = minGrowthBytes / 2, 4 << 10, 32
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	cache := make([][]byte, cacheBytes/objectBytes)
+	for index := range cache {
+		cache[index] = make([]byte, objectBytes)
+	}
+	defer runtime.KeepAlive(cache)
+	runtime.GC()
+	Regulate(Policy{MaxPercent: 800, LimitBytes: 8*minGrowthBytes})
+
+	var allocators sync.WaitGroup
+	var isDone atomic.Bool
+	defer allocators.Wait()
+	defer isDone.Store(true)
+	for range allocatorCount {
+		allocators.Go(func() {
+			for ; !isDone.Load(); runtime.Gosched() {
+				for range 64 {
+					garbage.Store(new([64]*byte))
+				}
+			}
+		})
+	}
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/gogc:percent"}}
+	metrics.Read(samples)
+	for lastCycle := samples[0].Value.Uint64() + 2; samples[0].Value.Uint64() < lastCycle; runtime.Gosched() {
+		if metrics.Read(samples); samples[1].Value.Uint64() > 300 {
+			t.Fatalf("percent = %d, expected at most 300", samples[1].Value.Uint64())
 		}
 	}
 }
