@@ -48,7 +48,7 @@ func TestGarbageDoesNotRaiseThePercentWhileNoProcessorIsIdle(t *testing.T) {
 	}
 	defer runtime.KeepAlive(cache)
 	runtime.GC()
-	Regulate(Policy{MaxPercent: 800, LimitBytes: 8*minGrowthBytes})
+	Regulate(Policy{MaxPercent: 800, LimitBytes: 8 * minGrowthBytes})
 
 	var allocators sync.WaitGroup
 	var isDone atomic.Bool

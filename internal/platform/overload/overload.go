@@ -11,9 +11,9 @@ const (
 	// SampleInterval is the least time between the samples of a queue.
 	SampleInterval = 5 * time.Millisecond
 
-	// A queue is long if its delay exceeds longDelay, or if it has over longLength requests and a delay of minLongDelay.
+	// A queue is long if its delay exceeds longDelay, or if it has over LongLength requests and a delay of minLongDelay.
 	longDelay, minLongDelay = 50 * time.Millisecond, time.Millisecond
-	longLength              = 80
+	LongLength              = 80
 	// maxSampleTime is what a pause of the process counts as.
 	maxSampleTime = 100 * time.Millisecond
 	// reliefFactor is the weight of time with a short queue. A queue stands, and stays under refusals, if it is long for
@@ -22,8 +22,9 @@ const (
 	// A backlog of up to maxDeficit that the node's own lost time explains extends Tolerance by deficitFactor.
 	maxDeficit    = time.Second
 	deficitFactor = 5
-	// rateWindow is the time constant of the usual rate of arrivals.
-	rateWindow = 2 * time.Second
+	// rateWindow is the time constant of the usual rate of arrivals, and lengthWindow that of the recent length.
+	rateWindow   = 2 * time.Second
+	lengthWindow = 250 * time.Millisecond
 	// The refused share starts at initialShare, and rises by shareSlope per second while the queue is long.
 	initialShare, shareSlope = 0.5, 0.6
 )
@@ -37,7 +38,7 @@ type Sample struct {
 }
 
 func (s Sample) isLong() bool {
-	return s.Delay > longDelay || s.Delay > minLongDelay && s.Length > longLength
+	return s.Delay > longDelay || s.Delay > minLongDelay && s.Length > LongLength
 }
 
 type meanLength struct{ weightedSum, weight float64 }
@@ -58,12 +59,19 @@ type Shedder struct {
 	Tolerance time.Duration
 	// MaxShare bounds the result of Observe.
 	MaxShare float64
+	// TargetDelay lets the queue keep that delay under refusals, if it is at most half as long as it was before them: no pool
+	// can then be hiding a backlog. Without it, other work that delays arrivals by a few milliseconds gets most of them refused.
+	TargetDelay time.Duration
 
 	sampledAt time.Duration
 	// standingTime is the recent time with a long queue, less that with a short one, up to Tolerance.
 	standingTime time.Duration
 	// earlier and later are the mean lengths while standingTime was in each half of its range.
 	earlier, later meanLength
+	// recentLength is the mean over about lengthWindow.
+	recentLength float64
+	// standingLength is the greatest mean length at which refusals began, since standingTime was zero.
+	standingLength float64
 	// usualRate is that of arrivals per second while the queue is short. deficit is how many fewer have been seen since:
 	// at an unchanged load, those wait in the kernel or in a pool.
 	usualRate, deficit float64
@@ -75,6 +83,7 @@ type Shedder struct {
 func (s *Shedder) Observe(sample Sample) float64 {
 	elapsed := max(sample.Time-s.sampledAt, 1)
 	s.sampledAt = sample.Time
+	s.recentLength += (float64(sample.Length) + 1e-9 - s.recentLength) * float64(elapsed) / float64(elapsed+lengthWindow) // The addend prevents slow denormal numbers.
 	switch step := min(elapsed, maxSampleTime); {
 	case s.share == 0:
 		s.trackDeficit(sample, elapsed)
@@ -82,13 +91,20 @@ func (s *Shedder) Observe(sample Sample) float64 {
 			s.share, s.deficit = min(initialShare, s.MaxShare), 0
 		}
 		return s.share
-	case sample.isLong() && elapsed < s.Tolerance:
+	case s.isAboveTarget(sample) && elapsed < s.Tolerance:
+		if s.TargetDelay > 0 && float64(sample.Length) < s.recentLength*7/8 {
+			step = 0 // The queue shrinks, so the share suffices.
+		}
 		s.share = min(s.share+shareSlope*step.Seconds(), s.MaxShare)
 		return s.share
 	default:
 		s.share = max(s.share-reliefFactor*shareSlope*elapsed.Seconds(), 0)
 		return s.share / 2
 	}
+}
+
+func (s *Shedder) isAboveTarget(sample Sample) bool {
+	return sample.isLong() && (sample.Delay > s.TargetDelay || float64(sample.Length) > s.standingLength/2)
 }
 
 func (s *Shedder) trackDeficit(sample Sample, elapsed time.Duration) {
@@ -102,9 +118,9 @@ func (s *Shedder) trackDeficit(sample Sample, elapsed time.Duration) {
 
 // hasStood reports whether the queue has been long for Tolerance, and is not shrinking.
 func (s *Shedder) hasStood(sample Sample, elapsed time.Duration) bool {
-	if !sample.isLong() || elapsed >= s.Tolerance {
+	if !s.isAboveTarget(sample) || elapsed >= s.Tolerance {
 		if s.standingTime = max(s.standingTime-reliefFactor*elapsed, 0); s.standingTime == 0 {
-			s.earlier, s.later = meanLength{}, meanLength{}
+			s.earlier, s.later, s.standingLength = meanLength{}, meanLength{}, 0
 		}
 		return false
 	}
@@ -123,6 +139,7 @@ func (s *Shedder) hasStood(sample Sample, elapsed time.Duration) bool {
 		s.earlier, s.later, s.standingTime = s.later, meanLength{}, s.Tolerance/2
 		return false
 	}
+	s.standingLength = max(s.standingLength, s.later.weightedSum/s.later.weight)
 	// Refusals resume promptly if the queue returns soon after they have ended.
 	s.earlier, s.later, s.standingTime = meanLength{}, meanLength{}, s.Tolerance*7/8
 	return true
@@ -151,7 +168,7 @@ func (q *QueueShedder) RefusesArrival(now time.Duration, queueLength int, isRefu
 		q.next.Time, q.next.Delay, q.next.Length = now, q.lastDelay, queueLength
 		q.refusedShare, q.next = q.Observe(q.next), Sample{}
 	}
-	if q.refusalDebt = min(q.refusalDebt+q.refusedShare, longLength); q.refusalDebt < 1 || q.refusedShare == 0 || !isRefusable || queueLength == 0 {
+	if q.refusalDebt = min(q.refusalDebt+q.refusedShare, LongLength); q.refusalDebt < 1 || q.refusedShare == 0 || !isRefusable || queueLength == 0 {
 		return false
 	}
 	q.refusalDebt--

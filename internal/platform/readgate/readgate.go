@@ -1,9 +1,10 @@
-// Package readgate admits reads without a queue of its own. A read that needs only a processor waits in the kernel and
+// Package readgate admits reads, usually without a queue of its own. A read that needs only a processor waits in the kernel and
 // in the Go runtime, in order of arrival. The gate samples that wait, and acts on the tenants that have used most:
 //
 //   - Once the wait has stood for tolerance, it refuses the excess, from the highest usage down.
 //   - While reads are late, those of a heavy tenant are deferred. They resume in fair order, a few milliseconds of work
 //     at a time, and each batch only after the input that arrived before it.
+//   - While reads are late beside an indexer, those beyond a guaranteed rate are paced: they yield to all other work.
 //
 // Every other read costs a few atomic operations. A Gate is safe for concurrent use. See journal/decisions/admission-without-a-queue.md.
 package readgate
@@ -19,6 +20,7 @@ import (
 
 	"mumble.social/mumble/internal/platform/overload"
 	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 	heavyUsagePerProcessor = 24 * time.Millisecond
 	// deferralDelay is the delay from which heavy tenants are deferred, and batchCost the work that resumes at a time.
 	deferralDelay, batchCost = 5 * time.Millisecond, 2 * time.Millisecond
+	// targetDelay is that of overload.Shedder. It exceeds the delay that saturated processors cause by themselves.
+	targetDelay = 30 * time.Millisecond
 	// staleDelay is the delay after which a client may have left.
 	staleDelay = 50 * time.Millisecond
 
@@ -51,6 +55,8 @@ const (
 type Poller interface {
 	// MeasureReadDelay returns how long a request has recently waited until its goroutine ran.
 	MeasureReadDelay() time.Duration
+	// GetIndexerLoad describes the indexer that shares the processors.
+	GetIndexerLoad() scheduler.IndexerLoad
 	// AfterPoll calls resume on another goroutine, behind the input that is ready now. At most one call is pending.
 	AfterPoll(resume func())
 }
@@ -62,6 +68,7 @@ type Verdict uint8
 const (
 	Run         Verdict = iota
 	Defer               // Call Wait first.
+	Pace                // Call WaitForPace first.
 	Refuse              // Send a refusal.
 	RefuseLater         // Send a refusal after HoldTime.
 )
@@ -78,20 +85,31 @@ func HashTenant(name, part string) Tenant {
 
 // Gate admits the reads of one node.
 type Gate struct {
-	poller     Poller
-	origin     time.Time
-	heavyTotal uint32
-	usages     usageSketch
+	poller         Poller
+	origin         time.Time
+	heavyTotal     uint32
+	processorCount int
+	usages         usageSketch
 
 	// The results of the last sample. A read is refused above cutoff, and held in heldShare of those cases.
 	nextSampleAt, delay atomic.Int64
 	cutoff, heldShare   atomic.Uint32 // In units of 1/rankScale.
-	// isDeferring is true exactly while a call of resumeBatch is pending.
+	// isDeferring is true exactly while deferred has a read.
 	isDeferring atomic.Bool
-	_           [64]byte // Every read writes the following fields, and few write the preceding ones.
+	// isPacing and areCommitsBehind are results of pacer.
+	isPacing, areCommitsBehind atomic.Bool
+	// pacedCount is the length of paced.
+	pacedCount atomic.Int32
+	_          [64]byte // Every read writes the following fields, and few write the preceding ones.
 	// arrivalCounts is indexed by rank, and deferredCount is the part of them that was deferred.
 	arrivalCounts [rankCount]atomic.Int32
 	deferredCount atomic.Int32
+	// fillingCount is the number of admitted reads that wait for a fill.
+	fillingCount atomic.Int32
+	// allowance is the number of reads that may still start at the guaranteed rate.
+	allowance atomic.Int32
+	// withheldCount is the number of arrivals since the last sample that were refused or paced, and resumedCount that of the reads that left paced.
+	withheldCount, resumedCount atomic.Int32
 
 	sampleMutex sync.Mutex
 	shedder     overload.Shedder
@@ -99,10 +117,17 @@ type Gate struct {
 	rankWeights [rankCount]float64
 	// promptCount and promptTime decay as rankWeights does. Their ratio is the rate of the reads that were not deferred.
 	promptCount, promptTime float64
+	// startedCount is the same for the reads that started.
+	startedCount      float64
+	pacer             pacer
+	allowanceFraction float64
 
 	deferralMutex   sync.Mutex
 	deferred        scheduler.Queue[deferredRead]
 	deferralShedder overload.QueueShedder
+	paced           syncutil.Queue[chan struct{}]
+	// isPollPending is true exactly while a call of resumeBatch is pending.
+	isPollPending bool
 }
 
 type deferredRead struct {
@@ -114,6 +139,7 @@ type deferredRead struct {
 func New(poller Poller, processorCount int) *Gate {
 	g := &Gate{poller: poller, origin: time.Now(), heavyTotal: uint32(time.Duration(processorCount) * heavyUsagePerProcessor / costUnit)}
 	g.shedder.Tolerance, g.deferralShedder.Tolerance, g.deferralShedder.MaxShare = tolerance, tolerance, maxPromptShare
+	g.shedder.TargetDelay, g.processorCount = targetDelay, processorCount
 	g.cutoff.Store(rankCount * rankScale)
 	return g
 }
@@ -133,7 +159,7 @@ func (g *Gate) Enter(now time.Duration, tenant Tenant, isUrgent bool) Verdict {
 	}
 	g.arrivalCounts[rank].Add(1)
 	if cutoff := g.cutoff.Load(); (rank+1)*rankScale > cutoff && rank*rankScale+rand.Uint32N(rankScale) >= cutoff {
-		if rand.Uint32N(rankScale) < g.heldShare.Load() {
+		if g.withheldCount.Add(1); rand.Uint32N(rankScale) < g.heldShare.Load() {
 			return RefuseLater
 		}
 		return Refuse
@@ -142,6 +168,10 @@ func (g *Gate) Enter(now time.Duration, tenant Tenant, isUrgent bool) Verdict {
 		g.deferredCount.Add(1)
 		return Defer
 	}
+	if rank > 0 && g.mustPace() {
+		g.withheldCount.Add(1)
+		return Pace
+	}
 	return Run
 }
 
@@ -149,6 +179,9 @@ func (g *Gate) Enter(now time.Duration, tenant Tenant, isUrgent bool) Verdict {
 func (g *Gate) MayBeStale(deferredTime time.Duration) bool {
 	return deferredTime+time.Duration(g.delay.Load()) > staleDelay
 }
+
+// AddFillingReads takes 1 when a read starts to wait for a fill of a few cells, and -1 when that ends.
+func (g *Gate) AddFillingReads(count int32) { g.fillingCount.Add(count) }
 
 // Charge records the processor time of a read.
 func (g *Gate) Charge(now time.Duration, tenant Tenant, cost time.Duration) {
@@ -169,16 +202,34 @@ func (g *Gate) takeSample(now time.Duration) {
 		sample.ArrivalCount += int(count)
 		g.rankWeights[rank] = rankDecay*g.rankWeights[rank] + float64(count) + 1e-9 // The addend prevents slow denormal numbers.
 	}
-	g.promptCount = rankDecay*g.promptCount + float64(sample.ArrivalCount-int(g.deferredCount.Swap(0))) + 1e-9
-	g.promptTime = rankDecay*g.promptTime + max(now-g.sampledAt, 1).Seconds()
+	elapsed, load := max(now-g.sampledAt, 1), g.poller.GetIndexerLoad()
+	promptCount := sample.ArrivalCount - int(g.deferredCount.Swap(0))
+	startedCount := max(promptCount-int(g.withheldCount.Swap(0))+int(g.resumedCount.Swap(0)), 0)
+	g.promptCount = rankDecay*g.promptCount + float64(promptCount) + 1e-9
+	g.startedCount = rankDecay*g.startedCount + float64(startedCount) + 1e-9
+	g.promptTime = rankDecay*g.promptTime + elapsed.Seconds()
 	sample.Length = int(g.promptCount / g.promptTime * sample.Delay.Seconds()) // By Little's law.
+	g.delay.Store(int64(sample.Delay))
+	g.updatePacing(elapsed, sample.Delay, startedCount, load)
+	g.addAdmittedReads(&sample, load)
 	if g.sampledAt, g.shedder.MaxShare = now, maxPromptShare; sample.Delay > holdingDelay {
 		g.shedder.MaxShare = maxRefusedShare
 	}
 	share := g.shedder.Observe(sample)
-	g.delay.Store(int64(sample.Delay))
 	g.cutoff.Store(uint32(rankScale * overload.SelectCutoff(g.rankWeights[:], share)))
 	g.heldShare.Store(uint32(rankScale * getHeldShare(share)))
+}
+
+// addAdmittedReads adds those that wait for a processor outside the runtime's queue. They can hold all connections of a pool
+// while that queue stays short. Reads that wait only for a disk or another node do not count: refusing others would not help them.
+func (g *Gate) addAdmittedReads(sample *overload.Sample, load scheduler.IndexerLoad) {
+	waitingCount := int(g.pacedCount.Load())
+	if load.HasLateFills {
+		waitingCount += int(g.fillingCount.Load())
+	}
+	if sample.Length += waitingCount; waitingCount > overload.LongLength { // The delay of a few says nothing about the others.
+		sample.Delay = max(sample.Delay, time.Duration(float64(waitingCount)/max(g.startedCount, 1)*g.promptTime*float64(time.Second)))
+	}
 }
 
 // getHeldShare returns the part of the refusals that exceeds the ratio of maxPromptShare to the answers.
@@ -199,12 +250,19 @@ func (g *Gate) Wait(ctx context.Context, tenant Tenant, key scheduler.Key) bool 
 	}
 	read := deferredRead{now, make(chan bool, 1)}
 	g.deferred.Push(key, read, int64(time.Duration(1+int(g.usages.estimateUsage(uint64(tenant), now).meanCost))*costUnit))
-	mustRequestPoll := !g.isDeferring.Swap(true)
+	g.unlockAndRequestPoll()
+	return <-read.isAdmitted && ctx.Err() == nil
+}
+
+// unlockAndRequestPoll releases deferralMutex, and ensures a call of resumeBatch if any read waits for one.
+func (g *Gate) unlockAndRequestPoll() {
+	g.isDeferring.Store(g.deferred.Len() > 0)
+	mustRequestPoll := !g.isPollPending && g.deferred.Len()+g.paced.Len() > 0
+	g.isPollPending = g.isPollPending || mustRequestPoll
 	g.deferralMutex.Unlock()
 	if mustRequestPoll {
 		g.poller.AfterPoll(g.resumeBatch)
 	}
-	return <-read.isAdmitted && ctx.Err() == nil
 }
 
 // resumeBatch also refuses the reads that have waited for scheduler.RequestTimeout, as it reaches them.
@@ -221,10 +279,7 @@ func (g *Gate) resumeBatch() {
 			g.deferred.Charge(entry.Key, -entry.Cost)
 		}
 	}
-	hasMore := g.deferred.Len() > 0
-	g.isDeferring.Store(hasMore)
-	g.deferralMutex.Unlock()
-	if hasMore {
-		g.poller.AfterPoll(g.resumeBatch)
-	}
+	g.resumePaced()
+	g.isPollPending = false
+	g.unlockAndRequestPoll()
 }

@@ -27,11 +27,17 @@ type modelNode struct {
 	mutex     sync.Mutex
 	probedAt  time.Time // Zero unless a probe waits.
 	lastDelay time.Duration
+	load      scheduler.IndexerLoad
+	// extraDelay is the least result of a probe.
+	extraDelay time.Duration
+	// fillCost is that of the fill which every read needs. One goroutine executes them in turn, while it holds filler.
+	fillCost time.Duration
+	filler   chan struct{}
 }
 
 func runModel(t *testing.T, run func(*modelNode)) {
 	synctest.Test(t, func(t *testing.T) {
-		node := &modelNode{T: t, processor: make(chan struct{}, 1)}
+		node := &modelNode{T: t, processor: make(chan struct{}, 1), filler: make(chan struct{}, 1)}
 		node.gate = New(node, 1)
 		run(node)
 		time.Sleep(time.Minute) // For the last probes.
@@ -54,9 +60,15 @@ func (n *modelNode) MeasureReadDelay() time.Duration {
 	n.AfterPoll(func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		n.lastDelay, n.probedAt = time.Since(n.probedAt), time.Time{}
+		n.lastDelay, n.probedAt = max(time.Since(n.probedAt), n.extraDelay), time.Time{}
 	})
 	return n.lastDelay
+}
+
+func (n *modelNode) GetIndexerLoad() scheduler.IndexerLoad {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.load
 }
 
 func (n *modelNode) AfterPoll(resume func()) {
@@ -71,13 +83,24 @@ func (n *modelNode) serveRead(name string, cost time.Duration, isUrgent bool) (i
 	tenant := HashTenant(name, "")
 	n.processor <- struct{}{}
 	verdict := n.gate.Enter(n.gate.GetTime(), tenant, isUrgent)
-	if isAnswered = verdict == Run; verdict == Defer || verdict == RefuseLater {
+	if isAnswered = verdict == Run; verdict != Run && verdict != Refuse {
 		<-n.processor
 		if verdict == Defer {
 			isAnswered = n.gate.Wait(n.Context(), tenant, scheduler.Key{Tenant: name})
+		} else if isAnswered = verdict == Pace; isAnswered {
+			n.gate.WaitForPace()
 		} else {
 			time.Sleep(HoldTime)
 		}
+		n.processor <- struct{}{}
+	}
+	if isAnswered && n.fillCost > 0 {
+		<-n.processor
+		n.gate.AddFillingReads(1)
+		n.filler <- struct{}{}
+		n.compute(n.fillCost)
+		<-n.filler
+		n.gate.AddFillingReads(-1)
 		n.processor <- struct{}{}
 	}
 	if isAnswered {

@@ -39,3 +39,5 @@ func TestDeferredReadRunsWithinASecondOrIsRefusedAtTheNextPoll(t *testing.T) {
 		}
 	})
 }
+
+func (busyPoller) GetIndexerLoad() scheduler.IndexerLoad { return scheduler.IndexerLoad{} }

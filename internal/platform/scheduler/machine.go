@@ -113,7 +113,7 @@ func (m *Machine[T]) canStart(class Class, pollDelay time.Duration) bool {
 
 // needsCredit reports whether class is limited to its guaranteed share. Background work is limited first.
 func (m *Machine[T]) needsCredit(class Class, pollDelay time.Duration) bool {
-	return pollDelay > maxPollDelay || class.IsBackground() && m.isCongested() && !m.hasSpareProcessors
+	return pollDelay > MaxPollDelay || class.IsBackground() && m.isCongested() && !m.hasSpareProcessors
 }
 
 func (m *Machine[T]) isCongested() bool { return m.lastPollDelay > Slice || m.tick < m.congestedUntil }

@@ -131,7 +131,7 @@ func TestClassGetsExactlyItsShareOfASaturatedRuntime(t *testing.T) {
 		class     Class
 		pollDelay time.Duration
 		share     float64
-	}{{Bulk, 0, 1.0 / 9}, {Repair, 2 * maxPollDelay, 1.0 / 9}, {Read, 2 * maxPollDelay, 4.0 / 9}, {Live, 2 * maxPollDelay, 4.0 / 9}} {
+	}{{Bulk, 0, 1.0 / 9}, {Repair, 2 * MaxPollDelay, 1.0 / 9}, {Read, 2 * MaxPollDelay, 4.0 / 9}, {Live, 2 * MaxPollDelay, 4.0 / 9}} {
 		machine, key := NewMachine[int](simulatedProcessors), Key{Class: test.class}
 		backlog := newSource(key, 1, Slice)
 		machine.ObservePollDelay(2 * Slice)

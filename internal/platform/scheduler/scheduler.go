@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/platform/activetime"
@@ -20,8 +21,8 @@ const (
 	Slice = readLatencyTarget / 20
 	// TickInterval is the period of Machine.Tick and of the probe. Either takes two periods to act.
 	TickInterval = readLatencyTarget / 4
-	// maxPollDelay is how long input may be unread before every class is limited to its share.
-	maxPollDelay = readLatencyTarget / 2
+	// MaxPollDelay is how long input may be unread before every class is limited to its share.
+	MaxPollDelay = readLatencyTarget / 2
 	// congestionTicks covers the time until the storage has applied the background work that was already started.
 	congestionTicks = 20
 	// stallThreshold exceeds every ordinary turn, and every delay of a tick in a process that runs.
@@ -43,6 +44,8 @@ var ErrOverloaded = errors.New("the node is overloaded")
 type Scheduler struct {
 	origin    time.Time
 	congested syncutil.Signal // Background work has finished a turn while input was delayed.
+	// These are reported by GetIndexerLoad.
+	commitCount, liveBacklogCount, startedBacklogCount atomic.Int64
 
 	mu        sync.Mutex
 	machine   *Machine[chan Grant]
@@ -53,8 +56,8 @@ type Scheduler struct {
 	totals    [classCount]classTotals
 	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
 	// followed stallThreshold without any.
-	lastEventAt, resumedAt time.Duration
-	lateReadsUntil         time.Duration
+	lastEventAt, resumedAt         time.Duration
+	lateReadsUntil, lateFillsUntil time.Duration
 }
 
 // New returns an idle Scheduler. A daemon also calls Run.

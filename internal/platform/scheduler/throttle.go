@@ -25,6 +25,9 @@ func (s *Scheduler) observeWait(class Class, waitTime, now time.Duration) {
 	if class == Read {
 		s.machine.ObserveReadDelay(waitTime)
 	}
+	if class == Fill && waitTime > Slice {
+		s.lateFillsUntil = now + stallThreshold
+	}
 	if class <= Fill && waitTime > readLatencyTarget {
 		s.lateReadsUntil = now + readLatencyTarget
 	}

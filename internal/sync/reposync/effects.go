@@ -120,6 +120,7 @@ func (e *Engine) recordTransition(step *repostate.Transition) {
 		src, age := step.Commit.Source.(*peer.Source), e.env.WallClock().Sub(step.Head.Rev.Time())
 		src.RecordApplied(step.Head.Rev, age)
 		e.env.Metrics.AppliedCommits.Inc()
+		e.env.Scheduler.CountCommit()
 		if age <= maxCommitAge {
 			e.env.Metrics.CommitAge.Observe(age.Seconds())
 		}

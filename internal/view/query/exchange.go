@@ -249,6 +249,7 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 	}
 	x.call.HasMinRevs = len(x.minRevs) > 0
 	err := x.runHandler()
+	x.call.ReleaseMerger()
 	x.call.OmitsRecords = x.call.OmitsRecords || reader.MayOmitAccounts()
 	x.call.HasPartialTotals = x.call.HasPartialTotals || reader.HasPartialCounts()
 	if requirementErr := x.call.CheckRequirements(); requirementErr != nil {

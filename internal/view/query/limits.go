@@ -96,7 +96,9 @@ type permits struct {
 	arrival, turnStart                          time.Duration
 	smallFilling, filling                       scheduler.Ticket
 	hasTurn, hasSmallFill, isFilling, isWaiting bool
-	unsentBytes, chargedBytes                   int64
+	// isQueued means that the gate counts the read as waiting for a fill.
+	isQueued                  bool
+	unsentBytes, chargedBytes int64
 }
 
 // admitRead returns refusal if queue has no turn for the read. A turn is not spent on a client that left during the wait.
@@ -124,6 +126,9 @@ func (p *permits) beginFirstTurn(ctx context.Context, isUrgent bool) error {
 		return errOverloaded
 	case readgate.Refuse:
 		return errOverloaded
+	case readgate.Pace:
+		gate.WaitForPace()
+		p.turnStart = gate.GetTime()
 	case readgate.Defer:
 		if !gate.Wait(ctx, p.tenant, p.key) {
 			return errOverloaded
@@ -139,7 +144,7 @@ func (p *permits) beginFirstTurn(ctx context.Context, isUrgent bool) error {
 
 // beginLaterTurn does nothing during a turn.
 func (p *permits) beginLaterTurn() {
-	if !p.hasTurn {
+	if p.setQueued(false); !p.hasTurn {
 		p.hasTurn, p.turnStart = true, p.limits.gate.GetTime()
 	}
 }
@@ -173,7 +178,17 @@ func (p *permits) beginCacheFill(ctx context.Context, missCount int64) (err erro
 		p.smallFilling, err = p.admitRead(ctx, p.limits.smallFills, p.getFillKey(), errTooManyFills)
 		p.hasSmallFill = err == nil
 	}
+	p.setQueued(err == nil)
 	return err
+}
+
+func (p *permits) setQueued(isQueued bool) {
+	if isQueued && !p.isQueued {
+		p.limits.gate.AddFillingReads(1)
+	} else if !isQueued && p.isQueued {
+		p.limits.gate.AddFillingReads(-1)
+	}
+	p.isQueued = isQueued
 }
 
 // beginFilling does not refuse a read that has outgrown its small turn, which would waste its fills. That read keeps
@@ -198,6 +213,7 @@ func (p *permits) beginFilling(ctx context.Context) (err error) {
 func (p *permits) ReleaseTurn() { p.smallFilling.Release() }
 
 func (p *permits) endSmallFill() {
+	p.setQueued(false)
 	p.smallFilling.Release()
 	p.hasSmallFill = false
 }

@@ -192,9 +192,12 @@ func TestUnsentResponseLimit(t *testing.T) {
 type manualPoller struct {
 	delay  time.Duration
 	polled chan struct{}
+	load   scheduler.IndexerLoad
 }
 
 func (p *manualPoller) MeasureReadDelay() time.Duration { return p.delay }
+
+func (p *manualPoller) GetIndexerLoad() scheduler.IndexerLoad { return p.load }
 
 func (p *manualPoller) AfterPoll(resume func()) {
 	go func() {
@@ -258,4 +261,43 @@ func TestReadDoesNotQueueBehindNewReadsAfterAFill(t *testing.T) {
 			t.Errorf("the read ended %v after its fill, expected at most %v", elapsed, backlog/10)
 		}
 	})
+}
+
+func TestReadsThatWaitForLateFillsCountAsAQueue(t *testing.T) {
+	for _, hasLateFills := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			network := querytest.NewNetwork(t, 1, bsky.Indexes())
+			alice := network.CreateAccount("alice")
+			server := startBubbleServer(t, Config{Routing: network.Routing})
+			server.limits.gate = readgate.New(&manualPoller{delay: 2 * time.Millisecond, load: scheduler.IndexerLoad{HasLateFills: hasLateFills}}, 1000)
+			filled := make(chan struct{})
+			alice.Partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { <-filled }})
+			var waiting []*recordedResponse
+			for range 200 {
+				waiting = append(waiting, startRead(t, newStandardHandler(t, server, "app.bsky.actor.getProfile"), newRequest("actor="+string(alice.DID)), nil))
+			}
+			isAnyRefused := func(duration time.Duration) (isRefused bool) {
+				var responses []*recordedResponse
+				handler := server.newHandler(endpoint.Endpoint{NSID: "com.example.read", Viewer: endpoint.ViewerUnused, Handle: func(*endpoint.Call) error { return nil }})
+				for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+					responses = append(responses, startRead(t, handler, newRequest(""), nil))
+				}
+				for _, response := range responses {
+					<-response.done
+					isRefused = isRefused || response.status != http.StatusOK
+				}
+				return isRefused
+			}
+			if isRefused := isAnyRefused(3 * time.Second); isRefused != hasLateFills {
+				t.Errorf("hasLateFills=%t: isRefused = %t while reads wait", hasLateFills, isRefused)
+			}
+			close(filled)
+			for _, response := range waiting {
+				response.expectResult(t, http.StatusOK, alice.Handle)
+			}
+			if isAnyRefused(time.Second); isAnyRefused(3 * time.Second) {
+				t.Errorf("hasLateFills=%t: a read was refused after the fills had ended", hasLateFills)
+			}
+		})
+	}
 }

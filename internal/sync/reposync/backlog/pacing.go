@@ -29,9 +29,12 @@ func (d *Backlog) spendLiveCredit() {
 	if !d.env.Role.ReadsAhead() {
 		return
 	}
+	backlogCount := 0
 	for _, src := range d.sources {
 		src.liveCredit = max(0, src.liveCredit-1)
+		backlogCount = max(backlogCount, src.liveCredit)
 	}
+	d.env.Scheduler.ObserveLiveBacklog(backlogCount)
 }
 
 // hasBackgroundCapacity reports whether a background worker may take another commit. The sink stores it as live work, so

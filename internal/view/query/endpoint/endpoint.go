@@ -90,7 +90,7 @@ type Call struct {
 	Load   func(ctx context.Context, source *cache.Cache) (any, error)
 	Loaded any
 
-	merger cache.Merger
+	merger *cache.Merger // Nil outside an assembly.
 	// withheldSubject is a withheld account that the parameters name. An unconfirmed one is preferred.
 	withheldSubject *cache.Actor
 }

@@ -56,9 +56,9 @@ func (c *Call) finishRankedGraph(list graphList, subject *cache.Actor) error {
 	}
 	for windowCount := 0; windowCount < maxWindowsPerPage && page.remainingCount > 0 && page.cursor.tier == 0; windowCount++ {
 		var window cache.Candidates
-		c.merger.Reset(c.Reader, page.cursor.after)
-		c.merger.AddList(list.getList(subject.Account.DID))
-		last := c.VisitItems(&c.merger, rankedWindowLength, func(item *cache.Item) bool {
+		merger := c.startMerger(page.cursor.after)
+		merger.AddList(list.getList(subject.Account.DID))
+		last := c.VisitItems(merger, rankedWindowLength, func(item *cache.Item) bool {
 			window.Positions, accounts[item.Position()] = append(window.Positions, item.Position()), list.findAccount(subject, item)
 			return true
 		})

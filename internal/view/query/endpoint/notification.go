@@ -231,11 +231,11 @@ func getUnreadCount(c *Call) error {
 	if err := cmp.Or(stateErr, cursorErr); err != nil {
 		return err
 	}
-	c.merger.Reset(c.Reader, after)
-	c.addNotificationLists(&c.merger)
+	merger := c.startMerger(after)
+	c.addNotificationLists(merger)
 	unreadCount := int64(0)
 	isAllRead := func(item *cache.Item) bool { return item.SortTime <= state.seen.AllSeenUntil }
-	last := c.visitItemsUntil(&c.merger, maxUnreadCount, isAllRead, func(item *cache.Item) bool {
+	last := c.visitItemsUntil(merger, maxUnreadCount, isAllRead, func(item *cache.Item) bool {
 		isUnread := !state.isRead(item) && c.isNotifying(item)
 		if isUnread {
 			unreadCount++

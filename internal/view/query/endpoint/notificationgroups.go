@@ -75,13 +75,13 @@ func getGroupedNotifications(c *Call) error {
 }
 
 func (c *Call) appendGroupedNotifications(after viewstate.Position, limit int) error {
-	c.merger.Reset(c.Reader, after)
-	state, err := c.openNotifications(&c.merger)
+	merger := c.startMerger(after)
+	state, err := c.openNotifications(merger)
 	if err != nil {
 		return err
 	}
 	var groups []notificationGroup
-	last := c.VisitItems(&c.merger, limit, func(item *cache.Item) bool {
+	last := c.VisitItems(merger, limit, func(item *cache.Item) bool {
 		author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
 		if isNotifying := c.isNotifying(item); !isNotifying || author == nil || record == nil {
 			return isNotifying

@@ -3,6 +3,7 @@ package endpoint
 import (
 	"strconv"
 	"strings"
+	"sync"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -77,8 +78,29 @@ func AppendCursor(dst []byte, position viewstate.Position) []byte {
 // StartMerge parses the standard paging parameters, and returns an empty merger at the cursor.
 func (c *Call) StartMerge() (merger *cache.Merger, limit int, err error) {
 	page, err := c.parsePage(defaultPageLength, maxPageLength)
-	c.merger.Reset(c.Reader, page.after)
-	return &c.merger, page.limit, err
+	return c.startMerger(page.after), page.limit, err
+}
+
+// A merger's buffers grow to a megabyte for a viewer with many follows. A read holds one only while it assembles, so a few
+// serve all reads, stay in the processor's cache, and do not enlarge the heap when thousands of reads wait.
+var mergerPool = sync.Pool{New: func() any { return new(cache.Merger) }}
+
+// startMerger returns the call's merger, empty and at the cursor after.
+func (c *Call) startMerger(after viewstate.Position) *cache.Merger {
+	if c.merger == nil {
+		c.merger = mergerPool.Get().(*cache.Merger)
+	}
+	c.merger.Reset(c.Reader, after)
+	return c.merger
+}
+
+// ReleaseMerger is called at the end of each assembly.
+func (c *Call) ReleaseMerger() {
+	if c.merger != nil {
+		c.merger.Reset(nil, viewstate.Position{})
+		mergerPool.Put(c.merger)
+		c.merger = nil
+	}
 }
 
 // VisitItems passes items to appendItem until it has accepted limit of them. It returns the last

@@ -1,0 +1,116 @@
+package readgate
+
+import (
+	"time"
+
+	"mumble.social/mumble/internal/platform/scheduler"
+)
+
+// In a view of one process, the scheduler limits commits to their share while input is late. Reads take no turns, so they would get
+// all the rest, and every step of a commit would wait behind all of them. So they are limited then too: those beyond a guaranteed
+// rate wait outside the runtime's queue, and get the time that no other work needs. See journal/decisions/reads-beside-an-indexer.md.
+const (
+	// pacingDelay is the delay from which reads are limited to the guaranteed rate.
+	pacingDelay = scheduler.MaxPollDelay
+	// The guaranteed rate approaches rateHeadroom times the recent one, so that no other work takes from reads what they had.
+	rateHeadroom, readRateWindow = 1.3, 3 * time.Second
+	// burstWindow is the time for which unused admissions are kept, because late input arrives in bursts.
+	burstWindow = 100 * time.Millisecond
+	// batchPerProcessor is the number of reads that resume after each poll, even without a guaranteed rate. While commits are behind, it is one.
+	batchPerProcessor = 8
+
+	// Commits are behind if over maxBacklogCount have accumulated while the backlog was being served. After a break of
+	// backlogStallTime the cause is an outage, and that backlog takes nothing from reads.
+	maxBacklogCount, backlogStallTime = 128, 500 * time.Millisecond
+	// Commits that are behind lower the guaranteed rate within yieldWindow, until they run at commitHeadroom times their usual rate.
+	// Beyond that the writes are the excess, and not the reads.
+	yieldWindow, commitHeadroom           = time.Second, 1.25
+	recentCommitWindow, usualCommitWindow = 250 * time.Millisecond, 10 * time.Second
+	// minCommitRate is that of an indexer which needs no protection.
+	minCommitRate = 1
+)
+
+// pacer derives the guaranteed rate of reads from samples. It is deterministic, and not safe for concurrent use.
+type pacer struct {
+	// The rates are per second.
+	guaranteedRate, recentCommitRate, usualCommitRate float64
+
+	load scheduler.IndexerLoad // At the previous sample.
+	// stalledTime is the time since a commit left the backlog, and excusedCount the part of the backlog that accumulated in a stall.
+	stalledTime  time.Duration
+	excusedCount int64
+	isBehind     bool
+}
+
+// approachRate returns the mean of a rate over about window, after count further events in elapsed.
+func approachRate(rate, count float64, elapsed, window time.Duration) float64 {
+	return (rate*window.Seconds() + count + 1e-9) / (window + elapsed).Seconds() // The addend prevents slow denormal numbers.
+}
+
+// observeSample takes the number of reads that started in elapsed, and reports whether reads are limited until the next sample.
+func (p *pacer) observeSample(elapsed, delay time.Duration, startedCount int, load scheduler.IndexerLoad) (isPacing bool) {
+	commitCount := float64(load.CommitCount - p.load.CommitCount)
+	p.recentCommitRate = approachRate(p.recentCommitRate, commitCount, elapsed, recentCommitWindow)
+	p.usualCommitRate = approachRate(p.usualCommitRate, commitCount, elapsed, usualCommitWindow)
+	if p.isBehind = p.observeBacklog(elapsed, load); !p.isBehind {
+		p.guaranteedRate = approachRate(p.guaranteedRate, rateHeadroom*float64(startedCount), elapsed, readRateWindow)
+	} else if p.recentCommitRate < commitHeadroom*p.usualCommitRate {
+		p.guaranteedRate = approachRate(p.guaranteedRate, 0, min(elapsed, burstWindow), yieldWindow)
+	}
+	return p.isBehind || delay > pacingDelay && p.usualCommitRate > minCommitRate
+}
+
+func (p *pacer) observeBacklog(elapsed time.Duration, load scheduler.IndexerLoad) (isBehind bool) {
+	if p.stalledTime += elapsed; p.stalledTime > backlogStallTime || load.BacklogCount < p.excusedCount {
+		p.excusedCount = load.BacklogCount
+	}
+	if load.StartedCount != p.load.StartedCount {
+		p.stalledTime = 0
+	}
+	p.load = load
+	return load.BacklogCount-p.excusedCount > maxBacklogCount
+}
+
+// updatePacing is called by takeSample.
+func (g *Gate) updatePacing(elapsed, delay time.Duration, startedCount int, load scheduler.IndexerLoad) {
+	g.isPacing.Store(g.pacer.observeSample(elapsed, delay, startedCount, load))
+	g.areCommitsBehind.Store(g.pacer.isBehind)
+	g.allowanceFraction += g.pacer.guaranteedRate * min(elapsed, burstWindow).Seconds()
+	addedCount := int32(g.allowanceFraction)
+	g.allowanceFraction -= float64(addedCount)
+	// A concurrent decrement can be lost, which admits one more read.
+	g.allowance.Store(min(max(g.allowance.Load(), 0)+addedCount, int32(g.pacer.guaranteedRate*burstWindow.Seconds())+1))
+}
+
+// mustPace keeps the order of arrival: no read passes one that waits.
+func (g *Gate) mustPace() bool {
+	return g.pacedCount.Load() > 0 || g.isPacing.Load() && g.allowance.Add(-1) < 0
+}
+
+// WaitForPace blocks a read after Pace. It needs no timeout, because every poll resumes some, and Enter refuses the excess.
+func (g *Gate) WaitForPace() {
+	resumed := make(chan struct{})
+	g.deferralMutex.Lock()
+	g.paced.Push(resumed)
+	g.pacedCount.Add(1)
+	g.unlockAndRequestPoll()
+	<-resumed
+}
+
+// resumePaced requires deferralMutex.
+func (g *Gate) resumePaced() {
+	if g.paced.Len() == 0 {
+		return
+	}
+	count := g.processorCount
+	if !g.areCommitsBehind.Load() {
+		count *= batchPerProcessor
+	}
+	count = min(g.paced.Len(), max(int(g.allowance.Load()), count))
+	g.allowance.Add(-int32(count))
+	g.pacedCount.Add(-int32(count))
+	g.resumedCount.Add(int32(count))
+	for range count {
+		close(g.paced.Pop())
+	}
+}
