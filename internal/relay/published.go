@@ -45,16 +45,20 @@ type lossRecord struct {
 	// wasThrottled has the hosts of which an account limit has ever excluded accounts. Any of their accounts may be
 	// unpublished, whatever its revision.
 	wasThrottled map[repostate.HostID]bool
+	// directorySeq is the position up to which identity changes were published, or nil if that is unknown.
+	directorySeq    *int64
+	announcedShards [announcedShardCount]announcedShard
 }
 
 // storedLossRecord is the JSON form of lossRecord.
 type storedLossRecord struct {
-	Revs      *map[repostate.HostID]ids.TID `json:"revs"`
-	Throttled *map[repostate.HostID]bool    `json:"throttled"`
+	Revs         *map[repostate.HostID]ids.TID `json:"revs"`
+	Throttled    *map[repostate.HostID]bool    `json:"throttled"`
+	DirectorySeq **int64                       `json:"directorySeq"`
 }
 
 func (r *lossRecord) bindStored() *storedLossRecord {
-	return &storedLossRecord{&r.beforeLoss, &r.wasThrottled}
+	return &storedLossRecord{&r.beforeLoss, &r.wasThrottled, &r.directorySeq}
 }
 
 // isRepeated reports whether the commit of change is history that the relay had published before it lost its disk.
@@ -66,7 +70,7 @@ func (p *publishedRevs) isRepeated(change *repostate.Change) bool {
 
 // removeRepeated returns batch without the commits that isRepeated selects, and without the events that introduce their
 // accounts. The #account and #identity events of a stored account remain: they supersede what this process has published.
-// An account that may never have been published keeps those events too, and gets a #sync in place of its commits.
+// An account that may never have been published, or was announced as deleted before the loss, keeps those events too, and gets a #sync in place of its commits.
 func (p *publishedRevs) removeRepeated(batch *repostate.Batch) *repostate.Batch {
 	filtered := batch
 	for index := range batch.Changes {
@@ -78,7 +82,7 @@ func (p *publishedRevs) removeRepeated(batch *repostate.Batch) *repostate.Batch 
 			filtered = new(*batch)
 			filtered.Changes = slices.Clone(batch.Changes)
 		}
-		mayBeNew := p.wasThrottled[change.Head.Host]
+		mayBeNew := p.wasThrottled[change.Head.Host] || p.getAnnounced(change.DID).getStatus() == repostate.StatusDeleted
 		frames := slices.DeleteFunc(slices.Clone(change.Frames), func(frame []byte) bool {
 			summary, _ := firehose.Peek(frame)
 			return !change.Previous.Exists() && !mayBeNew || summary.Type == firehose.TypeCommit || summary.Type == firehose.TypeSync
@@ -128,7 +132,8 @@ func (p *publishedRevs) readLossRecord(ctx context.Context, source *archive.Arch
 		}
 		return json.Unmarshal(encoded, value)
 	}
-	if err := cmp.Or(readObject(publishedObjectName, &p.beforeLoss), readObject(throttledObjectName, &p.wasThrottled)); err != nil {
+	if err := cmp.Or(readObject(publishedObjectName, &p.beforeLoss), readObject(throttledObjectName, &p.wasThrottled),
+		readObject(directorySeqObjectName, &p.directorySeq)); err != nil {
 		return nil, err
 	}
 	return json.Marshal(p.bindStored())

@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/syncutil"
+	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
 )
 
@@ -31,10 +32,11 @@ const (
 // recordKeeper keeps in the archive what a relay cannot recompute from its hosts: its reserved sequence numbers, its
 // operator's policies, and how far it has published. Without an archive it does nothing.
 type recordKeeper struct {
-	archive *archive.Archive // Nil without one.
-	node    *daemon.Node
-	sink    *sink
-	hosts   *hostTable
+	archive    *archive.Archive // Nil without one.
+	node       *daemon.Node
+	sink       *sink
+	hosts      *hostTable
+	identities *identity.Replica
 	// startErr is why the relay may not publish yet, or nil.
 	startErr atomic.Pointer[error]
 	// laggingSince is when the first attempt began that has not succeeded, or nil.
@@ -48,15 +50,16 @@ type recordKeeper struct {
 	admitted    admittedProgress
 }
 
-func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, isCurrent bool) (_ *recordKeeper, err error) {
-	k := &recordKeeper{archive: hosts.archive, node: node, sink: sink, hosts: hosts, isCurrent: isCurrent}
+func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, identities *identity.Replica, isCurrent bool) (_ *recordKeeper, err error) {
+	k := &recordKeeper{archive: hosts.archive, node: node, sink: sink, hosts: hosts, identities: identities, isCurrent: isCurrent}
 	if k.archive != nil {
 		k.startErr.Store(new(errors.New("the relay is reading its record from the archive")))
 		k.laggingSince.Store(new(time.Now()))
+		sink.announced = &announcedAccounts{savedDirectorySeq: -1}
 	}
 	k.reservedSeq, err = sink.loadInteger(reservedSeqKey)
 	_, recordError := sink.group.View([]byte(lossRecordKey), func(value []byte) error { return json.Unmarshal(value, sink.published.bindStored()) })
-	return k, cmp.Or(err, recordError)
+	return k, cmp.Or(err, recordError, sink.published.loadAnnounced(sink.storage))
 }
 
 func (k *recordKeeper) measureLagSeconds() float64 {
@@ -118,6 +121,9 @@ func (k *recordKeeper) adoptRecord(ctx context.Context, clockSeq int64) (nextSeq
 	}
 	if k.sink.isEmpty() {
 		encoded, err := k.sink.published.readLossRecord(ctx, k.archive)
+		if err == nil {
+			err = k.copyAnnounced(ctx)
+		}
 		if err == nil {
 			err = k.sink.writeRow(lossRecordKey, encoded)
 		}
@@ -209,6 +215,9 @@ func (k *recordKeeper) writeChanges(ctx context.Context) error {
 		return err
 	}
 	if err := k.sink.published.save(ctx, k.archive); err != nil {
+		return err
+	}
+	if err := k.saveAnnounced(ctx); err != nil {
 		return err
 	}
 	return k.saveAdmitted(ctx)

@@ -91,7 +91,7 @@ func (r *Relay) openSession(ctx context.Context) (*session, error) {
 	if s.hosts, err = loadHostTable(r.node, s.sink, s.engine, r.config); err != nil {
 		return nil, err
 	}
-	s.record, err = openRecordKeeper(r.node, s.sink, s.hosts, isCurrent)
+	s.record, err = openRecordKeeper(r.node, s.sink, s.hosts, r.identities, isCurrent)
 	return s, err
 }
 
@@ -125,6 +125,7 @@ func (s *session) start(ctx context.Context) error {
 			return err
 		}
 	}
+	s.engine.SetPredecessor(s.sink.published.describePredecessor(s.identities))
 	s.isStarted.Store(true)
 	return nil
 }

@@ -17,7 +17,8 @@ type sink struct {
 	storage
 	publisher *replication.Publisher
 	published publishedRevs
-	frames    []taggedFrame // Those of the batch in Submit.
+	announced *announcedAccounts // Nil without an archive.
+	frames    []taggedFrame      // Those of the batch in Submit.
 }
 
 type taggedFrame struct {
@@ -27,7 +28,7 @@ type taggedFrame struct {
 
 // Submit implements repostate.Sink. It does not compare Change.Previous, because the publisher rules out a second writer.
 func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.Context) error, error) {
-	batch = s.published.removeRepeated(batch)
+	batch = s.published.addMissed(s.published.removeRepeated(batch), time.Now())
 	update, err := buildUpdate(batch)
 	if err != nil {
 		return nil, err
@@ -40,13 +41,16 @@ func (s *sink) Submit(_ context.Context, batch *repostate.Batch) (func(context.C
 	hasFrames := len(s.frames) > 0
 	wait, err := s.publisher.Publish(update.Repr(), len(s.frames), s.appendFrame)
 	clear(s.frames)
-	if s.frames = s.frames[:0]; err != nil || !hasFrames {
+	if s.frames = s.frames[:0]; err != nil || len(batch.Changes) == 0 {
 		return wait, err
 	}
 	return func(ctx context.Context) error {
 		err := wait(ctx)
-		if err == nil {
+		if err == nil && hasFrames {
 			s.published.addChanges(batch.Changes, time.Now())
+		}
+		if err == nil && s.announced != nil {
+			s.announced.addChanges(batch.Changes, &s.published.lossRecord)
 		}
 		return err
 	}, nil
@@ -64,6 +68,9 @@ func buildUpdate(batch *repostate.Batch) (*pebble.Batch, error) {
 	var key, value []byte
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
+		if !change.Head.Exists() {
+			continue
+		}
 		key, value = append(append(key[:0], headPrefix...), change.DID...), change.Head.Append(value[:0])
 		err := update.Set(key, value, nil)
 		if key = append(append(key[:0], commitPrefix...), change.DID...); change.Block != nil {

@@ -30,6 +30,7 @@ const (
 	copiedCommitPrefix = "K"
 	reservedSeqKey     = "R" // recordKeeper.reservedSeq.
 	lossRecordKey      = "L" // A storedLossRecord.
+	announcedPrefix    = "A" // Followed by the index of one of lossRecord.announcedShards.
 )
 
 const (

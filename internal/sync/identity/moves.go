@@ -27,6 +27,16 @@ func (m *Replica) ListMoves(did ids.DID) []Move {
 	return stored.moves
 }
 
+// ListFormerHosts returns the URLs of the hosts of the earlier epochs of did. One can be repeated, or be the current host.
+func (m *Replica) ListFormerHosts(did ids.DID) (hostURLs []string) {
+	stored, err := m.database.getRecord(did)
+	m.reportStorageError(err)
+	for _, former := range stored.formerBindings {
+		hostURLs = append(hostURLs, former.host)
+	}
+	return hostURLs
+}
+
 // noteMove precedes advance. keptRev is that of the operation's data, which may only repeat an earlier move's.
 func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time) {
 	if slices.ContainsFunc(r.moves, func(move Move) bool { return move.KeptRev == keptRev }) {

@@ -84,7 +84,8 @@ type Batch struct {
 }
 
 // Change moves one repository from Previous to Head, and is visible as one step. A change that
-// has neither Ops nor a Snapshot leaves the records as they are.
+// has neither Ops nor a Snapshot leaves the records as they are. A plain Sink that has a predecessor also gets
+// changes with only an Identity, in which neither head exists.
 type Change struct {
 	DID ids.DID
 	// Previous is the head that the sink must have when it applies the change. Anything else means

@@ -12,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
+	"mumble.social/mumble/internal/sync/reposync/identitysync"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/resumestate"
 )
@@ -132,6 +133,11 @@ func (e *Engine) ReserveAccounts(hostID repostate.HostID, hashes []accountlimit.
 	e.env.Lock()
 	defer e.env.Unlock()
 	e.limiter.ReserveAccounts(hostID, hashes)
+}
+
+// SetPredecessor describes the lost sink that a relay's sink replaces, or takes nil. It must precede Run.
+func (e *Engine) SetPredecessor(predecessor *identitysync.Predecessor) {
+	e.directory.SetPredecessor(predecessor)
 }
 
 func (e *Engine) describeSource(src *peer.Source) SourceStatus {

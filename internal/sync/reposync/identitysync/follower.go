@@ -34,6 +34,7 @@ type Follower struct {
 	// Every identity change up to storedSeq is readable in the sink. It is -1 until that is known.
 	storedSeq    int64
 	identityTime time.Time
+	predecessor  *Predecessor // May be nil.
 }
 
 // NewFollower loads the unresolved accounts from the resume state.
@@ -105,7 +106,9 @@ func (f *Follower) applyIdentityChanges(ctx context.Context, changed []identity.
 	}
 	var span *resumestate.Span
 	f.env.WithLock(func() { span = f.cursor.OpenSpan(strconv.FormatInt(seq, 10)) })
-	err := f.repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
+	hasFormerHost := f.findFormerHosts(changed)
+	err := f.repos.Update(dids, func(index int, entry *repotable.Entry, now time.Time) {
+		f.queueMissedIdentity(entry, hasFormerHost[index])
 		if !entry.Head.Exists() && entry.Identity.Rotated && entry.GetHostURL() != "" && f.env.Selection.Contains(entry.DID) {
 			// Its host may have listed it before the directory named that host.
 			entry.RequestCheck(now, false)
@@ -213,9 +216,12 @@ func (f *Follower) initializeDirectoryCursor(ctx context.Context) (int64, error)
 		f.env.NotifyProgress()
 		return *stored, nil
 	}
-	// A sink without the cursor has no heads, so earlier identity changes concern nothing. The first
-	// audit of each host finds every account.
+	// A sink without the cursor has no heads, so earlier identity changes concern only the subscribers of a
+	// predecessor. The first audit of each host finds every account.
 	seq := f.env.Identities.Seq()
+	if f.predecessor != nil {
+		seq = min(seq, f.predecessor.DirectorySeq)
+	}
 	f.output.Finish(resumestate.Token{Span: f.cursor.OpenSpan(strconv.FormatInt(seq, 10))})
 	return seq, nil
 }
