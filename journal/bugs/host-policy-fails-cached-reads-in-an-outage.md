@@ -1,20 +1,25 @@
-# Cached reads of an absent account fail in an outage, once a view has had a host policy
+# Cached reads of an absent account failed in an outage, once a view had had a host policy
 
-Found by an independent, model-run test of a fix. It is open.
+Found by an independent, model-run test of a fix.
 
 ## Symptom
 
-After any `ban-host` or `declare-host-gone`, a cached feed that quotes an absent account gives 503 while the view's only partition is down. 2ed7ce04 served it.
+After any `ban-host` or `declare-host-gone`, a cached feed that quotes an absent account gave 503 while the view's only partition was down. 2ed7ce04 served it.
 
 ## Cause
 
-Reversing such a policy makes absent accounts unknown again, so their cells now expire after a second. An expired one is kept only in a snapshot that knows of the outage, and no batch makes such a snapshot while every partition is down.
+Reversing such a policy makes absent accounts unknown again, so their cells expired after a second. An expired one was kept only in a snapshot that knew of the outage, and no batch makes such a snapshot while every partition is down.
 
-## Why the earlier fix stays
+## Fix
 
-Without it, a view reports accounts that exist as not found, until it restarts. That wrong answer is worse than a refusal in an outage.
-Publishing a snapshot when a feed is overdue would also expire the cells of unconfirmed accounts, and still refuse reads for the first second. The untried fix is to announce a reversed policy in the change feed, so that no absence needs to expire.
+Such a result carries a digest of the partition's set of unconfirmed accounts, and each batch of the feed carries the present digest. An absence does not expire while the two are equal. After a change of the set, it is loaded again once.
 
-## Tests
+Publishing a snapshot when a feed is overdue would still have refused reads for the first second. A flag for a recent reversal needs a margin for retained states and lagging members, and the digest needs none.
 
-`test/knownissues/views/host_policy_fails_cached_reads_in_outage.py` is expected to fail.
+## Cost
+
+Six bytes in each batch of the feed. The digest fits the padding of a cell's header, and absent accounts are no longer loaded once a second. With an indexer of an earlier release they still are.
+
+## Test
+
+`TestHostPolicyDoesNotExpireACachedAbsence`. `TestReversedHostPolicyMakesUnfetchedAccountsUnknownAgain` shows that a reversal still arrives.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"mumble.social/mumble/internal/atproto/ids"
 )
 
@@ -64,6 +66,14 @@ func EncodeUnconfirmed(elements []uint64, hasUnfetched bool) Unconfirmed {
 
 // IsEmpty reports whether every account is confirmed.
 func (u Unconfirmed) IsEmpty() bool { return len(u) <= 1 }
+
+// ComputeDigest returns a value that changes with the set, and is never zero.
+func (u Unconfirmed) ComputeDigest() uint32 {
+	if u.IsEmpty() {
+		return 1
+	}
+	return max(1, uint32(xxhash.Sum64(u)))
+}
 
 // HasLostAccounts reports whether the sink may lack records that it once had, or that its first backfill has yet to fetch.
 // Otherwise it only lags behind the accounts of the set, as it does behind any account whose host is down.

@@ -100,8 +100,9 @@ type feedReader struct {
 	checkIndexes    func(*repostore.Metadata) bool
 	checkedMetadata *repostore.Metadata
 	// withheldKeys is the last set that was delivered. A query node of release 68e91c97 cannot decode one.
-	withheldKeys        *viewstate.KeySet
-	ignoresWithheldKeys bool
+	withheldKeys             *viewstate.KeySet
+	ignoresWithheldKeys      bool
+	ignoresUnconfirmedDigest bool // True of a query node of an earlier release.
 }
 
 // mapIndexesFunc returns the StoredID of each index of a reader that starts after an offset.
@@ -203,6 +204,9 @@ func (r *feedReader) buildBatch(events []eventlog.Event) (remote.FeedBatch, erro
 	batch := remote.FeedBatch{
 		Position: r.position, BuildTime: buildTime, IdentityAge: measureIdentityAge(r.identityTime), Watermark: r.watermark, Events: events,
 		HasUnknownAccounts: x.machine.HasUnknownAccounts(r.position.Offset) || !areKeysComplete, HasPartialCounts: x.machine.HasPartialCounts(r.position.Offset),
+	}
+	if !r.ignoresUnconfirmedDigest {
+		batch.UnconfirmedDigest = x.machine.GetUnconfirmedDigest()
 	}
 	if r.ignoresWithheldKeys {
 		batch.HasUnknownAccounts = batch.HasUnknownAccounts || !withheldKeys.IsEmpty()

@@ -45,11 +45,13 @@ func (x *Indexer) Fill(ctx context.Context, minPosition viewstate.FeedPosition, 
 	defer x.metrics.observeFill(len(queries), time.Now())
 	return x.schema.FillReadyQueries(queries, snapshot.layout.Unready, func(queries []viewstate.Query) (viewstate.FillResponse, error) {
 		results, err := x.readQueries(ctx, snapshot, queries, localFillClass)
-		hasHostPolicies := x.newHostPolicyCheck()
+		checkHostPolicies := x.newHostPolicyCheck(snapshot.unconfirmed)
 		for index := range results {
 			query, result := &queries[index], &results[index]
 			result.IsUnconfirmed = x.isUnconfirmed(snapshot.unconfirmed, query, result)
-			result.MayBecomeUnconfirmed = wire.HasAccountResult(query) && !result.Found && !result.IsUnconfirmed && hasHostPolicies()
+			if wire.HasAccountResult(query) && !result.Found && !result.IsUnconfirmed {
+				result.MayBecomeUnconfirmed, result.UnconfirmedDigest = checkHostPolicies()
+			}
 		}
 		return viewstate.FillResponse{Position: snapshot.position, Results: results}, err
 	})
@@ -67,7 +69,7 @@ func (x *Indexer) fillEncoded(ctx context.Context, minPosition viewstate.FeedPos
 	}
 	defer x.metrics.observeFill(len(queries), time.Now())
 	request := fillcache.Request{
-		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout, MayBecomeUnconfirmed: x.newHostPolicyCheck(),
+		Queries: queries, MinPosition: minPosition, Position: snapshot.position, Layout: snapshot.layout, MayBecomeUnconfirmed: x.newHostPolicyCheck(snapshot.unconfirmed),
 		Read: func(missed []viewstate.Query) ([]viewstate.Result, error) {
 			return x.readQueries(ctx, snapshot, missed, scheduler.Read)
 		},

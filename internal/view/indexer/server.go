@@ -216,6 +216,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	if isBrief {
 		reader.minBatchInterval = computeBriefBatchInterval(s.config.Slots)
 	}
+	reader.ignoresUnconfirmedDigest = r.URL.Query().Get(remote.UnconfirmedDigestParam) != "true"
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {

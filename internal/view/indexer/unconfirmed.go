@@ -48,16 +48,20 @@ func (x *Indexer) isUnfetched(unconfirmed repostate.Unconfirmed, did ids.DID) bo
 	return x.unfetchedClaims.unknownAccounts.IsUnconfirmed(unconfirmed, x.directoryReplica.Resolver(), did) || unconfirmed.HasUnfetched() && x.directoryReplica.Ready() != nil
 }
 
-// newHostPolicyCheck returns a function that reports whether an operator has ever set a host's policy. It reads the store
-// at most once, and is for one goroutine. A reversed policy counts, because a retained state may precede the reversal.
-func (x *Indexer) newHostPolicyCheck() func() bool {
+// newHostPolicyCheck returns a function that reports whether an operator has ever set a host's policy, and if so the
+// digest of unconfirmed. It reads the store at most once, and is for one goroutine. A reversed policy counts, because
+// a retained state may precede the reversal.
+func (x *Indexer) newHostPolicyCheck(unconfirmed repostate.Unconfirmed) func() (bool, uint32) {
 	var isRead, hasPolicies bool
-	return func() bool {
+	var digest uint32
+	return func() (bool, uint32) {
 		if !isRead {
 			entries, err := repostore.ScanResumeState(x.group.Store(), reposync.HostPolicyPrefix, string(store.PrefixEnd([]byte(reposync.HostPolicyPrefix))), 1)
-			isRead, hasPolicies = true, len(entries) > 0 || err != nil
+			if isRead, hasPolicies = true, len(entries) > 0 || err != nil; hasPolicies {
+				digest = unconfirmed.ComputeDigest()
+			}
 		}
-		return hasPolicies
+		return hasPolicies, digest
 	}
 }
 

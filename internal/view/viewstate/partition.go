@@ -153,7 +153,9 @@ type ChangeBatch struct {
 	WithheldKeys *KeySet
 	// HasPartialCounts means that counts at Position may include a part of the entries of an inactive account.
 	HasPartialCounts bool
-	Changes          []Change
+	// UnconfirmedDigest identifies the partition's present set of unconfirmed accounts. It is zero from an earlier release.
+	UnconfirmedDigest uint32
+	Changes           []Change
 }
 
 // Partition is the state of the repositories in one slot range. The indexer implements it in

@@ -99,8 +99,9 @@ type Result struct {
 	// change feed does not report the confirmation, so a cache must repeat the query.
 	IsUnconfirmed bool
 	// MayBecomeUnconfirmed, for such a query that finds nothing, means that the reversal of a host's policy could set
-	// IsUnconfirmed. The change feed does not report that either.
+	// IsUnconfirmed. The result holds while ChangeBatch.UnconfirmedDigest equals UnconfirmedDigest, unless that is zero.
 	MayBecomeUnconfirmed bool
+	UnconfirmedDigest    uint32
 	// More reports that the listing may continue after this page.
 	More bool
 	// Cursor is the Query.Path of the next page, if More is set.

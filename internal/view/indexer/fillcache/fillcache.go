@@ -77,7 +77,7 @@ type Request struct {
 	// IsUnconfirmed, if set, decides that field of a result. The feed does not report its changes, so it is not cached.
 	IsUnconfirmed func(*viewstate.Query, *viewstate.Result) bool
 	// MayBecomeUnconfirmed, if set, decides that field of each result that has no account and is confirmed.
-	MayBecomeUnconfirmed func() bool
+	MayBecomeUnconfirmed func() (mayBecome bool, unconfirmedDigest uint32)
 }
 
 // span is the location of one encoded result in a buffer.
@@ -122,8 +122,10 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 		if f.IsUnconfirmed != nil && wire.HasAccountResult(query) {
 			wire.MarkIfUnconfirmed(encoded, query, f.IsUnconfirmed)
 		}
-		if f.MayBecomeUnconfirmed != nil && wire.HasAccountResult(query) && wire.IsEmptyResult(encoded) && f.MayBecomeUnconfirmed() {
-			encoded = wire.AppendResult(nil, query, &viewstate.Result{MayBecomeUnconfirmed: true})
+		if f.MayBecomeUnconfirmed != nil && wire.HasAccountResult(query) && wire.IsEmptyResult(encoded) {
+			if mayBecome, digest := f.MayBecomeUnconfirmed(); mayBecome {
+				encoded = wire.AppendResult(nil, query, &viewstate.Result{MayBecomeUnconfirmed: true, UnconfirmedDigest: digest})
+			}
 		}
 		encoder.Buffer = append(encoder.Buffer, encoded...)
 	}

@@ -34,13 +34,14 @@ type FeedBatch struct {
 	// These are sent only if one is true.
 	HasUnknownAccounts, HasPartialCounts bool
 	WithheldKeys                         *viewstate.KeySet // Sent unless it is nil.
+	UnconfirmedDigest                    uint32            // Sent unless it is zero.
 	// IsBrief makes AppendFrame omit what viewstate.BriefFollower allows.
 	IsBrief bool
 }
 
 // Decode returns the changes. The result does not alias the events.
 func (b FeedBatch) Decode(translator *EntryTranslator) (batch viewstate.ChangeBatch, err error) {
-	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, HasPartialCounts: b.HasPartialCounts, WithheldKeys: b.WithheldKeys, Changes: make([]viewstate.Change, len(b.Events))}
+	batch = viewstate.ChangeBatch{Position: b.Position, IdentityAge: b.IdentityAge, Watermark: b.Watermark, HasUnknownAccounts: b.HasUnknownAccounts, HasPartialCounts: b.HasPartialCounts, WithheldKeys: b.WithheldKeys, UnconfirmedDigest: b.UnconfirmedDigest, Changes: make([]viewstate.Change, len(b.Events))}
 	for index, event := range b.Events {
 		if batch.Changes[index], err = wire.DecodeChange(event.Seq, event.Payload); err != nil {
 			return viewstate.ChangeBatch{}, fmt.Errorf("change at offset %d: %w", event.Seq, err)
@@ -65,8 +66,11 @@ func (b FeedBatch) AppendFrame(dst []byte) []byte {
 		}
 	})
 	encoder.PutInt(int64(b.Elapsed))
-	if b.HasUnknownAccounts || b.HasPartialCounts || b.WithheldKeys != nil {
-		encoder.PutFlags(b.HasUnknownAccounts, b.HasPartialCounts)
+	if b.HasUnknownAccounts || b.HasPartialCounts || b.WithheldKeys != nil || b.UnconfirmedDigest != 0 {
+		encoder.PutFlags(b.HasUnknownAccounts, b.HasPartialCounts, b.UnconfirmedDigest != 0)
+	}
+	if b.UnconfirmedDigest != 0 {
+		encoder.PutInt(int64(b.UnconfirmedDigest))
 	}
 	if b.WithheldKeys != nil {
 		wire.PutList(&encoder, b.WithheldKeys.Hashes, func(e *wire.Encoder, hash *uint64) { e.PutUint64(*hash) })
@@ -97,7 +101,10 @@ func readFrame(reader io.Reader, buffer *bytes.Buffer) (FeedBatch, error) {
 	})
 	batch.Elapsed = time.Duration(decoder.ReadInt())
 	if !decoder.IsAtEnd() {
-		decoder.ReadFlags(&batch.HasUnknownAccounts, &batch.HasPartialCounts)
+		var hasDigest bool
+		if decoder.ReadFlags(&batch.HasUnknownAccounts, &batch.HasPartialCounts, &hasDigest); hasDigest {
+			batch.UnconfirmedDigest = uint32(decoder.ReadInt())
+		}
 	}
 	if !decoder.IsAtEnd() {
 		batch.WithheldKeys = viewstate.NewKeySet(wire.ReadList(decoder, func(d *wire.Decoder, hash *uint64) { *hash = d.ReadUint64() }))
@@ -111,11 +118,14 @@ const BriefParam = "brief"
 // WithheldKeysParam is the parameter of FollowNSID that is "true" if the reader decodes FeedBatch.WithheldKeys.
 const WithheldKeysParam = "withheldKeys"
 
+// UnconfirmedDigestParam is the same for FeedBatch.UnconfirmedDigest.
+const UnconfirmedDigestParam = "unconfirmedDigest"
+
 func formatFollowParams(after viewstate.FeedPosition, isBrief bool) url.Values {
 	return url.Values{
 		"feed": {strconv.FormatUint(after.FeedID, 10)}, "offset": {strconv.FormatInt(after.Offset, 10)}, BriefParam: {strconv.FormatBool(isBrief)},
-		WithheldKeysParam: {"true"},
-		"timed":           {"true"}, "unknown": {"true"}, // An indexer of format 6 omits Elapsed and HasUnknownAccounts without these.
+		WithheldKeysParam: {"true"}, UnconfirmedDigestParam: {"true"},
+		"timed": {"true"}, "unknown": {"true"}, // An indexer of format 6 omits Elapsed and HasUnknownAccounts without these.
 	}
 }
 

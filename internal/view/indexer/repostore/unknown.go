@@ -17,9 +17,10 @@ const unreadOffset = math.MaxInt64 - 1
 // Each member derives this from its own store.
 type unknownAccounts struct {
 	// lost covers the time while hasLostAccounts.
-	lost            accountPresence
-	hasLostAccounts bool // That of the unconfirmed set.
-	superseded      supersededAccounts
+	lost              accountPresence
+	hasLostAccounts   bool // That of the unconfirmed set.
+	unconfirmedDigest atomic.Uint32
+	superseded        supersededAccounts
 	// leaving counts the accounts for which isLeavingCounts holds. It also covers superseded.partialAccounts.
 	leaving accountPresence
 }
@@ -89,15 +90,23 @@ func (u *unknownAccounts) reload(reader writeback.Reader) error {
 	}); err != nil {
 		return err
 	}
-	u.hasLostAccounts = unconfirmed.HasLostAccounts()
+	u.observeUnconfirmed(unconfirmed)
 	u.finishCommand(unreadOffset)
 	return nil
 }
 
+func (u *unknownAccounts) observeUnconfirmed(unconfirmed repostate.Unconfirmed) {
+	u.hasLostAccounts = unconfirmed.HasLostAccounts()
+	u.unconfirmedDigest.Store(unconfirmed.ComputeDigest())
+}
+
+// GetUnconfirmedDigest returns the digest of the latest set of unconfirmed accounts. It is safe for concurrent use.
+func (m *Machine) GetUnconfirmedDigest() uint32 { return m.unknown.unconfirmedDigest.Load() }
+
 func (u *unknownAccounts) applyResumeState(resumeState repostate.ResumeState) {
 	for _, entry := range resumeState {
 		if entry.Key == repostate.UnconfirmedKey {
-			u.hasLostAccounts = repostate.Unconfirmed(entry.Value).HasLostAccounts()
+			u.observeUnconfirmed(entry.Value)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/indexer/compact"
@@ -102,7 +103,7 @@ func DecodeFillResponse(data []byte, queries []viewstate.Query) (viewstate.FillR
 func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) []byte {
 	e := &Encoder{Buffer: dst}
 	hasCounts := result.Count != 0 || len(result.Counts) > 0
-	// MayBecomeUnconfirmed is sent as an empty scan, which earlier releases ignore.
+	// MayBecomeUnconfirmed is sent as an empty scan whose cursor is UnconfirmedDigest, which earlier releases ignore.
 	hasScan := result.Cursor != "" || len(result.Records) > 0 || len(result.Accounts) > 0 || result.MayBecomeUnconfirmed
 	hasEdges := len(result.Edges) > 0 || result.OmittedPostKey != 0 // It has the flag of Found, which QuerySourceEntries does not use.
 	e.PutFlags(result.Found || hasEdges, result.More, result.Account != nil, result.Record != nil, hasCounts, len(result.Entries) > 0, hasScan, result.IsUnconfirmed)
@@ -120,7 +121,11 @@ func AppendResult(dst []byte, query *viewstate.Query, result *viewstate.Result) 
 		putEntries(e, query, result.Entries)
 	}
 	if hasScan {
-		e.PutString(result.Cursor)
+		if result.MayBecomeUnconfirmed && result.UnconfirmedDigest != 0 {
+			e.PutString(strconv.FormatUint(uint64(result.UnconfirmedDigest), 16))
+		} else {
+			e.PutString(result.Cursor)
+		}
 		PutList(e, result.Records, putRecordContent)
 		PutList(e, result.Accounts, putAccount)
 	}
@@ -178,7 +183,10 @@ func readResult(d *Decoder, query *viewstate.Query, result *viewstate.Result) {
 	}
 	if hasScan {
 		result.MayBecomeUnconfirmed = HasAccountResult(query)
-		result.Cursor = d.ReadString()
+		if result.Cursor = d.ReadString(); result.MayBecomeUnconfirmed {
+			digest, _ := strconv.ParseUint(result.Cursor, 16, 32) // An earlier release sends none.
+			result.Cursor, result.UnconfirmedDigest = "", uint32(digest)
+		}
 		result.Records = ReadList(d, readRecord)
 		result.Accounts = ReadList(d, readAccount)
 	}

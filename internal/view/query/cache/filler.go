@@ -75,6 +75,7 @@ type flight struct {
 	isUnconfirmed bool
 	// mayBecomeUnconfirmed is the same for that field.
 	mayBecomeUnconfirmed bool
+	unconfirmedDigest    uint32 // The sum of those of the results.
 	// omissionCause is the failure of a query whose result the cell lacks.
 	omissionCause error
 }

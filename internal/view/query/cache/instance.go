@@ -137,6 +137,7 @@ func (x *instance) applyBatch(feed *feed, batch viewstate.ChangeBatch) {
 		feed.applied.startVersion, feed.startPosition = version, batch.Position
 	}
 	feed.applied.position, feed.barrierStart = batch.Position, barrierStart
+	feed.applied.unconfirmedDigest = batch.UnconfirmedDigest
 	feed.updateUnknowns(batch)
 	x.publishSnapshot(batch.Changes)
 	feed.publishState(feedState{feedSnapshot: feed.applied, startPosition: feed.startPosition, updatedAt: time.Now()})

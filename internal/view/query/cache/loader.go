@@ -338,6 +338,7 @@ func (f *flight) loadResult(query *viewstate.Query, result *viewstate.Result) {
 		f.cell.loadResult(query, result)
 		f.isUnconfirmed = f.isUnconfirmed || result.IsUnconfirmed
 		f.mayBecomeUnconfirmed = f.mayBecomeUnconfirmed || result.MayBecomeUnconfirmed
+		f.unconfirmedDigest += result.UnconfirmedDigest
 	} else if partial, isPartial := f.cell.(partialCell); isPartial && !errors.Is(result.Err, errSuperseded) && !errors.Is(result.Err, viewstate.ErrOverloaded) && partial.omitResult(query) {
 		f.omissionCause = result.Err
 	} else {

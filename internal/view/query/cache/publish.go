@@ -12,7 +12,8 @@ import (
 // provisionalLifetime is how long the snapshots accept a cell that records the lack of an answer.
 const provisionalLifetime = clockTime(125 * time.Millisecond)
 
-// absenceLifetime is the same for the absence of an account that may become unconfirmed.
+// absenceLifetime is the same for the absence of an account that may become unconfirmed, once the set of unconfirmed
+// accounts differs from the one that its partitions have answered with.
 const absenceLifetime = clockTime(time.Second)
 
 // publishFlights inserts the cells of flights that have all their results, unless they have failed or proved large. Every
@@ -112,7 +113,7 @@ func (x *instance) publishCell(loaded *flight) {
 	}
 	// No watcher waits for this expiry. Like a partial cell, the absence is kept while a feed is down.
 	if handle, isHandle := value.(*handleCell); loaded.mayBecomeUnconfirmed && valid.expiry == 0 && (!isHandle || len(handle.owners) == 0) {
-		valid.expiry, valid.isPartial = readClock()+absenceLifetime, true
+		valid.expiry, valid.isPartial, valid.unconfirmedDigest = readClock()+absenceLifetime, true, loaded.unconfirmedDigest
 	}
 	x.store.putCell(loaded.key, value, valid, references, previous)
 }

@@ -28,6 +28,8 @@ type snapshot struct {
 	feeds   []feedSnapshot // Parallel to instance.feeds.
 	// latestStart is the highest startVersion of the feeds.
 	latestStart uint64
+	// unconfirmedDigest is the sum of those of the feeds.
+	unconfirmedDigest uint32
 	// barrierStart is the earliest of the connected feeds, or zero.
 	barrierStart    clockTime
 	areFeedsHealthy bool
@@ -43,7 +45,8 @@ type snapshot struct {
 type feedSnapshot struct {
 	position viewstate.FeedPosition // Zero while the feed is not connected.
 	// startVersion is that of the feed's last connection or reset. Cells from before it lack changes.
-	startVersion uint64
+	startVersion      uint64
+	unconfirmedDigest uint32
 }
 
 func (s *snapshot) getIdentityAge() time.Duration {
@@ -55,9 +58,12 @@ func (s *snapshot) getIdentityAge() time.Duration {
 
 // hasDiscarded reports whether the snapshot treats a cell as absent.
 func (s *snapshot) hasDiscarded(cell *validity) bool {
-	start := s.latestStart
+	start, unconfirmedDigest := s.latestStart, s.unconfirmedDigest
 	if cell.partition != allPartitions {
-		start = s.feeds[cell.partition].startVersion
+		start, unconfirmedDigest = s.feeds[cell.partition].startVersion, s.feeds[cell.partition].unconfirmedDigest
+	}
+	if cell.unconfirmedDigest != 0 && cell.unconfirmedDigest == unconfirmedDigest {
+		return cell.loadedVersion < start
 	}
 	// While a feed is down, a partial cell would only be loaded in part again.
 	return cell.loadedVersion < start || cell.expiry != 0 && cell.expiry < s.time && (s.areFeedsHealthy || !cell.isPartial)
@@ -106,6 +112,7 @@ func (x *instance) publishSnapshot(changes []viewstate.Change) {
 	}
 	for index, feed := range x.feeds {
 		next.feeds[index], next.latestStart = feed.applied, max(next.latestStart, feed.applied.startVersion)
+		next.unconfirmedDigest += feed.applied.unconfirmedDigest
 		isConnected := !feed.applied.position.IsZero()
 		if isConnected && (next.barrierStart == 0 || feed.barrierStart < next.barrierStart) {
 			next.barrierStart = feed.barrierStart

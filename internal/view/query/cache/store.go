@@ -64,6 +64,8 @@ type validity struct {
 	partition int16
 	// isPartial means that a partition did not answer, or that the cell has an absenceLifetime.
 	isPartial bool
+	// unconfirmedDigest, unless zero, suspends the expiry of an absence while the snapshot has the same digest.
+	unconfirmedDigest uint32
 }
 
 // header starts a block of the arena. The cell's base value follows it.
