@@ -160,3 +160,16 @@ func TestPagesOfLargeRecordsEndAtTheSizeLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMumbleHostGetsTheFieldForItsMutes(t *testing.T) {
+	network, client := startView(t, nil, "events")
+	client = client.As(network.CreateAccount("alice"))
+	for _, test := range []struct{ userAgent, parameter, expected string }{
+		{"node", "", ""}, {"node", "true", "events"}, {"mumble/2ed7ce04 (+https://host.test)", "", "events"}, {"mumble/1 (+https://host.test)", "false", ""},
+	} {
+		output := client.WithHeader("User-Agent", test.userAgent).Get("social.mumble.event.getEvents", "omitMutedFrom", test.parameter)
+		if actual := output.Text("omitMutedFrom"); actual != test.expected {
+			t.Errorf("%+v: omitMutedFrom = %q", test, actual)
+		}
+	}
+}

@@ -70,13 +70,15 @@ func (x exchange) forwardWithMutes(ctx context.Context, method string) error {
 const omitMutedField = "omitMutedFrom"
 
 // noMutesParameter tells a view that the response is forwarded unchanged, and so must not have omitMutedField.
-// The field is the default, because hosts of earlier releases rely on it.
+// The field is the default for a Mumble node, because hosts of earlier releases rely on it.
 const noMutesParameter = omitMutedField + "=false"
 
 // forwardAppQuery applies the mutes to a query of an app, whose response can be any JSON value.
 func (x exchange) forwardAppQuery(ctx context.Context, method string) error {
 	var output any
-	if err := x.queryService(ctx, method, x.r.URL.Query(), &output); err != nil {
+	params := x.r.URL.Query()
+	params.Set(omitMutedField, "true")
+	if err := x.queryService(ctx, method, params, &output); err != nil {
 		return err
 	}
 	if fields, isObject := output.(object); isObject && fields[omitMutedField] != nil {

@@ -247,7 +247,7 @@ func (x *exchange) Assemble(reader *cache.Reader) error {
 	if x.withheld = nil; !isAllMet {
 		return errMustWait
 	}
-	x.call.HasMinRevs = len(x.minRevs) > 0
+	x.call.HasMinRevs, x.call.Header = len(x.minRevs) > 0, x.request.header
 	err := x.runHandler()
 	x.call.ReleaseMerger()
 	x.call.OmitsRecords = x.call.OmitsRecords || reader.MayOmitAccounts()

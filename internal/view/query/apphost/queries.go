@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"mumble.social/mumble/app"
@@ -44,14 +45,20 @@ func newQueryEndpoint(hosted *hostedApp, query app.Query, now func() time.Time) 
 	}}
 }
 
-// appendResult names the array from which the viewer's host removes muted authors, unless that host has no mutes to apply.
+// appendResult names the array from which the viewer's host removes muted authors, if that host has mutes to apply.
 func appendResult(call *endpoint.Call, body []byte, mutedArray string) {
 	call.Body = append(call.Body, body...)
-	if mutedArray != "" && call.Viewer() != "" && call.Params.Get("omitMutedFrom") != "false" && bytes.HasPrefix(body, []byte(`{"`)) {
+	if mutedArray != "" && call.Viewer() != "" && appliesMutes(call) && bytes.HasPrefix(body, []byte(`{"`)) {
 		call.Body = call.Body[:len(call.Body)-1]
 		call.AppendString(`,"omitMutedFrom":`, mutedArray)
 		call.Append("}")
 	}
+}
+
+// appliesMutes reports whether the client is a host that uses and removes omitMutedFrom. One of release 2ed7ce04 sends no parameter.
+func appliesMutes(call *endpoint.Call) bool {
+	parameter := call.Params.Get("omitMutedFrom")
+	return parameter == "true" || parameter == "" && strings.HasPrefix(call.Header.Get("User-Agent"), "mumble/")
 }
 
 // convertError returns the response for an error of an app's handler.

@@ -79,6 +79,8 @@ type Call struct {
 	Params    Params
 	// HasMinRevs reports that the client has asked for minimum revisions, which are met.
 	HasMinRevs bool
+	// Header is that of the request. It may be nil.
+	Header http.Header
 	// Revs lists the repositories that the request is about, also if the handler fails.
 	Revs []RepoRev
 	// HasUnknownHandle reports that a handle in the parameters belongs to no account.
