@@ -146,6 +146,35 @@ func TestUndoneMoveOfAWebAccountReportsTheLostRevisions(t *testing.T) {
 	}
 }
 
+func TestReturnOfAWebAccountToAnUnawareHostReportsTheLostRevisions(t *testing.T) {
+	m := completeWebMove(t)
+	m.post(m.destination)
+	kept := m.fetchHead(m.newHost)
+	m.source.document.Store(m.formerDocument)
+	m.check(m.call(m.source.Client, activateAccount, nil))
+	m.post(m.source.Account)
+	lostRev := m.fetchHead(m.host).Rev
+	m.source.document.Store(m.newDocument)
+	for range 2 {
+		m.check(m.call(m.destination.Client, activateAccount, nil))
+		m.post(m.destination)
+		head := m.fetchHead(m.newHost)
+		if lost := head.ListLostRevs(); !hostapi.ContainsRev(lost, lostRev) || hostapi.ContainsRev(lost, kept.Rev) || hostapi.ContainsRev(lost, kept.LastImport.Rev) || hostapi.ContainsRev(lost, head.Rev) {
+			t.Errorf("lost revisions = %v, expected %s among them, but none of %s, %s and %s", lost, lostRev, kept.LastImport.Rev, kept.Rev, head.Rev)
+		}
+	}
+}
+
+func TestRepeatedActivationOfAnEmptyWebAccountLosesNoRevision(t *testing.T) {
+	f := newFixture(t)
+	m := &webMove{fixture: f, source: f.createWebAccount()}
+	keptRev := m.fetchHead(m.host).Rev
+	m.check(m.call(m.source.Client, activateAccount, nil))
+	if head := m.fetchHead(m.host); hostapi.ContainsRev(head.ListLostRevs(), keptRev) || head.LastImport.SourceStart != keptRev {
+		t.Errorf("lost revisions = %v and lastImport = %+v, expected a stay that began with the kept revision %s", head.ListLostRevs(), head.LastImport, keptRev)
+	}
+}
+
 // Without SourceStart, a view that has missed a deletion before the move takes it for a loss.
 func TestMoveOfAWebAccountReportsTheStartOfItsPreviousStay(t *testing.T) {
 	m := completeWebMove(t)

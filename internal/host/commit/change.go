@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
@@ -281,12 +282,15 @@ func (c *Committer) clearPendingImport(change *Change) error {
 // recordImport stores that change.Head continues the imported head of change.Current.
 func (c *Committer) recordImport(change *Change) error {
 	lastImport := hostapi.Import{Rev: change.Current.Rev, NextRev: change.Head.Rev}
-	if current := change.Current; current.RevisionFloor == 0 && current.RecordCount == 0 && !current.HasDeparted() {
+	if current := change.Current; current.RevisionFloor == 0 && current.RecordCount == 0 && current.Phase() == handover.MigratingIn {
 		lastImport.Rev = 0 // The account starts empty, so it has no write of any earlier revision.
 	}
 	previous, err := c.store.ReadLastImport(change.DID)
 	if previous.NextRev < change.SourceStart { // Otherwise the previous import was that of the move.
 		lastImport.SourceStart = change.SourceStart
+	} else if change.Current.RevisionFloor == 0 && !change.Current.IsFenced() {
+		// The head continues this host's own stay, and the inherited ranges have what the previous import has skipped.
+		lastImport.SourceStart = cmp.Or(previous.SourceStart, previous.NextRev)
 	}
 	change.SetLastImport(lastImport)
 	return err

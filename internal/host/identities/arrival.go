@@ -224,8 +224,9 @@ func (s *Service) activateAccount(w http.ResponseWriter, r *http.Request, accoun
 		if err := cmp.Or(recordWebOrigin(change), s.RetainRecentOperations(change.Command, account.Account, o.History)); err != nil {
 			return err
 		}
-		// No log has the moves of a did:web, so only this host can tell a view what the activation leaves behind.
-		change.StartsStay = !change.DID.IsPLC() && (change.Current.HasDeparted() || change.Current.Phase() == handover.MigratingIn)
+		// No log has the moves of a did:web, so only this host can tell a view what the activation leaves behind. The account
+		// can have left and returned between two reads of its document, so each activation may end a stay elsewhere.
+		change.StartsStay = !change.DID.IsPLC()
 		if err := transfer.InheritLostRevs(s.Store, change, input.LostRevs); err != nil {
 			return err
 		}
@@ -236,7 +237,7 @@ func (s *Service) activateAccount(w http.ResponseWriter, r *http.Request, accoun
 		if change.SourceStart = s.findSourceStart(o.History); !change.DID.IsPLC() && change.Current.Rev == fetched.Source.Rev {
 			change.SourceStart = fetched.Source.LastImport.NextRev
 		}
-		change.SignHead = change.Current.IsFenced() || change.Current.RevisionFloor != 0
+		change.SignHead = change.Current.IsFenced() || change.Current.RevisionFloor != 0 || change.StartsStay
 		return s.applyTransition(change, func(h handover.Hosting) (handover.Hosting, error) { return h.Activate(o, key, input.Precondition) })
 	})
 	if err != nil || fetched.OmittedRev == 0 {
