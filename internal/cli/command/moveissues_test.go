@@ -18,7 +18,7 @@ import (
 	"mumble.social/mumble/internal/testing/knownissue"
 )
 
-func TestKnownIssueRevisionLostInARestoreIsMetAfterAMoveToAStandardHost(t *testing.T) {
+func TestRevisionLostInARestoreStaysLostAfterAMoveToAStandardHost(t *testing.T) {
 	u := startMovingUser(t)
 	rev, err := ids.ParseTID(u.createPost("before the restore"))
 	requireNoError(t, err)
@@ -32,12 +32,12 @@ func TestKnownIssueRevisionLostInARestoreIsMetAfterAMoveToAStandardHost(t *testi
 	u.expect(0, "is now", "account", "migrate", "--to", standardURL, "--email", "alice@example.test")
 	viewURL := u.startView().URL
 	u.waitForView(viewURL, headRev)
-	view := xrpc.Client{HTTP: u.directory.HTTP, BaseURL: viewURL, Header: http.Header{"Mumble-Min-Rev": {u.did + "=" + lostRev.String()}}}
-	var violation error
-	if view.Query(t.Context(), "app.bsky.actor.getProfile", url.Values{"actor": {u.did}}, nil) == nil {
-		violation = fmt.Errorf("the view met the lost revision %s", lostRev)
+	for minRev, isLost := range map[string]bool{rev.String(): false, lostRev.String(): true, headRev: false} {
+		view := xrpc.Client{HTTP: u.directory.HTTP, BaseURL: viewURL, Header: http.Header{"Mumble-Min-Rev": {u.did + "=" + minRev}}}
+		if err := view.Query(t.Context(), "app.bsky.actor.getProfile", url.Values{"actor": {u.did}}, nil); (err != nil) != isLost || isLost && !xrpc.HasErrorName(err, "NotYet") {
+			t.Errorf("minRev=%s: error = %v, although isLost=%t", minRev, err, isLost)
+		}
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestKnownIssueRecoveryChangesTheIdentityBeforeARefusedSignUp(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
@@ -77,12 +78,15 @@ func (m *migration) chooseMove(ctx context.Context) error {
 }
 
 // signMove returns the operation of the chosen move, and its predecessor.
-func (m *migration) signMove() (operation, base *plc.Operation, err error) {
+func (m *migration) signMove(ctx context.Context) (operation, base *plc.Operation, err error) {
 	if base = m.observation.History.FindOperation(m.state.Move.Prev); base == nil {
 		return nil, nil, fmt.Errorf("the move follows operation %s, which the directory has not reported", m.state.Move.Prev)
 	}
 	if m.state.Move.Signer == m.getOwnerKey() {
-		operation, err = plc.NewUpdate(base.CID, m.buildData(base.Data, m.state.ImportedRev), m.RotationKey)
+		var data plc.Data
+		if data, err = m.addLostRevs(ctx, m.buildData(base.Data, m.state.ImportedRev)); err == nil {
+			operation, err = plc.NewUpdate(base.CID, data, m.RotationKey)
+		}
 	} else if operation = m.state.Operation; operation == nil {
 		err = fmt.Errorf("the move must be signed with the rotation key %s", m.state.Move.Signer)
 	}
@@ -101,7 +105,7 @@ func (m *migration) fenceSource(ctx context.Context) error {
 			return err
 		}
 	}
-	operation, _, err := m.signMove()
+	operation, _, err := m.signMove(ctx)
 	if err != nil || m.Source == nil {
 		return err
 	}
@@ -130,7 +134,7 @@ func (m *migration) publishMove(ctx context.Context) error {
 	if err := m.copyUntilUnchanged(ctx); err != nil {
 		return err
 	}
-	operation, base, err := m.signMove()
+	operation, base, err := m.signMove(ctx)
 	if err != nil {
 		return err
 	}
@@ -170,6 +174,22 @@ func (m *migration) buildData(current plc.Data, keptRev ids.TID) plc.Data {
 		data = data.WithHandle(handle)
 	}
 	return data.WithKeptRev(keptRev)
+}
+
+// addLostRevs names the revisions that the repository had lost earlier, unless the new host will report them itself.
+func (m *migration) addLostRevs(ctx context.Context, data plc.Data) (plc.Data, error) {
+	reported, err := m.openBackup().ReadLostRevs()
+	if err != nil || len(reported) == 0 {
+		return data, err
+	}
+	if isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination); err != nil || isMumble {
+		return data, err
+	}
+	var ranges []plc.RevRange
+	for _, revs := range hostapi.MergeRevRanges(reported) {
+		ranges = append(ranges, plc.RevRange(revs))
+	}
+	return data.WithLostRevs(ranges), nil
 }
 
 func (m *migration) listUserKeys() []signing.PublicKey {

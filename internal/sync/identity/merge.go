@@ -202,7 +202,7 @@ func (c *candidate) applyTo(target *record) error {
 		return err
 	}
 	target.chain, target.Seq = chain, c.entry.Seq
-	target.noteMove(c.state, c.operation.Data.KeptRev(), c.createdAt)
+	target.noteMove(c.state, c.operation.Data.KeptRev(), c.createdAt, c.operation.Data.ListLostRevs()...)
 	target.advance(c.operation.CID, c.state)
 	return nil
 }

@@ -1,11 +1,13 @@
 package identity
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 )
 
 const (
@@ -37,16 +39,24 @@ func (m *Replica) ListFormerHosts(did ids.DID) (hostURLs []string) {
 	return hostURLs
 }
 
-// noteMove precedes advance. keptRev is that of the operation's data, which may only repeat an earlier move's.
-func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time) {
+// noteMove precedes advance. keptRev is that of the operation's data, which may only repeat an earlier move's. Each of
+// lost is stored as the move that would have lost the same revisions.
+func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time, lost ...plc.RevRange) {
 	if slices.ContainsFunc(r.moves, func(move Move) bool { return move.KeptRev == keptRev }) {
 		keptRev = 0
 	}
 	if !r.Epoch.Defined() || next.Host == r.Host && (keptRev == 0 || next.SigningKey == r.SigningKey) {
 		return
 	}
-	r.moves = append(slices.Clip(r.moves), Move{Time: ids.NewTID(createdAt, 0), KeptRev: keptRev})
-	if len(r.moves) > maxMoves {
+	r.moves = slices.Clip(r.moves)
+	for _, revs := range lost {
+		if keptRev != 0 && !slices.ContainsFunc(r.moves, func(move Move) bool { return move.KeptRev < revs.First && move.Time >= revs.Last }) {
+			r.moves = append(r.moves, Move{Time: revs.Last, KeptRev: revs.First - 1})
+			slices.SortStableFunc(r.moves, func(a, b Move) int { return cmp.Compare(a.Time, b.Time) })
+		}
+	}
+	r.moves = append(r.moves, Move{Time: ids.NewTID(createdAt, 0), KeptRev: keptRev})
+	for len(r.moves) > maxMoves {
 		r.moves[1].KeptRev = min(r.moves[0].KeptRev, r.moves[1].KeptRev)
 		r.moves = r.moves[1:]
 	}
