@@ -62,6 +62,8 @@ type HostStatus struct {
 type HostList struct {
 	Cursor string       `json:"cursor,omitempty"`
 	Hosts  []HostStatus `json:"hosts"`
+	// StateAgeSeconds is the time since the relay started with an empty disk. It knows no host that has been down for longer.
+	StateAgeSeconds *int64 `json:"stateAgeSeconds,omitempty"`
 }
 
 // HostUpdate is the input of updateHost. An absent field is left unchanged.
@@ -182,6 +184,9 @@ func (s *session) handleListHosts(w http.ResponseWriter, request *http.Request) 
 	cursor := request.URL.Query().Get("cursor")
 	sources := slices.DeleteFunc(s.engine.ListSources(), func(source reposync.SourceStatus) bool { return source.URL <= cursor })
 	page := HostList{Hosts: []HostStatus{}}
+	if !s.createdAt.IsZero() {
+		page.StateAgeSeconds = new(int64(s.node.Now().Sub(s.createdAt).Seconds()))
+	}
 	if len(sources) > limit {
 		sources, page.Cursor = sources[:limit], sources[limit-1].URL
 	}

@@ -28,6 +28,8 @@ short outage must not report the host's accounts as absent. The relays tell the 
 My first rule counted a relay without `listHosts` as one that lists nothing. A recorded scenario with such a relay then got "not found" after a rebuild, where it expected 503.
 Those hosts now become dormant and stop marking other reads after 30 s, but their own accounts stay unavailable for 24 hours.
 
+A relay that has lost its disk too [lists nothing either](../bugs/empty-view-trusts-an-empty-relay.md).
+
 ## One request for each repository
 
 A listing has the status and the revision, and the export has the signed head. So an unknown, active account goes straight to its export, with the listed revision as

@@ -222,6 +222,25 @@ func TestDeadHostStaysUnconfirmedInAnEmptySinkUnlessARelayListsItsHosts(t *testi
 	}
 }
 
+func TestDeadHostStaysUnconfirmedInASinkThatStartsEmptyWithItsRelay(t *testing.T) {
+	t.Parallel()
+	for relayAge, isUnfetched := range map[time.Duration]bool{0: true, readiness.SeenHostTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOverloadSimulation(t, 0)
+			s.stop()
+			s.sink = newMemorySink(true)
+			for _, relay := range s.relays {
+				relay.update(func() { relay.stateAgeSeconds = new(int64(relayAge.Seconds())) })
+			}
+			dead := s.addDeadHost(0)
+			s.startEngine(false)
+			if time.Sleep(3 * time.Minute); s.isUnfetched(dead) != isUnfetched || s.engine.GetUnconfirmed().HasLostAccounts() {
+				t.Errorf("relayAge=%s: isUnfetched=%t and HasLostAccounts=%t", relayAge, s.isUnfetched(dead), s.engine.GetUnconfirmed().HasLostAccounts())
+			}
+		})
+	}
+}
+
 func TestReadersLeaveAHostsRateLimitToTakedownsAndRepairs(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

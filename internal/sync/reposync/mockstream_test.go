@@ -177,11 +177,12 @@ func (s *mockStream) sendFrames(output *bufio.Writer, cursor int64, resetCount, 
 // mockRelay is a relay that publishes only what the test gives it.
 type mockRelay struct {
 	mockStream
-	url          string
-	hosts        []map[string]any     // The answer of listHosts.
-	serveMembers xrpc.HandlerFunc     // Optional.
-	fetchDelay   atomic.Int64         // The time.Duration that each getFrames waits.
-	failsFetch   func(seq int64) bool // Optional. A getFrames request for such a frame gets 502. It runs with the mutex.
+	url             string
+	hosts           []map[string]any     // The answer of listHosts.
+	stateAgeSeconds *int64               // Optional.
+	serveMembers    xrpc.HandlerFunc     // Optional.
+	fetchDelay      atomic.Int64         // The time.Duration that each getFrames waits.
+	failsFetch      func(seq int64) bool // Optional. A getFrames request for such a frame gets 502. It runs with the mutex.
 }
 
 func newMockRelay() (*mockRelay, http.Handler) {
@@ -189,7 +190,9 @@ func newMockRelay() (*mockRelay, http.Handler) {
 	routes := http.NewServeMux()
 	routes.Handle("/", &relay.mockStream)
 	routes.HandleFunc("/xrpc/com.atproto.sync.listHosts", func(w http.ResponseWriter, _ *http.Request) {
-		relay.update(func() { _ = xrpc.WriteJSON(w, map[string]any{"hosts": relay.hosts}) })
+		relay.update(func() {
+			_ = xrpc.WriteJSON(w, map[string]any{"hosts": relay.hosts, "stateAgeSeconds": relay.stateAgeSeconds})
+		})
 	})
 	routes.HandleFunc(xrpc.PathPrefix+hostmembers.NSID, func(w http.ResponseWriter, r *http.Request) {
 		if relay.serveMembers == nil || relay.serveMembers(w, r) != nil {

@@ -3,7 +3,9 @@ package peer
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/url"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -21,10 +23,10 @@ const hostListIntervals = 30
 // runHostDiscovery keeps src.hostURLs current.
 func (t *Table) runHostDiscovery(ctx context.Context, src *Source) error {
 	for failureCount := 0; ; {
-		hostURLs, err := t.fetchRelayHosts(ctx, src.URL)
+		hostURLs, ageSeconds, err := t.fetchRelayHosts(ctx, src.URL)
 		hasAnswered := err == nil || hostapi.IsUnsupported(err)
 		if err == nil {
-			t.env.WithLock(func() { src.hostURLs = hostURLs })
+			t.env.WithLock(func() { src.hostURLs, src.listingAgeSeconds = hostURLs, ageSeconds })
 			accountCounts := t.env.Identities.CountAccountsByHost()
 			t.env.WithLock(func() { t.addRelayedHosts(accountCounts) })
 		}
@@ -44,23 +46,26 @@ func (t *Table) runHostDiscovery(ctx context.Context, src *Source) error {
 	}
 }
 
-// fetchRelayHosts returns the URLs of the hosts that have accounts at a relay, up to its share of half of the host table.
-func (t *Table) fetchRelayHosts(ctx context.Context, relayURL string) (map[string]bool, error) {
+// fetchRelayHosts returns the URLs of the hosts that have accounts at a relay, up to its share of half of the host table,
+// and the age of its state. That is unlimited unless the relay states it.
+func (t *Table) fetchRelayHosts(ctx context.Context, relayURL string) (_ map[string]bool, ageSeconds int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, hostclient.StallTimeout)
 	defer cancel()
 	relay, hostURLs := xrpc.Client{HTTP: t.env.Network.HTTP(), BaseURL: relayURL}, make(map[string]bool)
 	for params := (url.Values{"limit": {"1000"}}); ; {
 		var page struct {
-			Cursor string `json:"cursor"`
-			Hosts  []struct {
+			Cursor          string `json:"cursor"`
+			StateAgeSeconds int64  `json:"stateAgeSeconds"`
+			Hosts           []struct {
 				Hostname     string `json:"hostname"`
 				URL          string `json:"url"`
 				Status       string `json:"status"`
 				AccountCount *int64 `json:"accountCount"`
 			} `json:"hosts"`
 		}
+		page.StateAgeSeconds = math.MaxInt64
 		if err := relay.Query(ctx, "com.atproto.sync.listHosts", params, &page); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		for _, listed := range page.Hosts {
 			hostURL := identity.NormalizeHostURL(cmp.Or(listed.URL, listed.Hostname))
@@ -68,11 +73,11 @@ func (t *Table) fetchRelayHosts(ctx context.Context, relayURL string) (map[strin
 				continue
 			}
 			if hostURLs[hostURL] = true; len(hostURLs) >= t.maxHosts/2/len(t.env.Relays) {
-				return hostURLs, nil
+				return hostURLs, page.StateAgeSeconds, nil
 			}
 		}
 		if page.Cursor == "" || page.Cursor == params.Get("cursor") {
-			return hostURLs, nil
+			return hostURLs, page.StateAgeSeconds, nil
 		}
 		params.Set("cursor", page.Cursor)
 	}
@@ -88,10 +93,10 @@ func (t *Table) IsListedByRelay(hostURL string) bool {
 	return t.isRelayed(hostURL) || t.isRelayed("https://"+netclient.Hostname(hostURL))
 }
 
-// HasRelayListing reports whether some relay implements listHosts, and has answered.
-func (t *Table) HasRelayListing() bool {
+// HasRelayListing reports whether some relay implements listHosts, and has answered from a state of at least minAge.
+func (t *Table) HasRelayListing(minAge time.Duration) bool {
 	for src := range t.ListStreams(nil) {
-		if src.hostURLs != nil {
+		if src.hostURLs != nil && max(0, src.listingAgeSeconds) >= int64(minAge.Seconds()) {
 			return true
 		}
 	}

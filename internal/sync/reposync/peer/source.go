@@ -42,6 +42,7 @@ type Source struct {
 	laggingAccounts  map[ids.DID]time.Time // When a relay last delivered a part of their backlog.
 
 	hostURLs          map[string]bool // The hosts that a relay has accounts of.
+	listingAgeSeconds int64           // How far back the relay's knowledge of hosts reaches.
 	hasRequestedHosts bool
 }
 

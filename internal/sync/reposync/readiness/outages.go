@@ -68,6 +68,15 @@ func (r *Tracker) isSeen(h *peer.Host) bool {
 	return h.Audit.HasAnswered || state.IsListed || !state.ComparedAt.IsZero() || state.AwaitsImport || areRelaysSilent || r.Peers.IsListedByRelay(h.URL)
 }
 
+// getMinListingAge returns the age from which a relay's list shows that a host which it lacks is gone. A younger relay may
+// have lost its disk together with this sink, and then only an archive knows the hosts that the view had.
+func (r *Tracker) getMinListingAge() time.Duration {
+	if r.KnownHosts != nil {
+		return 0
+	}
+	return SeenHostTimeout
+}
+
 // updateOutage sets h.Confirmation.IsPresumedGone, and suspends a failing host that is unseen.
 func (r *Tracker) updateOutage(h *peer.Host, now, wallTime time.Time) {
 	state, audit := &h.Confirmation, &h.Audit
@@ -86,7 +95,7 @@ func (r *Tracker) updateOutage(h *peer.Host, now, wallTime time.Time) {
 	outage := storedOutage{StartMicroseconds: state.OutageStart.UnixMicro(), IsUncertain: r.outages[h.URL].IsUncertain, IsKnown: r.outages[h.URL].IsKnown || r.KnownHosts[h.ID] || state.IsOffered}
 	// A full table has no room to wait for each.
 	if outage.IsDormant = !outage.IsKnown && !r.isSeen(h) && (duration >= UnseenHostTimeout || r.Peers.HasUnfollowedHosts); outage.IsDormant {
-		outage.IsUncertain = (outage.IsUncertain || state.IsInitial || state.IsStale) && !r.Peers.HasRelayListing()
+		outage.IsUncertain = (outage.IsUncertain || state.IsInitial || state.IsStale) && !r.Peers.HasRelayListing(r.getMinListingAge())
 	}
 	state.IsPresumedGone = duration >= SeenHostTimeout || outage.IsDormant && !outage.IsUncertain
 	if outage.IsDormant || outage.IsKnown && !state.IsListed || duration >= minStoredOutage {
