@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -183,5 +184,43 @@ func TestGroupThatLostAMajorityOfItsDisksReusesNoSequenceNumber(t *testing.T) {
 	}
 	if summaries := readMember(t, survivor, oldCursor, lastRev); summaries[0].Rev != lostRev || summaries[0].Seq <= lostSeq {
 		t.Errorf("the events after cursor=%d are %+v, expected rev=%s above seq=%d", oldCursor, summaries, lostRev, lostSeq)
+	}
+}
+
+func TestCursorThatADeposedLeaderHasReusedIsOutdated(t *testing.T) {
+	n, group := newGroupNetwork(t, nil)
+	group.Start()
+	n.crawlHost()
+	alice := n.host.CreateAccount("alice")
+	survivor, others := group.WaitForLeader()
+	summaries := readMember(t, survivor, 0, n.post(alice))
+	oldCursor := summaries[len(summaries)-1].Seq
+	if err := errors.Join(others[0].Stop(), others[1].Stop()); err != nil {
+		t.Fatal(err)
+	}
+	lostRev := n.post(alice) // The survivor appends it, unless it has stepped down already.
+	daemontest.WaitUntil(t, "the survivor has stepped down", func() error {
+		if survivor.Service.IsLeader() {
+			return errors.New("it leads")
+		}
+		return nil
+	})
+	if err := survivor.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	for _, instance := range others {
+		instance.Start()
+	}
+	lostSeq := readMember(t, others[0], oldCursor, lostRev)[0].Seq
+	for _, instance := range others {
+		emptyDisk(t, instance)
+	}
+	group.Start()
+	lastRev := n.post(alice)
+	if first := readMember(t, survivor, lostSeq, lastRev)[0]; first.Type != firehose.TypeInfo {
+		t.Errorf("the first event after the lost cursor=%d is %+v, expected OutdatedCursor", lostSeq, first)
+	}
+	if first := readMember(t, survivor, oldCursor, lastRev)[0]; first.Rev != lostRev {
+		t.Errorf("the first event after cursor=%d is %+v, expected rev=%s", oldCursor, first, lostRev)
 	}
 }

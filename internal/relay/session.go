@@ -113,6 +113,9 @@ func (s *session) start(ctx context.Context) error {
 	if s.isSuccessor {
 		s.record.skipStart()
 	} else {
+		if err := s.sink.markReusedSeqs(); err != nil {
+			return err
+		}
 		clockSeq, err := s.selectClockSeq(ctx)
 		if err != nil {
 			return err

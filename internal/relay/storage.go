@@ -30,6 +30,7 @@ const (
 	copiedCommitPrefix = "K"
 	reservedSeqKey     = "R" // recordKeeper.reservedSeq.
 	lossRecordKey      = "L" // A storedLossRecord.
+	reusedSeqsKey      = "W" // The JSON of loadReusedSeqs.
 	announcedPrefix    = "A" // Followed by the index of one of lossRecord.announcedShards.
 )
 

@@ -1,4 +1,4 @@
-# A survivor's uncommitted entries reuse sequence numbers (open)
+# A survivor's uncommitted entries reuse sequence numbers (open for hosts and the directory)
 
 ## Found by
 
@@ -33,6 +33,14 @@ after that one. This fixed the first reproduction. An independent, model-run tes
 The change was reverted, because it destroyed data, while a relay or an export can still have the write that the old bug displaces. The survivor's disk is the
 same whether the others committed its tail or replaced it. A fix must therefore compare the tail with the relays' copies before Raft commits it. That was not tried.
 
+## Relays and indexers
+
+They can read everything again, so only their readers need protection. A member that starts empty, and suspects a rollback, says so in the group's record of rollbacks. Each other member adds the last event that it had applied when it learned of that.
+The tail's events lie between that number and the new leader's first. A relay answers a cursor among them with `OutdatedCursor`, and an indexer resets a feed that resumes there. Both store that as an ordinary row, so members of any release apply it alike.
+
+A subscriber that has read the tail itself, and reconnects there, gets a needless notice. The same rule for every suspected rollback would also cover copies of all disks. It was rejected on paper: after an ordinary power loss, every live cursor is in that range.
+
 ## Tests
 
+`TestCursorThatADeposedLeaderHasReusedIsOutdated`, `TestFeedPositionThatADeposedLeaderHasReusedIsReset`.
 `TestKnownIssueLostMajorityReusesASequenceNumber`. `TestSurvivorKeepsAnEntryThatTheLostMajorityMayHaveCommitted` fails with the reverted change.

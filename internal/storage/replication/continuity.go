@@ -43,6 +43,14 @@ func (g *Group) Continuity() Continuity {
 	return Continuity(g.rollbacks.continuity.Load())
 }
 
+// GetUndisputedSeq returns isDisputed from the loss of a majority's disks until ConfirmCurrent. The events after seq that
+// precede the Lead function may then be a deposed leader's, and readers may have received others under their numbers.
+func (g *Group) GetUndisputedSeq() (seq int64, isDisputed bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.rollbacks.record.UndisputedSeq, g.rollbacks.record.IsDisputed()
+}
+
 // WaitUntilCurrent blocks until Continuity is StateCurrent.
 func (g *Group) WaitUntilCurrent(ctx context.Context) error {
 	isCurrent := func() bool { return g.Continuity() == StateCurrent }
@@ -71,6 +79,10 @@ func (g *Group) ConfirmCurrent(leadCtx context.Context) error {
 func (g *Group) mergeRollbacks(other rollback.Record) {
 	previous := g.rollbacks.record
 	g.rollbacks.record = previous.Merge(other)
+	if record := &g.rollbacks.record; record.IsDisputed() && !previous.IsDisputed() {
+		// A member learns of the suspicion before the empty members can help to commit anything.
+		record.UndisputedSeq = max(record.UndisputedSeq, g.applied.NextSeq-1)
+	}
 	if g.rollbacks.record == previous || g.raft == nil {
 		return
 	}

@@ -384,7 +384,9 @@ func (g *Group) adoptAssessment(assessment rollback.Assessment, poll pollResult,
 		g.mergeAnnouncement(url, status.announcement)
 	}
 	if assessment.SuspectsRollback {
-		g.suspectRollback(isVerifiedByArchive)
+		if g.suspectRollback(isVerifiedByArchive); g.lastID.Index <= 1 {
+			g.mergeRollbacks(rollback.Record{LastEmptied: g.rollbacks.record.LastSuspected})
+		}
 	}
 	state := &g.log.HardState
 	state.Term = max(state.Term, poll.getHighestTerm())

@@ -51,6 +51,8 @@ type Config struct {
 	// GetMaxIssuedSeq returns the highest sequence number that a later copy of Log may have had.
 	// A cursor between the end of Log and it is outdated, not in the future.
 	GetMaxIssuedSeq func() int64
+	// IsReusedSeq reports whether the service may have published another event than that of Log under seq.
+	IsReusedSeq func(seq int64) bool
 	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
 	// ExtractFrame returns the frame, with which an event's payload ends. Default: the whole payload.

@@ -113,6 +113,8 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 	case afterSeq > trimmedSeq && afterSeq < lastSeq && s.isSkippedSeq(afterSeq):
 		notice = &firehose.Info{Name: "OutdatedCursor",
 			Message: fmt.Sprintf("no event has cursor=%d; it is from another service, or from events that were lost", afterSeq)}
+	case afterSeq > 0 && s.server.config.IsReusedSeq != nil && s.server.config.IsReusedSeq(afterSeq):
+		notice = &firehose.Info{Name: "OutdatedCursor", Message: fmt.Sprintf("cursor=%d may be from events that were lost", afterSeq)}
 	}
 	if !s.filter.waitForAccounts(ctx, lastSeq) {
 		return newErrorFrame("InvalidRequest", "the hashes that %s announces did not arrive within %s", accountCountParameter, accountsTimeout)

@@ -133,6 +133,9 @@ func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition, ma
 	if !metadata.ContainsPosition(after) || after.Offset > snapshot.LastSeq || after.Offset < events.TrimmedSeq() {
 		return nil, viewstate.ErrFeedReset
 	}
+	if err := checkPositionIsUnique(snapshot, after); err != nil {
+		return nil, err
+	}
 	storedIDs := mapIndexes(metadata, after.Offset)
 	return &feedReader{
 		indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: openTime, advanceTime: time.Now(), storedIDs: storedIDs,

@@ -90,6 +90,9 @@ func (x *Indexer) runSession(ctx context.Context) error {
 	if err := s.beginTerm(ctx); err != nil {
 		return err
 	}
+	if err := s.markReusedOffsets(ctx); err != nil {
+		return err
+	}
 	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return err

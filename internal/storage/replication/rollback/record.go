@@ -23,6 +23,10 @@ type Record struct {
 	LastRestored  uint64 `json:"lastRestored"`           // The last one that a restore caused.
 	LastUnproven  uint64 `json:"lastUnproven,omitempty"` // The last one of disks that have the archive's end.
 	LastRecovered uint64 `json:"lastRecovered"`
+	// LastEmptied is the last one that a member with an empty disk has suspected. That member accepts any log, also one
+	// that ends with entries which the group had replaced. UndisputedSeq is the last event that a member had applied before.
+	LastEmptied   uint64 `json:"lastEmptied,omitempty"`
+	UndisputedSeq int64  `json:"undisputedSeq,omitempty"`
 }
 
 // Merge returns the record that has every rollback of r and of other.
@@ -32,6 +36,8 @@ func (r Record) Merge(other Record) Record {
 		LastRestored:  max(r.LastRestored, other.LastRestored),
 		LastUnproven:  max(r.LastUnproven, other.LastUnproven),
 		LastRecovered: max(r.LastRecovered, other.LastRecovered),
+		LastEmptied:   max(r.LastEmptied, other.LastEmptied),
+		UndisputedSeq: max(r.UndisputedSeq, other.UndisputedSeq),
 	}
 }
 
@@ -45,6 +51,9 @@ func (r Record) GetContinuity() Continuity {
 	}
 	return StateCurrent
 }
+
+// IsDisputed reports whether the events after UndisputedSeq may have the numbers of others that were published.
+func (r Record) IsDisputed() bool { return r.LastEmptied > r.LastRecovered }
 
 // IsCheckPending reports whether disks with the archive's end, but without a proof, still have to be checked by a leader.
 func (r Record) IsCheckPending() bool {
