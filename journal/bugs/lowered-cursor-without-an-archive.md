@@ -12,7 +12,7 @@ Only the archive tells an old disk from a reboot. The lowered cursor is also tha
 
 ## Why it stays
 
-The view would have to refuse every earlier cursor after every reboot, and `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot` requires those to resume. No other fix was tried.
+The view would have to refuse every earlier cursor after every reboot, and `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot` requires those to resume. [No fix exists](../decisions/wrong-answers-without-a-fix.md).
 
 ## Test
 

@@ -22,6 +22,17 @@ A reply's `root` is only a claim. The true root is at the top of its parents, an
 Outside threads, a refused reply is therefore missed if it, its parent and its grandparent all name the same false root. That needs an allowed account's help, and the gated post is not shown beside it.
 `TestKnownIssueChainOfFalseRootsLiftsAThreadgateOutsideThreads` shows it. The first version stopped at any two posts that agreed, which let a feed show a refused reply under the true root.
 
+The exact search was built later, and measured with a cold, signed-in `getPosts` of one honest reply. Both variants close the gap.
+
+| Fills at a depth of | 1 | 5 | 30 | 200 |
+|---|---|---|---|---|
+| Stop at agreement (kept) | 2 | 2 | 3 | 2 |
+| Follow every parent | 2 | 6 | 12 | 13 |
+| The same, and prefetch from the first ancestor | 3 | 5 | 5 | 6 |
+
+Every reply in every feed would pay that, and one cache lookup for each ancestor when warm. No shortcut exists: two chains that differ only in their top link need different answers, and a partition has only its own accounts' posts.
+It was not kept, because the only account that is notified, or shown as the parent, has itself named the false root.
+
 ## The blocks of a hidden author
 
 Refusing all followers, as the rule for the author's follows does, would hide allowed replies. An index that keeps hidden entries would need a rebuild of every partition, and would cost a row for each block.
