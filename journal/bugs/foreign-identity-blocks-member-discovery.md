@@ -20,6 +20,7 @@ The members are not listed, so the host's other accounts stay unavailable, as do
 An empty relay gets the URLs of the other relays from the directory's signed list of copies. It asks them for the members of each `--host` that has not answered, and uses a list whose key is a rotation key of every identity there.
 
 **Still open.** Without another registered relay, nothing that an empty relay can reach names the members. It also has no routes for single accounts, so a foreign identity still hides the host from it. It then answers 503.
+The view's routes were considered for a relay, and not built: they fetch each head once, and its commits come from no other stream, so it would report an ever older head instead of 503.
 
 ## Options and wrong guesses
 
