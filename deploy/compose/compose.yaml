@@ -9,6 +9,7 @@ services:
       MUMBLE_PUBLIC_URL: https://${DOMAIN:?set DOMAIN in .env}
       MUMBLE_ARCHIVE_KEY_FILE: /run/secrets/archive-key
       MUMBLE_WITNESS_DIR: /dev/shm/mumble-compose-host
+      MUMBLE_TRUSTED_PROXY: ${SUBNET:-172.30.41.0/24}
     secrets: [archive-key]
     volumes:
       - host-data:/data
@@ -28,6 +29,11 @@ services:
       - ./Caddyfile:/etc/caddy/Caddyfile:ro
       - certificates:/data
     restart: always
+# Only these two containers are in this network, so the host can believe the X-Forwarded-For of its peers.
+networks:
+  default:
+    ipam:
+      config: [{subnet: "${SUBNET:-172.30.41.0/24}"}]
 secrets:
   archive-key:
     file: archive-key

@@ -10,6 +10,8 @@ data:
   MUMBLE_ARCHIVE: s3://my-bucket/mumble
   # Relays and clients learn these URLs, and fail over between them, so they are public.
   MUMBLE_MEMBER: https://mumble-host-0.example.com,https://mumble-host-1.example.com,https://mumble-host-2.example.com
+  # The addresses of the ingress controller's pods. Any other pod in this range can choose the address of its rate limits.
+  MUMBLE_TRUSTED_PROXY: 10.244.0.0/16
   MUMBLE_LOG_FORMAT: json
 ---
 apiVersion: apps/v1

@@ -12,13 +12,14 @@ Every private peer counted as a proxy, also on a node that had none.
 
 ## Fix
 
-A node removes that header unless the peer is loopback or a `--trusted-proxy`. With an `https` public URL, the default is still every private address. The node then must have
-a proxy, and those of Compose and Kubernetes have no fixed address. Trusting only loopback would have put all their clients under one limit at the upgrade.
+A node removes that header unless the peer is loopback or a `--trusted-proxy`.
+
+The first fix kept every private address as the default for an `https` public URL, so that an upgrade would not put all clients of a proxy under one limit. An independent, model-run test of the operator's tools showed that this left
+the bug in every deployment with TLS. Nothing in a request tells a proxy from another private peer, so that default is gone.
 
 ## Cost
 
-A node with an `http` URL behind a proxy on another machine needs the flag. With `https` and without the flag, a private peer that reaches the node's own port is still believed.
-The default `--listen` and the Compose file expose that port to no other machine.
+A node behind a proxy on another machine or in another container needs the flag. Without it, the proxy's clients share one limit, and the node logs the proxy's address once an hour. The files for Compose and Kubernetes set it.
 
 ## Tests
 

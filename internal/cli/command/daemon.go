@@ -27,7 +27,7 @@ func newDaemonFlags(defaultListen string, roleFlags ...cli.Flag) []cli.Flag {
 		newURLFlag("public-url", "`URL` at which others reach this service (default: http://localhost:PORT)", false),
 		&cli.BoolFlag{Name: "allow-private-network", Usage: "dial private and unencrypted addresses learned from the network"},
 		&cli.StringSliceFlag{
-			Name: "trusted-proxy", DefaultText: "every private address if --public-url is https",
+			Name:  "trusted-proxy",
 			Usage: "private `ADDRESS` or prefix whose X-Forwarded-For counts, as that of loopback does",
 		},
 		&cli.BoolFlag{Name: "loopback-only", Usage: "make no DNS query and no connection that leaves this machine"},

@@ -38,8 +38,7 @@ type Config struct {
 	// PublicURL is how other nodes reach the service. Default: http://localhost:PORT.
 	PublicURL           string
 	AllowPrivateNetwork bool
-	// TrustedProxies are the peers, besides loopback, whose X-Forwarded-For counts. Default: every private address if
-	// PublicURL is https, and otherwise none.
+	// TrustedProxies are the peers, besides loopback, whose X-Forwarded-For counts.
 	TrustedProxies []netip.Prefix
 	// AdminTokenFile holds the token of administration and profiling
 	// endpoints. Default: a token in DataDir/admin-token.

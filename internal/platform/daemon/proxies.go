@@ -2,10 +2,14 @@ package daemon
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // ParseTrustedProxy parses an address or a CIDR prefix, for Config.TrustedProxies.
@@ -26,25 +30,29 @@ func ParseTrustedProxy(text string) (netip.Prefix, error) {
 type proxyFilter struct {
 	next     http.Handler
 	prefixes []netip.Prefix
-	// trustsPrivatePeers is the default for an https URL. The node serves only plain HTTP, so it then has a proxy, and
-	// its own port is not meant for clients.
-	trustsPrivatePeers bool
+	logger   *slog.Logger
+	warnings rate.Sometimes
 }
 
-func newProxyFilter(next http.Handler, publicURL string, prefixes []netip.Prefix) *proxyFilter {
-	return &proxyFilter{next, prefixes, len(prefixes) == 0 && strings.HasPrefix(publicURL, "https:")}
+func newProxyFilter(next http.Handler, prefixes []netip.Prefix, logger *slog.Logger) *proxyFilter {
+	return &proxyFilter{next: next, prefixes: prefixes, logger: logger, warnings: rate.Sometimes{Interval: time.Hour}}
 }
 
 func (f *proxyFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Header["X-Forwarded-For"] != nil && !f.isProxy(r.RemoteAddr) {
-		delete(r.Header, "X-Forwarded-For")
+	if r.Header["X-Forwarded-For"] != nil {
+		peer, _ := netip.ParseAddrPort(r.RemoteAddr) // A peer without an IP address is no proxy.
+		if address := peer.Addr().Unmap(); !f.isProxy(address) {
+			delete(r.Header, "X-Forwarded-For")
+			if address.IsPrivate() {
+				f.warnings.Do(func() {
+					f.logger.Warn("X-Forwarded-For of a private peer is ignored; if that is your proxy, name it with --trusted-proxy, or its clients share one rate limit", "peer", address)
+				})
+			}
+		}
 	}
 	f.next.ServeHTTP(w, r)
 }
 
-func (f *proxyFilter) isProxy(remoteAddress string) bool {
-	peer, _ := netip.ParseAddrPort(remoteAddress) // A peer without an IP address is no proxy.
-	address := peer.Addr().Unmap()
-	return address.IsLoopback() || f.trustsPrivatePeers && address.IsPrivate() ||
-		slices.ContainsFunc(f.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
+func (f *proxyFilter) isProxy(address netip.Addr) bool {
+	return address.IsLoopback() || slices.ContainsFunc(f.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"testing"
@@ -10,15 +11,14 @@ import (
 
 func TestOnlyAProxyNamesTheClient(t *testing.T) {
 	const named = "198.51.100.1"
-	for _, test := range []struct{ publicURL, trustedProxy, peer, expected string }{
-		{"http://host.test", "", "10.0.0.7", "10.0.0.7"},
-		{"http://host.test", "", "127.0.0.1", named},
-		{"http://host.test", "10.0.0.7", "10.0.0.7", named},
-		{"https://host.test", "", "10.0.0.7", named},
-		{"https://host.test", "", "192.0.2.1", "192.0.2.1"},
-		{"https://host.test", "10.0.1.0/24", "10.0.0.7", "10.0.0.7"},
-		{"https://host.test", " 10.0.1.9/24", "10.0.1.7", named},
-		{"https://host.test", "127.0.0.1", "10.0.0.7", "10.0.0.7"},
+	for _, test := range []struct{ trustedProxy, peer, expected string }{
+		{"", "10.0.0.7", "10.0.0.7"},
+		{"", "127.0.0.1", named},
+		{"10.0.0.7", "10.0.0.7", named},
+		{"", "192.0.2.1", "192.0.2.1"},
+		{"10.0.1.0/24", "10.0.0.7", "10.0.0.7"},
+		{" 10.0.1.9/24", "10.0.1.7", named},
+		{"127.0.0.1", "10.0.0.7", "10.0.0.7"},
 	} {
 		var prefixes []netip.Prefix
 		if test.trustedProxy != "" {
@@ -31,7 +31,7 @@ func TestOnlyAProxyNamesTheClient(t *testing.T) {
 		var actual string
 		handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { actual = ratelimit.GetClientKey(r) })
 		request := &http.Request{RemoteAddr: test.peer + ":1", Header: http.Header{"X-Forwarded-For": {named}}}
-		if newProxyFilter(handler, test.publicURL, prefixes).ServeHTTP(nil, request); actual != test.expected {
+		if newProxyFilter(handler, prefixes, slog.New(slog.DiscardHandler)).ServeHTTP(nil, request); actual != test.expected {
 			t.Errorf("%+v: key = %s", test, actual)
 		}
 	}

@@ -37,7 +37,7 @@ func serve(ctx context.Context, node *Node, service Service, listener *countingL
 	defer cancelService()
 	requests := newRequestMetrics(node.Router)
 	node.Metrics.MustRegister(requests)
-	handler := &joinedHandler{next: newProxyFilter(requests, node.PublicURL, node.trustedProxies), listener: listener}
+	handler := &joinedHandler{next: newProxyFilter(requests, node.trustedProxies, node.Logger), listener: listener}
 	unused := new(unusedConnections)
 	adopter := fastconn.NewServer(fastconn.Config{SendTimeout: sendTimeout})
 	server := &http.Server{
