@@ -19,8 +19,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // handlerClient serves requests without a socket, so that a test can run in virtual time.
@@ -206,33 +204,4 @@ func TestListOmitsDirectoryMarkers(t *testing.T) {
 	if !slices.Equal(keys, []string{"a/b"}) {
 		t.Errorf("got %q", keys)
 	}
-}
-
-// Its caller then opens the object again, and downloads it from the start.
-func TestKnownIssueDownloadEndsInAnOutageOfAMinute(t *testing.T) {
-	content := makeContent(2000)
-	var outageEnd time.Time
-	bucket := openTestBucket(t, func(request *http.Request) *http.Response {
-		if time.Now().Before(outageEnd) {
-			return newErrorResponse(http.StatusServiceUnavailable, "SlowDown")
-		}
-		recorder := httptest.NewRecorder()
-		http.ServeContent(recorder, request, "", time.Time{}, bytes.NewReader(content))
-		response := recorder.Result()
-		if outageEnd.IsZero() {
-			outageEnd = time.Now().Add(time.Minute)
-			response.Body = io.NopCloser(io.MultiReader(io.LimitReader(response.Body, 1000), iotest.ErrReader(io.ErrUnexpectedEOF)))
-		}
-		return response
-	})
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		body, _, err := bucket.Open(t.Context(), "a", 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer body.Close()
-		_, violation = io.ReadAll(body)
-	})
-	knownissue.ExpectFailure(t, violation)
 }

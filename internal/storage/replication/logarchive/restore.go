@@ -89,14 +89,14 @@ func (r *Restore) Download(ctx context.Context) error {
 func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
 func (r *Restore) installSnapshot(ctx context.Context, snapshot Snapshot) error {
-	var stream *archive.Stream
+	var stream *archive.Download
 	defer func() {
 		if stream != nil {
 			_ = stream.Close() // It was only read.
 		}
 	}()
 	return r.target.InstallSnapshot(ctx, snapshot.ID, func() (_ io.Reader, err error) {
-		if stream, err = r.log.archive.OpenStream(ctx, snapshot.Name); err != nil {
+		if stream, err = r.log.archive.OpenDownload(ctx, snapshot.Name, r.log.options.OnRetry); err != nil {
 			return nil, err
 		}
 		return stream, nil
