@@ -11,12 +11,14 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/cli/cluster"
+	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/objectstore"
 )
 
 // An unmounted volume looks like the location of a new archive, which a first start creates. Only the state of this
 // machine can tell them apart: its mount table, and notes of the directories that have held an archive. One note is
-// beside the key, which outlives the data directory.
+// beside the key, which outlives the data directory. A new machine has no note, so a public service creates an archive
+// only where the mount table proves that a volume is mounted. A trial network often has its archive on the local disk.
 
 const usedLocationsName = "archive-locations"
 
@@ -28,8 +30,11 @@ func guardArchiveVolume(store objectstore.Store, command *cli.Command) {
 	}
 	notePaths := []string{filepath.Join(command.String("data-dir"), usedLocationsName), command.String("archive-key-file") + "." + usedLocationsName}
 	isRestore, isNewService := command.Name == "restore", command.Bool("new-service")
+	publicURL := getURL(command, "public-url")
+	isPublic := publicURL != "" && !netclient.IsLoopbackURL(publicURL) && !command.Bool("allow-private-network") && !command.Bool("loopback-only")
 	directory.CheckCreation = func(root string) error {
-		if mountPoint := findUnmountedVolume(root, readLines("/etc/fstab"), readLines("/proc/self/mounts")); mountPoint != "" {
+		mountLines := readLines("/proc/self/mounts")
+		if mountPoint := findUnmountedVolume(root, readLines("/etc/fstab"), mountLines); mountPoint != "" {
 			return fmt.Errorf("%s is absent or empty, and the volume %s of /etc/fstab is not mounted", root, mountPoint)
 		}
 		if isRestore {
@@ -40,6 +45,10 @@ func guardArchiveVolume(store objectstore.Store, command *cli.Command) {
 				return fmt.Errorf("%s is absent or empty, but %s shows that it has held an archive; mount its volume, "+
 					"or, if that archive is lost, start once with --new-service", root, notePath)
 			}
+		}
+		if isPublic && !isNewService && !isOnMountedVolume(root, mountLines) {
+			return fmt.Errorf("%s is absent or empty, and is not at the top of a mounted volume; mount its volume, "+
+				"or, for a new archive at that path, run `mkdir -p %[1]s/new`", root)
 		}
 		return nil
 	}
@@ -75,6 +84,16 @@ func findUnmountedVolume(root string, fstabLines, mountLines []string) string {
 		}
 	}
 	return ""
+}
+
+// isOnMountedVolume reports whether root cannot be in the place of an unmounted volume: it is a mount point, or is absent from
+// one. Any other directory on its path could be an empty mount point.
+func isOnMountedVolume(root string, mountLines []string) bool {
+	resolved, err := filepath.EvalSymlinks(root)
+	if _, linkErr := os.Lstat(root); linkErr != nil { // A dangling link leads into an unmounted volume.
+		resolved, err = filepath.EvalSymlinks(filepath.Dir(root))
+	}
+	return err == nil && resolved != "/" && slices.Contains(listMountPoints(mountLines), resolved)
 }
 
 // listMountPoints takes lines in the format of fstab(5).

@@ -17,7 +17,7 @@ import (
 // readRelayRecord sends the first request of a relay whose archive is in root.
 func readRelayRecord(t *testing.T, root, dataDir, keyPath string, flags ...string) error {
 	command := &cli.Command{
-		Name: "relay", Flags: append(newArchiveFlags(), &cli.StringFlag{Name: "data-dir"}, &cli.BoolFlag{Name: "new-service"}),
+		Name: "relay", Flags: append(newArchiveFlags(), &cli.StringFlag{Name: "data-dir"}, &cli.BoolFlag{Name: "new-service"}, &cli.StringFlag{Name: "public-url"}),
 		Action: func(ctx context.Context, command *cli.Command) error {
 			location, err := openArchive(ctx, command)
 			requireNoError(t, err)
@@ -95,6 +95,40 @@ func TestNewNetworkCreatesAnArchiveInPlaceOfADeletedOne(t *testing.T) {
 	}
 }
 
+func TestPublicServiceOnANewMachineCreatesNoArchiveUnderAMountPoint(t *testing.T) {
+	mountPoint, keyPath := t.TempDir(), filepath.Join(t.TempDir(), "key")
+	requireNoError(t, createKeyFile(keyPath))
+	readRecord := func(root string) error {
+		return readRelayRecord(t, root, t.TempDir(), keyPath, "--public-url", "https://relay.test")
+	}
+	for _, root := range []string{mountPoint, mountPoint + "/archive", mountPoint + "/mumble/archive"} {
+		if err := readRecord(root); !errors.Is(err, archive.ErrUnavailable) || !strings.Contains(err.Error(), "mount its volume") {
+			t.Errorf("root=%s: got %v, expected %v", root, err, archive.ErrUnavailable)
+		}
+	}
+	if entries, err := os.ReadDir(mountPoint); len(entries) > 0 || err != nil {
+		t.Errorf("the mount point has %v, and error %v", entries, err)
+	}
+	requireNoError(t, os.MkdirAll(mountPoint+"/archive/new", 0o700))
+	if err := readRecord(mountPoint + "/archive"); !errors.Is(err, archive.ErrNotFound) {
+		t.Errorf("after the advised command: got %v, expected %v", err, archive.ErrNotFound)
+	}
+}
+
+func TestMountTableProvesAMountedVolume(t *testing.T) {
+	volume, err := filepath.EvalSymlinks(t.TempDir())
+	requireNoError(t, errors.Join(err, os.Mkdir(volume+"/empty", 0o700), os.Symlink(volume, volume+"/link"), os.Symlink(volume+"/absent/a", volume+"/dangling")))
+	for root, expected := range map[string]bool{
+		volume: true, volume + "/archive": true, volume + "/link/archive": true,
+		volume + "/empty": false, volume + "/empty/archive": false, volume + "/absent/archive": false, volume + "/dangling": false, "/absent-archive": false,
+	} {
+		if actual := isOnMountedVolume(root, []string{"/dev/a / ext4", "/dev/b " + volume + " ext4"}); actual != expected {
+			t.Errorf("root=%s: got %t, expected %t", root, actual, expected)
+		}
+	}
+}
+
+// The relay has no public URL.
 func TestKnownIssueUnmountedVolumeBecomesANewArchiveOnANewMachine(t *testing.T) {
 	mountPoint, keyPath, copiedKeyPath := filepath.Join(t.TempDir(), "volume"), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
 	requireNoError(t, errors.Join(createKeyFile(keyPath), os.Link(keyPath, copiedKeyPath)))
