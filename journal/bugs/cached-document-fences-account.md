@@ -25,6 +25,10 @@ fence stays. It also stays if that host has commits that the move gave up, or if
 **Also rejected.** Ignoring a response whose `Age` shows that it precedes the arrival. Nothing makes a cache reset that header when it revalidates, so a document that the owner has really
 published again could look old for good. The host would then acknowledge writes that views reject, which is worse than refusing them.
 
-**Tests.** `TestCurrentDocumentEndsTheFenceOfACachedOne`, `TestUnchangedFormerHostEndsTheFenceOfACachedDocument`,
+**Later fix of the cause.** Most shared caches ignore `no-cache` in a request, but have the query in their key. If a response has a header of such a cache, as `Age` is, every node fetches the document again with a random query, and prefers that result.
+This also ends the writes of a former host behind such a cache. It costs a second request for those identities. A query in every request was rejected: `did:web` specifies the URL, and a server that refuses a query would cost two requests too.
+What remains takes a cache that ignores the query as well, or does not identify itself. Every request then has the same response as if the document were current.
+
+**Tests.** `TestWebDocumentBypassesACacheThatIgnoresNoCache`, `TestCurrentDocumentEndsTheFenceOfACachedOne`, `TestUnchangedFormerHostEndsTheFenceOfACachedDocument`,
 `TestCommitOfTheFormerHostKeepsTheFenceOfItsDocument`, `TestCachedDocumentsDoNotEndTheFenceOfAReturn`, `TestReturnToTheFormerDocumentFences`,
 `TestCachedDocumentFromBeforeADepartureLiftsNoFence`. `TestKnownIssueCachedDocumentFencesAnAccountWhoseFormerHostIsDown` is expected to fail.

@@ -127,7 +127,7 @@ func (r *Resolver) LookupDID(ctx context.Context, name string) (ids.DID, error) 
 }
 
 func (r *Resolver) resolveWithHTTPS(ctx context.Context, handle string) (ids.DID, error) {
-	body, err := r.fetchURL(ctx, "https://"+handle+"/.well-known/atproto-did", maxWellKnownBodyBytes, ErrHandleNotFound)
+	body, _, err := r.fetchURL(ctx, "https://"+handle+"/.well-known/atproto-did", maxWellKnownBodyBytes, ErrHandleNotFound)
 	if isUnknownName(err) {
 		return "", fmt.Errorf("%w: %s has no TXT record and no address", ErrHandleNotFound, handle)
 	}

@@ -2,10 +2,12 @@ package identity
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -99,10 +101,26 @@ func (r *Resolver) fetchWebDocument(ctx context.Context, did ids.DID) ([]byte, *
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrNotFound, err)
 	}
-	text, err := r.fetchURL(ctx, origin+"/.well-known/did.json", maxDocumentBytes, ErrNotFound)
+	documentURL := origin + "/.well-known/did.json"
+	text, header, err := r.fetchURL(ctx, documentURL, maxDocumentBytes, ErrNotFound)
 	if err != nil {
 		return nil, nil, err
 	}
+	// Most shared caches ignore no-cache in a request, but have the query in their key. A server may refuse any query.
+	if slices.ContainsFunc(cacheHeaderNames, func(name string) bool { return header.Get(name) != "" }) {
+		if uncached, _, err := r.fetchURL(ctx, documentURL+"?nonce="+rand.Text(), maxDocumentBytes, ErrNotFound); err == nil {
+			if uncached, document, err := decodeWebDocument(did, uncached); err == nil {
+				return uncached, document, nil
+			}
+		}
+	}
+	return decodeWebDocument(did, text)
+}
+
+// cacheHeaderNames are the response headers with which shared caches identify themselves.
+var cacheHeaderNames = []string{"Age", "Cache-Status", "Cf-Cache-Status", "X-Cache", "X-Cache-Status"}
+
+func decodeWebDocument(did ids.DID, text []byte) ([]byte, *atidentity.DIDDocument, error) {
 	text = textfile.Decode(text) // Its owner edits the file.
 	var fields struct {
 		ID                                       syntax.DID
@@ -135,31 +153,31 @@ func decodeValidItems[Item any](array json.RawMessage) (items []Item) {
 	return items
 }
 
-// fetchURL returns a response body, or an error that wraps notFound for status 404 or 410.
-func (r *Resolver) fetchURL(ctx context.Context, url string, maxBytes int64, notFound error) ([]byte, error) {
+// fetchURL returns a response body and its header, or an error that wraps notFound for status 404 or 410.
+func (r *Resolver) fetchURL(ctx context.Context, url string, maxBytes int64, notFound error) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Close = strings.HasSuffix(url, "/atproto-did") // Each handle has its own origin, which is rarely asked again.
-	if strings.HasSuffix(url, "/did.json") {               // A cached document can name a former host or key.
+	if strings.HasSuffix(request.URL.Path, "/did.json") {  // A cached document can name a former host or key.
 		request.Header.Set("Cache-Control", "no-cache")
 	}
 	response, err := r.network.HTTP().Do(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusOK:
 	case http.StatusNotFound, http.StatusGone:
-		return nil, fmt.Errorf("%w: %s returned status %d", notFound, url, response.StatusCode)
+		return nil, nil, fmt.Errorf("%w: %s returned status %d", notFound, url, response.StatusCode)
 	default:
-		return nil, fmt.Errorf("%s returned status %d", url, response.StatusCode)
+		return nil, nil, fmt.Errorf("%s returned status %d", url, response.StatusCode)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBytes))
 	if err != nil {
-		return nil, fmt.Errorf("read %s, which is limited to %d bytes: %w", url, maxBytes, err)
+		return nil, nil, fmt.Errorf("read %s, which is limited to %d bytes: %w", url, maxBytes, err)
 	}
-	return body, nil
+	return body, response.Header, nil
 }

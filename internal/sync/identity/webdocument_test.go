@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -83,5 +84,39 @@ func TestWebDocumentIsRevalidatedByACache(t *testing.T) {
 	did = ids.DID(netclient.WebDID(strings.Replace(cache.URL, "127.0.0.1", "localhost", 1)))
 	if resolved, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), did); err != nil || resolved.Host != "https://current.test" {
 		t.Errorf("Resolve() = %+v, %v, expected the current host", resolved, err)
+	}
+}
+
+func TestWebDocumentBypassesACacheThatIgnoresNoCache(t *testing.T) {
+	key := signing.GenerateK256().Public()
+	for _, test := range []struct {
+		age, queryResponse, expectedHost string
+		expectedRequestCount             int32
+	}{
+		{"30", "document", "https://current.test", 2}, {"30", "404", "https://cached.test", 2}, {"30", "page", "https://cached.test", 2},
+		{"", "document", "https://cached.test", 1},
+	} {
+		var did ids.DID
+		var requestCount atomic.Int32
+		cache := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			requestCount.Add(1)
+			hostURL := "https://current.test"
+			switch {
+			case r.URL.RawQuery == "":
+				hostURL = "https://cached.test"
+				w.Header().Set("Age", test.age)
+			case test.queryResponse == "404":
+				w.WriteHeader(http.StatusNotFound)
+			case test.queryResponse == "page":
+				fmt.Fprint(w, "<html>")
+			}
+			fmt.Fprintf(w, `{"id": %q, "verificationMethod": [{"id": "#atproto", "type": "Multikey", "controller": %[1]q, "publicKeyMultibase": %q}],
+				"service": [{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": %q}]}`, did, key.Multibase(), hostURL)
+		}))
+		did = ids.DID(netclient.WebDID(strings.Replace(cache.URL, "127.0.0.1", "localhost", 1)))
+		resolved, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), did)
+		if cache.Close(); err != nil || resolved.Host != test.expectedHost || requestCount.Load() != test.expectedRequestCount {
+			t.Errorf("%+v: host = %q after %d requests, error = %v", test, resolved.Host, requestCount.Load(), err)
+		}
 	}
 }
