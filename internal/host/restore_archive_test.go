@@ -42,7 +42,7 @@ import (
 const archivePollInterval = 500 * time.Millisecond
 
 func withArchive(f *restoreFixture) {
-	f.store = objectstoretest.NewMemory()
+	f.store = newIdentifiedStore()
 	f.storePath = objectstoretest.NewFaulty(f.store)
 	for _, member := range f.cluster.Members {
 		member.Config.Archive = archivetest.OpenLocation(f.storePath)

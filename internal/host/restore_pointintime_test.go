@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/host/recovery"
@@ -116,8 +119,9 @@ func TestRestoreToATimeAnnouncesAndListsOnlyWhatItUndoes(t *testing.T) {
 	if !slices.Equal(report.GivenUpAccounts, []ids.DID{absent.DID}) {
 		t.Errorf("GivenUpAccounts = %v, expected %s", report.GivenUpAccounts, absent.DID)
 	}
-	if !slices.Equal(announced, []ids.DID{hidden.DID}) || len(report.LostCommits) != 1 || report.LostCommits[0].DID != f.alice.DID {
-		t.Errorf("the stream has the status of %v, expected %s; the lost commits are %v, expected those of %s", announced, hidden.DID, report.LostCommits, f.alice.DID)
+	if !slices.Equal(announced, []ids.DID{hidden.DID, absent.DID}) || len(report.LostCommits) != 1 || report.LostCommits[0].DID != f.alice.DID {
+		t.Errorf("the stream has the status of %v, expected %s and %s; the lost commits are %v, expected those of %s",
+			announced, hidden.DID, absent.DID, report.LostCommits, f.alice.DID)
 	}
 }
 
@@ -175,10 +179,16 @@ func TestViewMeetsARevisionThatARepeatedRestoreBringsBack(t *testing.T) {
 	waitForResult(lost.Commit.Rev, false)
 }
 
+func newIdentifiedStore() *objectstoretest.Memory {
+	store := objectstoretest.NewMemory()
+	store.Identity = rand.Text()
+	return store
+}
+
 // copyArchive reads the record first, so that the copy has every segment that it names.
 func (f *restoreFixture) copyArchive() *objectstoretest.Memory {
 	f.Helper()
-	copied := objectstoretest.NewMemory()
+	copied := newIdentifiedStore()
 	for _, isRecord := range []bool{true, false} {
 		for info := range f.store.List(f.Context(), "", "") {
 			if strings.HasSuffix(info.Key, "/record") == isRecord {
@@ -207,6 +217,125 @@ func TestRestoreFromACopyOfTheArchiveLeavesTheRealHostRunning(t *testing.T) {
 		t.Errorf("the copy has stopped with %v", err)
 	}
 	f.post(f.alice)
+}
+
+// fetchAnnouncedIncarnation returns the directory's incarnation of the host, or 0.
+func (f *restoreFixture) fetchAnnouncedIncarnation(key signing.PublicKey) ids.TID {
+	var announced hostapi.Incarnation
+	directory := xrpc.Client{HTTP: f.relay.XRPC.HTTP, BaseURL: f.directory.URL}
+	if err := directory.Query(f.Context(), hostapi.MethodGetIncarnation, url.Values{"host": {f.cluster.URL}, "key": {key.DIDKey()}}, &announced); !xrpc.HasErrorName(err, "HostNotFound") {
+		f.check(err)
+	}
+	return announced.Number
+}
+
+func TestRehearsalDoesNotReplaceAHostThatCannotAnswer(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isStopped=%t", isStopped), func(t *testing.T) {
+			f := newRestoreFixture(t, 1, withArchive)
+			key, copied := f.host.Service.GetBackend().Store.GetSecrets().PublicRotationKey, f.copyArchive()
+			rehearsal := hosttest.New(t, f.directory.URL)
+			rehearsal.Config.PublicURL, rehearsal.Config.Archive, f.store = f.cluster.URL, archivetest.OpenLocation(copied), copied
+			f.restoreArchive(rehearsal.Config.DataDir, time.Time{})
+			if isStopped {
+				f.check(f.host.Stop())
+			} else {
+				f.cutArchive()
+			}
+			for range 2 { // A restart is no restore, and must not announce either.
+				rehearsal.Start()
+				daemontest.WaitUntil(t, "the rehearsal serves", rehearsal.Service.Ready)
+				if announced := f.fetchAnnouncedIncarnation(key); announced != 0 {
+					t.Fatalf("the rehearsal has announced the incarnation %s", announced)
+				}
+				f.check(rehearsal.Stop())
+			}
+			if f.storePath.SetFault(objectstoretest.Fault{}); isStopped {
+				f.cluster.Start()
+			}
+			rehearsal.Start()
+			select {
+			case <-rehearsal.Exited():
+			case <-f.host.Exited():
+				t.Fatalf("the real host has stopped: %v", f.host.Stop())
+			}
+			if err := rehearsal.Stop(); err == nil || !strings.Contains(err.Error(), "this is a copy") {
+				t.Errorf("the copy has stopped with %v", err)
+			}
+			daemontest.WaitUntil(t, "the real host writes", func() error { return f.tryPost(f.alice) })
+		})
+	}
+}
+
+func TestCopyOfTheArchiveReplacesTheHostAtItsPublicURL(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+	key, copied := f.host.Service.GetBackend().Store.GetSecrets().PublicRotationKey, f.copyArchive()
+	f.loseMachines()
+	f.store, f.host.Config.Archive = copied, archivetest.OpenLocation(copied)
+	f.restoreArchive(f.host.Config.DataDir, time.Time{})
+	f.cluster.Start()
+	daemontest.WaitUntil(t, "the directory has the incarnation", func() error {
+		if f.fetchAnnouncedIncarnation(key) == 0 {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+}
+
+// readAnnouncedStatuses returns the status of each #account event of did after seq.
+func (f *restoreFixture) readAnnouncedStatuses(did ids.DID, seq int64) (statuses []string) {
+	events, err := f.host.Service.GetGroup().Events().NewCursor(seq).Poll(1 << 20)
+	f.check(err)
+	for _, event := range events {
+		decoded, err := firehose.Decode(event.Payload)
+		f.check(err)
+		if account, isAccount := decoded.(*firehose.Account); isAccount && account.DID == did {
+			statuses = append(statuses, account.Status)
+		}
+	}
+	return statuses
+}
+
+func TestRestoresToATimeAnnounceTheDeletionAndTheReturnOfAnAccount(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+	earlier := f.markTime()
+	account, _ := f.signUpWithKey("later")
+	later := f.markTime()
+	f.post(f.alice)
+	for index, step := range []struct {
+		at     time.Time
+		status string
+	}{{earlier, hostapi.StatusDeleted}, {earlier, hostapi.StatusDeleted}, {later, ""}} {
+		lastSeq := f.readLastSeq()
+		f.restoreToTime(step.at)
+		var report recovery.Report
+		f.check(f.host.NewAdminClient().Query(t.Context(), recovery.MethodGetRecovery, nil, &report))
+		statuses := f.readAnnouncedStatuses(account.DID, lastSeq)
+		if !slices.Equal(statuses, []string{step.status}) || slices.Contains(report.GivenUpAccounts, account.DID) != (step.status != "") {
+			t.Errorf("restore %d: announced %q, expected %q; GivenUpAccounts = %v", index, statuses, step.status, report.GivenUpAccounts)
+		}
+	}
+	f.check(f.trySignIn(account, testPassword))
+}
+
+func TestRepeatedRestoreToATimeKeepsAnAppPasswordThatNobodyHasRevoked(t *testing.T) {
+	f := newRestoreFixture(t, 1, withArchive, withoutRelay)
+	account, _ := f.signUpWithKey("owner")
+	_, revokedPassword := f.openAppSession(account, "revoked", false)
+	earlier := f.markTime()
+	_, keptPassword := f.openAppSession(account, "kept", false)
+	later := f.markTime()
+	f.post(f.alice)
+	f.restoreToTime(earlier)
+	account, err := f.host.OpenSession(t.Context(), "com.atproto.server.createSession", "", object{"identifier": account.DID, "password": testPassword})
+	f.check(err)
+	f.check(f.call(account.Client, "com.atproto.server.revokeAppPassword", object{"name": "revoked"}))
+	for range 2 {
+		f.restoreToTime(later)
+		if keptErr, revokedErr := f.trySignIn(account, keptPassword), f.trySignIn(account, revokedPassword); keptErr != nil || revokedErr == nil {
+			t.Fatalf("the kept app password gives %v, and the revoked one %v", keptErr, revokedErr)
+		}
+	}
 }
 
 func TestBlobOfAGivenUpTimelineOutlivesAnEarlierMark(t *testing.T) {

@@ -9,8 +9,10 @@
 **Fix.** Before it announces anything, a restored host asks its public URL. If a host with the same secrets and a common peer answers there, and a fresh read of its archive shows no restore,
 the copy stops for good. A flag for rehearsals was rejected, because the slip is to start the copy with the usual flags.
 
-**What remains.** If the real host is down, unreachable or without its archive at that moment, the copy has the same inputs as in a real restore.
+**Second fix.** That check failed open: if the real host was down, slow or without its archive, the copy took over. A copy now [announces nothing until its public URL leads to it](../decisions/a-copy-announces-only-from-its-public-url.md).
 
-**Cost.** One request of at most 2 s after each restore.
+**What remains.** A state that 2ed7ce04 wrote names no store, so only the first check protects it. A copy that answers at the public URL is the host, and takes over.
 
-**Test.** `TestRestoreFromACopyOfTheArchiveLeavesTheRealHostRunning`.
+**Cost.** One request of at most 2 s after each restore. A copy sends two more each second until it is confirmed.
+
+**Tests.** `TestRestoreFromACopyOfTheArchiveLeavesTheRealHostRunning`, `TestRehearsalDoesNotReplaceAHostThatCannotAnswer`, `TestCopyOfTheArchiveReplacesTheHostAtItsPublicURL`, `TestCopyOfADirectoryHasAnotherIdentity`.

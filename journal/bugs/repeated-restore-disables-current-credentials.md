@@ -9,6 +9,8 @@
 **Fix.** Between the first entry of a given-up restore to a time and its completion, no client is served, so the credentials in those rows are ignored. So is the disabled password in that account's later rows.
 A password that was set after the first restore still disables the restored one.
 
-**What remains.** If the account's details, such as a takedown or an app password, changed after the first restore, the second removes the app passwords that were created between T1 and T2. A row does not show whether its timeline ever had them, and removal is the safe error.
+**Second fix.** If the account's details changed after the first restore, the second still removed the app passwords from between T1 and T2, because a row does not show whether its timeline ever had them.
+A restore now writes the digests of the app passwords that it gives up into the log, where its successors read them. Comparing creation times was rejected, because a wrong clock would revive a revoked password.
+After a first restore by an earlier release, removal stays the safe error.
 
-**Test.** `TestRepeatedRestoreToATimeKeepsTheCredentialsOfThatTime`.
+**Tests.** `TestRepeatedRestoreToATimeKeepsTheCredentialsOfThatTime`, `TestRepeatedRestoreToATimeKeepsAnAppPasswordThatNobodyHasRevoked`.

@@ -64,7 +64,11 @@ func (s *Service) createService(ctx context.Context) error {
 		return err
 	}
 	// A relay may have seqs of an earlier host at this URL.
-	if err := s.Store.StartTerm(ctx, &state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}); err != nil {
+	term := state.Command{MinSeq: s.Committer.Clock.Now().UnixMicro()}
+	if err := s.noteStoreIdentity(&term); err != nil {
+		return err
+	}
+	if err := s.Store.StartTerm(ctx, &term); err != nil {
 		return err
 	}
 	if _, err := s.updateRecord(ctx, nil, func(record) record {

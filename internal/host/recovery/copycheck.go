@@ -10,12 +10,72 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/relays"
+	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/storage/replication"
 )
 
 // A restore from a copy of the archive, or from a backup alone, does not reach the real archive, and so replaces nothing.
-// Its announcement would still stop the real host, which has the later writes. So a restored host first asks its public URL.
-// It stops if a host answers there that has the same peers, and whose archive shows no restore. Only hosts with the same
-// secrets can ask or answer.
+// Its announcement would still stop the real host, which has the later writes. Two rules prevent that:
+//
+//   - The state names the store of its archive. A host that is restored with another one announces nothing to the directory until
+//     its public URL leads to it, which that of a rehearsal never does. Relays take an incarnation only from that URL anyway.
+//   - A restored host asks its public URL, and stops if a host answers there that has the same peers, and whose archive shows
+//     no restore. Only hosts with the same secrets can ask or answer.
+
+var (
+	// storeIdentityKey holds the identity of the archive's store in the last term. It is absent in the state of 2ed7ce04.
+	storeIdentityKey = state.MetadataKey("archive store identity")
+	// possibleCopyKey is present from a restore with another store until the public URL has led to this host.
+	possibleCopyKey = state.MetadataKey("possible copy")
+)
+
+// noteStoreIdentity adds both rows to the command that starts a term.
+func (s *Service) noteStoreIdentity(term *state.Command) error {
+	identity := "none"
+	if s.Archive != nil {
+		identity = s.Archive.GetStoreIdentity()
+	}
+	stored, err := s.Store.ReadRow(storeIdentityKey)
+	if err != nil || identity == "" || identity == string(stored) {
+		return err
+	}
+	if stored != nil && s.Store.Group.Continuity() == replication.StateRestored {
+		term.Set(possibleCopyKey, []byte{1})
+	}
+	term.Set(storeIdentityKey, []byte(identity))
+	return nil
+}
+
+// checkMayAnnounce reports whether the directory may get this host's incarnation. Its only errors are those of checkNotCopy and of the store.
+func (s *Service) checkMayAnnounce(ctx context.Context, own ids.TID, statuses []relays.Status) (bool, error) {
+	if row, err := s.Store.ReadRow(possibleCopyKey); row == nil {
+		return err == nil, err
+	}
+	// A relay can reach the public URL even if this machine cannot.
+	isAtRelay := slices.ContainsFunc(statuses, func(status relays.Status) bool { return s.verifyIncarnation(status.Incarnation) == own })
+	if !isAtRelay && s.fetchPublicIncarnation(ctx) != own {
+		s.copyLogging.Do(func() {
+			s.Logger.Warn("the host was restored without its original archive, and replaces the former host only once its public URL leads here", "publicUrl", s.PublicURL)
+		})
+		return false, s.checkNotCopy(ctx)
+	}
+	command := state.Command{Durability: state.Recoverable}
+	command.Delete(possibleCopyKey)
+	return true, s.Store.Execute(ctx, &command)
+}
+
+// fetchPublicIncarnation returns the verified incarnation of the host at the public URL, or 0 after a failure.
+func (s *Service) fetchPublicIncarnation(ctx context.Context) ids.TID {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	s.Network.Trust(s.PublicURL)
+	incarnation, _ := hostapi.NewClient(s.Network.HTTP(), s.PublicURL).GetIncarnation(ctx)
+	return s.verifyIncarnation(incarnation)
+}
 
 // copyCheckPath returns an empty body unless the caller is a copy.
 const copyCheckPath = "/_host/copy-check"

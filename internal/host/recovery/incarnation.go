@@ -69,13 +69,19 @@ func (s *Service) fetchDirectoryIncarnation(ctx context.Context) (ids.TID, error
 	return s.verifyIncarnation(announced), nil
 }
 
-// announceIncarnation ignores a failure, which the next checkIncarnation notices.
-func (s *Service) announceIncarnation(ctx context.Context) {
+// announceIncarnation ignores a failure of the directory, which the next checkIncarnation notices.
+func (s *Service) announceIncarnation(ctx context.Context, statuses []relays.Status) error {
+	incarnation, err := s.signIncarnation()
+	if err != nil {
+		return err
+	}
+	if mayAnnounce, err := s.checkMayAnnounce(ctx, incarnation.Number, statuses); !mayAnnounce || err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	if incarnation, err := s.signIncarnation(); err == nil {
-		_ = s.newDirectoryClient().Procedure(ctx, hostapi.MethodPutIncarnation, hostapi.HostIncarnation{HostURL: s.PublicURL, Incarnation: incarnation}, nil)
-	}
+	_ = s.newDirectoryClient().Procedure(ctx, hostapi.MethodPutIncarnation, hostapi.HostIncarnation{HostURL: s.PublicURL, Incarnation: incarnation}, nil)
+	return nil
 }
 
 // raiseIncarnation stores and returns one above the state's and every announced one, whatever this machine's clock says.
@@ -95,8 +101,7 @@ func (s *Service) raiseIncarnation(ctx context.Context, raised ids.TID, statuses
 	if err := s.Store.Execute(ctx, &command); err != nil {
 		return 0, err
 	}
-	s.announceIncarnation(ctx)
-	return raised, nil
+	return raised, s.announceIncarnation(ctx, statuses)
 }
 
 // checkIncarnation returns a fatalError if a relay or the directory has a later incarnation. It ignores those that fail.
@@ -115,7 +120,7 @@ func (s *Service) checkIncarnation(ctx context.Context, statuses []relays.Status
 		return nil
 	}
 	if own, err := s.Store.ReadIncarnation(); err == nil && announced < own {
-		s.announceIncarnation(ctx)
+		return s.announceIncarnation(ctx, statuses)
 	}
 	return s.compareIncarnation(ctx, announced, s.Directory.BaseURL)
 }

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/auth"
@@ -36,11 +38,24 @@ func (s *Service) readCompletedPointInTime() (incarnation uint64, isPending bool
 // buildGivenUpKey returns the key that lists an account with givenUpChanges.isAbsent.
 func buildGivenUpKey(did ids.DID) []byte { return state.MetadataKey("given up account " + string(did)) }
 
+// isGivenUpAccount reports whether account is the tombstone of giveUpAccount. Any other has replaced an account.
+func isGivenUpAccount(account *state.Repo) bool { return account.IsDeleted() && account.Version == 1 }
+
+// absentAppPasswordsKey is written by a restore to a point in time for its successors, which read it in the log. It has the digests of the
+// given-up app passwords of the command's account. A later row of that timeline lacks them, although nobody has revoked them.
+var absentAppPasswordsKey = state.MetadataKey("absent app passwords")
+
+type appPasswordDigest = [sha256.Size]byte
+
 // givenUpChanges is what the given-up commands have done to one account.
 type givenUpChanges struct {
 	hasCommits, hasOtherStatus, hasOtherPassword bool
 	revokedAppPasswordIDs                        []int
 	endedSessionIDs                              []int64
+	// laterAppPasswords are those that the restored state lacks.
+	laterAppPasswords []appPasswordDigest
+	// absentAppPasswords holds the value of absentAppPasswordsKey by the incarnation of each given-up restore to a point in time.
+	absentAppPasswords map[uint64][]byte
 	// isDisabledByRestore means that a given-up restore to a point in time has disabled the password of its own state.
 	isDisabledByRestore bool
 	// isAbsent means that the restored state lacks the account.
@@ -61,7 +76,7 @@ func (s *Service) completePointInTime(ctx context.Context, stored record) error 
 		if _, isWritten := command.FindRow(revokedPointInTimeKey); isWritten {
 			lastCompleted = pointInTimeIncarnation
 		}
-		return s.noteGivenUpCommand(changes, command, pointInTimeIncarnation > lastCompleted)
+		return s.noteGivenUpCommand(changes, command, pointInTimeIncarnation, pointInTimeIncarnation > lastCompleted)
 	})
 	isUnknown := errors.Is(err, logarchive.ErrUnknownChanges)
 	if isUnknown {
@@ -86,31 +101,36 @@ func (s *Service) completePointInTime(ctx context.Context, stored record) error 
 			return err
 		}
 	}
+	var deletions errgroup.Group
+	deletions.SetLimit(maxConcurrentRevocations)
+	for did, changed := range changes {
+		if changed.isAbsent {
+			deletions.Go(func() error { return s.giveUpAccount(did) })
+		}
+	}
+	if err := deletions.Wait(); err != nil {
+		return err
+	}
 	// This waits for the archive, because a restore that lacks it gives up every commit that only a relay has.
 	var command state.Command
 	ownership.RevokeCodes(&command)
 	command.SetGivenUpAt(s.Now())
-	for did, changed := range changes {
-		if changed.isAbsent {
-			s.Logger.Error("the account was created, or moved here, after the restored time, and is given up; a restore with a later --at brings it back", "did", did)
-			command.Set(buildGivenUpKey(did), []byte{1})
-		}
-	}
+	command.Delete(absentAppPasswordsKey)
 	command.Set(revokedPointInTimeKey, strconv.AppendUint(nil, s.Store.Group.GetPointInTimeIncarnation(), 10))
 	return s.Store.Execute(ctx, &command)
 }
 
 // noteGivenUpCommand takes isRestoring for a command between an earlier restore to a point in time and its completion. No client
 // has sent that, and its credentials are those of another time. The changes that it has reacted to are visited too, if they are given up.
-func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command *state.Command, isRestoring bool) error {
+func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command *state.Command, incarnation uint64, isRestoring bool) error {
 	changed, later := changes[command.DID], command.Account
 	if later == nil && (command.Head == nil || changed.hasCommits) {
 		return nil
 	}
 	account := s.Store.GetRepo(command.DID)
 	if account == nil {
-		if later != nil {
-			changes[command.DID] = givenUpChanges{isAbsent: !later.IsDeleted()}
+		if later != nil { // A restore deletes only an account that it gives up.
+			changes[command.DID] = givenUpChanges{isAbsent: !later.IsDeleted() || isRestoring && changed.isAbsent}
 		}
 		return nil
 	}
@@ -123,6 +143,12 @@ func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command
 	isDisabled := later != nil && bytes.Equal(later.PasswordHash, disabledPasswordHash)
 	if isRestoring {
 		changed.isDisabledByRestore = changed.isDisabledByRestore || isDisabled
+		if row, isWritten := command.FindRow(absentAppPasswordsKey); isWritten {
+			if changed.absentAppPasswords == nil {
+				changed.absentAppPasswords = make(map[uint64][]byte)
+			}
+			changed.absentAppPasswords[incarnation] = bytes.Clone(row)
+		}
 		changes[command.DID] = changed
 		return nil
 	}
@@ -141,15 +167,39 @@ func (s *Service) noteGivenUpCommand(changes map[ids.DID]givenUpChanges, command
 		if err := cmp.Or(decodeErr, err); err != nil {
 			return err
 		}
-		for _, password := range details.AppPasswords {
-			isKept := slices.ContainsFunc(laterDetails.AppPasswords, func(other state.AppPassword) bool { return bytes.Equal(other.Hash, password.Hash) })
-			if !isKept && !slices.Contains(changed.revokedAppPasswordIDs, password.ID) {
-				changed.revokedAppPasswordIDs = append(changed.revokedAppPasswordIDs, password.ID)
-			}
-		}
+		changed.compareAppPasswords(details.AppPasswords, laterDetails.AppPasswords, changed.absentAppPasswords[incarnation])
 	}
 	changes[command.DID] = changed
 	return nil
+}
+
+// compareAppPasswords takes those of the restored state and of a given-up row, whose timeline has never had absentDigests.
+func (c *givenUpChanges) compareAppPasswords(restored, later []state.AppPassword, absentDigests []byte) {
+	containsHash := func(passwords []state.AppPassword, hash []byte) bool {
+		return slices.ContainsFunc(passwords, func(other state.AppPassword) bool { return bytes.Equal(other.Hash, hash) })
+	}
+	for _, password := range restored {
+		digest := sha256.Sum256(password.Hash)
+		if !containsHash(later, password.Hash) && !bytes.Contains(absentDigests, digest[:]) && !slices.Contains(c.revokedAppPasswordIDs, password.ID) {
+			c.revokedAppPasswordIDs = append(c.revokedAppPasswordIDs, password.ID)
+		}
+	}
+	for _, password := range later {
+		if digest := sha256.Sum256(password.Hash); !containsHash(restored, password.Hash) && !slices.Contains(c.laterAppPasswords, digest) {
+			c.laterAppPasswords = append(c.laterAppPasswords, digest)
+		}
+	}
+}
+
+// giveUpAccount stores a tombstone, whose #account event reaches the subscribers that do not compare their accounts with the host's.
+func (s *Service) giveUpAccount(did ids.DID) error {
+	s.Logger.Error("the account was created, or moved here, after the restored time, and is given up; a restore with a later --at brings it back", "did", did)
+	_, err := s.Committer.Update(did, func(change *commit.Change) error {
+		change.IsRecovery, change.Head = true, new(state.Head)
+		change.Set(buildGivenUpKey(did), []byte{1})
+		return change.Account.Apply(handover.Erased{})
+	})
+	return err
 }
 
 // applyGivenUpChanges disables a replaced password instead of taking its successor, which may be the reason for the restore.
@@ -163,6 +213,13 @@ func (s *Service) applyGivenUpChanges(change *commit.Change, changed givenUpChan
 		if lost := (hostapi.RevRange{First: current.Rev + 1, Last: stored.getLastLostRev()}); !slices.Contains(ranges, lost) {
 			change.SetLostRevs(append(ranges, lost))
 		}
+	}
+	if len(changed.laterAppPasswords) > 0 {
+		var digests []byte
+		for _, digest := range changed.laterAppPasswords {
+			digests = append(digests, digest[:]...)
+		}
+		change.Set(absentAppPasswordsKey, digests)
 	}
 	if changed.isUnknown {
 		return s.disableAccountCredentials(change)

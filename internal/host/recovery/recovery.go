@@ -50,7 +50,8 @@ type Service struct {
 	// omittedRelayURLs are those for which the present recovery does not wait. It is nil unless there have been any.
 	omittedRelayURLs atomic.Pointer[[]string]
 	// isKnownNew is set once CheckIsNew has passed.
-	isKnownNew atomic.Bool
+	isKnownNew  atomic.Bool
+	copyLogging rate.Sometimes
 
 	lateMutex       sync.Mutex // Held by CompleteRecovery, and guards the remaining fields.
 	lateWaiter      relayWaiter
@@ -61,7 +62,7 @@ type Service struct {
 
 // Register adds the package's routes. viewURL may be empty.
 func Register(b *backend.Backend, relayURLs []string, viewURL string) *Service {
-	s := &Service{Backend: b, relayURLs: relayURLs, viewURL: viewURL}
+	s := &Service{Backend: b, relayURLs: relayURLs, viewURL: viewURL, copyLogging: rate.Sometimes{Interval: time.Minute}}
 	s.forkCount = promauto.With(b.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "host_forks_total", Help: "Repositories whose history has skipped commits that a relay or a view had.",
 	})
@@ -128,6 +129,9 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 		return err
 	}
 	var term state.Command
+	if err := s.noteStoreIdentity(&term); err != nil {
+		return err
+	}
 	if start.continuity == replication.StateRestored {
 		term.SetSuperseded("")
 		if _, start.restoration.IsPointInTime, err = s.readCompletedPointInTime(); err != nil {

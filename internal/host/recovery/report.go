@@ -53,7 +53,10 @@ func (s *Service) getRecovery(w http.ResponseWriter, _ *http.Request) error {
 	recreated, err := s.Store.ListDIDs(buildRecreatedKey(""))
 	report.RecreatedAccounts, err = recreated, errors.Join(recordErr, incompleteErr, skippingErr, err)
 	givenUp, givenUpErr := s.Store.ListDIDs(buildGivenUpKey(""))
-	report.GivenUpAccounts, err = slices.DeleteFunc(givenUp, func(did ids.DID) bool { return s.Store.GetRepo(did) != nil }), errors.Join(err, givenUpErr)
+	report.GivenUpAccounts, err = slices.DeleteFunc(givenUp, func(did ids.DID) bool {
+		account := s.Store.GetRepo(did)
+		return account != nil && !isGivenUpAccount(account)
+	}), errors.Join(err, givenUpErr)
 	for _, did := range incomplete {
 		if account := s.Store.GetRepo(did); account.IsDesynchronized() {
 			report.IncompleteAccounts = append(report.IncompleteAccounts, did)

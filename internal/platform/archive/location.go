@@ -41,6 +41,9 @@ func NewLocation(store objectstore.Store, key *Key) *Location {
 // Key returns the key, with which a caller can encrypt files that it keeps elsewhere.
 func (l *Location) Key() *Key { return l.key }
 
+// GetStoreIdentity is objectstore.GetIdentity for the location's store.
+func (l *Location) GetStoreIdentity() string { return objectstore.GetIdentity(l.store) }
+
 var reservedCharacters = regexp.MustCompile(`[^A-Za-z0-9.-]+`)
 
 // OpenService returns the archive of the service with a role and a normalized public URL. part separates several

@@ -97,6 +97,11 @@ func OpenBucket(ctx context.Context, name, prefix string) (*Bucket, error) {
 	return &Bucket{client: client, name: &name, prefix: prefix}, nil
 }
 
+// GetIdentity implements the function of that name.
+func (b *Bucket) GetIdentity() string {
+	return fmt.Sprintf("%s s3://%s/%s", aws.ToString(b.client.Options().BaseEndpoint), *b.name, b.prefix)
+}
+
 func computeRetryDelay(_ int, err error) (time.Duration, error) {
 	if getStatusCode(err) == http.StatusTooManyRequests {
 		return rateLimitDelay + rand.N(maxRetryDelay), nil

@@ -19,11 +19,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"mumble.social/mumble/internal/platform/durable"
 )
 
 const (
+	// identityName is an empty subdirectory that never changes. No tool can give its inode number and change time to a copy.
+	identityName      = ".identity"
 	lockName          = ".lock"
 	lockRetryInterval = time.Millisecond
 	syncStepBytes     = 2 << 20
@@ -40,6 +43,7 @@ type Directory struct {
 	stagingShard string
 	// isCreated is set once root has existed. From then on its absence, as after an unmount, is a failure of the store.
 	isCreated atomic.Bool
+	identity  atomic.Pointer[string]
 	// callSlots has an element for each system call in progress.
 	callSlots chan struct{}
 
@@ -69,11 +73,24 @@ func (d *Directory) checkRoot() error {
 	if err := durable.CreateDirectory(vfs.Default, staging); err != nil {
 		return err
 	}
+	d.loadIdentity()
 	if !d.isCreated.Swap(true) && d.OnOpen != nil {
 		d.OnOpen(d.root)
 	}
 	return deleteAbandonedUploads(staging)
 }
+
+// loadIdentity leaves only the path if the root is read-only. The path is part of the identity, because the snapshot of a volume keeps its inodes.
+func (d *Directory) loadIdentity() {
+	var status unix.Stat_t
+	if path := d.getPath(identityName); durable.CreateDirectory(vfs.Default, path) == nil {
+		_ = unix.Stat(path, &status)
+	}
+	d.identity.Store(new(fmt.Sprintf("%s %d %d", d.root, status.Ino, status.Ctim.Nano())))
+}
+
+// GetIdentity implements the function of that name. It returns "" until a request has succeeded.
+func (d *Directory) GetIdentity() string { return *cmp.Or(d.identity.Load(), new(string)) }
 
 func (d *Directory) checkCreation() error {
 	if d.CheckCreation == nil {

@@ -62,6 +62,15 @@ type Store interface {
 	Delete(ctx context.Context, key string) error
 }
 
+// GetIdentity returns a name of store that a copy of its objects does not have, or "" if it has none yet. Clients that reach one
+// store by different paths or endpoints get different names. It sends no request.
+func GetIdentity(store Store) string {
+	if identified, isIdentified := store.(interface{ GetIdentity() string }); isIdentified {
+		return identified.GetIdentity()
+	}
+	return ""
+}
+
 // Open returns the store at file:///PATH or s3://BUCKET/PREFIX. It sends no request.
 func Open(ctx context.Context, location string) (Store, error) {
 	parsed, err := url.Parse(strings.TrimSpace(location))

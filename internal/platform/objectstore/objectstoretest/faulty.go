@@ -45,6 +45,9 @@ func NewFaulty(store objectstore.Store) *Faulty {
 	return faulty
 }
 
+// GetIdentity implements objectstore.GetIdentity.
+func (f *Faulty) GetIdentity() string { return objectstore.GetIdentity(f.store) }
+
 // SetFault applies fault to every later request.
 func (f *Faulty) SetFault(fault Fault) { f.SetFaultFunc(func(Request) Fault { return fault }) }
 

@@ -17,6 +17,9 @@ import (
 
 // Memory is an objectstore.Store that starts no goroutine, so it also works in virtual time.
 type Memory struct {
+	// Identity is the result of GetIdentity. Set it before the first request.
+	Identity string
+
 	mutex      sync.Mutex
 	objects    map[string]object
 	writeCount int
@@ -30,6 +33,9 @@ type object struct {
 
 // NewMemory returns an empty store.
 func NewMemory() *Memory { return &Memory{objects: make(map[string]object)} }
+
+// GetIdentity implements objectstore.GetIdentity.
+func (m *Memory) GetIdentity() string { return m.Identity }
 
 // Read implements objectstore.Store.
 func (m *Memory) Read(ctx context.Context, key string) ([]byte, objectstore.Version, error) {
