@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -87,6 +88,24 @@ func TestMoveAfterAKeyRotationKeepsTheLastCommitsAndBlobs(t *testing.T) {
 	a.expectActivation(nil, 2)
 	if content, err := a.download(a.newHost.API.XRPC, "com.atproto.sync.getBlob", params); string(content) != "content" {
 		t.Errorf("getBlob = %q, %v", content, err)
+	}
+}
+
+func TestMoveWithStandardMethodsKeepsAnUnreferencedBlob(t *testing.T) {
+	for _, isPublishedByOwner := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPublishedByOwner=%t", isPublishedByOwner), func(t *testing.T) {
+			a := startArrival(t)
+			var output struct{ Blob object }
+			a.check(a.upload(a.source.Client, "com.atproto.repo.uploadBlob", "text/plain", strings.NewReader("content"), &output))
+			if isPublishedByOwner {
+				a.publishOwnMove()
+			} else {
+				a.check(a.submitMove(a.destination, a.signOwnMove()))
+			}
+			a.expectActivation(nil, 1)
+			_, err := a.destination.Write(t.Context(), "createRecord", object{"collection": testCollection, "record": object{"file": output.Blob}})
+			a.check(err)
+		})
 	}
 }
 

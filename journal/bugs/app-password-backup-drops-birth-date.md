@@ -8,6 +8,9 @@
 
 **Fix.** A `declaredAgePref` without `personalDetailsPref` shows that the date is withheld, so the stored item stays. If there is none, the command warns: that session cannot read it, which remains a known issue.
 
+**No fix is possible for a first backup.** The session gets the same responses for any two birth dates in one age bracket, so no client can tell them apart. A host that gave the date to an app password would give it to every app,
+which the reference PDS refuses too. Asking for the account's password defeats the purpose of a scheduled backup.
+
 **Cost.** The backup keeps the date that it last read, even if the owner has changed it since.
 
 **Test.** `TestBackupWithAnAppPasswordKeepsTheBirthDate`.

@@ -21,6 +21,9 @@ account as deactivated, so that its moderation lists stopped blocking. A view no
 
 **Limits.** A standard host, or one of an earlier release, does not say so. A view, or a relay that missed the events, still polls it for 23 s.
 
+No fix is possible with such a host. It answers `deactivated` both before the activation and after a later deactivation, and only a relay's unsigned event shows the difference. Believing the first answer
+gives a wrong status in every ordinary move, where the wait gives a refusal in a rare one.
+
 **Cost.** One more field in `getHeads`. With such a host, a view that has not seen the account active now waits for those 23 s even without a restart.
 
 **Tests.** `TestDeactivationInANewEpochIsNotTakenForAPendingActivation`, `TestAnswerThatAnActivationOvertakesIsNoDeactivation`,

@@ -28,3 +28,6 @@ A copy can end between an account's departure from another host and its arrival 
 **Cost.** A host that reaches neither the directory nor a relay no longer accepts writes. With a working directory, a write takes one more read lock, and a host with relays sends two more requests with each saved cursor, at most every 30 s.
 
 **What remains.** A relay that is cut off together with the host looks like one in an outage of the directory. A relay that needs over 0.2 s to answer a challenge can lag by its own delay. A standard directory signs nothing.
+
+No fix is possible for that. A recovery must work while the old host is gone, so it cannot wait for that host. The host then receives the same messages with and without the move. It must either stop in every outage of the directory,
+or serve after the move. A lease that the recovery waits out is the first choice with a delay. Views reject those writes, so only the clients of that host are misled.

@@ -32,10 +32,15 @@ async function downloadFile(page, buttonName) {
   return download.path()
 }
 
-// Returns a function that reads the blob from a host.
-async function createBlob(account, content) {
+async function uploadBlob(account, content) {
   const headers = { Authorization: `Bearer ${account.accessJwt}`, 'Content-Type': 'text/plain' }
   const { blob } = await (await fetch(`${account.hostUrl}/xrpc/com.atproto.repo.uploadBlob`, { method: 'POST', headers, body: content })).json()
+  return blob
+}
+
+// Returns a function that reads the blob from a host.
+async function createBlob(account, content) {
+  const blob = await uploadBlob(account, content)
   await createRecords(account, 'com.example.file', [{ blob }])
   return async (hostUrl) => (await fetch(`${hostUrl}/xrpc/com.atproto.sync.getBlob?did=${account.did}&cid=${blob.ref.$link}`)).text()
 }
@@ -69,9 +74,10 @@ async function interruptMove(t, account, writeDuringCopy) {
 
 test('moves with every write, although interrupted, and tells other browsers', async (t) => {
   const account = await createAccount('mover')
-  let readBlob
+  let readBlob, unreferencedBlob
   const page = await interruptMove(t, account, async () => {
     readBlob = await createBlob(account, 'late content')
+    unreferencedBlob = await uploadBlob(account, 'unreferenced content')
     await createPost(account, 'Written after the first copy')
   })
   await findButton(page, 'Move my account').click()
@@ -82,6 +88,8 @@ test('moves with every write, although interrupted, and tells other browsers', a
   const posts = await listRecords({ ...account, hostUrl: hostUrls[1] }, 'app.bsky.feed.post')
   assert.deepEqual(posts.map(({ text }) => text), ['On the new host', 'Written after the first copy'])
   assert.equal(await readBlob(hostUrls[1]), 'late content')
+  const session = await callXrpc(hostUrls[1], 'com.atproto.server.createSession', { input: { identifier: account.did, password: 'another-secret-password' } })
+  await createRecords({ ...account, ...session, hostUrl: hostUrls[1] }, 'com.example.file', [{ blob: unreferencedBlob }])
   await findPost(page, 'On the new host').waitFor()
 
   const otherBrowser = await openClient(t, { account })

@@ -73,7 +73,7 @@ func (c Client) planSwitch(o Observation) ([]Action, Step) {
 }
 
 // ErrPublished refuses an abort.
-var ErrPublished = errors.New("the directory already names the new host, so the migration can only be completed")
+var ErrPublished = errors.New("the directory already names the new host or the key of a recovery, so the migration can only be completed")
 
 // PlanAbort returns the actions after which Move cannot take effect and the old host accepts writes.
 // ownerKey is the did:key of the client's rotation key.

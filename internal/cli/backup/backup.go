@@ -60,7 +60,7 @@ type Backup struct {
 	CheckUpload func() error
 	// KeepsLaterRevision makes Update keep a repository whose revision is above the host's, instead of failing.
 	KeepsLaterRevision bool
-	// IncludesStatus makes Update record a deactivation. A migration does not, because it deactivates copies itself.
+	// IncludesStatus makes Update and DownloadRepository record a deactivation. A migration does not, because it deactivates copies itself.
 	IncludesStatus bool
 	// HTTP sends the requests without a session. It is required with IncludesStatus, and to learn of lost revisions.
 	HTTP *http.Client
@@ -72,6 +72,9 @@ type Backup struct {
 	RetainsEveryRevision bool
 	// ReportWarning is told of each retained copy. It is required to update an existing backup.
 	ReportWarning func(warning string)
+
+	// selectsUnreferenced requests blobs that no record refers to.
+	selectsUnreferenced bool
 }
 
 // Summary describes a backup.
@@ -135,7 +138,7 @@ func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repo
 	session := host.Session()
 	stored, err := ReadHead(b.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return b.replaceRepository(ctx, host, b.locateRepository(), nil)
+		return b.replaceRepository(ctx, host, b.locateRepository(), nil, nil)
 	}
 	if err != nil {
 		return Repository{}, nil, err
@@ -153,7 +156,7 @@ func (b Backup) updateRepository(ctx context.Context, host *client.Client) (Repo
 			return repository, lostRevs, err
 		}
 	}
-	return b.replaceRepository(ctx, host, b.locateRepository(), &stored)
+	return b.replaceRepository(ctx, host, b.locateRepository(), &stored, nil)
 }
 
 // ListMissingBlobs returns the blobs that the host's records refer to and the host lacks.

@@ -119,7 +119,7 @@ func (b Backup) downloadBlob(ctx context.Context, host *client.Client, blob cid.
 func (b Backup) fetchBlob(parent context.Context, host *client.Client, blob cid.CID) (length int64, err error) {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	response, err := requestBlob(ctx, host, blob)
+	response, err := b.requestBlob(ctx, host, blob)
 	if err != nil {
 		return 0, err
 	}
@@ -134,8 +134,11 @@ func (b Backup) fetchBlob(parent context.Context, host *client.Client, blob cid.
 	return body.length, cmp.Or(parent.Err(), err)
 }
 
-func requestBlob(ctx context.Context, host *client.Client, blob cid.CID) (*http.Response, error) {
+func (b Backup) requestBlob(ctx context.Context, host *client.Client, blob cid.CID) (*http.Response, error) {
 	params := url.Values{"did": {host.Session().DID}, "cid": {blob.String()}}
+	if b.selectsUnreferenced {
+		params.Set("unreferenced", "true")
+	}
 	response, err := host.Send(ctx, client.Request{NSID: "com.atproto.sync.getBlob", Params: params})
 	if isBlobNotFound(err) {
 		return nil, errBlobUnavailable
@@ -144,10 +147,10 @@ func requestBlob(ctx context.Context, host *client.Client, blob cid.CID) (*http.
 }
 
 // requestBlobWithBackoff retries after status 429, for at most rateLimitTimeout.
-func requestBlobWithBackoff(ctx context.Context, host *client.Client, blob cid.CID) (*http.Response, error) {
+func (b Backup) requestBlobWithBackoff(ctx context.Context, host *client.Client, blob cid.CID) (*http.Response, error) {
 	deadline := time.Now().Add(rateLimitTimeout)
 	for delay := time.Second; ; delay = min(2*delay, maxRateLimitDelay) {
-		response, err := requestBlob(ctx, host, blob)
+		response, err := b.requestBlob(ctx, host, blob)
 		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Status != http.StatusTooManyRequests || time.Now().After(deadline) {
 			return response, err
 		}
@@ -173,7 +176,7 @@ func (b Backup) appendUnservedBlobs(ctx context.Context, host *client.Client, mi
 		if _, isConfirmed := b.ConfirmedBlobs.Load(blob); isConfirmed {
 			return nil
 		}
-		response, err := requestBlobWithBackoff(ctx, host, blob)
+		response, err := b.requestBlobWithBackoff(ctx, host, blob)
 		if err != nil {
 			return err
 		}

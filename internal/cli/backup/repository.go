@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -64,20 +65,29 @@ func (b Backup) DownloadRepository(ctx context.Context, host *client.Client, pat
 		return repository, fmt.Errorf("%s is an export of %s, not of %s; use another name", path, stored.Commit.DID, did)
 	}
 	b.Directory = path // Only errors use it.
-	repository, _, err = b.replaceRepository(ctx, host, path, stored)
+	var suffix []byte
+	if b.IncludesStatus {
+		isDeactivated, err := b.fetchDeactivation(ctx, host, stored != nil && isExportDeactivated(path))
+		if err != nil {
+			return repository, err
+		} else if isDeactivated {
+			suffix = deactivationSection
+		}
+	}
+	repository, _, err = b.replaceRepository(ctx, host, path, stored, suffix)
 	return repository, err
 }
 
 // replaceRepository writes the account's export to path, whose head is stored unless that is nil, once the export is known to
-// be complete and signed by one of Keys.
-func (b Backup) replaceRepository(ctx context.Context, host *client.Client, path string, stored *repo.Head) (repository Repository, lostRevs []hostapi.RevRange, err error) {
+// be complete and signed by one of Keys. It appends suffix.
+func (b Backup) replaceRepository(ctx context.Context, host *client.Client, path string, stored *repo.Head, suffix []byte) (repository Repository, lostRevs []hostapi.RevRange, err error) {
 	session := host.Session()
 	export, err := openExport(ctx, host)
 	if err != nil {
 		return repository, nil, err
 	}
 	defer export.Close()
-	body := io.TeeReader(export, &progressWriter{report: b.ReportProgress})
+	body := io.TeeReader(io.MultiReader(export, bytes.NewReader(suffix)), &progressWriter{report: b.ReportProgress})
 	err = downloadFile(path, body, func(archive io.Reader) (err error) {
 		if repository, err = verifyRepository(archive, b.Keys); err != nil {
 			return err

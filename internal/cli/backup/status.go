@@ -33,10 +33,19 @@ func (b Backup) SetDeactivated(isDeactivated bool) error {
 }
 
 func (b Backup) updateStatus(ctx context.Context, host *client.Client) error {
+	isDeactivated, err := b.fetchDeactivation(ctx, host, b.IsDeactivated())
+	if err != nil {
+		return err
+	}
+	return b.SetDeactivated(isDeactivated)
+}
+
+// fetchDeactivation returns wasDeactivated if the host does not show the owner's choice.
+func (b Backup) fetchDeactivation(ctx context.Context, host *client.Client, wasDeactivated bool) (bool, error) {
 	var public struct{ Status string }
 	err := host.Query(ctx, "com.atproto.sync.getRepoStatus", url.Values{"did": {host.Session().DID}}, &public)
 	if err == nil && (public.Status == "" || public.Status == hostapi.StatusDeactivated) {
-		return b.SetDeactivated(public.Status != "")
+		return public.Status != "", nil
 	}
 	// Another status, such as a takedown, hides a deactivation. Some standard hosts lack getRepoStatus.
 	var account struct {
@@ -44,17 +53,17 @@ func (b Backup) updateStatus(ctx context.Context, host *client.Client) error {
 		MigrationVersion        string
 	}
 	err = host.Query(ctx, "com.atproto.server.checkAccountStatus", nil, xrpc.RequireFields(&account, "activated"))
-	if IsRefusedAfterTakedown(err) || account.LacksCommits { // The owner's choice is unknown, so the last one stays.
-		return nil
+	if IsRefusedAfterTakedown(err) || account.LacksCommits {
+		return wasDeactivated, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	if !account.Activated && account.MigrationVersion == "" {
 		if isHidden, err := IsDeactivationHidden(ctx, b.HTTP, host.Session()); isHidden || err != nil {
-			return err
+			return wasDeactivated, err
 		}
 	}
-	return b.SetDeactivated(!account.Activated)
+	return !account.Activated, nil
 }
 
 // IsDeactivationHidden reports whether a standard host has taken the account down or suspended it.

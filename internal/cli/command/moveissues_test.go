@@ -1,14 +1,12 @@
 package command
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
@@ -40,32 +38,6 @@ func TestRevisionLostInARestoreStaysLostAfterAMoveToAStandardHost(t *testing.T) 
 	}
 }
 
-func TestKnownIssueRecoveryChangesTheIdentityBeforeARefusedSignUp(t *testing.T) {
-	u := startMovingUser(t)
-	var hasRefused atomic.Bool
-	u.hosts[1].Node.Router.AddGuard(func(r *http.Request) error { // An earlier release accepts no token of a rotation key.
-		if strings.HasSuffix(r.URL.Path, ".createAccount") && !hasRefused.Swap(true) {
-			return xrpc.NewError(http.StatusUnauthorized, "BadJwtSignature", "the token is not signed by the signing key")
-		}
-		return nil
-	})
-	u.expect(exitFailure, "not an email address", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", u.takeBackup(), "--email", "invalid")
-	var violation error
-	if hostURL := u.fetchIdentity().Host(); hostURL != u.hosts[0].URL {
-		violation = fmt.Errorf("the directory names %s, which lacks the account", hostURL)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueUnreferencedBlobIsNotMoved(t *testing.T) {
-	u := startMovingUser(t)
-	blob, err := u.openApp(0).UploadBlob(t.Context(), "text/plain", backup.NewBody([]byte(blobContent)))
-	requireNoError(t, err)
-	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
-	_, err = u.openApp(1).CreateRecord(t.Context(), "com.example.file", map[string]any{"$type": "com.example.file", "file": blob})
-	knownissue.ExpectFailure(t, err)
-}
-
 func TestKnownIssueFirstBackupWithAnAppPasswordLacksTheBirthDate(t *testing.T) {
 	u := startMovingUser(t)
 	u.putBirthDate()
@@ -75,21 +47,6 @@ func TestKnownIssueFirstBackupWithAnAppPasswordLacksTheBirthDate(t *testing.T) {
 	var violation error
 	if !strings.Contains(fmt.Sprintf("%s", preferences.Items), birthDate) {
 		violation = fmt.Errorf("the backup has the preferences %s", preferences.Items)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueRecoveryFromAnExportActivatesADeactivatedAccount(t *testing.T) {
-	u, exportPath := startMovingUser(t), filepath.Join(t.TempDir(), "alice.car")
-	requireNoError(t, u.openApp(0).Procedure(t.Context(), "com.atproto.server.deactivateAccount", struct{}{}, nil))
-	u.expect(0, "verified", "account", "export", exportPath)
-	requireNoError(t, u.hosts[0].Stop())
-	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", exportPath)
-	status, err := u.hosts[1].API.GetRepoStatus(t.Context(), ids.DID(u.did))
-	requireNoError(t, err)
-	var violation error
-	if status.Active {
-		violation = errors.New("the account is active")
 	}
 	knownissue.ExpectFailure(t, violation)
 }

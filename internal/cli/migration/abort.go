@@ -46,6 +46,8 @@ func (m *migration) planAbort(ctx context.Context) ([]handover.Action, error) {
 	// If another device has moved the account there, this migration has nothing to complete.
 	if head := m.observation.History.Head().Data; isHost(head, m.state.Destination.Host) {
 		m.observation.IsNamed = m.state.HasPublished() || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
+	} else {
+		m.observation.IsNamed = m.state.HasRevokedSource(head)
 	}
 	return m.state.PlanAbort(m.observation, m.getOwnerKey())
 }

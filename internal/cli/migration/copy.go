@@ -36,7 +36,33 @@ func (m *migration) copyData(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.uploadData(ctx, skippedBlobs)
+	if err := m.uploadData(ctx, skippedBlobs); err != nil {
+		return err
+	}
+	return m.copyUnreferencedBlobs(ctx)
+}
+
+// copyUnreferencedBlobs lets an app refer to a blob on the new host that it has uploaded to the old one. A standard host lists none.
+func (m *migration) copyUnreferencedBlobs(ctx context.Context) error {
+	if m.Source == nil {
+		return nil
+	}
+	if isMumble, err := isMumbleHost(ctx, m.HTTP, m.Source.Session()); !isMumble {
+		return err
+	}
+	var copiedBlobs []cid.CID
+	isMumble, err := isMumbleHost(ctx, m.HTTP, m.state.Destination)
+	if isMumble {
+		copiedBlobs, err = backup.ListUnreferencedBlobs(ctx, m.destination)
+	}
+	if err != nil {
+		return err
+	}
+	server, err := hostapi.NewClient(m.HTTP, m.state.Destination.Host).DescribeServer(ctx)
+	if err != nil {
+		return err
+	}
+	return m.openBackup().CopyUnreferencedBlobs(ctx, m.Source, m.destination, copiedBlobs, server.BlobUploadLimit)
 }
 
 // downloadData updates the backup, and returns the blobs in it that are to be left out.

@@ -33,7 +33,7 @@ var (
 	ErrAlreadyThere  = errors.New("the account is already on that host")
 	ErrHandleTaken   = errors.New("another account on the new host has the handle")
 	ErrHandleRefused = errors.New("the new host would refuse the handle")
-	ErrEmailRequired = errors.New("a standard host can refuse an account without an email address, and would do so only after the identity has changed")
+	ErrEmailRequired = errors.New("a standard host can refuse an account without an email address, and would do so only after the signing key has changed")
 )
 
 var errOtherPassword = errors.New("the password is not that account's")
@@ -212,7 +212,8 @@ func (m *migration) signUp(ctx context.Context, history plc.History, server host
 }
 
 // signUpForRecovery changes the identity only after the new host has created the account, if that host accepts the rotation
-// key as proof. Otherwise the identity must first name the interim key, and so names a host that lacks the account meanwhile.
+// key as proof. Otherwise the identity must first name the interim key. It then keeps the old host until StepSwitch, because views
+// take an account for deleted if its host lacks it.
 func (m *migration) signUpForRecovery(ctx context.Context, history plc.History, server hostapi.ServerDescription, input client.SignUpInput) (*client.Client, error) {
 	if err := m.checkHandleDomain(ctx, input.Handle, server); err != nil {
 		return nil, err
@@ -236,7 +237,7 @@ func (m *migration) signUpForRecovery(ctx context.Context, history plc.History, 
 		if isMumble {
 			created, err := signUpWithKey(m.RotationKey)
 			if err == nil {
-				return created, m.revokeOldHost(ctx, history)
+				return created, m.revokeOldHost(ctx, history, true)
 			} else if !client.HasErrorName(err, "BadJwtSignature") { // The answer of an earlier release.
 				return nil, err
 			}
@@ -244,7 +245,7 @@ func (m *migration) signUpForRecovery(ctx context.Context, history plc.History, 
 			return nil, ErrEmailRequired
 		}
 	}
-	if err := m.revokeOldHost(ctx, history); err != nil {
+	if err := m.revokeOldHost(ctx, history, false); err != nil {
 		return nil, err
 	}
 	return signUpWithKey(m.deriveInterimKey())
@@ -326,13 +327,19 @@ func (m *migration) deriveInterimKey() signing.PrivateKey {
 // revokeOldHost ends the old host's epoch and removes its rotation key. If the
 // old host has removed or outranked the user's key, this nullifies that operation, which
 // the directory allows for 72 hours.
-func (m *migration) revokeOldHost(ctx context.Context, history plc.History) error {
+func (m *migration) revokeOldHost(ctx context.Context, history plc.History, namesDestination bool) error {
 	interimKey := m.deriveInterimKey().Public()
 	if history.Head().Data.SigningKey() == interimKey.DIDKey() {
 		return nil
 	}
 	base := findRecoveryBase(m.observation, m.getOwnerKey())
-	data := base.Data.WithSigningKey(interimKey).WithHost(m.state.Destination.Host).WithRotationKeys(m.listUserKeys()...)
+	data := base.Data.WithSigningKey(interimKey).WithRotationKeys(m.listUserKeys()...)
+	if namesDestination {
+		data = data.WithHost(m.state.Destination.Host)
+	} else if !isHost(data, m.state.Destination.Host) {
+		m.state.SourceHost = data.Host() // A nullified operation may have named another.
+	}
+	m.state.InterimKey = interimKey.DIDKey() // recordRemovedKeys saves it.
 	kept, err := backup.ReadHead(m.BackupDirectory)
 	if err != nil {
 		return err

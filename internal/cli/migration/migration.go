@@ -41,6 +41,8 @@ type State struct {
 	SourceHost string `json:"sourceHost,omitempty"`
 	// SourceHandle is the handle from which that on the new host was derived. It is empty if the owner chose one.
 	SourceHandle string `json:"sourceHandle,omitempty"`
+	// InterimKey is the did:key with which a recovery revokes the old host. It is stored before the directory has it.
+	InterimKey string `json:"interimKey,omitempty"`
 	// IsDeactivated is set if the owner had deactivated the account, which then stays so.
 	IsDeactivated bool `json:"deactivated,omitempty"`
 	// ConfirmedBlobs are those that a standard new host has served, or has received after the import.

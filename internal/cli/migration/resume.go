@@ -36,6 +36,11 @@ func (s State) HasPublished() bool {
 	return s.Move.Prev.Defined() || s.SourceHost == "" && (s.Step == handover.StepActivate || s.Step == handover.StepRetire)
 }
 
+// HasRevokedSource reports whether head names the interim key of this recovery.
+func (s State) HasRevokedSource(head plc.Data) bool {
+	return s.InterimKey != "" && head.SigningKey() == s.InterimKey
+}
+
 // checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
 func (m *migration) checkSourceHasAuthority() error {
 	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch

@@ -13,6 +13,7 @@ import (
 // Export writes the repository to a CAR file, after verifying it.
 func (m *Manager) Export(ctx context.Context, path string) (repository backup.Repository, err error) {
 	err = m.useWithBackup(ctx, func(session *client.Client, target backup.Backup) (err error) {
+		target.IncludesStatus = true
 		repository, err = target.DownloadRepository(ctx, session, path)
 		return err
 	})

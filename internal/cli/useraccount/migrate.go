@@ -131,7 +131,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if preferences, err := (backup.Backup{Directory: config.BackupDirectory}).ReadPreferences(); err == nil && preferences.Items == nil && source == nil && request.BackupDirectory != "" {
 		state.Warnings = append(state.Warnings, "the copy has no preferences, so settings, mutes, bookmarks and drafts were not recovered")
 		if len(request.ViewURLs) == 0 && !state.IsDeactivated {
-			state.Warnings = append(state.Warnings, "an export does not show whether the account was deactivated, so it is active now")
+			state.Warnings = append(state.Warnings, "the export records no deactivation, so the account is active now")
 		}
 	}
 	result := MigrationResult{FormerHost: account.Host, MissingBlobs: state.MissingBlobs, RemovedRotationKeys: state.RemovedRotationKeys, Warnings: state.Warnings}

@@ -91,7 +91,8 @@ func (m *Manager) prepareRecoverySource(ctx context.Context, account *credential
 	exported, exportErr := backup.ReadHead(m.locateExport(account))
 	// Without SourceHost, the directory named the destination before the recovery began.
 	isPublished := saved != nil && identityData.Host() == saved.Destination.Host &&
-		(saved.SourceHost != "" || saved.Step != handover.StepCreate || identityData.KeptRev() >= exported.Commit.Rev && exportErr == nil)
+		(saved.SourceHost != "" || saved.Step != handover.StepCreate || identityData.KeptRev() >= exported.Commit.Rev && exportErr == nil) ||
+		saved != nil && saved.HasRevokedSource(identityData)
 	directories := []string{request.BackupDirectory, m.locateMigrationData(account)}
 	var refusals []viewRefusal
 	if len(request.ViewURLs) > 0 {

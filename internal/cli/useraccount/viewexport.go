@@ -37,12 +37,19 @@ func (m *Manager) copyExportFile(ctx context.Context, path string) (directory st
 		return "", err
 	}
 	history, err := m.getDirectory(account).FetchHistory(ctx, head.Commit.DID)
-	if _, seekErr := file.Seek(0, io.SeekStart); err != nil || seekErr != nil {
-		return "", cmp.Or(err, seekErr)
+	repositoryBytes, isDeactivated, statusErr := backup.ReadExportStatus(file)
+	if err := cmp.Or(err, statusErr); err != nil {
+		return "", err
 	}
 	export := m.openWorkingCopy(account, m.locateExport(account))
 	export.Keys = migration.ListSigningKeys(history)
-	return export.Directory, export.StoreExport(head.Commit.DID, file)
+	if err := export.StoreExport(head.Commit.DID, io.NewSectionReader(file, 0, repositoryBytes)); err != nil {
+		return "", err
+	}
+	if stored, err := backup.ReadHead(export.Directory); err != nil || stored.CID != head.CID { // A later export stays, with its status.
+		return export.Directory, err
+	}
+	return export.Directory, export.SetDeactivated(isDeactivated)
 }
 
 // viewRefusal is a view's refusal of an export, and the head that this view has.

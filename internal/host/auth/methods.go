@@ -143,6 +143,15 @@ func (a *Authenticator) Authorize(claims *Claims, accesses ...permission.Access)
 	return nil
 }
 
+// AuthenticateForMove is Authenticate for a request that only a session which may move the account can send.
+func (a *Authenticator) AuthenticateForMove(r *http.Request) (*state.Repo, error) {
+	account, claims, err := a.AuthenticateWithClaims(r)
+	if err != nil {
+		return nil, err
+	}
+	return account, a.Authorize(claims, manageIdentity)
+}
+
 // AuthorizeWrites returns an error unless an authenticated request may make writes. Only OAuth restricts them.
 func (a *Authenticator) AuthorizeWrites(r *http.Request, writes []repo.Write) error {
 	if r.Header[dpop.ProofHeader] == nil {

@@ -56,11 +56,11 @@ func (d downloader) getBlob(w http.ResponseWriter, r *http.Request) error {
 	}
 	var stored metadata
 	var header http.Header
-	err = d.ViewReadableRepo(r, query.Get("did"), func(snapshot pebble.Reader, repo *state.Repo) error {
-		if stored, err = d.findServedBlob(snapshot, repo, blob); err != nil {
+	err = d.viewRequestedRepo(r, func(snapshot pebble.Reader, repo *state.Repo) error {
+		if stored, err = d.findServedBlob(snapshot, repo, blob, selectsUnreferenced(r)); err != nil {
 			return err
 		}
-		if header = buildHeader(blob, stored.mimeType, repo.CheckReadable() == nil); stored.isObject() {
+		if header = buildHeader(blob, stored.mimeType, repo.CheckReadable() == nil && !selectsUnreferenced(r)); stored.isObject() {
 			return nil // Its transfer needs no snapshot.
 		}
 		return d.sendContent(w, r, header, stored.size, &chunkReader{snapshot: snapshot, storage: stored.storage})
@@ -82,12 +82,12 @@ func (d downloader) getBlob(w http.ResponseWriter, r *http.Request) error {
 	return d.convertArchiveError(err)
 }
 
-func (d downloader) findServedBlob(snapshot pebble.Reader, repo *state.Repo, blob cid.CID) (metadata, error) {
+func (d downloader) findServedBlob(snapshot pebble.Reader, repo *state.Repo, blob cid.CID, allowsUnreferenced bool) (metadata, error) {
 	if err := d.CheckItemNotTakendown(repo.DID, blob.String(), errorBlobTakendown); err != nil {
 		return metadata{}, err
 	}
 	stored, _, err := readMetadata(snapshot, repo.DID, blob)
-	if err != nil {
+	if err != nil || allowsUnreferenced {
 		return stored, err
 	}
 	referenced, err := isReferenced(snapshot, repo.Storage, blob)

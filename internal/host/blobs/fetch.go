@@ -66,11 +66,18 @@ func (s service) fetchBlob(ctx context.Context, did ids.DID, storage state.Stora
 	if err != nil {
 		return err
 	}
-	response, err := source.Send(ctx, xrpc.Request{NSID: "com.atproto.sync.getBlob", Params: url.Values{"did": {string(did)}, "cid": {blob.String()}}})
+	params := url.Values{"did": {string(did)}, "cid": {blob.String()}}
+	if !reference.CID.Defined() {
+		params.Set("unreferenced", "true")
+	}
+	response, err := source.Send(ctx, xrpc.Request{NSID: "com.atproto.sync.getBlob", Params: params})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if !reference.CID.Defined() {
+		reference.MimeType = response.Header.Get("Content-Type")
+	}
 	if response.ContentLength > s.MaxBlobBytes {
 		return &http.MaxBytesError{Limit: s.MaxBlobBytes}
 	}

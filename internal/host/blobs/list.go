@@ -17,15 +17,19 @@ type blobReference struct {
 	RecordURI string  `json:"recordUri"`
 }
 
+func parsePageParameters(r *http.Request) (limit int, after cid.CID, err error) {
+	if err := after.UnmarshalText([]byte(r.URL.Query().Get("cursor"))); err != nil {
+		return 0, after, xrpc.InvalidRequest("cursor: %v", err)
+	}
+	limit, err = xrpc.ParseLimit(r.URL.Query(), defaultListLimit, MaxListLimit)
+	return limit, after, err
+}
+
 // readPage returns a page of the referenced blobs that are uploaded, or of those that are not.
 func (s service) readPage(r *http.Request, snapshot pebble.Reader, repo *state.Repo, selectUploaded bool) (page []blobReference, cursor cid.CID, err error) {
-	limit, err := xrpc.ParseLimit(r.URL.Query(), defaultListLimit, MaxListLimit)
+	limit, after, err := parsePageParameters(r)
 	if err != nil {
 		return nil, cursor, err
-	}
-	var after cid.CID
-	if err := after.UnmarshalText([]byte(r.URL.Query().Get("cursor"))); err != nil {
-		return nil, cursor, xrpc.InvalidRequest("cursor: %v", err)
 	}
 	page = []blobReference{}
 	checksArchive := !selectUploaded && s.Store.Group.HasReplacedArchive()
@@ -64,7 +68,10 @@ func (s service) readPage(r *http.Request, snapshot pebble.Reader, repo *state.R
 
 // listBlobs ignores the since parameter, and so returns a superset.
 func (s service) listBlobs(w http.ResponseWriter, r *http.Request) error {
-	return s.ViewReadableRepo(r, r.URL.Query().Get("did"), func(snapshot pebble.Reader, repo *state.Repo) error {
+	return s.viewRequestedRepo(r, func(snapshot pebble.Reader, repo *state.Repo) error {
+		if selectsUnreferenced(r) {
+			return s.listUnreferenced(w, r, snapshot, repo)
+		}
 		page, cursor, err := s.readPage(r, snapshot, repo, true)
 		if err != nil {
 			return err

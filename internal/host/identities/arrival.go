@@ -90,6 +90,9 @@ func (s *Service) submitPLCOperation(_ http.ResponseWriter, r *http.Request, acc
 		}
 		return change.Account.Apply(handover.PreviousHostFinished{})
 	})
+	if err == nil {
+		fetched.FetchUnreferencedBlobs(r.Context())
+	}
 	return convertErrorAfterEffect(err)
 }
 

@@ -30,6 +30,8 @@ const (
 	probeTimeout   = 20 * time.Second
 	listingTimeout = time.Minute
 	fetchTimeout   = 10 * time.Minute
+	// refreshTimeout is how long a previous host that is no longer needed has to read the published move.
+	refreshTimeout = 5 * time.Second
 )
 
 var (
@@ -86,6 +88,23 @@ type FetchResult struct {
 	OmittedRev ids.TID
 	// Source is the head that it has reported.
 	Source hostapi.SignedHead
+	// fenced is set if it has acknowledged a move that was not published yet.
+	fenced *fetcher
+}
+
+// FetchUnreferencedBlobs follows the publication of the move, before which the previous host cannot authenticate this one.
+// No record needs those blobs, so a failure does not stop the move.
+func (r FetchResult) FetchUnreferencedBlobs(ctx context.Context) {
+	if r.fenced == nil {
+		return
+	}
+	f := *r.fenced
+	f.move.Operation = nil
+	probeContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if _, err := f.fenceSource(probeContext); err == nil {
+		blobs.FetchUnreferencedBlobs(ctx, f.Backend, f.did, f.client.XRPC)
+	}
 }
 
 // FetchRemainingCommits brings an incoming account up to the head of its previous host, with the blobs. It fails rather
@@ -137,6 +156,11 @@ func FetchRemainingCommits(ctx context.Context, b *backend.Backend, account *sta
 	if err := blobs.FetchMissingBlobs(ctx, b, account.DID, f.client.XRPC); err != nil {
 		return result, xrpc.NewError(http.StatusBadGateway, "UpstreamFailure",
 			"a blob could not be copied from %s (%v); try again, upload those of listMissingBlobs, or send skipPreviousHost=true", move.Host, err)
+	}
+	if move.Operation == nil {
+		blobs.FetchUnreferencedBlobs(ctx, b, account.DID, f.client.XRPC)
+	} else if isFinal {
+		result.fenced = &f
 	}
 	if result.IsFinal, result.Source = isFinal, reported; latest > account.Rev {
 		result.OmittedRev = latest

@@ -31,10 +31,10 @@ export async function fetchRepository() {
   return readRepository(await (config.directoryUrl && currentHostUrl === hostUrl ? sendToHost(nsid, options) : sendXrpc(currentHostUrl, nsid, options)));
 }
 
-/** Returns undefined if the host lacks the blob, or delivers other content. @param {string} cid */
-export async function fetchBlob(cid) {
+/** Returns undefined if the host lacks the blob, or delivers other content. @param {string} cid @param {'true'} [unreferenced] */
+export async function fetchBlob(cid, unreferenced) {
   try {
-    const blob = await (await sendToHost('com.atproto.sync.getBlob', { parameters: { did: requireSession().did, cid }, timeoutMs: TRANSFER_TIMEOUT_MS })).blob();
+    const blob = await (await sendToHost('com.atproto.sync.getBlob', { parameters: { did: requireSession().did, cid, unreferenced }, timeoutMs: TRANSFER_TIMEOUT_MS })).blob();
     const digest = await computeSha256(new Uint8Array(await blob.arrayBuffer()));
     return formatCid(Uint8Array.of(...BLOB_CID_PREFIX, ...digest)) === cid ? blob : undefined;
   } catch (error) {

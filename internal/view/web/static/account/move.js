@@ -6,7 +6,7 @@ import { describeAuthorizationServer, startAuthorization } from '../api/oauth.js
 import { adoptSession, callHost, currentHost, destinationHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
 import { formatVersionHeader } from '../api/version.js';
 import { callNotifications } from '../api/view.js';
-import { callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
+import { XrpcError, callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
 import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
 import { fetchRotationKeys } from './keys.js';
 import { hasLostWrites } from './lost-writes.js';
@@ -119,6 +119,7 @@ async function copyData(reportProgress, isSuperseded) {
   const { rev } = await callHost('com.atproto.sync.getLatestCommit', { parameters });
   await transferInOrder('com.atproto.repo.importRepo', () => sendToHost('com.atproto.sync.getRepo', { parameters, timeoutMs }).then(readRepository), isSuperseded);
   const missingCount = await copyAttachments(reportProgress, isSuperseded);
+  await copyUnreferencedBlobs(reportProgress);
   const { activated } = await fetchStatus(currentHost); // A host of the previous release ignores freezeStatus.
   const storedRev = getDestination()?.copy?.rev ?? '';
   if (storedRev !== previousRev && storedRev > rev) return; // Another tab has completed a later copy meanwhile.
@@ -141,6 +142,30 @@ async function copyAttachments(reportProgress, isSuperseded) {
     }
   }
   return missingCount;
+}
+
+/** Returns the recent uploads that no record refers to yet. An earlier release lists none. @param {HostClient} host */
+async function listUnreferencedBlobs(host) {
+  const cids = [];
+  const fetchPage = (/** @type {string | undefined} */ cursor) => host.callMethod('com.atproto.sync.listBlobs', { parameters: { did: requireSession().did, unreferenced: 'true', cursor } });
+  for await (const { unreferenced } of iteratePages(fetchPage)) {
+    if (!unreferenced) break;
+    cids.push(...unreferenced);
+  }
+  return cids;
+}
+
+/** No record needs such a blob yet, so one that the new host refuses does not stop the move. @param {ProgressListener} reportProgress */
+async function copyUnreferencedBlobs(reportProgress) {
+  const cids = await listUnreferencedBlobs(currentHost);
+  const copiedCids = new Set(cids.length > 0 ? await listUnreferencedBlobs(destinationHost) : []);
+  for (const cid of cids.filter((candidate) => !copiedCids.has(candidate))) {
+    reportProgress('Copying recent uploads');
+    const input = await fetchBlob(cid, 'true');
+    if (input) await destinationHost.callMethod('com.atproto.repo.uploadBlob', { input, timeoutMs: TRANSFER_TIMEOUT_MS }).catch((error) => {
+      if (!(error instanceof XrpcError && [400, 403, 413].includes(error.status))) throw error;
+    });
+  }
 }
 
 /** An earlier release needs its view for the read state of notifications, so a failure to copy it does not stop the move. */
