@@ -4,7 +4,7 @@ No promise may be weaker than in that release. `docs/promises.md` takes one exce
 
 | Row | Verdict |
 |---|---|
-| A loss in a restore, before a move to a standard host, lets a view meet the lost revision | **Removed.** It widened that exception, and the directory could carry the ranges. It stays a known issue, with its expected failure. |
+| A loss in a restore, before a move to a standard host, lets a view meet the lost revision | **Removed.** It widened that exception, although it can be fixed. |
 | A refused recovery to a standard host makes views report a deletion | **Removed.** It [had a fix](../bugs/recovery-names-a-host-without-the-account.md). |
 | A web cache keeps a former host writing | **Narrowed** by [a fix](../bugs/cached-document-fences-account.md). |
 | After another tool's move to a standard host, a kept revision gets `NotYet` | Stays. P4 allows that refusal, and the alternative meets lost revisions. |
