@@ -3,6 +3,7 @@
 package reading
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/verify"
+	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
 const (
@@ -172,6 +174,9 @@ func (s *Sender) readPage(next schedule.Arrival, request *Read, deep *verify.Req
 	rev, err := s.checkEnvelope(exchange, request)
 	if err == nil && deep != nil && exchange.OK() {
 		recorder.Add("responses_checked_deeply", 1)
+		if deep.MayOmit = mayOmitRecords(s.shared.Workload, exchange); deep.MayOmit {
+			recorder.Add("responses_checked_with_omissions", 1)
+		}
 		if err = s.checker.CheckResponse(deep, rev, exchange.Body()); request.Endpoint.isSelection {
 			recorder.Add("items_checked."+request.Endpoint.Name, float64(deep.ItemCount))
 		}
@@ -184,6 +189,12 @@ func (s *Sender) readPage(next schedule.Arrival, request *Read, deep *verify.Req
 	}
 	request.cursor = string(transport.FindString(exchange.Body(), "cursor"))
 	return request.cursor != ""
+}
+
+// mayOmitRecords honors Mumble-Incomplete only in a workload with faults, or with notes about injected ones.
+// In any other, a view has no reason to lack a record.
+func mayOmitRecords(w *workload.Workload, exchange *transport.Exchange) bool {
+	return bytes.Contains(exchange.Header("Mumble-Incomplete"), []byte("records")) && (len(w.Faults) > 0 || w.RandomFaults != nil || len(w.Notes) > 0)
 }
 
 // measureCompleteness counts a marked response as a failure. An unmarked one must show the accounts that move or have lost their host.

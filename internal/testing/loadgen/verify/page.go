@@ -136,7 +136,7 @@ func (c *Checker) checkPage(request *Request, page *page, shown revisions) error
 }
 
 func (c *Checker) isStable(request *Request, id population.ID) bool {
-	return !c.model.IsVolatile(id) || request.MustShow != nil && request.MustShow(id)
+	return !request.MayOmit && (!c.model.IsVolatile(id) || request.MustShow != nil && request.MustShow(id))
 }
 
 // checkPaging checks the page size, and that no item repeats. An account may rightly reappear on a later page once

@@ -56,6 +56,8 @@ type Request struct {
 
 	// MustShow, if set, selects the volatile accounts whose loaded records the current page cannot omit.
 	MustShow func(population.ID) bool
+	// MayOmit says that the current page is marked as lacking records, so no absence from it is wrong.
+	MayOmit bool
 
 	ItemCount int // CheckResponse sets it to the length of the page, or to the unread count.
 
@@ -77,7 +79,7 @@ func (c *Checker) CheckResponse(request *Request, subjectRev ids.TID, body []byt
 	if subjectRev != 0 {
 		shown[request.Subject] = subjectRev
 	}
-	if err := c.checkValue(document, shown); err != nil {
+	if err := c.checkValue(document, shown, request.MayOmit); err != nil {
 		return err
 	}
 	var page page
@@ -88,22 +90,22 @@ func (c *Checker) CheckResponse(request *Request, subjectRev ids.TID, body []byt
 }
 
 // checkValue checks every profile and post at any depth: authors, parents, quoted posts and reposters too.
-func (c *Checker) checkValue(value any, shown revisions) error {
+func (c *Checker) checkValue(value any, shown revisions, mayOmit bool) error {
 	switch value := value.(type) {
 	case []any:
 		for _, item := range value {
-			if err := c.checkValue(item, shown); err != nil {
+			if err := c.checkValue(item, shown, mayOmit); err != nil {
 				return err
 			}
 		}
 	case map[string]any:
 		for _, field := range value {
-			if err := c.checkValue(field, shown); err != nil {
+			if err := c.checkValue(field, shown, mayOmit); err != nil {
 				return err
 			}
 		}
 		if value["handle"] != nil {
-			return c.checkProfile(value, shown)
+			return c.checkProfile(value, shown, mayOmit)
 		}
 		if value["author"] != nil && value["cid"] != nil {
 			return c.checkRecord(value, shown)
@@ -134,13 +136,13 @@ func (c *Checker) checkRevision(id population.ID, object map[string]any, shown r
 	return rev, nil
 }
 
-func (c *Checker) checkProfile(profile map[string]any, shown revisions) error {
+func (c *Checker) checkProfile(profile map[string]any, shown revisions, mayOmit bool) error {
 	id, known := c.model.FindDID(getString(profile, "did"))
 	if !known {
 		return fmt.Errorf("profile of %q, which is not in the population", getString(profile, "did"))
 	}
-	if c.model.IsVolatile(id) && profile["repoRev"] == nil {
-		return nil // The placeholder of an inactive or withheld account.
+	if (mayOmit || c.model.IsVolatile(id)) && profile["repoRev"] == nil {
+		return nil // The placeholder of an inactive, withheld or unknown account.
 	}
 	rev, err := c.checkRevision(id, profile, shown)
 	if err != nil {

@@ -77,6 +77,10 @@ func TestCheckResponseFindsPlantedErrors(t *testing.T) {
 		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error = %v, expected %q", err, test.expected)
 		}
+		err = NewChecker(model).CheckResponse(&Request{NSID: "app.bsky.feed.getAuthorFeed", Subject: author, Limit: 10, Public: true, MayOmit: true}, shownRev, body)
+		if isAllowed := test.expected == "" || test.expected == "is missing"; (err == nil) != isAllowed {
+			t.Errorf("error = %v for a response that is marked as incomplete and has the defect %q", err, test.expected)
+		}
 	}
 }
 

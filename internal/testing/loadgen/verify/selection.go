@@ -66,7 +66,7 @@ func (c *Checker) checkPostSearch(request *Request, page *page) error {
 	}
 	subject, key := request.Subject, request.Post
 	isPassed := page.Cursor == "" || len(page.Posts) > 0 && getCreationTime(page.Posts[len(page.Posts)-1].URI).Before(key.Time())
-	isExpected := request.Public && key.IsBulk() && !c.model.IsVolatile(subject) && containsWord(c.model.PostText(subject, key), request.Term)
+	isExpected := request.Public && !request.MayOmit && key.IsBulk() && !c.model.IsVolatile(subject) && containsWord(c.model.PostText(subject, key), request.Term)
 	if uri := c.model.URI(subject, key); isPassed && isExpected && !request.seen[uri] {
 		return fmt.Errorf("%s is missing from the posts with the word %q", uri, request.Term)
 	}
@@ -82,7 +82,7 @@ func (c *Checker) checkActorSearch(request *Request, page *page, isFirstPage boo
 	}
 	hasOtherMatch := slices.ContainsFunc(page.Actors, func(actor actorView) bool { return !containsWord(actor.DisplayName, request.Term) })
 	isPassed := len(page.Actors) == 0 || hasOtherMatch
-	if did := c.model.DID(request.Subject); isFirstPage && isPassed && request.Public && !c.model.IsVolatile(request.Subject) && !request.seen[did] {
+	if did := c.model.DID(request.Subject); isFirstPage && isPassed && request.Public && !request.MayOmit && !c.model.IsVolatile(request.Subject) && !request.seen[did] {
 		return fmt.Errorf("%s is missing from the accounts named %q", did, request.Term)
 	}
 	return nil
