@@ -58,13 +58,14 @@ func (router *Router) Procedure(nsid string, handler HandlerFunc) {
 }
 
 // FrequentProcedure is Procedure for a handler that the server may call outside net/http, which costs less. Its
-// response is then buffered whole, and the request's context does not end when the client disconnects.
+// response is then buffered whole, and the request's context does not end when the client disconnects. It must not
+// use the request after it returns.
 func (router *Router) FrequentProcedure(nsid string, handler HandlerFunc) {
 	router.Procedure(nsid, handler)
 	router.frequentPaths = append(router.frequentPaths, PathPrefix+nsid)
 }
 
-// FrequentQuery is FrequentProcedure for a query. Its handler must not use the request after it returns.
+// FrequentQuery is FrequentProcedure for a query.
 func (router *Router) FrequentQuery(nsid string, handler HandlerFunc) {
 	router.Query(nsid, handler)
 	router.frequentPaths = append(router.frequentPaths, PathPrefix+nsid)

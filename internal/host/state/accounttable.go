@@ -20,6 +20,7 @@ type accountTable struct {
 	// supersedingPeer is the row at supersededKey. It needs no lock.
 	supersedingPeer atomic.Pointer[string]
 	requests        atomic.Pointer[requestFilter]
+	decoded         decodedCache // It needs no lock.
 }
 
 // didHash is long enough that nobody can find a DID with the hash of another's.
@@ -47,10 +48,16 @@ func (e encodedRepo) decode() *Repo {
 }
 
 func (m *accountTable) findRepo(did ids.DID) encodedRepo {
+	_, rows := m.locateRepo(did)
+	return rows
+}
+
+// locateRepo returns zero values for an unknown account.
+func (m *accountTable) locateRepo(did ids.DID) (index int32, _ encodedRepo) {
 	if index, found := m.indexes[hashDID(did)]; found {
-		return m.repos[index]
+		return index, m.repos[index]
 	}
-	return encodedRepo{}
+	return 0, encodedRepo{}
 }
 
 // repoUpdate replaces the rows of an account, and moves its latest event to changeSeq.

@@ -72,9 +72,9 @@ func TuneStore(options *pebble.Options) {
 // GetRepo returns the state of an account, or nil if the host has never had it.
 func (s *Store) GetRepo(did ids.DID) *Repo {
 	s.machine.mutex.RLock()
-	rows := s.machine.findRepo(did)
+	index, rows := s.machine.locateRepo(did)
 	s.machine.mutex.RUnlock()
-	return rows.decode()
+	return s.machine.decoded.getRepo(index, rows)
 }
 
 // CountRepos returns the number of accounts, deleted ones included.

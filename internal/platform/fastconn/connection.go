@@ -55,8 +55,8 @@ func (c *connection) serve(ctx context.Context) {
 		}
 	}()
 	for isParsed := true; isParsed; isParsed = c.parseRequest() {
-		c.exchange.serve(ctx, c)
-		if c.mustClose.Load() || !c.receiveBytes(ctx) {
+		c.exchange.serve(c)
+		if c.mustClose.Load() || !c.receiveBytes() {
 			return
 		}
 	}
@@ -65,9 +65,9 @@ func (c *connection) serve(ctx context.Context) {
 }
 
 // receiveBytes returns false if the connection ends before any byte of a request that is left to the caller.
-func (c *connection) receiveBytes(ctx context.Context) bool {
+func (c *connection) receiveBytes() bool {
 	for c.raw != nil && len(c.unread) == 0 {
-		if !c.serveSingleRequests(ctx) {
+		if !c.serveSingleRequests() {
 			return false
 		}
 	}

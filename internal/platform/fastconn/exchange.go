@@ -19,6 +19,9 @@ const (
 	// adoptionRequestCount is the number of consecutive small requests at which a connection is adopted.
 	// It keeps a connection with mixed requests from paying for two transfers per request.
 	adoptionRequestCount = 8
+	// firstAdoptionPostCount replaces it for a connection that has carried nothing but small POST requests. Clients open thousands
+	// of those when a host is slow, which is when it can least afford net/http.
+	firstAdoptionPostCount = 2
 	// maxAdoptionBodyBytes is the size of the largest body that counts as small.
 	maxAdoptionBodyBytes = maxHeadBytes / 2
 )
@@ -26,8 +29,15 @@ const (
 type requestCounterKey struct{}
 
 // AddRequestCounter is the http.Server.ConnContext that AdoptConnections requires.
-func AddRequestCounter(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, requestCounterKey{}, new(int))
+func AddRequestCounter(ctx context.Context, conn net.Conn) context.Context {
+	_, wasAdopted := conn.(*returnedSocket)
+	return context.WithValue(ctx, requestCounterKey{}, &requestCounter{hasOnlyPosts: !wasAdopted})
+}
+
+// requestCounter describes the requests of one connection.
+type requestCounter struct {
+	smallCount   int // Consecutive ones.
+	hasOnlyPosts bool
 }
 
 // AdoptConnections returns a handler that passes every request to handler, and adopts the connections that carry a run of
@@ -39,7 +49,7 @@ func (s *Server) AdoptConnections(handler http.Handler, paths []string) http.Han
 	}
 	pathSet := newPathSet(paths)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if countRequest(r, pathSet) < adoptionRequestCount {
+		if !countRequest(r, pathSet) {
 			handler.ServeHTTP(w, r)
 			return
 		}
@@ -69,16 +79,15 @@ func newPathSet(paths []string) map[string]bool {
 	return set
 }
 
-// countRequest returns the number of consecutive small requests on the connection, up to and including r.
-func countRequest(r *http.Request, paths map[string]bool) int {
-	count := r.Context().Value(requestCounterKey{}).(*int)
-	isSmall := isSmallRequest(r.Method == http.MethodGet, r.Method == http.MethodPost, r.ContentLength, maxAdoptionBodyBytes)
-	if isSmall && r.Header["Expect"] == nil && paths[r.URL.Path] {
-		*count++
-	} else {
-		*count = 0
+// countRequest reports whether the connection of r should be adopted now.
+func countRequest(r *http.Request, paths map[string]bool) (isAdoptionDue bool) {
+	counter, isPost := r.Context().Value(requestCounterKey{}).(*requestCounter), r.Method == http.MethodPost
+	if !isSmallRequest(r.Method == http.MethodGet, isPost, r.ContentLength, maxAdoptionBodyBytes) || r.Header["Expect"] != nil || !paths[r.URL.Path] {
+		*counter = requestCounter{}
+		return false
 	}
-	return *count
+	counter.smallCount, counter.hasOnlyPosts = counter.smallCount+1, counter.hasOnlyPosts && isPost
+	return counter.smallCount >= adoptionRequestCount || counter.hasOnlyPosts && counter.smallCount >= firstAdoptionPostCount
 }
 
 func isSmallRequest(isGet, isPost bool, bodyLength, maxBodyLength int64) bool {
@@ -121,15 +130,11 @@ func newExchange(handler http.Handler, paths map[string]bool, first *http.Reques
 	return &exchange{paths: paths, handler: handler, request: first}
 }
 
-func (x *exchange) serve(ctx context.Context, c *connection) {
+func (x *exchange) serve(c *connection) {
 	x.connection, x.isSent, x.status, x.sendTimeout = c, false, 0, 0
 	x.acquireScratch()
 	clear(x.responseHeader)
-	request := x.request
-	if request.Method == http.MethodPost {
-		request = request.Clone(ctx) // The handler may change or retain this copy.
-	}
-	x.handler.ServeHTTP(x, request)
+	x.handler.ServeHTTP(x, x.request)
 	if !x.isSent {
 		x.sendResponse(x.responseBody.Bytes())
 	}

@@ -200,3 +200,24 @@ func FuzzParseRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyANewConnectionIsAdoptedEarly(t *testing.T) {
+	server := NewServer(testConfig)
+	c := &postClient{T: t, socket: dialHandler(t, server.AdoptConnections(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if _, isAdopted := w.(*exchange); isAdopted {
+			w.Header().Set("Adopted", "true")
+		}
+		w.WriteHeader(http.StatusCreated)
+	}), postPaths))}
+	c.responses = bufio.NewReader(c.socket)
+	for _, expectedCount := range []int{firstAdoptionPostCount, adoptionRequestCount} {
+		count := 1
+		for count <= adoptionRequestCount && !isAdopted(c.exchange(formatPost("small"), "")) {
+			count++
+		}
+		if count != expectedCount {
+			t.Errorf("the connection was adopted at request %d, expected %d", count, expectedCount)
+		}
+		c.exchange("GET /other HTTP/1.1\r\nHost: node.test\r\n\r\n", "")
+	}
+}

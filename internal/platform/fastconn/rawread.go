@@ -1,7 +1,6 @@
 package fastconn
 
 import (
-	"context"
 	"net"
 	"syscall"
 )
@@ -28,7 +27,7 @@ func openRawSocket(socket net.Conn) syscall.RawConn {
 // A read that returns less than its buffer has emptied the socket, so this then waits for the poller. net.Conn.Read would
 // first make a system call that fails. An end of file that arrives together with a request is found at the idle timeout,
 // or at the reset that the response causes.
-func (c *connection) serveSingleRequests(ctx context.Context) (isOpen bool) {
+func (c *connection) serveSingleRequests() (isOpen bool) {
 	err := c.raw.Read(func(descriptor uintptr) (isDone bool) {
 		byteCount, err := syscall.Read(int(descriptor), c.unread[:maxHeadBytes])
 		if isOpen = byteCount > 0 || err == syscall.EINTR; byteCount <= 0 {
@@ -38,7 +37,7 @@ func (c *connection) serveSingleRequests(ctx context.Context) (isOpen bool) {
 		if c.unread = c.unread[:byteCount]; !c.parseRequest() {
 			return true
 		}
-		c.exchange.serve(ctx, c)
+		c.exchange.serve(c)
 		isOpen = !c.mustClose.Load()
 		return !isOpen || len(c.unread) > 0 || byteCount == maxHeadBytes
 	})
