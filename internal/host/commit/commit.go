@@ -56,7 +56,8 @@ type Committer struct {
 	scheduler        *scheduler.Scheduler
 	admissionTimeout sharedTimeout
 	shedder          shedder
-	buffers          sync.Pool // Of *commitBuffers.
+	bulkRequests     *daemon.BulkRequests // Counts the single deletes.
+	buffers          sync.Pool            // Of *commitBuffers.
 	commitCount      prometheus.Counter
 	deletesPerCommit prometheus.Summary
 }
@@ -71,12 +72,13 @@ type commitBuffers struct {
 // New returns a Committer that caches up to cacheBytes of MST nodes.
 func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		Clock:      NewClock(node.Now),
-		store:      store,
-		instanceID: rand.Int64(),
-		cache:      pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		scheduler:  node.Scheduler,
-		buffers:    sync.Pool{New: func() any { return new(commitBuffers) }},
+		Clock:        NewClock(node.Now),
+		store:        store,
+		instanceID:   rand.Int64(),
+		cache:        pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		scheduler:    node.Scheduler,
+		bulkRequests: node.GetBulkRequests(),
+		buffers:      sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
@@ -122,6 +124,8 @@ type Result struct {
 	IsUnchanged bool
 	// ExecutedKeys replace those of Request.GeneratedKeys, if an earlier attempt has executed the request.
 	ExecutedKeys []ids.TID
+	// IsPurge marks a single delete of an account that sends many. It is also set beside an error.
+	IsPurge bool
 
 	ops []repo.Op // Of the new commit, in path order.
 }
@@ -143,16 +147,21 @@ func (c *Committer) Commit(ctx context.Context, did ids.DID, request Request) (r
 	}()
 	switch request.digest = request.computeDigest(did); {
 	case request.isShareableAs(repo.ActionDelete):
-		result, err = c.commitDelete(ctx, p, request)
+		return c.commitDelete(ctx, p, request)
 	case request.isMergeableCreate() && c.shedder.hasExcess():
 		result, err = c.commitCreate(ctx, p, request)
 	default:
 		result, err = c.commitAlone(ctx, p, request)
 	}
-	if err == nil && c.WaitsForArchive {
-		err = c.store.Group.WaitUntilArchived(ctx)
+	return result, c.waitForArchive(ctx, err)
+}
+
+// waitForArchive returns commitErr, unless that is nil.
+func (c *Committer) waitForArchive(ctx context.Context, commitErr error) error {
+	if commitErr != nil || !c.WaitsForArchive {
+		return commitErr
 	}
-	return result, err
+	return c.store.Group.WaitUntilArchived(ctx)
 }
 
 func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Request) (Result, error) {
@@ -188,6 +197,11 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	} else {
 		return scheduler.Ticket{}, errOverloaded
 	}
+	return c.waitForTurn(ctx, p, key)
+}
+
+// waitForTurn is admit for a write that the shedder has passed, or does not count.
+func (c *Committer) waitForTurn(ctx context.Context, p *pipeline, key scheduler.Key) (scheduler.Ticket, error) {
 	if ticket, isAdmitted := c.tryAdmit(ctx, p, key); isAdmitted {
 		return ticket, nil
 	}

@@ -2,13 +2,16 @@ package commit
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/linger"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -22,48 +25,78 @@ const (
 	// maxLiveDeletes is the length above which a batch is bulk work. Each of its requests has cost as much as a write
 	// before any turn, so the turn is the only point at which a purge can be slowed for the sake of other accounts.
 	maxLiveDeletes = 2
+	// minPurgeDeletes is the number of requests in progress from which an account is purging, even if its batches do not linger.
+	minPurgeDeletes = 16
+	// purgeTenant has the batches that cannot wait as bulk work. Together they get as many turns as all other writes.
+	purgeTenant = "purges"
 )
+
+// ErrTooManyDeletes refuses a delete of a purging account. Its status is not 503, which clients repeat at once on another member.
+var ErrTooManyDeletes error = &xrpc.Error{
+	Status: http.StatusTooManyRequests, Name: "RateLimitExceeded", RetryAfter: time.Second,
+	Message: "single deletes hold their share of the host's connections, and the request had no effect; send fewer at a time, or use applyWrites",
+}
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
 type deleteBatch struct {
 	writes []repo.Write
 	parts  []Request     // Of each write.
 	full   chan struct{} // Closed at firehose.MaxOps writes.
+	// previous is the committed of the account's batch before, or nil.
+	previous <-chan struct{}
+	lingers  bool
 
-	done   chan struct{} // Closed once result and err are set.
-	result Result
-	err    error
+	committed chan struct{} // Closed before the wait for the archive.
+	done      chan struct{} // Closed once result and err are set.
+	result    Result
+	err       error
 }
 
 // deleteQueue collects one account's deletes. The zero value is ready, and it is safe for concurrent use.
 type deleteQueue struct {
+	requestCount atomic.Int32 // In progress.
+
 	mutex  sync.Mutex
 	open   *deleteBatch
-	latest <-chan struct{} // The done of the latest batch.
-	linger linger.Policy
+	latest <-chan struct{} // The committed of the latest batch.
+	// closedLength is that of the batch that was closed last, which predicts the next one's.
+	closedLength int
+	linger       linger.Policy
 }
 
-// add returns the batch of request and its index there. For index 0, wait returns when the batch should be committed.
-func (q *deleteQueue) add(request Request, now time.Time) (batch *deleteBatch, index int, wait func()) {
+// observeRequest reports whether a batch that starts with this request should linger.
+func (q *deleteQueue) observeRequest(now time.Time) (shouldLinger bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	shouldLinger := q.linger.ObserveRequest(now, lingerDuration)
+	return q.linger.ObserveRequest(now, lingerDuration)
+}
+
+// add returns the batch of request and its index there.
+func (q *deleteQueue) add(request Request, shouldLinger bool) (batch *deleteBatch, index int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if batch = q.open; batch == nil {
-		batch = &deleteBatch{full: make(chan struct{}), done: make(chan struct{})}
-		previous := q.latest
-		q.open, q.latest, wait = batch, batch.done, func() { batch.waitForWrites(previous, shouldLinger) }
+		capacity := min(q.closedLength+q.closedLength/4+1, firehose.MaxOps)
+		batch = &deleteBatch{
+			writes: make([]repo.Write, 0, capacity), parts: make([]Request, 0, capacity),
+			previous: q.latest, lingers: shouldLinger,
+			full: make(chan struct{}), committed: make(chan struct{}), done: make(chan struct{}),
+		}
+		q.open, q.latest = batch, batch.committed
 	}
 	batch.parts = append(batch.parts, request)
 	if batch.writes = append(batch.writes, request.Writes[0]); len(batch.writes) == firehose.MaxOps {
 		q.open = nil
 		close(batch.full)
 	}
-	return batch, len(batch.writes) - 1, wait
+	return batch, len(batch.writes) - 1
 }
 
-func (b *deleteBatch) waitForWrites(previous <-chan struct{}, shouldLinger bool) {
+// waitForWrites returns when the batch should be committed.
+func (b *deleteBatch) waitForWrites() {
 	var timeout <-chan time.Time
-	if shouldLinger {
+	previous := b.previous
+	if b.lingers {
 		previous, timeout = nil, time.After(lingerDuration)
 	} else if previous == nil {
 		return
@@ -83,12 +116,14 @@ func (q *deleteQueue) countWrites(batch *deleteBatch) int {
 
 // admitDeletes waits for the turn of batch, which stays open meanwhile.
 func (c *Committer) admitDeletes(ctx context.Context, p *pipeline, batch *deleteBatch) (scheduler.Ticket, error) {
-	writeCount := 1
-	if p.deletes.countWrites(batch) > maxLiveDeletes {
-		writeCount = maxLiveWrites + 1
+	if !batch.lingers && p.deletes.countWrites(batch) <= maxLiveDeletes {
+		return c.admit(ctx, p, 1)
 	}
-	// The other requests of the batch must not depend on the first one's client.
-	return c.admit(context.WithoutCancel(ctx), p, writeCount)
+	key := scheduler.Key{Class: scheduler.Bulk, Account: string(p.did)}
+	if c.bulkRequests.IsNearLimit() {
+		key.Class, key.Tenant = scheduler.Live, purgeTenant
+	}
+	return c.waitForTurn(ctx, p, key)
 }
 
 // closeBatch returns the merged request of batch.
@@ -98,28 +133,50 @@ func (q *deleteQueue) closeBatch(batch *deleteBatch) Request {
 	if q.open == batch {
 		q.open = nil
 	}
+	q.closedLength = len(batch.writes)
 	return Request{Writes: batch.writes, parts: batch.parts}
 }
 
-// commitDelete is Commit for a mergeable request.
+// commitDelete is Commit for a mergeable request, including the wait for the archive.
 func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Request) (Result, error) {
-	batch, index, wait := p.deletes.add(request, time.Now())
+	shouldLinger := p.deletes.observeRequest(time.Now())
+	isPurge := p.deletes.requestCount.Add(1) >= minPurgeDeletes || shouldLinger
+	defer p.deletes.requestCount.Add(-1)
+	if !c.bulkRequests.TryBegin(isPurge) {
+		return Result{IsPurge: true}, ErrTooManyDeletes
+	}
+	defer c.bulkRequests.End()
+	result, err := c.commitInBatch(ctx, p, request, shouldLinger)
+	result.IsPurge = isPurge
+	return result, err
+}
+
+func (c *Committer) commitInBatch(ctx context.Context, p *pipeline, request Request, shouldLinger bool) (Result, error) {
+	batch, index := p.deletes.add(request, shouldLinger)
 	if index == 0 {
-		wait()
-		ticket, err := c.admitDeletes(ctx, p, batch)
-		merged := p.deletes.closeBatch(batch)
-		if batch.err = err; err == nil {
-			batch.result, batch.err = c.execute(p, merged, &ticket)
-			c.deletesPerCommit.Observe(float64(len(merged.Writes)))
-		}
-		close(batch.done)
+		batch.waitForWrites()
+		c.commitDeleteBatch(context.WithoutCancel(ctx), p, batch) // The other requests must not depend on this one's client.
 	}
 	<-batch.done
 	if len(batch.writes) > 1 && isRejectionOfAPart(batch.err) || batch.err == errExecuted {
-		return c.commitAlone(ctx, p, request)
+		result, err := c.commitAlone(ctx, p, request)
+		return result, c.waitForArchive(ctx, err)
 	}
 	result, path := batch.result, request.Writes[0].Path
 	_, isDeleted := slices.BinarySearchFunc(result.ops, path, func(op repo.Op, path string) int { return strings.Compare(op.Path, path) })
 	result.IsUnchanged = !isDeleted || slices.ContainsFunc(batch.writes[:index], func(earlier repo.Write) bool { return earlier.Path == path })
 	return result, batch.err
+}
+
+// commitDeleteBatch waits for the archive on behalf of all requests of batch, which spares each a timer and a wake-up.
+func (c *Committer) commitDeleteBatch(ctx context.Context, p *pipeline, batch *deleteBatch) {
+	ticket, err := c.admitDeletes(ctx, p, batch)
+	merged := p.deletes.closeBatch(batch)
+	if err == nil {
+		batch.result, err = c.execute(p, merged, &ticket)
+		c.deletesPerCommit.Observe(float64(len(merged.Writes)))
+	}
+	close(batch.committed)
+	batch.err = c.waitForArchive(ctx, err)
+	close(batch.done)
 }

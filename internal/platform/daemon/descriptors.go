@@ -24,17 +24,22 @@ type socketLimits struct {
 	// clients counts accepted connections, and those that ReserveConnection has reserved: at most three quarters.
 	clients chan struct{}
 	all     chan struct{} // Accepted and dialed connections.
+	bulk    *BulkRequests
 }
 
 func newSocketLimits(maxClientCount int) socketLimits {
-	return socketLimits{clients: make(chan struct{}, maxClientCount), all: make(chan struct{}, maxClientCount+maxClientCount/6)}
+	return socketLimits{
+		clients: make(chan struct{}, maxClientCount), all: make(chan struct{}, maxClientCount+maxClientCount/6),
+		bulk: &BulkRequests{Limit: maxClientCount * 3 / 4},
+	}
 }
 
 // computeSocketLimits lets the accepted connections take bufferBytes. That is in addition to Node.Memory, so that neither
 // can exclude the other.
 func computeSocketLimits(fileLimit uint64, bufferBytes int64) socketLimits {
-	limits := newSocketLimits(int(min(fileLimit, 1<<30)) / 4 * 3)
-	limits.clients = make(chan struct{}, min(int64(cap(limits.clients)), max(bufferBytes/connectionBytes, minClientCount)))
+	byFiles := newSocketLimits(int(min(fileLimit, 1<<30)) / 4 * 3)
+	limits := newSocketLimits(int(min(int64(cap(byFiles.clients)), max(bufferBytes/connectionBytes, minClientCount))))
+	limits.all = byFiles.all
 	return limits
 }
 
