@@ -56,8 +56,7 @@ type Committer struct {
 	scheduler        *scheduler.Scheduler
 	admissionTimeout sharedTimeout
 	shedder          shedder
-	bulkRequests     *daemon.BulkRequests // Counts the single deletes.
-	buffers          sync.Pool            // Of *commitBuffers.
+	buffers          sync.Pool // Of *commitBuffers.
 	commitCount      prometheus.Counter
 	deletesPerCommit prometheus.Summary
 }
@@ -72,13 +71,12 @@ type commitBuffers struct {
 // New returns a Committer that caches up to cacheBytes of MST nodes.
 func New(node *daemon.Node, store *state.Store, cacheBytes int64) *Committer {
 	return &Committer{
-		Clock:        NewClock(node.Now),
-		store:        store,
-		instanceID:   rand.Int64(),
-		cache:        pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
-		scheduler:    node.Scheduler,
-		bulkRequests: node.GetBulkRequests(),
-		buffers:      sync.Pool{New: func() any { return new(commitBuffers) }},
+		Clock:      NewClock(node.Now),
+		store:      store,
+		instanceID: rand.Int64(),
+		cache:      pipelineCache{maxIdleBytes: cacheBytes, pipelines: make(map[ids.DID]*pipeline)},
+		scheduler:  node.Scheduler,
+		buffers:    sync.Pool{New: func() any { return new(commitBuffers) }},
 		commitCount: promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "host_commits_total", Help: "Commits with record writes that this member has acknowledged.",
 		}),
@@ -124,8 +122,6 @@ type Result struct {
 	IsUnchanged bool
 	// ExecutedKeys replace those of Request.GeneratedKeys, if an earlier attempt has executed the request.
 	ExecutedKeys []ids.TID
-	// IsPurge marks a single delete of an account that sends many. It is also set beside an error.
-	IsPurge bool
 
 	ops []repo.Op // Of the new commit, in path order.
 }
@@ -197,11 +193,6 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	} else {
 		return scheduler.Ticket{}, errOverloaded
 	}
-	return c.waitForTurn(ctx, p, key)
-}
-
-// waitForTurn is admit for a write that the shedder has passed, or does not count.
-func (c *Committer) waitForTurn(ctx context.Context, p *pipeline, key scheduler.Key) (scheduler.Ticket, error) {
 	if ticket, isAdmitted := c.tryAdmit(ctx, p, key); isAdmitted {
 		return ticket, nil
 	}

@@ -2,16 +2,13 @@ package commit
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/repo"
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/linger"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -25,17 +22,7 @@ const (
 	// maxLiveDeletes is the length above which a batch is bulk work. Each of its requests has cost as much as a write
 	// before any turn, so the turn is the only point at which a purge can be slowed for the sake of other accounts.
 	maxLiveDeletes = 2
-	// minPurgeDeletes is the number of requests in progress from which an account is purging, even if its batches do not linger.
-	minPurgeDeletes = 16
-	// purgeTenant has the batches that cannot wait as bulk work. Together they get as many turns as all other writes.
-	purgeTenant = "purges"
 )
-
-// ErrTooManyDeletes refuses a delete of a purging account. Its status is not 503, which clients repeat at once on another member.
-var ErrTooManyDeletes error = &xrpc.Error{
-	Status: http.StatusTooManyRequests, Name: "RateLimitExceeded", RetryAfter: time.Second,
-	Message: "single deletes hold their share of the host's connections, and the request had no effect; send fewer at a time, or use applyWrites",
-}
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
 type deleteBatch struct {
@@ -54,8 +41,6 @@ type deleteBatch struct {
 
 // deleteQueue collects one account's deletes. The zero value is ready, and it is safe for concurrent use.
 type deleteQueue struct {
-	requestCount atomic.Int32 // In progress.
-
 	mutex  sync.Mutex
 	open   *deleteBatch
 	latest <-chan struct{} // The committed of the latest batch.
@@ -64,17 +49,11 @@ type deleteQueue struct {
 	linger       linger.Policy
 }
 
-// observeRequest reports whether a batch that starts with this request should linger.
-func (q *deleteQueue) observeRequest(now time.Time) (shouldLinger bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.linger.ObserveRequest(now, lingerDuration)
-}
-
 // add returns the batch of request and its index there.
-func (q *deleteQueue) add(request Request, shouldLinger bool) (batch *deleteBatch, index int) {
+func (q *deleteQueue) add(request Request, now time.Time) (batch *deleteBatch, index int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	shouldLinger := q.linger.ObserveRequest(now, lingerDuration)
 	if batch = q.open; batch == nil {
 		capacity := min(q.closedLength+q.closedLength/4+1, firehose.MaxOps)
 		batch = &deleteBatch{
@@ -116,14 +95,11 @@ func (q *deleteQueue) countWrites(batch *deleteBatch) int {
 
 // admitDeletes waits for the turn of batch, which stays open meanwhile.
 func (c *Committer) admitDeletes(ctx context.Context, p *pipeline, batch *deleteBatch) (scheduler.Ticket, error) {
-	if !batch.lingers && p.deletes.countWrites(batch) <= maxLiveDeletes {
-		return c.admit(ctx, p, 1)
+	writeCount := 1
+	if batch.lingers || p.deletes.countWrites(batch) > maxLiveDeletes {
+		writeCount = maxLiveWrites + 1
 	}
-	key := scheduler.Key{Class: scheduler.Bulk, Account: string(p.did)}
-	if c.bulkRequests.IsNearLimit() {
-		key.Class, key.Tenant = scheduler.Live, purgeTenant
-	}
-	return c.waitForTurn(ctx, p, key)
+	return c.admit(ctx, p, writeCount)
 }
 
 // closeBatch returns the merged request of batch.
@@ -139,20 +115,7 @@ func (q *deleteQueue) closeBatch(batch *deleteBatch) Request {
 
 // commitDelete is Commit for a mergeable request, including the wait for the archive.
 func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Request) (Result, error) {
-	shouldLinger := p.deletes.observeRequest(time.Now())
-	isPurge := p.deletes.requestCount.Add(1) >= minPurgeDeletes || shouldLinger
-	defer p.deletes.requestCount.Add(-1)
-	if !c.bulkRequests.TryBegin(isPurge) {
-		return Result{IsPurge: true}, ErrTooManyDeletes
-	}
-	defer c.bulkRequests.End()
-	result, err := c.commitInBatch(ctx, p, request, shouldLinger)
-	result.IsPurge = isPurge
-	return result, err
-}
-
-func (c *Committer) commitInBatch(ctx context.Context, p *pipeline, request Request, shouldLinger bool) (Result, error) {
-	batch, index := p.deletes.add(request, shouldLinger)
+	batch, index := p.deletes.add(request, time.Now())
 	if index == 0 {
 		batch.waitForWrites()
 		c.commitDeleteBatch(context.WithoutCancel(ctx), p, batch) // The other requests must not depend on this one's client.

@@ -33,6 +33,8 @@ const (
 	maxDescribedCollections = 10_000
 )
 
+const deleteRecordNSID = "com.atproto.repo.deleteRecord"
+
 type service struct {
 	*backend.Backend
 	budgets admission
@@ -44,10 +46,14 @@ func Register(b *backend.Backend) {
 	for nsid, handler := range map[string]backend.AccountHandler{
 		"com.atproto.repo.createRecord": s.createRecord,
 		"com.atproto.repo.putRecord":    s.putRecord,
-		"com.atproto.repo.deleteRecord": s.deleteRecord,
+		deleteRecordNSID:                s.deleteRecord,
 		"com.atproto.repo.applyWrites":  s.applyWrites,
 	} {
-		b.Router.FrequentProcedure(nsid, b.Store.ServeWrite(s.confirmRejection(b.Authenticate(s.budgets.reserveMemory(handler)))))
+		serveWrite := b.Store.ServeWrite(s.confirmRejection(b.Authenticate(s.budgets.reserveMemory(handler))))
+		if nsid == deleteRecordNSID {
+			serveWrite = b.DeferConnections(nsid, serveWrite) // The deletes of a purge wait for each other.
+		}
+		b.Router.FrequentProcedure(nsid, serveWrite)
 	}
 	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRepoRead(b.ProxyIfHostedElsewhere(backend.BufferResponse(s.getRecord))))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))

@@ -186,9 +186,6 @@ func (s service) writeRecord(w http.ResponseWriter, r *http.Request, account *st
 	}
 	b.request.IsShareable = true
 	result, err := b.commit(r)
-	if result.IsPurge {
-		s.PrepareBulkResponse(w, r)
-	}
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ const (
 	connectionBytes = 64 << 10
 	// minClientCount is twice the limit of a relay's subscribers.
 	minClientCount = 4096
+	// unservedPerClient lets the connections that are not served yet, at about 8 KiB each, take half as much memory again.
+	unservedPerClient = 4
 )
 
 // socketLimits leaves an eighth of the process's file descriptors to its files, because a store that cannot open a
@@ -24,22 +26,22 @@ type socketLimits struct {
 	// clients counts accepted connections, and those that ReserveConnection has reserved: at most three quarters.
 	clients chan struct{}
 	all     chan struct{} // Accepted and dialed connections.
-	bulk    *BulkRequests
+	// maxUnservedCount bounds the further connections that a sortingListener holds. They count toward the three quarters too.
+	maxUnservedCount int
+	bulk             *bulkRequests
 }
 
 func newSocketLimits(maxClientCount int) socketLimits {
-	return socketLimits{
-		clients: make(chan struct{}, maxClientCount), all: make(chan struct{}, maxClientCount+maxClientCount/6),
-		bulk: &BulkRequests{Limit: maxClientCount * 3 / 4},
-	}
+	return socketLimits{clients: make(chan struct{}, maxClientCount), all: make(chan struct{}, maxClientCount+maxClientCount/6), bulk: new(bulkRequests)}
 }
 
 // computeSocketLimits lets the accepted connections take bufferBytes. That is in addition to Node.Memory, so that neither
 // can exclude the other.
 func computeSocketLimits(fileLimit uint64, bufferBytes int64) socketLimits {
-	byFiles := newSocketLimits(int(min(fileLimit, 1<<30)) / 4 * 3)
-	limits := newSocketLimits(int(min(int64(cap(byFiles.clients)), max(bufferBytes/connectionBytes, minClientCount))))
-	limits.all = byFiles.all
+	limits := newSocketLimits(int(min(fileLimit, 1<<30)) / 4 * 3)
+	maxAcceptedCount := cap(limits.clients)
+	limits.clients = make(chan struct{}, min(int64(maxAcceptedCount), max(bufferBytes/connectionBytes, minClientCount)))
+	limits.maxUnservedCount = min(maxAcceptedCount-cap(limits.clients), unservedPerClient*cap(limits.clients))
 	return limits
 }
 
@@ -49,6 +51,18 @@ func readSocketLimits(bufferBytes int64) (socketLimits, error) {
 		return socketLimits{}, fmt.Errorf("read the limit of open files: %w", err)
 	}
 	return computeSocketLimits(fileLimit.Cur, bufferBytes), nil
+}
+
+// acquirePermits waits for one permit of each channel. It fails only once ctx has ended, when no permit matters any more.
+func acquirePermits(ctx context.Context, channels ...chan struct{}) bool {
+	for _, permits := range channels {
+		select {
+		case permits <- struct{}{}:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 func tryAcquirePermit(permits chan struct{}) bool {

@@ -23,6 +23,9 @@ type countingListener struct {
 
 func newCountingListener(listener net.Listener, traffic *trafficCounters, limits socketLimits) *countingListener {
 	ctx, cancel := context.WithCancel(context.Background())
+	if limits.bulk.path != "" && limits.maxUnservedCount > 0 {
+		listener = newSortingListener(ctx, listener, limits)
+	}
 	return &countingListener{
 		Listener: listener, socketLimits: limits, traffic: traffic, responses: scheduler.NewStallPool(maxUnsentResponseBytes), ctx: ctx, cancel: cancel,
 	}
@@ -30,12 +33,8 @@ func newCountingListener(listener net.Listener, traffic *trafficCounters, limits
 
 func (l *countingListener) Accept() (net.Conn, error) {
 	l.scheduleIdleScan()
-	for _, permits := range [...]chan struct{}{l.clients, l.all} {
-		select {
-		case permits <- struct{}{}:
-		case <-l.ctx.Done():
-			return nil, net.ErrClosed
-		}
+	if !acquirePermits(l.ctx, l.clients, l.all) {
+		return nil, net.ErrClosed
 	}
 	release := func() { _, _ = <-l.all, <-l.clients }
 	socket, err := l.Listener.Accept()
@@ -56,6 +55,9 @@ func (l *countingListener) Accept() (net.Conn, error) {
 // hasUnreadRequest reports whether a connection waits to be accepted, or an idle one has input.
 func (l *countingListener) hasUnreadRequest() bool {
 	if socket, isSocket := l.Listener.(syscall.Conn); isSocket && l.ctx.Err() == nil && hasUnreadInput(socket) {
+		return true
+	}
+	if sorting, isSorting := l.Listener.(*sortingListener); isSorting && sorting.heldCount.Load() > 0 {
 		return true
 	}
 	for key := range l.idle.connections.Range {

@@ -133,7 +133,7 @@ func (h *joinedHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			r = conn.activity.trackBody(r)
 		}
 	}
-	if h.closesConnections.Load() || h.listener.isNearlyFull() {
+	if h.closesConnections.Load() || h.listener.mustCloseConnections() {
 		w.Header().Set("Connection", "close")
 	}
 	body := r.Body
