@@ -27,6 +27,8 @@ For an account that becomes visible after a window was read:
 
 A replaced cache or a reset feed always discards the windows, as it restarts any other read.
 
+The changes between a window and the last snapshot are [indexed once for each node](../bugs/search-scans-new-records.md).
+
 ## Cost
 
 Three alternating runs on two of 32 processors, at a load average of about 200, with all fixes of marks and of slow partitions. The spread between runs exceeds every difference but perhaps the last.

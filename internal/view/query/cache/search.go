@@ -55,17 +55,15 @@ type ChangeCursor struct {
 	covered  *snapshot
 }
 
-// Advance visits the changes up to the snapshot of reader, which must have been pinned after the cursor was made.
+// advance visits the snapshots up to that of reader, which must have been pinned after the cursor was made.
 // It returns false if the cache was replaced or a feed was reset in between, so that some changes are unknown.
-func (c *ChangeCursor) Advance(reader *Reader, visit func(*viewstate.Change)) (isContinuous bool) {
+func (c *ChangeCursor) advance(reader *Reader, visit func(*snapshot)) (isContinuous bool) {
 	if c.instance != reader.instance || c.covered.version < reader.pin.latestStart {
 		return false
 	}
 	for c.covered.version < reader.pin.version {
 		c.covered = c.covered.next.Load()
-		for index := range c.covered.changes {
-			visit(&c.covered.changes[index])
-		}
+		visit(c.covered)
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -36,8 +37,11 @@ type snapshot struct {
 	unknown         unknownAccounts
 	// changes lead from the previous snapshot to this one.
 	changes []viewstate.Change
-	next    atomic.Pointer[snapshot]
-	token   atomic.Pointer[string]
+	// revealed and terms are what searches need of changes.
+	revealed []ids.DID
+	terms    atomic.Pointer[changeTerms]
+	next     atomic.Pointer[snapshot]
+	token    atomic.Pointer[string]
 	// readCount is the number of reads that have pinned the snapshot, and fillCount that of the fills that started at it.
 	readCount, fillCount atomic.Int32
 }
@@ -107,7 +111,7 @@ func (p pinnedSnapshots) containsAny(first, end uint64) bool { return p.findFirs
 func (x *instance) publishSnapshot(changes []viewstate.Change) {
 	previous := x.latest.Load()
 	next := &snapshot{
-		version: previous.version + 1, time: readClock(), feeds: make([]feedSnapshot, len(x.feeds)), changes: changes,
+		version: previous.version + 1, time: readClock(), feeds: make([]feedSnapshot, len(x.feeds)), changes: changes, revealed: listRevealed(changes),
 		areFeedsHealthy: x.tableErr == nil, unknown: x.unknown,
 	}
 	for index, feed := range x.feeds {

@@ -96,11 +96,9 @@ func (c *Call) SearchTexts(search TextSearch) (matches []viewstate.Position, cur
 	} else if len(tier.search.Clauses) == 0 {
 		return nil, "", newQueryError("the search needs a word that is not an exclusion")
 	}
-	matchesRecord := func(record viewstate.Record) bool { return filter.matches(nil, search.ListTexts(record)) }
-	tier.emitCandidates = newRecordEmitter(matchesRecord)
 	tier.evaluate = func(position viewstate.Position) (_ int64, isMatch bool) {
 		record, isShown := search.FindRecord(position)
-		return 0, isShown && record.SortTime == position.SortTime && matchesRecord(*record)
+		return 0, isShown && record.SortTime == position.SortTime && filter.matches(nil, search.ListTexts(*record))
 	}
 	page, err := c.parseRankedPage(defaultPageLength, func(position viewstate.Position) { matches = append(matches, position) })
 	if err == nil && c.appendRanked(page, []resultTier{tier}) {

@@ -45,11 +45,7 @@ func (s *searchState) catchUp(reader *cache.Reader) {
 	if len(s.windows) == 0 {
 		return
 	}
-	isContinuous := s.changes.Advance(reader, func(change *viewstate.Change) {
-		if change.IsRevealed {
-			s.revealed[change.Account.DID] = true
-		}
-	})
+	isContinuous := s.changes.VisitRevealed(reader, func(did ids.DID) { s.revealed[did] = true })
 	if isRestarted := len(s.revealed) > 0 && s.restartCount < maxSearchRestarts; isRestarted || !isContinuous {
 		if isRestarted {
 			s.restartCount++
@@ -101,20 +97,9 @@ func (w *candidateWindow) addMissingCandidates(reader *cache.Reader, after views
 	if !tier.unindexed.IsZero() {
 		addPosition(tier.unindexed)
 	}
-	w.Changes.Advance(reader, func(change *viewstate.Change) { tier.emitCandidates(change, addPosition) }) // catchUp has checked the continuity.
+	w.Changes.VisitCandidates(reader, tier.index, &tier.search, addPosition) // catchUp has checked the continuity.
 	if len(added) > 0 {
 		w.Positions = slices.Compact(slices.SortedFunc(slices.Values(append(added, w.Positions...)), viewstate.Position.Compare))
 		w.lastMatches, w.isEvaluated = nil, false
-	}
-}
-
-// newRecordEmitter returns the emitCandidates of an index in which each record is a document.
-func newRecordEmitter(matchesRecord func(viewstate.Record) bool) func(*viewstate.Change, func(viewstate.Position)) {
-	return func(change *viewstate.Change, emit func(viewstate.Position)) {
-		for index := range change.Records {
-			if record := &change.Records[index]; !record.Deleted && ids.ValidatePath(record.Path) == nil && matchesRecord(record.Record) {
-				emit(viewstate.Position{SortTime: record.SortTime, Source: record.DID, Path: record.Path})
-			}
-		}
 	}
 }

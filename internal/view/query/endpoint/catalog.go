@@ -51,9 +51,6 @@ func (c *Call) FinishCatalogPage(collection, text string, defaultLimit int64, ho
 	search := newNameSearch(patterns)
 	search.Clauses = append(search.Clauses, []string{bsky.AttributeKind.FormatTerm(collection)})
 	tier := resultTier{index: bsky.IndexCatalogSearch, search: search, isRanked: true}
-	tier.emitCandidates = newRecordEmitter(func(record viewstate.Record) bool {
-		return record.Collection() == collection && isMatch(bsky.TokenizeName(record.Value))
-	})
 	tier.evaluate = func(position viewstate.Position) (int64, bool) {
 		record := findRecord(position)
 		if record == nil || record.Content.SortTime != position.SortTime || c.HasBlock(record.Author) {

@@ -36,8 +36,6 @@ type resultTier struct {
 	isRanked bool
 	// evaluate checks a candidate against the cache's state. A higher score is listed first.
 	evaluate func(viewstate.Position) (score int64, isMatch bool)
-	// emitCandidates emits at least the matches that a change after the search has created. A tier that is searched requires it.
-	emitCandidates func(change *viewstate.Change, emit func(viewstate.Position))
 	// unindexed, unless it is zero, is a candidate that the index may lack.
 	unindexed viewstate.Position
 }

@@ -30,7 +30,6 @@ type nameQuery struct {
 	text string
 	// longestToken is part of the handle or the name of every account that text matches, except by its DID.
 	longestToken string
-	tokens       []string
 	// patterns has, for each fulltext.Anchoring, the pattern of each word of text.
 	patterns [fulltext.WordInfix + 1][]string
 }
@@ -41,7 +40,6 @@ func parseNameQuery(text string) (query nameQuery) {
 	}
 	for word := range strings.FieldsSeq(query.text) {
 		tokens := fulltext.Tokenize(word)
-		query.tokens = append(query.tokens, tokens...)
 		for _, token := range tokens {
 			if len(token) > len(query.longestToken) {
 				query.longestToken = token
@@ -102,21 +100,6 @@ func getAccountPosition(did ids.DID) viewstate.Position {
 	return viewstate.Position{Source: did, Path: bsky.ProfilePath}
 }
 
-// emitCandidates emits the account of change if it has a new handle or name with a token of the query. The other tokens can be in the unchanged one.
-func (q *nameQuery) emitCandidates(change *viewstate.Change, emit func(viewstate.Position)) {
-	mayMatch := func(name []byte) bool {
-		return slices.ContainsFunc(q.tokens, func(token string) bool { return fulltext.MayHaveSubstring(name, token) })
-	}
-	isCandidate := !change.HasSameIdentity && mayMatch([]byte(change.Account.Handle))
-	for index := range change.Records {
-		record := &change.Records[index]
-		isCandidate = isCandidate || record.Path == bsky.ProfilePath && !record.Deleted && mayMatch(bsky.GetSearchedName(record.Value))
-	}
-	if isCandidate {
-		emit(getAccountPosition(change.Account.DID))
-	}
-}
-
 // listAccountTiers returns tiers that rank by followers, and that omit the excluded accounts.
 func (c *Call) listAccountTiers(query *nameQuery, excluded []ids.DID) (tiers []resultTier) {
 	if len(query.patterns[0]) == 0 {
@@ -127,7 +110,7 @@ func (c *Call) listAccountTiers(query *nameQuery, excluded []ids.DID) (tiers []r
 		searches = append(searches, newNameSearch(patterns))
 	}
 	for tier, search := range searches {
-		tiers = append(tiers, resultTier{index: bsky.IndexAccountSearch, search: search, isRanked: true, emitCandidates: query.emitCandidates, evaluate: func(position viewstate.Position) (int64, bool) {
+		tiers = append(tiers, resultTier{index: bsky.IndexAccountSearch, search: search, isRanked: true, evaluate: func(position viewstate.Position) (int64, bool) {
 			isMatch := c.findAccountTier(query, position.Source) == tier && !slices.Contains(excluded, position.Source)
 			return c.Reader.Count(bsky.IndexFollows, string(position.Source)), isMatch
 		}})

@@ -93,7 +93,7 @@ func (c *Call) finishPostSearch(filter *postFilter, isFollowedOnly bool) error {
 	if err := cmp.Or(err, orderErr, filter.err); err != nil {
 		return err
 	}
-	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: order == "top", emitCandidates: newRecordEmitter(filter.matchesPost)}
+	tier := resultTier{index: bsky.IndexPostSearch, search: filter.planSearch(), isRanked: order == "top"}
 	if isFollowedOnly {
 		c.addFollowedAuthors(&tier.search)
 	}
@@ -138,7 +138,7 @@ func (c *Call) listNewestCandidates(filter *postFilter, limit int) (records []hy
 		return nil
 	}
 	query := viewstate.Query{Kind: viewstate.QuerySearch, Index: bsky.IndexPostSearch, Key: search.FormatKey(), Limit: limit}
-	window, isLoaded := c.findWindow(windowKey{query: query}, &resultTier{emitCandidates: newRecordEmitter(filter.matchesPost)})
+	window, isLoaded := c.findWindow(windowKey{query: query}, &resultTier{index: query.Index, search: search})
 	if !isLoaded {
 		return nil
 	}
