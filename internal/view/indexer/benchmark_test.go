@@ -229,6 +229,11 @@ func (p *benchmarkPartition) newLike(random *rand.Rand) repostate.Change {
 func (p *benchmarkPartition) submitChanges(batchSize int, generated []repostate.Change) {
 	p.submitAll(batchSize, func(_ context.Context, changes chan<- repostate.Change) error {
 		for _, change := range generated {
+			commit := &repostate.ProvenCommit{Ops: change.Ops}
+			if err := p.sink.PrepareOps([]repostate.AccountCommit{{DID: change.DID, ProvenCommit: commit}}); err != nil {
+				return err
+			}
+			change.PreparedOps = commit.PreparedOps
 			changes <- change
 		}
 		return nil
@@ -359,7 +364,9 @@ func BenchmarkPurge(b *testing.B) {
 	commits = nil
 	for start := 0; start < postCount; start += deletesPerCommit {
 		for account := range spammerCount {
-			commits = append(commits, p.newCommit(account, deletions[account][start:min(start+deletesPerCommit, postCount)]...))
+			ops := deletions[account][start:min(start+deletesPerCommit, postCount)]
+			slices.SortFunc(ops, func(a, b repo.Op) int { return strings.Compare(a.Path, b.Path) }) // As in a verified commit.
+			commits = append(commits, p.newCommit(account, ops...))
 			for range likesPerPurgeCommit {
 				commits = append(commits, p.newLike(random))
 			}

@@ -44,3 +44,28 @@ func TestHandoverReportsALagAboveItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoverFailsOnlyIfTheSuccessorsDoNotGainOnTheSource(t *testing.T) {
+	const sourceOffset, minuteCount = 1 << 30, 60
+	for _, testCase := range []struct {
+		name         string
+		getLag       func(minute int64) int64
+		expectsError bool
+	}{
+		{"growing lag", func(minute int64) int64 { return 1000 * minute }, true},
+		{"constant lag", func(int64) int64 { return 1000 }, true},
+		{"lag that falls and then grows", func(minute int64) int64 { return 1000 + max(minute-25, 25-minute) }, true},
+		{"falling lag with bursts", func(minute int64) int64 { return 1000 - minute + minute%10*100 }, false},
+		{"incomplete copy", func(int64) int64 { return sourceOffset + 1 }, false},
+	} {
+		var progress lagProgress
+		var err error
+		startedAt := time.Now()
+		for minute := int64(0); minute < minuteCount && err == nil; minute++ {
+			err = progress.checkOffsets(sourceOffset-testCase.getLag(minute), sourceOffset, startedAt.Add(time.Duration(minute)*time.Minute))
+		}
+		if (err != nil) != testCase.expectsError {
+			t.Errorf("%s: error = %v, expectsError=%t", testCase.name, err, testCase.expectsError)
+		}
+	}
+}

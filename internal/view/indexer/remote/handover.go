@@ -75,6 +75,7 @@ type handover struct {
 	source     Description
 	successors []repostore.Successor
 	catchUp    catchUp
+	progress   lagProgress
 	lastReport time.Time
 }
 
@@ -174,7 +175,37 @@ func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
 		h.report(warning)
 	}
 	_, source, err := h.DescribeAny(ctx, h.source.Members)
-	return err == nil && h.catchUp.observeOffsets(importedOffset, source.Offset, time.Now()), err
+	if err != nil {
+		return false, err
+	}
+	if h.catchUp.observeOffsets(importedOffset, source.Offset, time.Now()) {
+		return true, nil
+	}
+	return false, h.progress.checkOffsets(importedOffset, source.Offset, time.Now())
+}
+
+// maxStalledLagTime exceeds a burst or a purge, after which successors with enough capacity gain on the source again.
+const maxStalledLagTime = 10 * time.Minute
+
+// lagProgress ends a handover whose successors do not gain on the source. They would also fall behind after its retirement, for good.
+type lagProgress struct {
+	startLag  int64     // In changes.
+	startedAt time.Time // Zero until every copy is complete.
+}
+
+// checkOffsets takes a poll at which the source may not retire. importedOffset is -1 until every copy is complete.
+func (p *lagProgress) checkOffsets(importedOffset, sourceOffset int64, now time.Time) error {
+	switch lag := sourceOffset - importedOffset; {
+	case importedOffset < 0:
+		*p = lagProgress{}
+	case !p.startedAt.IsZero() && now.Sub(p.startedAt) < maxStalledLagTime:
+	case p.startedAt.IsZero() || lag < p.startLag:
+		*p = lagProgress{lag, now}
+	default:
+		return fmt.Errorf("the new partitions were %d changes behind %v ago and are %d behind now, so they are too slow for these slots; the old partition still serves; "+
+			"give them more processors or faster disks, or use more of them, and run the command again", p.startLag, now.Sub(p.startedAt).Truncate(time.Minute), lag)
+	}
+	return nil
 }
 
 // maxHandoverLag is the largest lag of the successors at which the source retires. Its slots are unavailable for about that long.

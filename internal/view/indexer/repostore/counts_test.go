@@ -1,11 +1,14 @@
 package repostore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -124,4 +127,30 @@ func TestCountsAreMarkedDuringALargeRepairButNotAFirstFetch(t *testing.T) {
 			t.Errorf("HasPartialCounts = true after the last part with isRepair=%t", isRepair)
 		}
 	}
+}
+
+// HasPartialCounts marks every response of a view, although this account has entries in only one list.
+func TestKnownIssueLargeReactivationMarksUnrelatedCounts(t *testing.T) {
+	h := newHarness(t, indexertest.Indexes())
+	var offset int64
+	h.onChange = func(change viewstate.Change) { offset = change.Offset }
+	var writes []Write
+	for index := range 2 * commandBudget {
+		writes = append(writes, h.newPut(alice, fmt.Sprint("test.mumble.vote/", index), map[string]any{"tags": []any{"a"}}))
+	}
+	h.submit(h.newUpdate(alice, writes...))
+	h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusDeactivated })
+	h.finishJobs()
+	reactivation := h.newUpdate(alice)
+	reactivation.Head.Status = repostate.StatusActive
+	h.submit(reactivation)
+	h.check(h.machine.UpdateWithheldKeys(h.db, time.Now().Add(time.Hour)))
+	if hasJobs, err := HasJobs(h.db); err != nil || !hasJobs {
+		t.Fatalf("HasJobs = %t, error = %v, expected an unfinished reactivation", hasJobs, err)
+	}
+	var violation error
+	if h.machine.HasPartialCounts(offset) {
+		violation = errors.New("the feed marks all counts during the reactivation of an account that has entries in one list")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
