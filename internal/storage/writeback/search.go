@@ -10,10 +10,7 @@ import (
 
 const (
 	// GroupSize is the number of keys that are searched together.
-	GroupSize = 32
-	// sharedLevel and those above it have so few nodes that they stay in the processor's cache, and that neighboring
-	// keys of a batch mostly have the same position in them.
-	sharedLevel = 3
+	GroupSize = 64
 	// usualNodeBytes covers the header, the links and the key of most nodes.
 	usualNodeBytes = 64
 )
@@ -45,67 +42,43 @@ func (s *splice) follows(previous *splice) bool {
 
 // search returns the last node of bucket that isBefore key and seq, and the next one. Each may be nil, as may position.
 func (t *table) search(bucket int, key []byte, seq uint32, position *splice) (previous, next node) {
-	return t.descend(t.getHead(bucket), maxHeight-1, 0, key, seq, position)
-}
-
-// descend is search in a range of levels, from a tower that is before key and seq.
-func (t *table) descend(start tower, topLevel, bottomLevel int, key []byte, seq uint32, position *splice) (previous, next node) {
+	current := t.getHead(bucket)
 	var nextID uint32
-	for level := topLevel; level >= bottomLevel; level-- {
-		for id := start.getLink(level).Load(); id != nextID; id = start.getLink(level).Load() {
+	for level := maxHeight - 1; level >= 0; level-- {
+		for id := current.getLink(level).Load(); id != nextID; id = current.getLink(level).Load() {
 			if candidate := t.getNode(nodeID(id)); candidate != nil && candidate.isBefore(key, seq) {
-				previous, start = candidate, candidate.getTower()
+				previous, current = candidate, candidate.getTower()
 			} else {
 				next, nextID = candidate, id
 				break
 			}
 		}
 		if position != nil {
-			position.towers[level], position.targets[level] = start, nextID
+			position.towers[level], position.targets[level] = current, nextID
 		}
 	}
 	return previous, next
 }
 
-// searchSharedLevels sets the levels of s from sharedLevel on. After previous, it searches only those whose targets it passes.
-// A target is never loaded before the one above it, so no higher target is passed then.
-func (t *table) searchSharedLevels(s, previous *splice) {
-	if previous == nil || !s.follows(previous) {
-		t.descend(t.getHead(s.bucket), maxHeight-1, sharedLevel, s.key, s.seq, s)
-		return
-	}
-	s.towers, s.targets = previous.towers, previous.targets
-	var passed node
-	level := sharedLevel
-	for ; level < maxHeight; level++ {
-		next := t.getNode(nodeID(s.targets[level]))
-		if next == nil || !next.isBefore(s.key, s.seq) {
-			break
-		}
-		passed = next
-	}
-	if passed != nil {
-		t.descend(passed.getTower(), level-1, sharedLevel, s.key, s.seq, s)
-	}
-}
-
-// searchLane is a search below sharedLevel, which advances by one comparison at a time.
+// searchLane is a search that advances by one comparison at a time.
 type searchLane struct {
 	*splice
-	tower       tower
-	level       int32
-	candidateID uint32
+	tower     tower
+	level     int
+	candidate node
+	// boundID is the first node that is known to follow the position. A node is linked from its lowest level up, so every lower level has it too.
+	candidateID, boundID uint32
 }
 
 // selectCandidate starts loading the node to compare next, and reports whether there is one.
 func (l *searchLane) selectCandidate(t *table) bool {
 	for ; l.level >= 0; l.level-- {
-		if l.candidateID = l.tower.getLink(int(l.level)).Load(); l.candidateID != l.targets[l.level+1] {
-			candidate := t.getNode(nodeID(l.candidateID))
-			offheap.PrefetchBytes(candidate[:min(len(candidate), usualNodeBytes)])
+		if l.candidateID = l.tower.getLink(l.level).Load(); l.candidateID != l.boundID {
+			l.candidate = t.getNode(nodeID(l.candidateID))
+			offheap.PrefetchBytes(l.candidate[:min(len(l.candidate), usualNodeBytes)])
 			return true
 		}
-		l.towers[l.level], l.targets[l.level] = l.tower, l.candidateID
+		l.towers[l.level], l.targets[l.level] = l.tower, l.boundID
 	}
 	return false
 }
@@ -113,36 +86,32 @@ func (l *searchLane) selectCandidate(t *table) bool {
 // searchGroup completes up to GroupSize splices that have a key and a seq. A search alone waits for each node before
 // it knows the next. Here the cache misses of all keys overlap.
 func (t *table) searchGroup(splices []splice) {
-	for index := range splices {
-		splices[index].bucket = t.layout.findBucket(splices[index].key)
-		t.getHead(splices[index].bucket).first.Load()
-	}
-	var laneArray [GroupSize]searchLane
-	var previous *splice
-	lanes := laneArray[:0]
+	var lanes [GroupSize]searchLane
 	for index := range splices {
 		s := &splices[index]
-		t.searchSharedLevels(s, previous)
-		previous = s
-		if lane := (searchLane{splice: s, tower: s.towers[sharedLevel], level: sharedLevel - 1}); lane.selectCandidate(t) {
-			lanes = append(lanes, lane)
+		s.bucket = t.layout.findBucket(s.key)
+		lanes[index] = searchLane{splice: s, tower: t.getHead(s.bucket), level: maxHeight - 1}
+		lanes[index].tower.first.Load()
+	}
+	active := make([]uint8, 0, GroupSize)
+	for index := range splices {
+		if lanes[index].selectCandidate(t) {
+			active = append(active, uint8(index))
 		}
 	}
-	for len(lanes) > 0 {
-		remainingCount := 0
-		for index := range lanes {
+	for len(active) > 0 {
+		remaining := active[:0]
+		for _, index := range active {
 			lane := &lanes[index]
-			if candidate := t.getNode(nodeID(lane.candidateID)); candidate.isBefore(lane.key, lane.seq) {
-				lane.tower = candidate.getTower()
+			if lane.candidate.isBefore(lane.key, lane.seq) {
+				lane.tower = lane.candidate.getTower()
 			} else {
-				lane.towers[lane.level], lane.targets[lane.level] = lane.tower, lane.candidateID
-				lane.level--
+				lane.boundID = lane.candidateID
 			}
 			if lane.selectCandidate(t) {
-				lanes[remainingCount] = *lane
-				remainingCount++
+				remaining = append(remaining, index)
 			}
 		}
-		lanes = lanes[:remainingCount]
+		active = remaining
 	}
 }

@@ -76,6 +76,16 @@ type prefetchedRecord struct {
 	replacedRecord
 	versions     *recordVersions
 	commandCount int64
+	slot         *atomic.Int64 // In versions.
+}
+
+// loadVersionSlots overlaps the cache misses that isCurrent would have one at a time.
+func loadVersionSlots(writes []Write) {
+	for index := range writes {
+		if prefetched := writes[index].prefetched; prefetched != nil {
+			prefetched.slot.Load()
+		}
+	}
 }
 
 // Prefetcher reads the records that writes replace. It belongs to one goroutine.
@@ -236,7 +246,7 @@ func (p *Prefetcher) extractRecords(results []prefetchedRecord) {
 	for index, write := range s.writes {
 		result := &results[index]
 		result.entries, entryStart = entries[entryStart:entryEnds[index]:entryEnds[index]], entryEnds[index]
-		result.versions, result.commandCount, write.prefetched = p.versions, p.commandCount, result
+		result.versions, result.commandCount, result.slot, write.prefetched = p.versions, p.commandCount, p.versions.getSlot(s.keys[index]), result
 	}
 }
 

@@ -199,6 +199,7 @@ func (w *repoWriter) applyWrites(writes []Write) error {
 	if err := w.schema.prepareWrites(w.workers, w.account.did, writes); err != nil {
 		return err
 	}
+	loadVersionSlots(writes)
 	for index := range writes {
 		write := &writes[index]
 		isNew := write.isNew
