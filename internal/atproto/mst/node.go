@@ -23,9 +23,10 @@ func (l *link) isAbsent() bool { return l.node == nil && !l.id.Defined() }
 func (l *link) isDirty() bool { return l.node != nil && !l.id.Defined() }
 
 type entry struct {
-	key   []byte
-	value cid.CID
-	right link // The subtree between key and the next entry's key.
+	key      []byte
+	value    cid.CID
+	rightEnd uint32 // The offset after right in the block from which the node was decoded.
+	right    link   // The subtree between key and the next entry's key.
 }
 
 type node struct {
@@ -34,6 +35,8 @@ type node struct {
 	height  int
 	block   []byte // The encoding; valid while the link to the node is clean.
 	inProof bool
+	// hasDecodedLayout means that the encoding differs from block at most in the CIDs of loaded children.
+	hasDecodedLayout bool
 }
 
 // position is what a node's ancestors require of it.
@@ -125,6 +128,9 @@ const (
 
 // appendEncoding appends the node's block. No child link may be dirty.
 func (n *node) appendEncoding(dst []byte) []byte {
+	if n.hasDecodedLayout {
+		return n.appendRelinkedBlock(dst)
+	}
 	dst = dagcbor.AppendArrayHeader(append(dst, encodedNodeStart...), len(n.entries))
 	var previous []byte
 	for index := range n.entries {
@@ -134,6 +140,21 @@ func (n *node) appendEncoding(dst []byte) []byte {
 		previous = entry.key
 	}
 	return dagcbor.AppendLink(append(dst, encodedLeftKey...), n.left.id)
+}
+
+// appendRelinkedBlock is appendEncoding for a node that hasDecodedLayout, as most ancestors of an edit do.
+func (n *node) appendRelinkedBlock(dst []byte) []byte {
+	start := len(dst)
+	dst = append(dst, n.block...)
+	for index := range n.entries {
+		if entry := &n.entries[index]; entry.right.node != nil {
+			entry.right.id.PutBytes((*[cid.Size]byte)(dst[start+int(entry.rightEnd)-cid.Size:]))
+		}
+	}
+	if n.left.node != nil {
+		n.left.id.PutBytes((*[cid.Size]byte)(dst[len(dst)-cid.Size:]))
+	}
+	return dst
 }
 
 func appendEntry(dst, suffix []byte, prefixLength int, right, value *cid.CID) []byte {
@@ -189,7 +210,7 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 		return nil, ErrTooWide
 	}
 	n := storage.newNode(0, entryCount)
-	n.block = block
+	n.block, n.hasDecodedLayout = block, true
 	var previous []byte
 	keyBytes := 0
 	for index := range n.entries {
@@ -199,6 +220,7 @@ func decodeNode(block []byte, storage *arena) (*node, error) {
 		if reader.Err() != nil {
 			break
 		}
+		entry.rightEnd = uint32(reader.Offset() - dagcbor.LinkSize - len(encodedValueKey))
 		// The key follows previous, and the prefix is maximal, exactly if the first differing byte is greater.
 		if prefixLength < 0 || prefixLength > int64(len(previous)) || len(suffix) == 0 ||
 			int(prefixLength) < len(previous) && suffix[0] <= previous[prefixLength] {

@@ -59,7 +59,14 @@ func (t *Tree) load(l *link, at position) (_ *node, err error) {
 	return l.node, err
 }
 
+// markDirty precedes or follows any change of a loaded node.
 func (t *Tree) markDirty(l *link) {
+	l.node.hasDecodedLayout = false
+	t.markAncestor(l)
+}
+
+// markAncestor is markDirty for a node that keeps its entries, and whose child is edited but neither added nor removed.
+func (t *Tree) markAncestor(l *link) {
 	if l.id.Defined() {
 		t.replaced = append(t.replaced, l.id)
 		l.id = cid.CID{}
@@ -112,8 +119,9 @@ func (t *Tree) Put(key string, value cid.CID) (previous cid.CID, err error) {
 	}
 	if previous, found.value = found.value, value; previous != value {
 		for _, ancestor := range t.path {
-			t.markDirty(ancestor)
+			t.markAncestor(ancestor)
 		}
+		t.markDirty(t.path[len(t.path)-1])
 	}
 	return previous, nil
 }
@@ -124,10 +132,11 @@ func (t *Tree) insert(keyBytes []byte, value cid.CID) {
 	t.raiseRoot(height)
 	current := &t.root
 	for current.node.height > height {
-		t.markDirty(current)
-		n := current.node
+		t.markAncestor(current)
+		parent, n := current, current.node
 		index, _ := n.findKey(keyBytes)
 		if current = n.getChild(index); current.isAbsent() {
+			t.markDirty(parent)
 			current.node = t.storage.newNode(n.height-1, 0)
 		}
 	}
@@ -193,6 +202,9 @@ func (t *Tree) remove(subtree *link, key []byte) (previous cid.CID) {
 		t.merge(n.getChild(index), n.entries[index].right)
 		n.entries = slices.Delete(n.entries, index, index+1)
 	} else if previous = t.remove(n.getChild(index), key); !previous.Defined() {
+		return previous
+	} else if !n.getChild(index).isAbsent() {
+		t.markAncestor(subtree)
 		return previous
 	}
 	t.markDirty(subtree)
