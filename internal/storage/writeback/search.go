@@ -60,6 +60,18 @@ func (t *table) search(bucket int, key []byte, seq uint32, position *splice) (pr
 	return previous, next
 }
 
+// prefetchSuccessors starts loading the nodes after n at each of its levels, for a scan. A table's nodes are in the order of
+// their insertion, so a scan would otherwise wait for each one.
+func (t *table) prefetchSuccessors(n node) {
+	links := n.getLinks()
+	for level := range links {
+		t.getNode(nodeID(links[level].Load())).prefetch()
+	}
+}
+
+// prefetch accepts a nil node.
+func (n node) prefetch() { offheap.PrefetchBytes(n[:min(len(n), usualNodeBytes)]) }
+
 // searchLane is a search that advances by one comparison at a time.
 type searchLane struct {
 	*splice
@@ -75,7 +87,7 @@ func (l *searchLane) selectCandidate(t *table) bool {
 	for ; l.level >= 0; l.level-- {
 		if l.candidateID = l.tower.getLink(l.level).Load(); l.candidateID != l.boundID {
 			l.candidate = t.getNode(nodeID(l.candidateID))
-			offheap.PrefetchBytes(l.candidate[:min(len(l.candidate), usualNodeBytes)])
+			l.candidate.prefetch()
 			return true
 		}
 		l.towers[l.level], l.targets[l.level] = l.tower, l.boundID

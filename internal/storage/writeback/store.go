@@ -270,6 +270,7 @@ func commitTable(db *pebble.DB, t *table) (err error) {
 	c.setBounds(nil, endKey)
 	for c.seekGE(nil, endKey); c.node != nil && err == nil; c.next(endKey) {
 		key := c.node.getKey()
+		t.prefetchSuccessors(c.node)
 		switch deletion := t.findRange(key, c.seq); {
 		case deletion != nil && deletion.seq > c.node.getSeq():
 		case c.node.getKind() == kindSet:

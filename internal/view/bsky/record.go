@@ -98,17 +98,30 @@ type Post struct {
 // ParsePost returns false if record cannot be shown as a post.
 func ParsePost(record viewstate.Record) (post Post, isValid bool) {
 	value := dagcbor.Value(record.Value)
-	if record.Collection() != PostCollection || value.Get("text").Kind() != dagcbor.KindText || !IsPresentable(value) {
+	if record.Collection() != PostCollection || !IsPresentable(value) {
 		return Post{}, false
 	}
-	reply := value.Get("reply")
+	var text, reply, embed dagcbor.Value
+	for key, member := range value.Entries() {
+		switch string(key) {
+		case "text":
+			text = member
+		case "reply":
+			reply = member
+		case "embed":
+			embed = member
+		}
+	}
+	if text.Kind() != dagcbor.KindText {
+		return Post{}, false
+	}
 	if parent := reply.Get("parent").Get("uri").Text(); IsPostURI(parent) {
 		post.Parent, post.Root = parent, reply.Get("root").Get("uri").Text()
 		if !IsPostURI(post.Root) {
 			post.Root = parent
 		}
 	}
-	switch embed := value.Get("embed"); string(embed.Get("$type").TextBytes()) {
+	switch string(embed.Get("$type").TextBytes()) {
 	case EmbedRecord:
 		post.Quote = getReferenceURI(embed.Get("record"))
 	case EmbedRecordWithMedia:
