@@ -38,7 +38,8 @@ type requestFilter struct {
 // periodFilter holds the digests of one period of tableRequest.
 type periodFilter struct {
 	filters             []bloom.Filter
-	capacity, freeCount int // Of the last filter.
+	capacity, freeCount int  // Of the last filter.
+	hasGap              bool // A row holds a RequestGap, as none does without a restore.
 }
 
 func newRequestFilter() *requestFilter {
@@ -60,7 +61,11 @@ func (f *requestFilter) noteRow(row Row) {
 	case isUnpublished:
 		delete(f.unpublished, did)
 	case len(row.Value) > 0:
-		f.addDigest(binary.BigEndian.Uint64(row.Key[1:]), RequestDigest(row.Key[requestPrefixBytes:]))
+		period := binary.BigEndian.Uint64(row.Key[1:])
+		f.addDigest(period, RequestDigest(row.Key[requestPrefixBytes:]))
+		if !bytes.HasPrefix(row.Value, present) { // A gap that starts like that has a LastRev of 1970, and has expired.
+			f.periods[period].hasGap = true
+		}
 	case len(row.End) == requestPrefixBytes && row.End[0] == tableRequest: // Of TrimExecutedRequests.
 		first, end := binary.BigEndian.Uint64(row.Key[1:]), binary.BigEndian.Uint64(row.End[1:])
 		maps.DeleteFunc(f.periods, func(period uint64, _ *periodFilter) bool { return first <= period && period < end })
@@ -95,6 +100,18 @@ func (f *requestFilter) mayHaveDigest(digest RequestDigest) bool {
 	return !f.isLoaded
 }
 
+// mayHaveGaps spares FindRequestGap the false positives of mayHaveDigest, which recur with each write of their accounts.
+func (f *requestFilter) mayHaveGaps() bool {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	for _, p := range f.periods {
+		if p.hasGap {
+			return true
+		}
+	}
+	return !f.isLoaded
+}
+
 func (f *requestFilter) mayHaveUnpublished(did ids.DID) bool {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
@@ -111,8 +128,8 @@ func (f *requestFilter) load(ctx context.Context, reader store.Iterable) error {
 		return nil
 	}
 	for _, table := range []byte{tableRequest, tableDetails} {
-		if err := store.Scan(reader, store.PrefixBounds([]byte{table}), func(key, _ []byte) error {
-			f.noteRow(Row{Key: key, Value: present})
+		if err := store.Scan(reader, store.PrefixBounds([]byte{table}), func(key, value []byte) error {
+			f.noteRow(Row{Key: key, Value: value})
 			return ctx.Err()
 		}); err != nil {
 			return err

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -68,5 +70,32 @@ func TestRequestFilterCoversStoredAndAppliedRows(t *testing.T) {
 	filter.noteRow(Row{Key: append(buildRequestPrefix(now.Add(-RequestRetention)), digests[1][:]...), End: buildRequestPrefix(now)})
 	if len(filter.periods) != 1 || !filter.mayHaveDigest(digests[0]) {
 		t.Errorf("the filter has %d periods after the earlier one was trimmed, expected only the current one", len(filter.periods))
+	}
+}
+
+func TestRequestFilterHasGapsOnlyAfterOneIsStoredOrApplied(t *testing.T) {
+	now := time.Now()
+	var executed, gap Command
+	executed.MarkExecuted(RequestDigest{1}, now, ids.NewTID(now, 0))
+	gap.MarkRequestGap(RequestGap{LastRev: ids.NewTID(now, 0), End: ids.NewTID(now, 0)})
+	for _, test := range []struct {
+		stored, applied Row
+		hasGap          bool
+	}{{executed.Rows[0], executed.Rows[0], false}, {gap.Rows[0], executed.Rows[0], true}, {executed.Rows[0], gap.Rows[0], true}} {
+		db, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "store"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer db.Close()
+		filter := newRequestFilter()
+		if filter.noteRow(test.applied); !filter.mayHaveGaps() {
+			t.Error("a filter that is not loaded denies a gap")
+		}
+		if err := errors.Join(db.Set(test.stored.Key, test.stored.Value, pebble.NoSync), filter.load(t.Context(), db)); err != nil {
+			t.Fatal(err)
+		}
+		if filter.mayHaveGaps() != test.hasGap {
+			t.Errorf("mayHaveGaps() = %t for %+v", !test.hasGap, test)
+		}
 	}
 }

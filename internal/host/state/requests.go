@@ -94,8 +94,12 @@ func (c *Command) MarkRequestGap(gap RequestGap) {
 
 // FindRequestGap returns the account's latest gap, or the zero value.
 func (s *Store) FindRequestGap(did ids.DID, now time.Time) (RequestGap, error) {
+	filter := s.machine.requests.Load()
+	if !filter.mayHaveGaps() {
+		return RequestGap{}, nil
+	}
 	digest := computeGapDigest(did)
-	if !s.machine.requests.Load().mayHaveDigest(digest) {
+	if !filter.mayHaveDigest(digest) {
 		return RequestGap{}, nil
 	}
 	row, err := findRequestRow(s.Group.Reader(), digest, now)
