@@ -13,6 +13,10 @@ const (
 	// maxBulkConnections, of all shares together, sustains 40,000 deletes/s to a host that holds each for
 	// 300 ms to merge it with others.
 	maxBulkConnections = 12 << 10
+	// bulkGrowthFactor keeps descriptorBudget.reservedCount from limiting a pool that is the only large one.
+	bulkGrowthFactor = 4
+	// minBulkConnections lets a purge go on while other pools hold the descriptors.
+	minBulkConnections = 16
 	// reclaimInterval is the least time between two searches for idle connections.
 	reclaimInterval = time.Second
 	// idleShareDivisor bounds a pool's idle connections, as a fraction of the unused descriptors.
@@ -27,20 +31,29 @@ var errNoDescriptor = errors.New("the load generator has no file descriptor left
 // also keeps few idle connections, so that a past stall does not keep the other pools small.
 type descriptorBudget struct {
 	unusedCount atomic.Int64
-	shareCount  int
-	pools       []*fasthttp.HostClient // Complete before the first request.
-	reclaimedAt atomic.Int64           // Unix nanoseconds.
+	// reservedCount is what the pools of a host's bulk requests leave to the others, as a spammer has its own machine.
+	reservedCount int64
+	shareCount    int
+	pools         []*fasthttp.HostClient // Complete before the first request.
+	reclaimedAt   atomic.Int64           // Unix nanoseconds.
 }
 
 // newDescriptorBudget leaves a quarter of fileLimit to the metrics, the subscribers and the fault injector.
 func newDescriptorBudget(fileLimit uint64) *descriptorBudget {
 	budget := &descriptorBudget{shareCount: 1}
 	budget.unusedCount.Store(int64(min(fileLimit, 1<<30)) * 3 / 4)
+	budget.reservedCount = budget.unusedCount.Load() / 3
 	return budget
 }
 
 func (b *descriptorBudget) getPoolLimit(maxConnections int) int {
 	return min(int(max(b.unusedCount.Load(), 1)), maxConnections)
+}
+
+// getBulkPoolLimit is getPoolLimit for the bulk requests to one member of a host.
+func (b *descriptorBudget) getBulkPoolLimit() int {
+	limit := b.getPoolLimit(max(maxConnectionsPerClient, maxBulkConnections/b.shareCount))
+	return min(limit, int(max(bulkGrowthFactor*(b.unusedCount.Load()-b.reservedCount), minBulkConnections)))
 }
 
 // reclaimIdleConnections does nothing while every pool of ordinary requests may reach its full size.

@@ -47,3 +47,15 @@ func TestIdleConnectionsOfPastStallsDoNotStarveOtherPools(t *testing.T) {
 		sendConcurrently(t, descriptors, testFileLimit/8)
 	}
 }
+
+func TestStalledBulkPoolsLeaveDescriptorsToOrdinaryRequests(t *testing.T) {
+	for poolCount, minPoolSize := range map[int]int{1: 7500, 36: 250} {
+		descriptors, poolSize := newDescriptorBudget(20_000), 0
+		for ; poolSize < descriptors.getBulkPoolLimit(); poolSize++ {
+			descriptors.unusedCount.Add(-int64(poolCount))
+		}
+		if unusedCount := descriptors.unusedCount.Load(); unusedCount < 4*maxConnectionsPerClient || poolSize < minPoolSize {
+			t.Errorf("%d pools of %d connections leave %d descriptors", poolCount, poolSize, unusedCount)
+		}
+	}
+}

@@ -34,10 +34,10 @@ var errNotSent = errors.New("not sent")
 // Member is one node of a service.
 type Member struct {
 	cluster.Node
-	host        string
-	scheme      string
-	descriptors *descriptorBudget
-	poolLimit   atomic.Int64 // The last one that the clients were given.
+	host                        string
+	scheme                      string
+	descriptors                 *descriptorBudget
+	poolLimit, waitingPoolLimit atomic.Int64 // The last ones that the clients were given.
 	// poolLimitMutex keeps a client from retaining an older limit than poolLimit, which no later request would correct.
 	poolLimitMutex sync.Mutex
 	client         *fasthttp.HostClient
@@ -126,17 +126,19 @@ func (m *Member) dial(address string, timeout time.Duration) (net.Conn, error) {
 
 // updatePoolLimits precedes each request.
 func (m *Member) updatePoolLimits() {
-	maxConnections := maxConnectionsPerClient
-	if m.Role == cluster.RoleHost {
-		maxConnections = max(maxConnections, maxBulkConnections/m.descriptors.shareCount)
-	}
 	m.descriptors.reclaimIdleConnections()
-	if limit := m.descriptors.getPoolLimit(maxConnections); m.poolLimit.Load() != int64(limit) {
+	limit := m.descriptors.getPoolLimit(maxConnectionsPerClient)
+	waitingLimit := limit
+	if m.Role == cluster.RoleHost {
+		waitingLimit = m.descriptors.getBulkPoolLimit()
+	}
+	if m.poolLimit.Load() != int64(limit) || m.waitingPoolLimit.Load() != int64(waitingLimit) {
 		m.poolLimitMutex.Lock()
 		defer m.poolLimitMutex.Unlock()
 		m.poolLimit.Store(int64(limit))
-		m.client.SetMaxConns(min(limit, maxConnectionsPerClient))
-		m.waitingClient.SetMaxConns(limit)
+		m.waitingPoolLimit.Store(int64(waitingLimit))
+		m.client.SetMaxConns(limit)
+		m.waitingClient.SetMaxConns(waitingLimit)
 	}
 }
 
