@@ -165,6 +165,11 @@ func (c *Committer) commitAlone(ctx context.Context, p *pipeline, request Reques
 	if err != nil {
 		return Result{}, err
 	}
+	return c.executeAlone(ctx, p, request, ticket)
+}
+
+// executeAlone is commitAlone for a request that has its turn.
+func (c *Committer) executeAlone(ctx context.Context, p *pipeline, request Request, ticket scheduler.Ticket) (Result, error) {
 	if ticket.WasDelayed() && daemon.HasClientDisconnected(ctx) {
 		ticket.Release()
 		<-p.pendingCommits
@@ -193,6 +198,11 @@ func (c *Committer) admit(ctx context.Context, p *pipeline, writeCount int) (sch
 	} else {
 		return scheduler.Ticket{}, errOverloaded
 	}
+	return c.waitForTurn(ctx, p, key)
+}
+
+// waitForTurn is admit for a write that the shedder has passed, or does not count.
+func (c *Committer) waitForTurn(ctx context.Context, p *pipeline, key scheduler.Key) (scheduler.Ticket, error) {
 	if ticket, isAdmitted := c.tryAdmit(ctx, p, key); isAdmitted {
 		return ticket, nil
 	}

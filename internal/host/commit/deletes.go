@@ -22,6 +22,11 @@ const (
 	// maxLiveDeletes is the length above which a batch is bulk work. Each of its requests has cost as much as a write
 	// before any turn, so the turn is the only point at which a purge can be slowed for the sake of other accounts.
 	maxLiveDeletes = 2
+	// maxBulkWait is how long a batch waits as bulk work. It then gets a live turn instead of a refusal, because its commit costs
+	// less than its responses, and refused deletes return at once, through followers and on new connections.
+	maxBulkWait = 3 * time.Second
+	// purgeTenant has those live turns. Together they get no more than all other writes do.
+	purgeTenant = "purges"
 )
 
 // deleteBatch is the deletes of one commit. Its first request commits it.
@@ -32,6 +37,7 @@ type deleteBatch struct {
 	// previous is the committed of the account's batch before, or nil.
 	previous <-chan struct{}
 	lingers  bool
+	isPurge  bool // Set before its turn.
 
 	committed chan struct{} // Closed before the wait for the archive.
 	done      chan struct{} // Closed once result and err are set.
@@ -95,11 +101,20 @@ func (q *deleteQueue) countWrites(batch *deleteBatch) int {
 
 // admitDeletes waits for the turn of batch, which stays open meanwhile.
 func (c *Committer) admitDeletes(ctx context.Context, p *pipeline, batch *deleteBatch) (scheduler.Ticket, error) {
-	writeCount := 1
-	if batch.lingers || p.deletes.countWrites(batch) > maxLiveDeletes {
-		writeCount = maxLiveWrites + 1
+	if batch.isPurge = batch.lingers || p.deletes.countWrites(batch) > maxLiveDeletes; !batch.isPurge {
+		return c.admit(ctx, p, 1)
 	}
-	return c.admit(ctx, p, writeCount)
+	bulkCtx, cancel := context.WithTimeout(ctx, maxBulkWait)
+	defer cancel()
+	if ticket, err := c.waitForTurn(bulkCtx, p, scheduler.Key{Class: scheduler.Bulk, Account: string(p.did)}); err == nil {
+		return ticket, nil
+	}
+	return c.admitLatePurge(ctx, p)
+}
+
+// admitLatePurge is admit for deletes of a purge that have waited already. The shedder does not count them.
+func (c *Committer) admitLatePurge(ctx context.Context, p *pipeline) (scheduler.Ticket, error) {
+	return c.waitForTurn(ctx, p, scheduler.Key{Class: scheduler.Live, Tenant: purgeTenant, Account: string(p.did)})
 }
 
 // closeBatch returns the merged request of batch.
@@ -115,20 +130,50 @@ func (q *deleteQueue) closeBatch(batch *deleteBatch) Request {
 
 // commitDelete is Commit for a mergeable request, including the wait for the archive.
 func (c *Committer) commitDelete(ctx context.Context, p *pipeline, request Request) (Result, error) {
-	batch, index := p.deletes.add(request, time.Now())
-	if index == 0 {
-		batch.waitForWrites()
-		c.commitDeleteBatch(context.WithoutCancel(ctx), p, batch) // The other requests must not depend on this one's client.
+	batch, index := c.joinBatch(ctx, p, request)
+	// After a failover many requests are repeated ones. Without a second batch, each would cost the others a commit apiece.
+	if batch.err == errExecuted && len(batch.writes) > 1 && !c.mayHaveExecuted(&request) {
+		batch, index = c.joinBatch(ctx, p, request)
 	}
-	<-batch.done
 	if len(batch.writes) > 1 && isRejectionOfAPart(batch.err) || batch.err == errExecuted {
-		result, err := c.commitAlone(ctx, p, request)
+		result, err := c.commitRejectedPart(ctx, p, request, batch.isPurge)
 		return result, c.waitForArchive(ctx, err)
 	}
 	result, path := batch.result, request.Writes[0].Path
 	_, isDeleted := slices.BinarySearchFunc(result.ops, path, func(op repo.Op, path string) int { return strings.Compare(op.Path, path) })
 	result.IsUnchanged = !isDeleted || slices.ContainsFunc(batch.writes[:index], func(earlier repo.Write) bool { return earlier.Path == path })
 	return result, batch.err
+}
+
+// joinBatch returns the batch of request once that is done, and its index there.
+func (c *Committer) joinBatch(ctx context.Context, p *pipeline, request Request) (batch *deleteBatch, index int) {
+	if batch, index = p.deletes.add(request, time.Now()); index == 0 {
+		batch.waitForWrites()
+		c.commitDeleteBatch(context.WithoutCancel(ctx), p, batch) // The other requests must not depend on this one's client.
+	}
+	<-batch.done
+	return batch, index
+}
+
+// mayHaveExecuted only selects how request is committed, which checks it again.
+func (c *Committer) mayHaveExecuted(request *Request) bool {
+	if request.Origin.ID == "" {
+		return false
+	}
+	isExecuted, err := c.store.HasExecuted(request.digest, c.Clock.Now())
+	return isExecuted || err != nil
+}
+
+// commitRejectedPart is commitAlone for a request whose batch had no effect.
+func (c *Committer) commitRejectedPart(ctx context.Context, p *pipeline, request Request, isPurge bool) (Result, error) {
+	if !isPurge {
+		return c.commitAlone(ctx, p, request)
+	}
+	ticket, err := c.admitLatePurge(ctx, p)
+	if err != nil {
+		return Result{}, err
+	}
+	return c.executeAlone(ctx, p, request, ticket)
 }
 
 // commitDeleteBatch waits for the archive on behalf of all requests of batch, which spares each a timer and a wake-up.
