@@ -48,9 +48,20 @@ func computeReplayDuration(capacityBytes int64, maxAge time.Duration) time.Durat
 	return min(time.Duration(seconds)*time.Second, cmp.Or(maxAge, minReplayDuration))
 }
 
+// limitRetentionToDisk makes the log trim itself before its disk is full. Otherwise the relay would stop each second until the
+// next trim, and views would not learn which frames are about to expire.
+func limitRetentionToDisk(node *daemon.Node, log *eventlog.Log) {
+	if node.Disk != nil {
+		availableBytes, floorBytes := node.Disk.GetAvailableBytes(), node.Disk.GetGrowthFloor()
+		capacityBytes := log.SizeBytes() + availableBytes - floorBytes
+		log.LimitRetention(max(1, capacityBytes/2, capacityBytes-floorBytes/2))
+	}
+}
+
 // expireEvents applies the age bound while no event arrives, and gives up the oldest events while the disk is full.
 func expireEvents(ctx context.Context, node *daemon.Node, log *eventlog.Log) error {
 	for syncutil.Sleep(ctx, expiryInterval, nil) == nil {
+		limitRetentionToDisk(node, log)
 		if err := log.Sync(); err != nil {
 			return err
 		}

@@ -89,6 +89,8 @@ type Options struct {
 
 // Log is an open event log. The lock order is trimMutex, syncMutex, appendMutex, mutex.
 type Log struct {
+	retentionLimit atomic.Int64 // See LimitRetention.
+
 	options       Options
 	failure       atomic.Pointer[error] // The first write error, or ErrClosed.
 	unsyncedBytes atomic.Int64

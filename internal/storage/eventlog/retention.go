@@ -45,8 +45,18 @@ func (l *Log) TrimOldest() (isTrimmed bool, err error) {
 	return isTrimmed, errors.Join(err, l.RemoveSpares())
 }
 
+// LimitRetention replaces RetentionBytes while byteCount is lower. Zero removes the limit.
+func (l *Log) LimitRetention(byteCount int64) { l.retentionLimit.Store(byteCount) }
+
+func (l *Log) getRetentionBytes() int64 {
+	if limit := l.retentionLimit.Load(); limit > 0 && (limit < l.options.RetentionBytes || l.options.RetentionBytes == 0) {
+		return limit
+	}
+	return l.options.RetentionBytes
+}
+
 func (l *Log) applyRetention() error {
-	if seq := l.findExpiredSeq(l.options.RetentionBytes, l.options.RetentionAge); seq > 0 {
+	if seq := l.findExpiredSeq(l.getRetentionBytes(), l.options.RetentionAge); seq > 0 {
 		return l.TrimThrough(seq)
 	}
 	return nil
@@ -54,7 +64,7 @@ func (l *Log) applyRetention() error {
 
 // GetExpiringSeq returns the sequence number through which the log would be trimmed with half of RetentionBytes and RetentionAge, or zero.
 func (l *Log) GetExpiringSeq() int64 {
-	return l.findExpiredSeq(l.options.RetentionBytes/2, l.options.RetentionAge/2)
+	return l.findExpiredSeq((l.getRetentionBytes()+1)/2, l.options.RetentionAge/2)
 }
 
 // findExpiredSeq returns the last sequence number of the newest published segment outside retentionBytes or retentionAge, or zero.
