@@ -16,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/stream"
@@ -122,6 +123,9 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 		}
 	}}
 	request.AcceptsCompression, request.Forward = !netclient.IsLoopbackURL(m.relayURL), m.server.Forward
+	if request.AcceptsCompression {
+		request.Lanes = scheduler.NewBudget(2 * stream.MaxLanes) // One tenant gets half.
+	}
 	return stream.Subscribe(ctx, m.node.Network, request, func(frames [][]byte) error {
 		if err := cmp.Or(ctx.Err(), m.node.Disk.CheckWrite()); err != nil {
 			return err

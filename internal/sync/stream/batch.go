@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"net"
 	"slices"
 	"time"
 
@@ -125,6 +126,9 @@ func (s *session) sendMessages(messages []message) error {
 	s.server.sentFrames.Add(float64(len(messages)))
 	s.server.sentBytes.Add(float64(byteCount))
 	clear(messages)
+	if marker := s.trySendOnLane(output); marker != nil {
+		return s.flush(marker)
+	}
 	return s.flush(output)
 }
 
@@ -176,9 +180,11 @@ func (s *session) flush(frames []byte) error {
 	return s.write(frames)
 }
 
-func (s *session) write(frames []byte) error {
-	_ = s.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
-	if _, err := s.conn.Write(frames); err != nil {
+func (s *session) write(frames []byte) error { return writeFrames(s.conn, frames) }
+
+func writeFrames(conn net.Conn, frames []byte) error {
+	_ = conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	if _, err := conn.Write(frames); err != nil {
 		return errWriteFailed
 	}
 	return nil

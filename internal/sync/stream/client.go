@@ -24,6 +24,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
@@ -70,6 +71,9 @@ type Request struct {
 	AcceptsSlowKeepalives bool
 	// AcceptsCompression lets the server compress large frames in transit. A standard peer ignores it.
 	AcceptsCompression bool
+	// Lanes, if set, lets a subscription that is limited by its TCP window take MaxLanes further connections from this
+	// budget. Each holds up to 3 MiB.
+	Lanes *scheduler.Budget
 	// Filter, if set, lets a Server omit the events of other accounts. It excludes AcceptsAnnouncements.
 	Filter Filter
 	// Params holds further query parameters.
@@ -114,9 +118,10 @@ type subscription struct {
 	lookahead          bytes.Reader
 	acceptsCompression bool
 	hasExtensions      bool
-	blocks             *BlockSwitch // May be nil.
-	filter             Filter       // May be nil.
-	failed             bool         // The connection, not the handler, ended the subscription.
+	blocks             *BlockSwitch  // May be nil.
+	filter             Filter        // May be nil.
+	lanes              *laneReceiver // May be nil.
+	failed             bool          // The connection, not the handler, ended the subscription.
 }
 
 func selectIdleTimeout(request Request, isReplicated, sendsKeepalives bool) time.Duration {
@@ -164,6 +169,7 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 	}
 	limited := &handshakeLimiter{}
 	dialer.WrapConn = limited.wrap
+	startedAt := time.Now()
 	conn, early, _, err := dialer.Dial(ctx, formatStreamURL(member, request))
 	if memberErr := network.ObserveMemberHeaders(request.URL, member, header); memberErr != nil && (err == nil || refusal != nil) {
 		if refusal = memberErr; err == nil {
@@ -177,13 +183,16 @@ func connect(ctx context.Context, network *netclient.Client, request Request, me
 		return nil, fmt.Errorf("subscribing to %s: %w", member, err)
 	}
 	limited.lift()
-	window := parseWindow(header)
+	window, handshakeTime := parseWindow(header), time.Since(startedAt)
 	if request.OnConnect != nil {
 		request.OnConnect(window)
 	}
 	s := newSubscription(activetime.WrapConn(conn), early, selectIdleTimeout(request, isReplicated(network, request.URL), window != nil))
 	if s.hasExtensions = window != nil; s.hasExtensions {
 		s.acceptsCompression, s.blocks, s.filter = request.AcceptsCompression, request.Blocks, request.Filter
+	}
+	if token := header.Get(laneTokenHeader); token != "" && request.Lanes != nil {
+		s.lanes = &laneReceiver{request: request, network: network, member: member, token: token, roundTrip: handshakeTime / 2, sampledAt: time.Now()}
 	}
 	return s, nil
 }
@@ -206,7 +215,7 @@ func formatStreamURL(member string, request Request) string {
 	}
 	for name, isAccepted := range map[string]bool{
 		announceParameter: request.AcceptsAnnouncements, provisionalParameter: request.AcceptsProvisional, slowKeepaliveParameter: request.AcceptsSlowKeepalives,
-		packedParameter: request.AcceptsPackedProofs,
+		packedParameter: request.AcceptsPackedProofs, lanesParameter: request.Lanes != nil,
 	} {
 		if isAccepted {
 			params.Set(name, "true")
@@ -233,7 +242,7 @@ func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) err
 	senders.Go(func() { s.sendControlMessages(ctx) })
 	senders.Go(func() { s.sendAccountHashes(ctx) })
 	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
-	defer func() { cancel(); senders.Wait() }()
+	defer func() { cancel(); senders.Wait(); s.lanes.wait() }()
 
 	var batch [][]byte
 	var batchBytes int
@@ -244,9 +253,11 @@ func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) err
 		}
 		isFull := len(batch) == maxBatchFrames || batchBytes >= maxBatchBytes
 		if len(batch) > 0 && (err != nil || isFull || !s.hasBufferedFrame() && !s.hasBacklog()) {
+			startedAt := time.Now()
 			if err := handle(batch); err != nil {
 				return err
 			}
+			s.lanes.observeBatch(ctx, batchBytes, startedAt)
 			clear(batch)
 			batch, batchBytes = batch[:0], 0
 		}
@@ -259,17 +270,34 @@ func (s *subscription) readFrames(ctx context.Context, handle func([][]byte) err
 
 // hasBufferedFrame reports whether the next frame can be read without waiting for the peer.
 func (s *subscription) hasBufferedFrame() bool {
+	if s.lanes.hasFrames() {
+		return true
+	}
 	available, _ := s.buffered.Peek(s.buffered.Buffered())
 	s.lookahead.Reset(available)
 	header, err := ws.ReadHeader(&s.lookahead)
-	return err == nil && header.Fin && header.Length <= int64(s.lookahead.Len())
+	isComplete := err == nil && header.Fin && header.Length <= int64(s.lookahead.Len())
+	return isComplete && !s.lanes.isMarker(available[len(available)-s.lookahead.Len():][:header.Length])
 }
 
 // hasBacklog reports whether the buffer ends within a frame because it was full, so that the socket probably has the rest.
 func (s *subscription) hasBacklog() bool { return s.source.wasFilled && s.buffered.Buffered() > 0 }
 
-// readFrame returns the next binary message, or nil after a control frame.
-func (s *subscription) readFrame() ([]byte, error) {
+// readFrame returns the next frame of the stream, or nil after a control frame or a marker.
+func (s *subscription) readFrame() (frame []byte, err error) {
+	if s.lanes.hasFrames() {
+		frame, err = s.lanes.readMessage()
+	} else if frame, err = s.readMessage(); s.lanes.isMarker(frame) {
+		return nil, s.lanes.waitForBatch(frame)
+	}
+	if err == nil && s.acceptsCompression {
+		return decompress(frame)
+	}
+	return frame, err
+}
+
+// readMessage returns the next binary message of the connection, or nil after a control frame.
+func (s *subscription) readMessage() ([]byte, error) {
 	header, err := s.messages.NextFrame()
 	switch {
 	case err != nil:
@@ -294,9 +322,6 @@ func (s *subscription) readFrame() ([]byte, error) {
 			return nil, err
 		}
 		return bytes.Clone(frame[:oversizedPrefixBytes]), nil
-	}
-	if s.acceptsCompression {
-		return decompress(frame)
 	}
 	return frame, nil
 }

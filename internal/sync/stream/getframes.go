@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
@@ -101,6 +102,8 @@ type FrameResult struct {
 	MatchesDigest bool
 }
 
+var responseReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
+
 // VisitFrames is GetFrames for a request that may have digests, or frames that are not retained. It calls visit as each
 // result arrives, and returns its first error.
 func VisitFrames(ctx context.Context, client *http.Client, serverURL string, request FrameRequest, sizes []int, visit func(index int, result FrameResult) error) error {
@@ -109,7 +112,10 @@ func VisitFrames(ctx context.Context, client *http.Client, serverURL string, req
 		return err
 	}
 	defer response.Body.Close()
-	body := bufio.NewReaderSize(response.Body, readBufferBytes)
+	body := responseReaders.Get().(*bufio.Reader)
+	body.Reset(response.Body)
+	defer responseReaders.Put(body)
+	defer body.Reset(nil)
 	for index, seq := range request.Seqs {
 		result, err := readRequestedFrame(body, sizes[index], request.hasDigest(index), request.omitsProof(index))
 		if err == nil {

@@ -82,6 +82,7 @@ type Server struct {
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
+	lanes    map[string]*laneSender // By token.
 }
 
 // NewServer returns a server and registers its metrics. The caller routes NSID to Serve.
@@ -94,7 +95,7 @@ func NewServer(node *daemon.Node, config Config) *Server {
 	}
 	metrics := promauto.With(node.Metrics)
 	s := &Server{
-		config: config, node: node, shares: scheduler.NewBudget(2 * MaxSubscribers), sessions: make(map[*session]struct{}),
+		config: config, node: node, shares: scheduler.NewBudget(2 * MaxSubscribers), sessions: make(map[*session]struct{}), lanes: make(map[string]*laneSender),
 		memory: node.Memory.NewShare(), diskReads: semaphore.NewWeighted(maxUnreservedReads),
 		sentFrames: metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_frames_total", Help: "Frames written to subscribers."}),
 		sentBytes:  metrics.NewCounter(prometheus.CounterOpts{Name: "mumble_stream_sent_bytes_total", Help: "Bytes of those frames."}),
@@ -125,6 +126,9 @@ func (s *Server) ListSubscribers() []Subscriber {
 
 // Serve handles one subscription until it ends.
 func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
+	if r.URL.Query().Has(laneTokenParameter) {
+		return s.serveLane(w, r)
+	}
 	session, err := s.parseRequest(r, w.Header().Get(netclient.MembersHeader) != "")
 	if err != nil {
 		return err
@@ -134,6 +138,12 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
+	ctx, endRun := context.WithCancel(r.Context())
+	defer endRun()
+	if r.URL.Query().Get(lanesParameter) == "true" {
+		session.lanes = session.newLaneSender(ctx, endRun)
+		w.Header().Set(laneTokenHeader, session.lanes.token)
+	}
 	s.addSession(session)
 	defer s.removeSession(session)
 
@@ -150,7 +160,7 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 	conn, _, _, err := ws.HTTPUpgrader{Header: w.Header()}.Upgrade(r, w)
 	if err == nil {
 		selectCubic(conn)
-		session.run(r.Context(), conn, window)
+		session.run(ctx, conn, window)
 	}
 	if conn != nil {
 		_ = conn.Close()
@@ -208,11 +218,15 @@ func (s *Server) parseRequest(r *http.Request, isReplicated bool) (*session, err
 func (s *Server) addSession(session *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sessions[session] = struct{}{}
+	if s.sessions[session] = struct{}{}; session.lanes != nil {
+		s.lanes[session.lanes.token] = session.lanes
+	}
 }
 
 func (s *Server) removeSession(session *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.sessions, session)
+	if delete(s.sessions, session); session.lanes != nil {
+		delete(s.lanes, session.lanes.token)
+	}
 }

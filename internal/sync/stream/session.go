@@ -49,6 +49,7 @@ type session struct {
 
 	conn   net.Conn
 	blocks *BlockSwitch
+	lanes  *laneSender // Nil unless the subscriber has asked for them.
 	// These belong to the goroutine that sends events.
 	cursor      *eventlog.Cursor
 	releasedSeq int64 // The events up to here are due.

@@ -55,6 +55,7 @@ type Pipeline struct {
 	forwarded     []stream.ProvisionalCommit
 	blockSelector blocksource.Selector
 	WebBarriers   *scheduler.Budget // did:web barriers in progress, by source.
+	lanes         *scheduler.Budget // The further connections of distant streams.
 	initialSeqs   map[string]int64  // See GetInitialSeq. It is keyed by URL.
 	dirtySources  []*subscription   // Those whose seq is in no batch yet.
 }
@@ -81,6 +82,7 @@ func New(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer
 		env: environment, peers: peers, repos: repos, output: writer, limiter: limiter, backlog: deferred,
 		subscriptions: make(map[*peer.Source]*subscription), firstCopies: make(map[cid.CID]*repotable.Input),
 		verifierWake: syncutil.NewSignal(), barriers: barrierQueue{wake: syncutil.NewSignal()}, WebBarriers: scheduler.NewBudget(maxWebBarriers),
+		lanes: scheduler.NewBudget(maxLanedSources * stream.MaxLanes),
 	}
 	return g, g.loadInitialSeqs()
 }

@@ -28,6 +28,8 @@ const (
 	// Another member of a replicated source is tried quickly, for the time that an election takes.
 	failoverDelay       = 50 * time.Millisecond
 	maxFailoverAttempts = 60
+	// maxLanedSources bounds the memory of stream.Request.Lanes.
+	maxLanedSources = 16
 )
 
 var (
@@ -75,6 +77,9 @@ func (g *Pipeline) subscribe(ctx context.Context, src *subscription) error {
 	ctx, disconnect := context.WithCancelCause(ctx)
 	defer disconnect(nil)
 	request := stream.Request{URL: src.URL, Slots: &g.env.Slots, AcceptsCompression: !netclient.IsLoopbackURL(src.URL)}
+	if request.AcceptsCompression {
+		request.Lanes = g.lanes
+	}
 	if request.AcceptsSlowKeepalives = g.env.Role.SubscribesToHosts(); g.env.Selection != nil {
 		request.Filter = g.env.Selection // An announcement would not show the collections of its commit.
 	} else if g.env.Role.ReadsAhead() {
