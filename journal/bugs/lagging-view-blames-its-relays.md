@@ -14,6 +14,8 @@ Its log said that it could not spool. The other causes were found by reading, an
 | The audit took a frame that the view had discarded for one that the relay had withheld | A relay is accountable only for commits that were created after the view last discarded one of its frames | `TestRelayIsNotDemotedForCommitsThatTheViewHasDiscarded` |
 | A new account was exported if its `#account` event came 300 ms before its first commit, or if it was listed while that commit waited for the host's confirmation | Those repairs wait while the host's head is in transit, like any other that only a hint has started | `TestNewAccountWhoseFirstCommitIsLateIsNotExported` |
 | A provisional commit overtook older ones of its account, and the gap was repaired while those waited in the backlog (19 and 29 fetches in two catch-ups) | A gap waits for a reliable relay's deferred commits inside it, for up to 2 minutes. One that a provisional commit has opened waits 10 s for the relay's log | `TestGapThatDeferredCommitsCloseIsNotRepaired`, `TestGapBeforeAProvisionalCommitWaitsForTheRelaysLog` |
+| A relay that catches up serves its accounts in turn. Those that had not had their first turn looked skipped (131 fetches of one view on 33 machines, inferred from 3 in a local run) | The audit waits while a relay keeps beginning further accounts' backlogs of that host, and for 3 s after an outage of the directory | `TestAccountThatARelaysCatchUpHasNotReachedIsNotFetched` |
+| A relay on a small disk trimmed frames without a warning | See [that entry](relay-on-a-small-disk-stalls.md) | |
 
 **Why a lying relay gains nothing.** A frame that it calls trimmed is dropped at once, which starts the repair sooner. A frame that it lacks within 2 s of announcing it still makes it unreliable.
 It can avoid being *reported* as demoted that way, which changes no wait.

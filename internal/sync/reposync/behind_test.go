@@ -223,3 +223,25 @@ func TestGapBeforeAProvisionalCommitWaitsForTheRelaysLog(t *testing.T) {
 		s.expectOnlyFetched(withheld)
 	})
 }
+
+// The relays deliver current commits, and the older ones of one further account each second.
+func TestAccountThatARelaysCatchUpHasNotReachedIsNotFetched(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		withheld := s.subjects[0]
+		withheld.commit(newPost())
+		var late []firehose.Event
+		for _, account := range s.subjects[1:] {
+			late = append(late, account.commit(newPost()))
+		}
+		s.write(delivery.FreshnessTarget)
+		for _, event := range late {
+			s.publish(event)
+			s.write(time.Second / 2)
+		}
+		s.write(delivery.DefaultDeliveryTimeout)
+		s.expectStored(s.subjects...)
+		s.expectOnlyFetched(withheld)
+	})
+}

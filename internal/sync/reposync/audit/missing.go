@@ -58,7 +58,7 @@ func (d *LossDetector) classifyDelivery(h *peer.Host, missing *missingCommit, no
 	var streams [3]delivery.Stream // Enough for most views.
 	awaitedSince := syncutil.SelectLatest(missing.CreatedAt, h.Audit.ResumedAt)
 	observation := delivery.Observation{
-		Commit: missing.Commit, Streams: streams[:0], ResumedAt: h.Audit.ResumedAt, OverdueAt: h.Audit.OverdueAt,
+		Commit: missing.Commit, Streams: streams[:0], ResumedAt: h.Audit.ResumedAt, SuspendedAt: d.peers.SuspendedAt, OverdueAt: h.Audit.OverdueAt,
 		IsRefused:    h.Source == nil && (h.Policy.Banned || missing.CreatedAt.Before(h.UnbannedAt)),
 		IsInPipeline: d.isInPipeline(missing, now), IsSuspended: d.peers.IsSuspended(now),
 		IsExpired: d.peers.Deadline.HasExpired(awaitedSince), IsExpiredUnslowed: d.peers.UnslowedDeadline.HasExpired(awaitedSince),

@@ -66,6 +66,8 @@ type Stream struct {
 	LiveStartAt    time.Time // When it last reconnected without a cursor, and so omitted what it had published.
 	// AccountBacklogAt is when it last delivered a part of a backlog of the commit's account. It is zero for an unreliable relay.
 	AccountBacklogAt time.Time
+	// HostBacklogAt is the OvertakenAt of HostPosition, with the same exception.
+	HostBacklogAt time.Time
 
 	HostPosition, Position Watermark // In the commits of that host, and of all hosts.
 }
@@ -83,8 +85,9 @@ type Observation struct {
 	IsExpiredUnslowed bool
 	IsSuspended       bool // This node has applied nothing recently, because it was paused or without the directory.
 
-	ResumedAt time.Time // When the host last answered after a failure or a long wait.
-	OverdueAt time.Time // When a commit of the host was last fetched as Overdue.
+	ResumedAt   time.Time // When the host last answered after a failure or a long wait.
+	SuspendedAt time.Time // When IsSuspended last held.
+	OverdueAt   time.Time // When a commit of the host was last fetched as Overdue.
 }
 
 // Classify returns the state of a missing commit at now.
@@ -107,6 +110,10 @@ func Classify(timing *Timing, o *Observation, now time.Time) State {
 		case !stream.IsConnected && now.Sub(o.ResumedAt) < timing.ReconnectTimeout:
 			return InTransit // It was probably this node that was cut off, and the stream is about to resume.
 		case stream.IsDown(timing, now):
+		case now.Sub(syncutil.SelectLatest(stream.HostBacklogAt, o.SuspendedAt)) < timing.ReorderBound && !o.IsExpiredUnslowed:
+			// A relay that catches up serves its accounts in turn, and this one may not have had its first. It has a backlog
+			// if it has lacked the directory too, although its provisional commits were current.
+			return InTransit
 		case stream.HostPosition.HasPassed(timing, &o.Commit):
 			state = Skipped
 		case o.mayDeliver(timing, stream, now):

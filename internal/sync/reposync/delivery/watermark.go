@@ -21,6 +21,9 @@ type Watermark struct {
 	AdvancedAt  time.Time
 	advancedRev ids.TID
 
+	// OvertakenAt is when a relay last began the backlog of an account with a commit that later ones had overtaken.
+	OvertakenAt time.Time
+
 	// rev is that of the last commit. One outlier has no lasting effect on it, and a replay has none on highestRev.
 	rev, highestRev ids.TID
 	// The last samples of highestRev and of Age, oldest first.

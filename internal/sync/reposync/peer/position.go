@@ -78,7 +78,7 @@ func (src *Source) DescribeStream(hostID repostate.HostID, did ids.DID, now time
 		LiveStartAt: health.LiveStartAt, HostPosition: *src.FindWatermark(hostID), Position: src.Progress,
 	}
 	if src.isReliable(now) {
-		described.AccountBacklogAt = src.laggingAccounts[did]
+		described.AccountBacklogAt, described.HostBacklogAt = src.laggingAccounts[did], described.HostPosition.OvertakenAt
 	}
 	return described
 }
@@ -90,11 +90,16 @@ const maxLaggingAccounts = 64 << 10
 // later commits of its host.
 func (t *Table) RecordLaggingAccount(src *Source, position *delivery.Watermark, summary *firehose.Summary, frameBytes int, now time.Time) {
 	did := summary.DID
-	if !position.IsReordered(t.env.Timing, summary.Rev) && !stream.IsBulk(summary.OpCount, frameBytes) {
+	isReordered := position.IsReordered(t.env.Timing, summary.Rev)
+	if !isReordered && !stream.IsBulk(summary.OpCount, frameBytes) {
 		return
 	}
-	if _, found := src.laggingAccounts[did]; found || len(src.laggingAccounts) < maxLaggingAccounts {
+	_, found := src.laggingAccounts[did]
+	if found || len(src.laggingAccounts) < maxLaggingAccounts {
 		src.laggingAccounts[did] = now
+	}
+	if isReordered && !found {
+		position.OvertakenAt = now
 	}
 }
 
