@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
 )
 
 var benchmarkProfile = flag.String("pipeline-profile", "", "write a CPU profile of the measured part of BenchmarkPipeline to this file")
@@ -114,4 +115,49 @@ func startProfile(b *testing.B) (stop func()) {
 		pprof.StopCPUProfile()
 		_ = file.Close()
 	}
+}
+
+// BenchmarkCatchUp is BenchmarkPipeline for late commits of many accounts, which both relays only announce. Run it with
+// -benchtime 60000x.
+func BenchmarkCatchUp(b *testing.B) {
+	if b.N == 1 {
+		return
+	}
+	const accountCount = 4000
+	n := newSerialNetwork(b, withoutAudit, func(n *testNetwork) {
+		n.config.CacheBytes = 0
+		for _, relay := range n.relays {
+			relay.hasExtensions, relay.announces = true, true
+		}
+	})
+	n.recordSink = discardingSink{memoryRecordSink{n.sink}}
+	accounts := make([]*testAccount, accountCount)
+	for i := range accounts {
+		accounts[i] = n.createAccount(n.hosts[0])
+	}
+	n.start()
+	n.hosts[0].setDown(true)
+	random, frames := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 100, accountCount-1), make([][]byte, b.N)
+	for i := range frames {
+		event := accounts[random.Uint64()].Apply(newPost())
+		event.Seq = int64(i + 1)
+		frames[i] = event.Append(nil)
+	}
+	time.Sleep(delivery.FreshnessTarget)
+	runtime.GC()
+	defer startProfile(b)()
+	b.ResetTimer()
+	b.ReportAllocs()
+	startCPU := readCPUTime()
+	for _, relay := range n.relays {
+		relay.update(func() { relay.frames = frames })
+	}
+	n.waitUntil("all commits are applied", func() error {
+		if count := readCounter(n.engine().env.Metrics.AppliedCommits); count < b.N {
+			return fmt.Errorf("%d of %d", count, b.N)
+		}
+		return nil
+	})
+	b.StopTimer()
+	b.ReportMetric(float64((readCPUTime()-startCPU).Nanoseconds())/1000/float64(b.N), "cpu-µs/commit")
 }

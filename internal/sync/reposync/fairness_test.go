@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/output"
 	"mumble.social/mumble/internal/sync/stream"
@@ -214,5 +216,47 @@ func TestPurgeAndRepairFinishBesideReadsThatStayLate(t *testing.T) {
 		s.expectStored(s.subjects...)
 		s.expectFreshness(delivery.FreshnessTarget)
 		s.expectOnlyFetched(s.subjects[:2]...)
+	})
+}
+
+// Relays send provisional commits during an outage of the directory.
+func TestCommitsThatWaitedForTheDirectoryLeaveTheProcessorToReads(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		accounts := slices.Clone(s.subjects)
+		for len(accounts) < 2*backlog.MaxLiveCommits/(backlog.MaxLiveInputs/2) {
+			account := s.addAccount(s.hosts[0])
+			accounts = append(accounts, account)
+			s.publish(account.log[0])
+		}
+		s.scheduleSink()
+		s.write(delivery.DefaultDeliveryTimeout)
+		s.directory.stopFor(2 * delivery.FreshnessTarget)
+		s.publish(commitUpdates(accounts, 2*backlog.MaxLiveCommits, 1)...)
+		time.Sleep(3 * delivery.FreshnessTarget / 2)
+		s.engine.env.WithLock(func() {
+			if count := s.engine.ingest.CountLiveCommits(); count > backlog.MaxLiveCommits {
+				t.Errorf("%d commits will reach the sink at once, expected at most %d", count, backlog.MaxLiveCommits)
+			}
+		})
+		s.write(delivery.DefaultDeliveryTimeout)
+		s.expectStored(accounts...)
+		s.expectOnlyFetched()
+	})
+}
+
+// The scheduler's share for background work is a ninth of the processor.
+func TestBacklogExceedsItsShareWhileNoReadIsLate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount, opCount = 20_000, 40
+		s := newOverloadSimulation(t, 1)
+		s.scheduleSink()
+		readScheduler := s.engine.env.Scheduler
+		s.repeat(scheduler.TickInterval, func() { readScheduler.ObserveReadDelay(2 * scheduler.TickInterval) })
+		s.publish(commitUpdates(s.subjects, recordCount/opCount, opCount)...)
+		s.write(2 * recordCount * 2 * output.StoredRecordCost)
+		s.expectStored(s.subjects...)
 	})
 }

@@ -39,8 +39,8 @@ type Backlog struct {
 	sources map[*peer.Source]*sourceBacklog
 	// restored has the frames of an earlier engine. It has no stream, and is not in sources.
 	restored *sourceBacklog
-	// byEntry has the repositories with deferred frames. Each pins its entry.
-	byEntry map[*repotable.Entry]*deferredRepo
+	// entries are the repositories with deferred frames, which pin them.
+	entries map[*repotable.Entry]struct{}
 	// Such a repository is in one of these queues or a prefetcher's, unless a worker has a run
 	// of it or its next frame waits for its barrier.
 	live, bulk workQueue
@@ -51,6 +51,9 @@ type Backlog struct {
 	isThrottled bool
 	// isPaused says that background work waits for late reads.
 	isPaused bool
+	// promotedCount is the number of background workers whose turn is in the live class.
+	promotedCount int
+	lateReadsAt   time.Time
 	// prefersBulk alternates background work between the queues.
 	prefersBulk bool
 }
@@ -78,7 +81,7 @@ type sourceBacklog struct {
 func New(environment *env.Env, peers *peer.Table, repos *repotable.Table, writer *output.Writer, trees *purgetree.Table, node *daemon.Node, retainsSpool bool) *Backlog {
 	return &Backlog{
 		env: environment, peers: peers, repos: repos, output: writer, trees: trees, spool: newSpool(environment, writer, node, retainsSpool),
-		sources: make(map[*peer.Source]*sourceBacklog), restored: &sourceBacklog{Source: peer.NewSource("spool", nil)}, byEntry: make(map[*repotable.Entry]*deferredRepo),
+		sources: make(map[*peer.Source]*sourceBacklog), restored: &sourceBacklog{Source: peer.NewSource("spool", nil)}, entries: make(map[*repotable.Entry]struct{}),
 		live: workQueue{wake: syncutil.NewSignal()}, bulk: workQueue{wake: syncutil.NewSignal()},
 	}
 }
@@ -109,7 +112,11 @@ func (d *Backlog) AddSource(origin *peer.Source) {
 func (d *Backlog) Add(origin *peer.Source, entry *repotable.Entry, event *repotable.PeekedEvent, token resumestate.Token, isCatchUp bool) {
 	src := d.sources[origin]
 	token.Span.PrefetchDelay = src.prefetch.delay
-	if overflow, found := d.selectOverflow(d.addFrame(src, entry, newDeferredFrame(event, token), isCatchUp)); found {
+	pending := d.addFrame(src, entry, newDeferredFrame(event, token), isCatchUp)
+	if event.ReferencedBytes > 0 {
+		return
+	}
+	if overflow, found := d.selectOverflow(pending); found {
 		src.overflow = append(src.overflow, overflow)
 	}
 }
@@ -118,7 +125,9 @@ func (d *Backlog) Add(origin *peer.Source, entry *repotable.Entry, event *repota
 func (d *Backlog) Schedule(span *resumestate.Span, entries []*repotable.Entry) {
 	span.HasPassedBarrier = true
 	for _, entry := range entries {
-		d.scheduleRepo(entry)
+		if state := getDeferred(entry); state != nil && state.item == nil {
+			d.scheduleRepo(entry)
+		}
 	}
 }
 
@@ -134,22 +143,20 @@ func (d *Backlog) TakeOverflow(origin *peer.Source) (write func()) {
 }
 
 func (d *Backlog) addFrame(src *sourceBacklog, entry *repotable.Entry, frame deferredFrame, isCatchUp bool) *deferredQueue {
-	state := d.byEntry[entry]
+	state := getDeferred(entry)
 	if state == nil {
 		state = &deferredRepo{}
-		d.byEntry[entry], entry.PinCount = state, entry.PinCount+1
+		d.entries[entry], entry.Deferred, entry.PinCount = struct{}{}, state, entry.PinCount+1
 	}
 	pending := state.findQueue(src.Source)
 	if pending == nil {
-		pending = &deferredQueue{repo: state, source: src}
-		state.queues = append(state.queues, pending)
+		pending = state.addQueue(src)
 	}
 	if frame.data == nil {
 		frame.token.Reduce(d.env.Memory, deferredOverheadBytes)
 	}
-	if frame.highestRev = frame.rev; pending.frames.Len() > 0 {
-		frame.highestRev = max(frame.rev, pending.frames.All()[pending.frames.Len()-1].highestRev)
-	}
+	pending.highestRev = max(pending.highestRev, frame.rev)
+	frame.highestRev = pending.highestRev
 	pending.frames.Push(frame)
 	hasRestoredFrames := state.findQueue(d.restored.Source) != nil
 	startsBacklog := frame.isReference() || src.Health.HasExtensions && hasRestoredFrames
@@ -162,6 +169,8 @@ func (d *Backlog) addFrame(src *sourceBacklog, entry *repotable.Entry, frame def
 		src.liveCredit++
 	}
 	d.env.Metrics.DeferredCommits.Inc()
-	d.scheduleRepo(entry)
+	if pending.frames.Len() == 1 { // Only the first frames of the queues decide where a repository waits.
+		d.scheduleRepo(entry)
+	}
 	return pending
 }

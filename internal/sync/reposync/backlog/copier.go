@@ -168,7 +168,7 @@ func (c *copier) updateEndangeredSeq(now time.Time) {
 	}
 	if seq != c.source.endangeredSeq {
 		c.source.endangeredSeq = seq
-		for entry := range c.byEntry {
+		for entry := range c.entries {
 			c.scheduleRepo(entry)
 		}
 	}

@@ -213,7 +213,7 @@ func (p *prefetcher) addRun(request *prefetchRequest, item *scheduler.Entry[*rep
 	if !p.startTimeSlice(entry) {
 		return
 	}
-	state := p.byEntry[entry]
+	state := getDeferred(entry)
 	if p.source.prefetch.isFailing(now) && state.selectQueue(now) != state.next {
 		p.resumeRepo(entry, now)
 		p.repos.ReleaseIfIdle(entry)

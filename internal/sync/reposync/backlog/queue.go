@@ -64,6 +64,7 @@ type deferredQueue struct {
 	repo          *deferredRepo
 	source        *sourceBacklog
 	frames        syncutil.Queue[deferredFrame]
+	highestRev    ids.TID
 	removedCount  int
 	reservedBytes int           // The memory budget of frames.
 	isSuspect     bool          // Its last run did not advance the head.
@@ -79,6 +80,30 @@ type deferredRepo struct {
 	next      *deferredQueue // The one that item is for.
 	isRunning bool           // A worker or a prefetcher has its next frames.
 	waiters   []frameWaiter
+	// The first queues share the allocation of their repository, since a catch-up mostly waits for cache misses.
+	inlineCount    int
+	inlinePointers [2]*deferredQueue
+	inlineQueues   [2]deferredQueue
+}
+
+// getDeferred returns nil if the entry has no deferred frames.
+func getDeferred(entry *repotable.Entry) *deferredRepo {
+	state, _ := entry.Deferred.(*deferredRepo)
+	return state
+}
+
+// addQueue never reuses a queue, because a copier or a waiter may still refer to its positions.
+func (d *deferredRepo) addQueue(src *sourceBacklog) (added *deferredQueue) {
+	if d.queues == nil {
+		d.queues = d.inlinePointers[:0]
+	}
+	if d.inlineCount < len(d.inlineQueues) {
+		added, d.inlineCount = &d.inlineQueues[d.inlineCount], d.inlineCount+1
+	} else {
+		added = new(deferredQueue)
+	}
+	added.repo, added.source, d.queues = d, src, append(d.queues, added)
+	return added
 }
 
 // frameWaiter calls onDone once the frame at a position of a queue has been delivered or dropped.

@@ -21,7 +21,7 @@ type workQueue struct {
 
 // scheduleRepo puts an entry with deferred frames in the work queue of its next ones.
 func (d *Backlog) scheduleRepo(entry *repotable.Entry) {
-	state := d.byEntry[entry]
+	state := getDeferred(entry)
 	if state == nil || state.isRunning {
 		return
 	}
@@ -75,7 +75,7 @@ func (d *Backlog) computeCost(entry *repotable.Entry, byteCount int) int64 {
 
 // startTimeSlice follows the removal of the entry from its work queue. It returns false if its next frame has become useless.
 func (d *Backlog) startTimeSlice(entry *repotable.Entry) bool {
-	state := d.byEntry[entry]
+	state := getDeferred(entry)
 	state.item, state.isRunning = nil, true
 	if state.next.canDropFront(&entry.Head) {
 		d.resumeRepo(entry, time.Now())
@@ -190,7 +190,7 @@ func (d *Backlog) finishRun(entry *repotable.Entry, pending *deferredQueue, firs
 
 // resumeRepo ends a repository's time slice. It drops the frames that have become useless, without reading them.
 func (d *Backlog) resumeRepo(entry *repotable.Entry, now time.Time) {
-	state := d.byEntry[entry]
+	state := getDeferred(entry)
 	state.isRunning = false
 	state.queues = slices.DeleteFunc(state.queues, func(pending *deferredQueue) bool {
 		d.dropUselessFrames(pending, &entry.Head, now)
@@ -207,8 +207,8 @@ func (d *Backlog) resumeRepo(entry *repotable.Entry, now time.Time) {
 	if len(state.queues) > 0 {
 		d.scheduleRepo(entry)
 	} else {
-		delete(d.byEntry, entry)
-		entry.PinCount--
+		delete(d.entries, entry)
+		entry.Deferred, entry.PinCount = nil, entry.PinCount-1
 	}
 }
 
@@ -239,7 +239,8 @@ func (d *Backlog) dropObstructiveFrames(src *sourceBacklog, now time.Time) {
 	if now.Sub(oldest.OpenedAt) <= d.env.Timing.FrameFetchTimeout || !src.Health.HasSentInvalidData(now) && src.prefetch.delay == oldest.PrefetchDelay {
 		return
 	}
-	for entry, state := range d.byEntry {
+	for entry := range d.entries {
+		state := getDeferred(entry)
 		if pending := state.findQueue(src.Source); pending != nil && !state.isRunning && d.isObstructive(pending, now) {
 			if state.item != nil {
 				state.work.waiting.Remove(state.item)

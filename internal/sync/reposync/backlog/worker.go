@@ -27,6 +27,7 @@ type spooledInput struct {
 type worker struct {
 	*Backlog
 	class         scheduler.Class
+	turnClass     scheduler.Class // That of its next or current turn.
 	batch         repotable.InputBatch
 	inputs        []*repotable.Input // Those in batch.
 	spooledInputs []spooledInput
@@ -36,7 +37,7 @@ type worker struct {
 }
 
 func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
-	w, wake := &worker{Backlog: d, class: class, batch: d.pipeline.NewBatch()}, d.bulk.wake
+	w, wake := &worker{Backlog: d, class: class, turnClass: class, batch: d.pipeline.NewBatch(), unconfirmed: make(map[ids.DID]error)}, d.bulk.wake
 	if class == scheduler.Live {
 		wake = d.live.wake
 	}
@@ -44,7 +45,9 @@ func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
 		var err error
 		d.env.WithLock(func() {
 			w.deliverBatch()
+			w.endTurn()
 			err = d.env.WaitForSignal(ctx, wake, func() bool { return d.selectWork(class) != nil })
+			w.beginTurn(time.Now())
 		})
 		if err == nil {
 			err = w.verifyBatch(ctx)
@@ -60,13 +63,13 @@ func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
 
 // verifyBatch selects its runs only once it has a processor, so that they are the most deserving then.
 func (w *worker) verifyBatch(ctx context.Context) error {
-	permit, err := w.env.AcquireProcessor(ctx, w.class, "deferred")
+	permit, err := w.env.AcquireProcessor(ctx, w.turnClass, "deferred")
 	if err != nil {
 		return err
 	}
 	defer permit.Release()
 	w.env.WithLock(func() {
-		if w.class.IsBackground() {
+		if w.turnClass.IsBackground() {
 			w.isThrottled = w.env.HasReaders() && permit.IsThrottled()
 		}
 		w.takenAt = time.Now()
@@ -99,7 +102,7 @@ func (w *worker) takeRuns() {
 			continue
 		}
 		entry, startBytes := item.Value, w.batch.GetByteCount()
-		pending := w.byEntry[entry].next
+		pending := getDeferred(entry).next
 		firstRev := pending.frames.Front().rev
 		isBulk := w.class.IsBackground() || entry.UnackedOutputs >= MaxLiveInputs
 		for hasCapacity := true; hasCapacity && pending.frames.Len() > 0 && !w.batch.IsFull(); {
@@ -171,10 +174,11 @@ func (w *worker) deliverBatch() {
 // confirmIdentities confirms the DIDs that the barriers of their frames do not cover by themselves.
 func (w *worker) confirmIdentities(ctx context.Context) error {
 	didsBySpan := make(map[*resumestate.Span][]ids.DID)
-	w.unconfirmed = make(map[ids.DID]error)
+	clear(w.unconfirmed)
 	for _, in := range w.inputs {
-		span := in.Token.Span
-		didsBySpan[span] = append(didsBySpan[span], in.Summary.DID)
+		if span := in.Token.Span; !span.Barrier.HasPassed() || !in.Summary.DID.IsPLC() {
+			didsBySpan[span] = append(didsBySpan[span], in.Summary.DID)
+		}
 	}
 	for span, dids := range didsBySpan {
 		causes, err := env.WaitForBarrier(ctx, span.Barrier, dids...)

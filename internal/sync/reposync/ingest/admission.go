@@ -105,7 +105,7 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 		if event.IsCommit() && src.Host == nil {
 			g.peers.RecordLaggingAccount(src.Source, position, &event.Summary, max(len(event.Frame), event.ReferencedBytes), now)
 		}
-		isCatchUp := hasReaders && position.IsCatchUp(wallTime.Sub(event.Summary.Rev.Time()))
+		isCatchUp := hasReaders && (len(g.firstCopies) >= backlog.MaxLiveCommits || position.IsCatchUp(wallTime.Sub(event.Summary.Rev.Time())))
 		switch {
 		case event.IsCommit() && src.Host == nil && g.refusesUnread(src, entry):
 			g.output.Finish(token)

@@ -20,6 +20,7 @@ type Entry struct {
 	IsLoaded bool // Head is valid. No change is made before then.
 	PinCount int  // Its backlog, and goroutines that use it without the engine's mutex.
 
+	Deferred      any                    // The state of package backlog, or nil.
 	Inputs        syncutil.Queue[*Input] // In order of arrival, which is the order of delivery.
 	HasWebBarrier bool
 	WebBytes      int // The memory budget of a did:web's inputs.

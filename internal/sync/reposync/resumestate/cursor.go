@@ -60,7 +60,12 @@ func (w *Window) FindPendingSeq() int64 {
 type MemoryTenant struct {
 	Name      string
 	ByteCount int
+	// unreleasedBytes are no longer used, and still held. The budget's mutex is shared with every response.
+	unreleasedBytes int
 }
+
+// maxUnreleasedBytes is far below a tenant's share of the smallest budget.
+const maxUnreleasedBytes = 32 << 10
 
 // Token is an unfinished input's reservation of its cursor and of its source's memory budget.
 // Any part may be absent.
@@ -90,8 +95,10 @@ func (r *Token) Reduce(memory *scheduler.Budget, byteCount int) {
 	if r.Tenant.ByteCount -= releasedBytes; r.Span != nil {
 		r.Span.InputBytes -= releasedBytes
 	}
-	if releasedBytes > 0 {
-		memory.Release(r.Tenant.Name, int64(releasedBytes))
+	tenant := r.Tenant
+	if tenant.unreleasedBytes += releasedBytes; tenant.unreleasedBytes >= maxUnreleasedBytes || tenant.unreleasedBytes > 0 && tenant.ByteCount < maxUnreleasedBytes {
+		memory.Release(tenant.Name, int64(tenant.unreleasedBytes))
+		tenant.unreleasedBytes = 0
 	}
 }
 
