@@ -7,6 +7,8 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/glibcmalloc"
+	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/view/indexer"
 )
 
@@ -57,5 +59,8 @@ func runIndexer(ctx context.Context, command *cli.Command) error {
 	if config.Replication.AcceptedSecret != "" {
 		return newUsageError("an indexer has no --accepted-group-secret-file: the secret also identifies its view in the archive and to query nodes")
 	}
+	// A fill's time goes to random reads of the caches, about half of which are on the Go heap.
+	glibcmalloc.UseHugePages()
+	go hugepage.ReserveHeap(config.CacheBytes).Prefault(ctx)
 	return runDaemon(ctx, command, func(node *daemon.Node) (daemon.Service, error) { return indexer.Open(node, config) })
 }

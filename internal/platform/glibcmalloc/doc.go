@@ -3,6 +3,8 @@
 // call waits for the process's lock on its address space, so a cache that fills on several threads, as
 // at the start of a purge, stalls all of them. See journal/decisions/purge-margin.md.
 //
+// UseHugePages also puts that memory on transparent huge pages.
+//
 // Importing the package has a process-wide effect, so only a program's entry point should. With
 // another C library, or without cgo, it does nothing.
 package glibcmalloc

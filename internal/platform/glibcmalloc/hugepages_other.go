@@ -1,0 +1,6 @@
+//go:build !linux || !cgo
+
+package glibcmalloc
+
+// UseHugePages does nothing without Linux and cgo.
+func UseHugePages() {}
