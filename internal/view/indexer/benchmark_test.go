@@ -121,6 +121,10 @@ type benchmarkPartition struct {
 func startBenchmarkPartition(b *testing.B, collection string) *benchmarkPartition {
 	config := Config{DirectoryURL: identitytest.Start(b).URL, Indexes: bsky.Indexes(), Slots: ids.AllSlots, Standby: true, CacheBytes: 2 << 30}
 	member := daemontest.New(b, "indexer", func(node *daemon.Node) (*Indexer, error) { return Open(node, config) })
+	return activateBenchmarkPartition(b, member, collection)
+}
+
+func activateBenchmarkPartition(b *testing.B, member *testMember, collection string) *benchmarkPartition {
 	member.Start()
 	p := &benchmarkPartition{population: population{max(b.N, spammerCount+1), collection}, b: b, member: member, revisions: make([]int, b.N+spammerCount+1)}
 	p.sink = newSink(waitForSession(b, member))

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ const localFillClass = scheduler.Fill
 
 // A local fill within both limits takes no turn of the scheduler.
 const maxBriefQueries, maxBriefRows = 48, 512
+
+// countExtraFills returns how many such fills of remote callers also take none. A fill that waits for the disk or for a
+// page fault keeps its turn, so turns alone leave processors idle.
+func countExtraFills() int64 { return int64(runtime.GOMAXPROCS(0) / 2) }
 
 // fillSnapshot is a state that may be served.
 type fillSnapshot struct {
@@ -112,8 +117,12 @@ func (x *Indexer) readQueries(ctx context.Context, snapshot fillSnapshot, querie
 		tenant = "searches" // Each takes milliseconds, and no other read waits for its result.
 	}
 	x.metrics.storeQueries.Add(float64(len(queries)))
+	isExtra := class == scheduler.Read && isBrief(queries) && x.extraFills.TryAcquire(1)
+	if isExtra {
+		defer x.extraFills.Release(1)
+	}
 	return x.reader.Fill(ctx, snapshot, snapshot.layout, queries, func(ctx context.Context) (scheduler.Ticket, error) {
-		if class == localFillClass && isBrief(queries) {
+		if isExtra || class == localFillClass && isBrief(queries) {
 			return scheduler.Ticket{}, nil
 		}
 		return x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: class, Tenant: tenant})
@@ -150,6 +159,20 @@ func (x *Indexer) openFillSnapshot(ctx context.Context, minPosition viewstate.Fe
 func (x *Indexer) openServedState() (fillcache.Snapshot, viewstate.FeedPosition, *repostore.Layout, error) {
 	snapshot, err := x.openServedSnapshot(viewstate.FeedPosition{})
 	return snapshot, snapshot.position, snapshot.layout, err
+}
+
+// loadOwners calls repostore.Reader.LoadOwners for the first state that is served.
+func (x *Indexer) loadOwners(ctx context.Context) error {
+	for {
+		if snapshot, _, _, err := x.openServedState(); err == nil {
+			return errors.Join(x.reader.LoadOwners(snapshot), snapshot.Close())
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // waitForOffset returns when this member has applied offset, or after localCatchUpTimeout.

@@ -49,8 +49,7 @@ func TestListFilterHasEveryListOfTheServedState(t *testing.T) {
 	defer served.Close()
 	applyChange(repostate.Change{DID: did, Previous: newHead(0, 1), Head: newHead(0, 2), Ops: []repo.Op{{Action: repo.ActionDelete, Path: path}}})
 
-	cache := fillcache.New(x.group.Events(), 1<<20)
-	t.Cleanup(cache.Close)
+	cache := fillcache.New(x.group.Events(), 1<<20, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
 	go func() {

@@ -46,6 +46,10 @@ const (
 	DefaultRetentionAge   = 24 * time.Hour
 )
 
+// unsharedStoreBytes is the part of the store's memory of which the fill cache takes none. It holds the tables
+// of recent writes, and the filter and index blocks of about 100 million records.
+const unsharedStoreBytes = 1 << 30
+
 // Config configures one member.
 type Config struct {
 	DirectoryURL     string   // Normalized; required.
@@ -96,6 +100,7 @@ type Indexer struct {
 	finalDigests     atomic.Pointer[finalDigests]
 	archiveStatus    archiveStatus
 	exports          *semaphore.Weighted
+	extraFills       *semaphore.Weighted
 	// newSnapshot is group.NewBranchedSnapshot, which a test wraps.
 	newSnapshot     func() (replication.BranchedSnapshot, error)
 	unfetchedClaims unfetchedClaims
@@ -124,8 +129,10 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		node: node, config: config, schema: schema, reader: repostore.NewReader(schema),
 		metrics: metrics, engineMetrics: reposync.NewMetrics(node),
 		exports:      semaphore.NewWeighted(remote.MaxExports),
+		extraFills:   semaphore.NewWeighted(countExtraFills()),
 		auditGateway: auditgateway.NewGateway(node.Network.HTTP(), reposync.DefaultAuditInterval),
 	}
+	indexer.reader.ExpectsCounts = config.Replication.Secret != "" && !config.IsInView // Every fill then passes the fill cache.
 	if node.Archive != nil {
 		var part string
 		if config.Replication.Secret != "" {
@@ -149,10 +156,13 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		Workers: indexer.workers, CacheBytes: machineCacheBytes, MemberURL: indexer.getMemberURL(), GetLoggedOffset: func() int64 { return indexer.group.Events().AppendedSeq() },
 	})
 	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
-	var fillCacheBytes int64
+	var fillCacheBytes, extraResultBytes int64
 	if groupConfig.Secret != "" { // Only then are there remote query nodes.
 		fillCacheBytes = config.CacheBytes / 8
-		groupConfig.CacheBytes -= fillCacheBytes
+		if !config.IsInView { // A cached result takes about 300 bytes, where its rows keep a block of 8 KiB in the store's cache.
+			extraResultBytes = max(0, groupConfig.CacheBytes-fillCacheBytes-unsharedStoreBytes) / 3 * 2
+		}
+		groupConfig.CacheBytes -= fillCacheBytes + extraResultBytes
 	}
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.RetentionAge = cmp.Or(config.RetentionAge, DefaultRetentionAge)
@@ -195,7 +205,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if err != nil {
 		return nil, errors.Join(err, indexer.group.Close())
 	}
-	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes)
+	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes, extraResultBytes)
 	indexer.newSnapshot = indexer.group.NewBranchedSnapshot
 	indexer.registerRoutes()
 	return indexer, nil
@@ -231,6 +241,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 	tasks.Go(func() error { return x.group.Lead(ctx, x.leadTerm) })
 	if x.config.Replication.Secret != "" {
 		tasks.Go(func() error { return x.fillCache.Run(ctx, x.openServedState) })
+		tasks.Go(func() error { return x.loadOwners(ctx) })
 	}
 	if len(x.config.Replication.Members) > 0 {
 		reposync.RemoveSpool(x.node)
@@ -356,7 +367,6 @@ func (x *Indexer) Drain(ctx context.Context) { x.group.Drain(ctx) }
 // Close implements daemon.Service.
 func (x *Indexer) Close() error {
 	x.writeFinalRecord()
-	x.fillCache.Close()
 	return errors.Join(x.directoryReplica.Close(), x.group.Close())
 }
 

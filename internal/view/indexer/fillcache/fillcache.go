@@ -12,10 +12,12 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/maphash"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"unsafe"
 
-	"github.com/VictoriaMetrics/fastcache"
-
+	"mumble.social/mumble/internal/platform/offheap"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/indexer/wire"
@@ -25,6 +27,10 @@ import (
 const (
 	// bytesPerVersion gives the version table a sixteenth of the memory.
 	bytesPerVersion = 128
+	// queriesPerGroup is the number of lookups whose cache misses overlap.
+	queriesPerGroup = 32
+	// maxPooledBytes bounds the buffer that one fill leaves to the next.
+	maxPooledBytes = 1 << 20
 	// positionBytes is the size of the position that precedes a cached result.
 	positionBytes = 16
 	// maxResponseBytes bounds the cached results in one response. The rest are read from the store,
@@ -41,23 +47,20 @@ var (
 type Cache struct {
 	versions versionTable
 	// results maps an encoded query to the position of a snapshot and the encoded result in it.
-	results *fastcache.Cache
+	results resultTable
 }
 
 // New returns an empty cache over a member's change feed. Its memory is paged in on demand, up to
-// about capacityBytes, or 32 MiB if that is more. The caller must call Run and Close.
-func New(events *eventlog.Log, capacityBytes int64) *Cache {
+// about capacityBytes, or 1 MiB if that is more, and extraResultBytes for results alone. The caller must call Run.
+func New(events *eventlog.Log, capacityBytes, extraResultBytes int64) *Cache {
 	return &Cache{
 		versions: versionTable{
 			events: events, seed: maphash.MakeSeed(), offsets: make([]atomic.Int64, max(1, capacityBytes/bytesPerVersion)),
 			keys: repostore.NewListFilter(capacityBytes / 4),
 		},
-		results: fastcache.New(max(1, int(capacityBytes/2))), // Its index takes the rest.
+		results: newResultTable(capacityBytes/16*11 + extraResultBytes),
 	}
 }
-
-// Close releases the results.
-func (c *Cache) Close() { c.results.Reset() }
 
 // GetListFilter returns the filter of lists. If it isComplete, it has those of every state from firstOffset through position, whose layout is given.
 func (c *Cache) GetListFilter(ctx context.Context, position viewstate.FeedPosition, layout *repostore.Layout) (_ repostore.ListFilter, firstOffset int64, isComplete bool, _ error) {
@@ -80,7 +83,7 @@ type Request struct {
 	MayBecomeUnconfirmed func() (mayBecome bool, unconfirmedDigest uint32)
 }
 
-// span is the location of one encoded result in a buffer.
+// span is the location of one key or encoded result in a buffer.
 type span struct{ start, end int }
 
 // fill is the state of one call of Cache.Fill.
@@ -90,9 +93,32 @@ type fill struct {
 	covered coverage
 	// changedOffset is the offset from which, up to Position, no result has changed.
 	changedOffset int64
-	buffer        []byte
-	spans         []span // Parallel to Queries.
-	key, value    []byte // Scratch space.
+	*fillBuffers
+}
+
+// fillBuffers is the memory that successive fills reuse.
+type fillBuffers struct {
+	buffer  []byte   // The keys and the encoded results.
+	lookups []lookup // Parallel to Queries.
+	missed  []viewstate.Query
+	value   []byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(fillBuffers) }}
+
+func (b *fillBuffers) release() {
+	if clear(b.missed); cap(b.buffer) <= maxPooledBytes {
+		b.buffer, b.missed = b.buffer[:0], b.missed[:0]
+		bufferPool.Put(b)
+	}
+}
+
+// lookup is the state of one query of a fill.
+type lookup struct {
+	version     *atomic.Int64 // Nil unless the result may be cached.
+	hash        uint64        // Of key.
+	key, result span
+	isMissed    bool
 }
 
 // Fill returns the response in the form of wire.AppendFillResponse.
@@ -101,24 +127,28 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := fill{Cache: c, Request: request, covered: covered, changedOffset: covered.first, spans: make([]span, len(request.Queries))}
-	var missedIndexes []int
+	f := fill{Cache: c, Request: request, covered: covered, changedOffset: covered.first, fillBuffers: bufferPool.Get().(*fillBuffers)}
+	defer f.release()
+	f.lookups = slices.Grow(f.lookups[:0], len(f.Queries))[:len(f.Queries)]
 	for index := range request.Queries {
+		if index%queriesPerGroup == 0 {
+			f.prepareLookups(index, min(index+queriesPerGroup, len(f.Queries)))
+		}
 		if query := &request.Queries[index]; f.findResult(index) {
 			continue
 		} else if query.AllowsDeferral && query.ReadsList() {
 			f.addResult(index, deferredResult)
 		} else {
-			missedIndexes = append(missedIndexes, index)
+			f.missed, f.lookups[index].isMissed = append(f.missed, *query), true
 		}
 	}
-	if err := f.readResults(missedIndexes); err != nil {
+	if err := f.readResults(); err != nil {
 		return nil, err
 	}
 	encoder := wire.Encoder{Buffer: make([]byte, 0, 2*positionBytes+len(f.buffer))}
 	encoder.PutFeedPosition(f.getEarliestPosition())
-	for index, result := range f.spans {
-		query, encoded := &f.Queries[index], f.buffer[result.start:result.end]
+	for index := range f.lookups {
+		query, encoded := &f.Queries[index], f.getBytes(f.lookups[index].result)
 		if f.IsUnconfirmed != nil && wire.HasAccountResult(query) {
 			wire.MarkIfUnconfirmed(encoded, query, f.IsUnconfirmed)
 		}
@@ -132,28 +162,52 @@ func (c *Cache) Fill(ctx context.Context, request Request) ([]byte, error) {
 	return encoder.Buffer, nil
 }
 
+// prepareLookups starts to load the memory that findResult reads for the queries in [start, end).
+func (f *fill) prepareLookups(start, end int) {
+	for index := start; index < end; index++ {
+		query, prepared := f.Queries[index], &f.lookups[index]
+		subject, isTracked := getSubject(&query)
+		if *prepared = (lookup{}); !isTracked {
+			continue
+		}
+		if subject.kind == viewstate.QuerySourceEntries {
+			subject.index = viewstate.IndexID(f.Layout.StoredIDs[query.Index]) // As in the feed.
+		}
+		prepared.version = f.versions.selectSlot(subject)
+		offheap.PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(prepared.version)), 1))
+		query.AllowsDeferral, prepared.key.start = false, len(f.buffer)
+		f.buffer = wire.AppendQuery(f.buffer, &query)
+		prepared.key.end = len(f.buffer)
+		prepared.hash = maphash.Bytes(f.versions.seed, f.getBytes(prepared.key))
+		f.results.prefetchBucket(prepared.hash)
+	}
+	for _, prepared := range f.lookups[start:end] {
+		if prepared.version != nil {
+			f.results.prefetchEntry(prepared.hash)
+		}
+	}
+}
+
+func (f *fill) getBytes(s span) []byte { return f.buffer[s.start:s.end] }
+
 // findResult sets the span of a query, if a cached result equals the one at Position.
 func (f *fill) findResult(index int) bool {
-	query := &f.Queries[index]
+	query, prepared := &f.Queries[index], &f.lookups[index]
 	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query, f.Layout) {
 		f.changedOffset = max(f.changedOffset, f.covered.keysFirst)
 		f.addResult(index, emptyResult)
 		return true
 	}
-	subject, isTracked := getSubject(query)
-	if !isTracked {
+	if prepared.version == nil {
 		f.changedOffset = f.Position.Offset
 		return false
 	}
-	if subject.kind == viewstate.QuerySourceEntries {
-		subject.index = viewstate.IndexID(f.Layout.StoredIDs[query.Index]) // As in the feed.
-	}
-	version := max(f.versions.selectSlot(subject).Load(), f.covered.first)
+	version := max(prepared.version.Load(), f.covered.first)
 	f.changedOffset = max(f.changedOffset, version)
 	if version > f.Position.Offset || len(f.buffer) > maxResponseBytes {
 		return false
 	}
-	if f.value = f.results.Get(f.value[:0], f.encodeKey(*query)); len(f.value) < positionBytes {
+	if f.value = f.results.appendValue(f.value[:0], prepared.hash, f.getBytes(prepared.key)); len(f.value) < positionBytes {
 		return false
 	}
 	feedID, offset := binary.BigEndian.Uint64(f.value), int64(binary.BigEndian.Uint64(f.value[8:]))
@@ -164,39 +218,35 @@ func (f *fill) findResult(index int) bool {
 	return true
 }
 
-// encodeKey returns the key of a query in results, which is valid until the next call.
-func (f *fill) encodeKey(query viewstate.Query) []byte {
-	query.AllowsDeferral = false
-	f.key = wire.AppendQuery(f.key[:0], &query)
-	return f.key
-}
-
 func (f *fill) addResult(index int, encoded []byte) {
-	f.spans[index] = span{len(f.buffer), len(f.buffer) + len(encoded)}
+	f.lookups[index].result = span{len(f.buffer), len(f.buffer) + len(encoded)}
 	f.buffer = append(f.buffer, encoded...)
 }
 
-// readResults answers the queries at indexes from the snapshot, and caches the results.
-func (f *fill) readResults(indexes []int) error {
-	if len(indexes) == 0 {
+// readResults answers the missed queries from the snapshot, and caches the results.
+func (f *fill) readResults() error {
+	if len(f.missed) == 0 {
 		return nil
 	}
-	queries := make([]viewstate.Query, len(indexes))
-	for missIndex, index := range indexes {
-		queries[missIndex] = f.Queries[index]
-	}
-	results, err := f.Read(queries)
+	results, err := f.Read(f.missed)
 	if err != nil {
 		return err
 	}
+	for index := range f.lookups {
+		if missed := &f.lookups[index]; missed.isMissed && missed.version != nil {
+			f.results.prefetchBucket(missed.hash)
+		}
+	}
 	f.value = binary.BigEndian.AppendUint64(f.value[:0], f.Position.FeedID)
 	f.value = binary.BigEndian.AppendUint64(f.value, uint64(f.Position.Offset))
-	for missIndex, index := range indexes {
-		query := &queries[missIndex]
-		f.value = wire.AppendResult(f.value[:positionBytes], query, &results[missIndex])
-		f.addResult(index, f.value[positionBytes:])
-		if _, isTracked := getSubject(query); isTracked {
-			f.results.Set(f.encodeKey(*query), f.value) // It ignores an entry above 64 KiB.
+	for index := range f.lookups {
+		missed := &f.lookups[index]
+		if !missed.isMissed {
+			continue
+		}
+		f.value, results = wire.AppendResult(f.value[:positionBytes], &f.Queries[index], &results[0]), results[1:]
+		if f.addResult(index, f.value[positionBytes:]); missed.version != nil {
+			f.results.setValue(missed.hash, f.getBytes(missed.key), f.value)
 		}
 	}
 	return nil

@@ -31,11 +31,8 @@ func newCountStore(t *testing.T, capacityBytes int64) *countStore {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &countStore{t: t, events: events, cache: New(events, capacityBytes), feedID: 1}
-	t.Cleanup(func() {
-		s.cache.Close()
-		_ = events.Close()
-	})
+	s := &countStore{t: t, events: events, cache: New(events, capacityBytes, 0), feedID: 1}
+	t.Cleanup(func() { _ = events.Close() })
 	return s
 }
 

@@ -19,8 +19,8 @@ import (
 // It belongs to one goroutine, and a value is valid until the next Get.
 type iteratorReader struct {
 	writeback.Reader
-	points, ranges *writeback.Iterator // Opened at first use.
-	expectsRows    bool                // Nearly every Get finds its key, so the filters of the last level are of no use.
+	points, expectedPoints, ranges *writeback.Iterator // Opened at first use.
+	expectsRows                    bool                // Nearly every Get finds its key, so the filters of the last level are of no use.
 }
 
 func (r *iteratorReader) Get(key []byte) ([]byte, io.Closer, error) {
@@ -32,10 +32,14 @@ func (r *iteratorReader) Get(key []byte) ([]byte, io.Closer, error) {
 }
 
 func (r *iteratorReader) getPointIterator() (_ *writeback.Iterator, err error) {
-	if r.points == nil {
-		r.points, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: !r.expectsRows})
+	iterator := &r.points
+	if r.expectsRows {
+		iterator = &r.expectedPoints
 	}
-	return r.points, err
+	if *iterator == nil {
+		*iterator, err = r.Reader.NewIter(&pebble.IterOptions{UseL6Filters: !r.expectsRows})
+	}
+	return *iterator, err
 }
 
 // getRangeIterator returns an iterator with bounds and no visited rows, which is valid until the next call.
@@ -51,7 +55,7 @@ func (r *iteratorReader) getRangeIterator(bounds *pebble.IterOptions) (_ *writeb
 
 // Close closes the iterators, but not the snapshot.
 func (r *iteratorReader) Close() (err error) {
-	for _, iterator := range [...]*writeback.Iterator{r.points, r.ranges} {
+	for _, iterator := range [...]*writeback.Iterator{r.points, r.expectedPoints, r.ranges} {
 		if iterator != nil {
 			err = errors.Join(err, iterator.Close())
 		}

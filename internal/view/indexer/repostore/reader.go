@@ -29,6 +29,9 @@ const (
 
 // Reader answers queries from snapshots of one store.
 type Reader struct {
+	// ExpectsCounts says that a ListFilter answers for most absent lists. It is set before the first Fill.
+	ExpectsCounts bool
+
 	schema   *Schema
 	owners   *ownerCache
 	metadata atomic.Pointer[cachedMetadata]
@@ -189,6 +192,7 @@ func (f *fill) answerQueries(ctx context.Context, ticket *scheduler.Ticket, inde
 			return err
 		}
 		result := &f.results[index]
+		f.snapshot.expectsRows = f.expectsRows(f.queries[index].Kind)
 		if err := f.answerQuery(&f.queries[index], result); err != nil {
 			return err
 		}
@@ -197,6 +201,15 @@ func (f *fill) answerQueries(ctx context.Context, ticket *scheduler.Ticket, inde
 		}
 	}
 	return nil
+}
+
+// expectsRows reports whether the point reads of a kind usually find their rows.
+func (r *Reader) expectsRows(kind viewstate.QueryKind) bool {
+	switch kind {
+	case viewstate.QueryAccount, viewstate.QueryRecord, viewstate.QueryList, viewstate.QuerySourceCount:
+		return true
+	}
+	return kind == viewstate.QueryCount && r.ExpectsCounts
 }
 
 func (f *fill) answerQuery(query *viewstate.Query, result *viewstate.Result) error {
