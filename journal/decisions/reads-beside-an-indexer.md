@@ -25,4 +25,5 @@ A node without an indexer paces nothing, and gets only the last rule.
 - **A larger credit for commits** (reasoned). A burst of writes, or the backlog of a directory's outage, would then get reads refused.
 - **Refusing reads whenever commits lag** (reasoned). The same, and refusals start only after 2 s. The backlog is fair among accounts, so 3,000 commits in it made the busiest ones 11 s late.
 - **Eight reads per poll also while commits are behind.** In the model, commits that need 65% of the processor fell 10 s behind. It is one then.
+- **Never pacing reads with a minimum revision.** If most have one, commits starve as before. They pass only while they are under a quarter of the reads.
 - **The wait of the last resumed read as the delay.** It lags behind the queue, and so did the share, which overshot into held refusals at 15% excess.

@@ -18,6 +18,8 @@ const (
 	burstWindow = 100 * time.Millisecond
 	// batchPerProcessor is the number of reads that resume after each poll, even without a guaranteed rate. While commits are behind, it is one.
 	batchPerProcessor = 8
+	// maxUrgentShare is the part of the reads up to which urgent ones are not paced. Any client can make its reads urgent.
+	maxUrgentShare = 0.25
 
 	// Commits are behind if over maxBacklogCount have accumulated while the backlog was being served. After a break of
 	// backlogStallTime the cause is an outage, and that backlog takes nothing from reads.
@@ -75,6 +77,7 @@ func (p *pacer) observeBacklog(elapsed time.Duration, load scheduler.IndexerLoad
 func (g *Gate) updatePacing(elapsed, delay time.Duration, startedCount int, load scheduler.IndexerLoad) {
 	g.isPacing.Store(g.pacer.observeSample(elapsed, delay, startedCount, load))
 	g.areCommitsBehind.Store(g.pacer.isBehind)
+	g.pacesUrgentReads.Store(g.rankWeights[0] > maxUrgentShare*g.promptCount)
 	g.allowanceFraction += g.pacer.guaranteedRate * min(elapsed, burstWindow).Seconds()
 	addedCount := int32(g.allowanceFraction)
 	g.allowanceFraction -= float64(addedCount)
@@ -82,8 +85,11 @@ func (g *Gate) updatePacing(elapsed, delay time.Duration, startedCount int, load
 	g.allowance.Store(min(max(g.allowance.Load(), 0)+addedCount, int32(g.pacer.guaranteedRate*burstWindow.Seconds())+1))
 }
 
-// mustPace keeps the order of arrival: no read passes one that waits.
-func (g *Gate) mustPace() bool {
+// mustPace keeps the order of arrival: only an urgent read passes one that waits.
+func (g *Gate) mustPace(isUrgent bool) bool {
+	if isUrgent && !g.pacesUrgentReads.Load() {
+		return false
+	}
 	return g.pacedCount.Load() > 0 || g.isPacing.Load() && g.allowance.Add(-1) < 0
 }
 

@@ -112,3 +112,14 @@ func TestOtherWorkThatDelaysReadsDoesNotRaiseTheRefusals(t *testing.T) {
 		n.expect("at the end", last, last.goodput >= 0.8)
 	})
 }
+
+func TestExcessOfUrgentReadsDoesNotDelayCommits(t *testing.T) {
+	runModel(t, func(n *modelNode) {
+		indexer := n.startIndexer(&modelIndexer{getLoad: func(time.Duration) float64 { return 0.5 }}, 30*second)
+		time.Sleep(20 * second)
+		n.startClient(&modelClient{connectionCount: 1024, tenantCount: 5000, load: 1, isUrgent: true}, 10*second)
+		if n.clients.Wait(); indexer.maxLag > 1 {
+			t.Errorf("commits were %.1f s late, expected at most 1", indexer.maxLag)
+		}
+	})
+}

@@ -98,6 +98,8 @@ type Gate struct {
 	isDeferring atomic.Bool
 	// isPacing and areCommitsBehind are results of pacer.
 	isPacing, areCommitsBehind atomic.Bool
+	// pacesUrgentReads means that those are over maxUrgentShare of the arrivals.
+	pacesUrgentReads atomic.Bool
 	// pacedCount is the length of paced.
 	pacedCount atomic.Int32
 	_          [64]byte // Every read writes the following fields, and few write the preceding ones.
@@ -168,7 +170,7 @@ func (g *Gate) Enter(now time.Duration, tenant Tenant, isUrgent bool) Verdict {
 		g.deferredCount.Add(1)
 		return Defer
 	}
-	if rank > 0 && g.mustPace() {
+	if g.mustPace(rank == 0) {
 		g.withheldCount.Add(1)
 		return Pace
 	}
