@@ -14,8 +14,9 @@ and Go has no priorities: with a thousand runnable reads, each step of a commit 
 | What is guaranteed? | 1.3 times the rate of the last 3 s, so a purge, a catch-up or a compaction takes nothing from reads, and a higher rate is approached by a tenth each second. |
 | When do reads give way? | While over 128 new commits are in the backlog, the rate falls with a time constant of 1 s, until commits run at 1.25 times their rate of the last 10 s. So whichever load has grown bears the excess. A backlog from an outage does not count. |
 | How many are refused? | Enough for a delay of 30 ms, and for half of the length at which refusals began, which shows that no pool is full. The share stops rising while the queue shrinks. |
+| When do refusals resume? | After 0.5 s, if the last one is under 5 s ago. With the full tolerance, and its extension for lost time, `view-overload.yaml` had gaps of 6 s at 30% excess. |
 
-A node without an indexer paces nothing, and gets only the last rule.
+A node without an indexer paces nothing, and gets only the last two rules.
 
 ## Rejected, and wrong guesses
 

@@ -22,6 +22,8 @@ const (
 	// A backlog of up to maxDeficit that the node's own lost time explains extends Tolerance by deficitFactor.
 	maxDeficit    = time.Second
 	deficitFactor = 5
+	// recurrenceFactor divides Tolerance within RecurrenceWindow.
+	recurrenceFactor = 4
 	// rateWindow is the time constant of the usual rate of arrivals, and lengthWindow that of the recent length.
 	rateWindow   = 2 * time.Second
 	lengthWindow = 250 * time.Millisecond
@@ -62,8 +64,13 @@ type Shedder struct {
 	// TargetDelay lets the queue keep that delay under refusals, if it is at most half as long as it was before them: no pool
 	// can then be hiding a backlog. Without it, other work that delays arrivals by a few milliseconds gets most of them refused.
 	TargetDelay time.Duration
+	// RecurrenceWindow is the time after refusals in which a queue is taken for the same overload, and not for a burst or for
+	// lost time. Otherwise each dip of a slight excess would let a pool's backlog grow for seconds.
+	RecurrenceWindow time.Duration
 
 	sampledAt time.Duration
+	// recurrenceEnd is the end of RecurrenceWindow.
+	recurrenceEnd time.Duration
 	// standingTime is the recent time with a long queue, less that with a short one, up to Tolerance.
 	standingTime time.Duration
 	// earlier and later are the mean lengths while standingTime was in each half of its range.
@@ -84,6 +91,9 @@ func (s *Shedder) Observe(sample Sample) float64 {
 	elapsed := max(sample.Time-s.sampledAt, 1)
 	s.sampledAt = sample.Time
 	s.recentLength += (float64(sample.Length) + 1e-9 - s.recentLength) * float64(elapsed) / float64(elapsed+lengthWindow) // The addend prevents slow denormal numbers.
+	if s.share > 0 && elapsed < s.Tolerance {
+		s.recurrenceEnd = sample.Time + s.RecurrenceWindow
+	}
 	switch step := min(elapsed, maxSampleTime); {
 	case s.share == 0:
 		s.trackDeficit(sample, elapsed)
@@ -125,7 +135,9 @@ func (s *Shedder) hasStood(sample Sample, elapsed time.Duration) bool {
 		return false
 	}
 	step := min(elapsed, maxSampleTime)
-	if s.deficit > 0 && s.deficit <= s.usualRate*maxDeficit.Seconds() {
+	if sample.Time < s.recurrenceEnd {
+		step *= recurrenceFactor
+	} else if s.deficit > 0 && s.deficit <= s.usualRate*maxDeficit.Seconds() {
 		step /= deficitFactor
 	}
 	if s.standingTime += step; s.standingTime < s.Tolerance/2 {

@@ -123,3 +123,17 @@ func TestExcessOfUrgentReadsDoesNotDelayCommits(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalsResumePromptlyWhenAnOverloadReturns(t *testing.T) {
+	runModel(t, func(n *modelNode) {
+		usual := n.startClient(&modelClient{connectionCount: 256, tenantCount: 5000, load: 0.9}, 30*second)
+		time.Sleep(10 * second)
+		n.startClient(&modelClient{name: "first", connectionCount: 256, tenantCount: 5001, load: 0.6}, 6*second)
+		time.Sleep(8 * second)
+		n.startClient(&modelClient{name: "second", connectionCount: 256, tenantCount: 5002, load: 0.6}, 6*second)
+		n.clients.Wait()
+		start, after := usual.summarize(18*second, 19*second), usual.summarize(25*second, 30*second)
+		n.expect("start", start, start.refusalCount > 0)
+		n.expect("afterwards", after, after.refusalCount == 0)
+	})
+}

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// tolerance is that of overload.Shedder.
-	tolerance = 2 * time.Second
+	// tolerance and recurrenceWindow are those of overload.Shedder.
+	tolerance, recurrenceWindow = 2 * time.Second, 5 * time.Second
 	// maxChargedCost keeps a pause of the process from counting as a tenant's work.
 	maxChargedCost = 100 * time.Millisecond
 	// heavyUsagePerProcessor is the usage of a tenant that takes about 3% of the node.
@@ -141,7 +141,7 @@ type deferredRead struct {
 func New(poller Poller, processorCount int) *Gate {
 	g := &Gate{poller: poller, origin: time.Now(), heavyTotal: uint32(time.Duration(processorCount) * heavyUsagePerProcessor / costUnit)}
 	g.shedder.Tolerance, g.deferralShedder.Tolerance, g.deferralShedder.MaxShare = tolerance, tolerance, maxPromptShare
-	g.shedder.TargetDelay, g.processorCount = targetDelay, processorCount
+	g.shedder.TargetDelay, g.shedder.RecurrenceWindow, g.processorCount = targetDelay, recurrenceWindow, processorCount
 	g.cutoff.Store(rankCount * rankScale)
 	return g
 }
