@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"runtime"
 
 	"mumble.social/mumble/internal/platform/bloom"
 	"mumble.social/mumble/internal/platform/offheap"
@@ -184,6 +185,7 @@ func (f *Filter) Prefetch(key KeyHash) {
 
 // MayHaveEntries returns false only if the lists of key in the indexes from first through last have no entry.
 func (f *Filter) MayHaveEntries(key KeyHash, first, last viewstate.IndexID) bool {
+	defer runtime.KeepAlive(f.words)
 	for index := first; index <= last; index++ {
 		if !f.CoversIndex(index) {
 			return true

@@ -29,7 +29,9 @@ type callLimiter struct {
 	// busyLimit is what remains of limit while calls wait in the partition.
 	busyLimit            float64
 	callCount, bulkCount int
-	waiters              []*callPermit
+	// isSuspended grants every permit.
+	isSuspended bool
+	waiters     []*callPermit
 	// minDurations is for the window that began at windowStart, and the one before. Zero means that there was no call.
 	minDurations [2]clockTime
 	windowStart  clockTime
@@ -77,7 +79,7 @@ func (l *callLimiter) acquirePermit(ctx context.Context, isBulk bool) *callPermi
 }
 
 func (l *callLimiter) hasCapacity(permit *callPermit) bool {
-	return l.callCount < int(l.limit) && (!permit.isBulk || l.bulkCount < int(l.limit)/2)
+	return l.isSuspended || l.callCount < int(l.limit) && (!permit.isBulk || l.bulkCount < int(l.limit)/2)
 }
 
 func (l *callLimiter) addCall(permit *callPermit, delta int) {
@@ -95,6 +97,18 @@ func (p *callPermit) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.addCall(p, -1)
+	l.grantWaiters()
+}
+
+func (l *callLimiter) setSuspended(isSuspended bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isSuspended = isSuspended
+	l.grantWaiters()
+}
+
+// grantWaiters requires mu.
+func (l *callLimiter) grantWaiters() {
 	l.waiters = slices.DeleteFunc(l.waiters, func(waiter *callPermit) bool {
 		if !l.hasCapacity(waiter) {
 			return false

@@ -103,7 +103,9 @@ func (f *feed) follow(ctx context.Context) error {
 			f.instance.cache.config.Logger.Warn("change feed is disconnected", "slots", f.partition.Slots(), "error", err)
 		}
 		state.err = err
-		f.publishState(state)
+		if f.publishState(state); f.checkHealth(&state) != nil {
+			f.suspendCallLimits(true)
+		}
 		select {
 		case <-time.After(reconnectDelay):
 		case <-ctx.Done():
@@ -113,8 +115,15 @@ func (f *feed) follow(ctx context.Context) error {
 }
 
 func (f *feed) restartOverdueTimer() {
-	f.overdueTimer.Reset(reconnectTimeout)
-	f.isOverdue.Store(false)
+	if f.overdueTimer.Reset(reconnectTimeout); f.isOverdue.Swap(false) {
+		f.suspendCallLimits(false)
+	}
+}
+
+// suspendCallLimits is for a feed that is down. New calls then fail before they are sent, and need not wait for those that are stuck.
+func (f *feed) suspendCallLimits(isSuspended bool) {
+	f.storeCalls.setSuspended(isSuspended)
+	f.memoryCalls.setSuspended(isSuspended)
 }
 
 // reset publishes a snapshot that treats every cell to which the partition has contributed as absent.

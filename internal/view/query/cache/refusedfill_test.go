@@ -76,6 +76,31 @@ func TestReadsWaitThroughBriefRefusals(t *testing.T) {
 	})
 }
 
+// A partition stops while it has all permits. Once its feed is down, new reads do not wait for the timeouts of those calls.
+func TestStuckCallsDoNotDelayReadsOfAPartitionThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := querytest.NewNetwork(t, 2, bsky.Indexes())
+		owner, cells := network.CreateAccount("owner"), startCache(t, network, 2<<30)
+		owner.Partition.SetHooks(querytest.Hooks{AfterFill: func([]viewstate.Query) { time.Sleep(5 * time.Second) }})
+		readRecord := func(number int) error {
+			uri := owner.FormatURI(fmt.Sprint("com.example.note/", number))
+			return cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) { reader.Record(uri) }, func() error { return nil }})
+		}
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for number := range 10 {
+			reads.Go(func() { _ = readRecord(number) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		owner.Partition.SetFailure(errors.New("no heartbeat"))
+		time.Sleep(1500 * time.Millisecond)
+		start := time.Now()
+		if err := readRecord(-1); err == nil || time.Since(start) > 100*time.Millisecond {
+			t.Errorf("error = %v after %v, expected one at once", err, time.Since(start))
+		}
+	})
+}
+
 // A partition that has become slow allows one bulk call at a time, so the batches that wait for it must share the next.
 func TestBulkBatchesMergeWhileTheyWaitForAPartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
