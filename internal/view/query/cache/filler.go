@@ -59,6 +59,8 @@ type flight struct {
 	batch *sync.WaitGroup
 	// isLarge moves the flight to the large fill workers instead of completing it.
 	isLarge bool
+	// isContinuation means that a read has missed the cell after an earlier round. It does not change once lane is nil.
+	isContinuation bool
 	// isPreload means that no read has missed the cell.
 	isPreload bool
 	// start keeps the events after it in the log, from the first query until the publication.
@@ -131,7 +133,7 @@ func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64,
 	if missCount > MaxPromptMisses {
 		selected = &f.bulk
 	}
-	round, err := f.enqueueMisses(misses, selected)
+	round, err := f.enqueueMisses(misses, selected, missCount > int64(len(misses)))
 	if err != nil {
 		return err
 	}
@@ -157,7 +159,7 @@ func (f *filler) fillMisses(ctx context.Context, misses []miss, missCount int64,
 	}
 }
 
-func (f *filler) enqueueMisses(misses []miss, selected *lane) (*waiter, error) {
+func (f *filler) enqueueMisses(misses []miss, selected *lane, isContinuation bool) (*waiter, error) {
 	round := &waiter{pendingCount: len(misses), done: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -174,6 +176,9 @@ func (f *filler) enqueueMisses(misses []miss, selected *lane) (*waiter, error) {
 		}
 		if isNew || pending.lane == &f.bulk && selected == &f.prompt {
 			pending.lane, selected.queue = selected, append(selected.queue, pending)
+		}
+		if isContinuation && pending.lane != nil {
+			pending.isContinuation = true
 		}
 		pending.waiters = append(pending.waiters, round)
 	}

@@ -22,7 +22,7 @@ const (
 	// maxPendingLists bounds the lists that the feed adds during one load.
 	maxPendingLists = 1 << 20
 	// A partition builds its filter after it starts, and one of an earlier release has none to send.
-	minFilterRetryDelay, maxFilterRetryDelay = 250 * time.Millisecond, 10 * time.Second
+	minFilterRetryDelay, maxFilterRetryDelay = 250 * time.Millisecond, 2 * time.Second
 	// A filter that lacks an index, or that is saturated, is requested again after filterReloadInterval.
 	filterReloadInterval = 5 * time.Minute
 )
@@ -96,8 +96,8 @@ func (s *filterState) requestReload() {
 
 // keepFilterLoaded returns when ctx is canceled, or at once if a filter could not spare a call.
 func (f *feed) keepFilterLoaded(ctx context.Context) error {
-	source, hasFilter := f.partition.(listfilter.Source)
-	if !hasFilter || len(f.instance.feeds) == 1 {
+	source, isSource := f.partition.(listfilter.Source)
+	if !isSource || len(f.instance.feeds) == 1 {
 		return nil
 	}
 	for retryDelay := minFilterRetryDelay; ctx.Err() == nil; {
@@ -203,6 +203,10 @@ func (x *instance) listUsableFilters(start *snapshot) (usable []usableFilter) {
 	return usable
 }
 
+func hasFilter(usable []usableFilter, partitionIndex int) bool {
+	return usable != nil && usable[partitionIndex].filter != nil
+}
+
 // answerFromFilters sets the share of each partition that has no entry for the last query of started, and returns their number.
 func (x *instance) answerFromFilters(started *flight, usable []usableFilter) (answerCount int) {
 	query := &started.queries[len(started.queries)-1]
@@ -231,6 +235,7 @@ func (x *instance) answerFromFilters(started *flight, usable []usableFilter) (an
 		}
 	}
 	if answerCount > 0 { // Further empty results would change nothing.
+		x.cache.metrics.skippedPartitions.Add(float64(answerCount))
 		started.loadResult(query, new(viewstate.Result))
 	}
 	return answerCount

@@ -94,25 +94,46 @@ func (l *loader) startFlights(ctx context.Context, flights []*flight) {
 	x.cache.metrics.fillBatches.Inc()
 	start := holdSnapshot(&x.fillStart, func(s *snapshot) *atomic.Int32 { return &s.fillCount })
 	defer start.fillCount.Add(-1)
+	l.markStragglers()
+	filters := x.listUsableFilters(start)
+	refusals := l.listRefusals(filters)
 	var finished []*flight
-	byPartition, filters, askedCount, skippedCount := make([][]*flight, len(x.feeds)), x.listUsableFilters(start), 0, 0
+	asked := make([]*flight, 0, len(flights))
 	for _, started := range flights {
 		if started.start == nil {
 			started.start = start
 			start.fillCount.Add(1)
 		}
-		if started.plan = l.planCell(started.cell); started.err != nil {
-			finished = append(finished, started)
-			continue
+		if started.plan = l.planCell(started.cell); started.err == nil {
+			first, end := started.getPartitionRange(len(x.feeds))
+			started.shares = make([]share, end-first)
+			started.pendingCount = end - first - x.answerFromFilters(started, filters)
+			started.err = started.findRefusal(refusals)
 		}
+		if started.err != nil || started.pendingCount == 0 {
+			finished = append(finished, started)
+		} else {
+			asked = append(asked, started)
+		}
+	}
+	if l.reportAnswered(finished); refusals != nil && l.onAnswered != nil {
+		var abandoned []*flight
+		asked, abandoned = x.filler.separateAbandoned(asked)
+		l.reportAnswered(abandoned)
+	}
+	for index, queued := range x.groupByPartition(asked) {
+		if l.storeQueues[index].delay.isStraggler.Load() && !hasFilter(filters, index) {
+			queued = l.divertToMemory(ctx, index, queued)
+		}
+		l.enqueueFlights(ctx, &l.storeQueues[index], queued)
+	}
+}
+
+// groupByPartition returns the flights that each partition has yet to answer.
+func (x *instance) groupByPartition(flights []*flight) [][]*flight {
+	byPartition, askedCount := make([][]*flight, len(x.feeds)), 0
+	for _, started := range flights {
 		first, end := started.getPartitionRange(len(x.feeds))
-		started.shares = make([]share, end-first)
-		answerCount := x.answerFromFilters(started, filters)
-		started.pendingCount, skippedCount = end-first-answerCount, skippedCount+answerCount
-		if started.err = x.checkOverload(started); started.err != nil || started.pendingCount == 0 {
-			finished = append(finished, started)
-			continue
-		}
 		askedCount += started.pendingCount
 		for index := first; index < end; index++ {
 			if started.shares[index-first].answer == nil {
@@ -121,15 +142,7 @@ func (l *loader) startFlights(ctx context.Context, flights []*flight) {
 		}
 	}
 	x.cache.metrics.askedPartitions.Add(float64(askedCount))
-	x.cache.metrics.skippedPartitions.Add(float64(skippedCount))
-	l.reportAnswered(finished)
-	l.markStragglers()
-	for index, queued := range byPartition {
-		if l.storeQueues[index].delay.isStraggler.Load() {
-			queued = l.divertToMemory(ctx, index, queued)
-		}
-		l.enqueueFlights(ctx, &l.storeQueues[index], queued)
-	}
+	return byPartition
 }
 
 func (l *loader) reportAnswered(flights []*flight) {
@@ -140,11 +153,6 @@ func (l *loader) reportAnswered(flights []*flight) {
 
 func (l *loader) enqueueFlights(ctx context.Context, queue *callQueue, flights []*flight) {
 	if len(flights) == 0 {
-		return
-	}
-	if l.hasExcessiveBacklog(queue) {
-		err := l.instance.feeds[queue.partitionIndex].wrapError(errStraggler)
-		l.reportAnswered(slices.DeleteFunc(flights, func(refused *flight) bool { return !refused.refuseShare(err) }))
 		return
 	}
 	queue.delay.flightCount.Add(int64(len(flights)))
@@ -262,7 +270,7 @@ func (l *loader) callPartition(ctx context.Context, queue *callQueue, permit *ca
 		}
 		results = results[count:]
 	}
-	l.enqueueFlights(ctx, &l.storeQueues[queue.partitionIndex], deferred)
+	l.enqueueDeferred(ctx, &l.storeQueues[queue.partitionIndex], deferred)
 	l.reportAnswered(answered)
 }
 

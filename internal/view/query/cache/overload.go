@@ -3,7 +3,9 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/platform/activetime"
@@ -16,10 +18,13 @@ import (
 // The pause before a refused call is repeated doubles between these bounds.
 const minRefusalDelay, maxRefusalDelay = 4 * time.Millisecond, 250 * time.Millisecond
 
+// errAbandoned makes a read that has joined such a flight meanwhile ask again.
+var errAbandoned = fmt.Errorf("no read waited for the cell: %w", errSuperseded)
+
 // fillUntilAdmitted returns ErrOverloaded only if ctx has ended. The caller holds a permit of limiter, which a pause keeps unused.
 func (f *feed) fillUntilAdmitted(ctx context.Context, limiter *callLimiter, minPosition viewstate.FeedPosition, queries []viewstate.Query) (viewstate.FillResponse, error) {
 	firstStart := readClock()
-	var refusal error
+	var lastRefusal error
 	for delay := minRefusalDelay; ; delay = min(2*delay, maxRefusalDelay) {
 		start := readClock()
 		response, err := f.partition.Fill(ctx, minPosition, queries)
@@ -28,10 +33,10 @@ func (f *feed) fillUntilAdmitted(ctx context.Context, limiter *callLimiter, minP
 			limiter.recordAnswer(start, readClock())
 			return response, nil
 		case errors.Is(err, viewstate.ErrOverloaded):
-			refusal = err
+			lastRefusal = err
 			limiter.recordRefusal(start, readClock())
 			f.instance.cache.metrics.refusedCalls.Inc()
-		case refusal == nil || ctx.Err() == nil:
+		case lastRefusal == nil || ctx.Err() == nil:
 			return response, err
 		}
 		select {
@@ -40,7 +45,7 @@ func (f *feed) fillUntilAdmitted(ctx context.Context, limiter *callLimiter, minP
 			if !limiter.hasAnsweredSince(firstStart) && f.refusesAllCalls.CompareAndSwap(false, true) {
 				f.overloadStarted <- struct{}{}
 			}
-			return viewstate.FillResponse{}, refusal
+			return viewstate.FillResponse{}, lastRefusal
 		}
 	}
 }
@@ -67,13 +72,58 @@ func (f *feed) runOverloadProbe(ctx context.Context) error {
 	}
 }
 
-// checkOverload fails a flight that needs a partition that refusesAllCalls, before any other partition works for it.
-func (x *instance) checkOverload(started *flight) error {
-	first, end := started.getPartitionRange(len(x.feeds))
-	for index, feed := range x.feeds[first:end] {
-		if started.shares[index].answer == nil && feed.refusesAllCalls.Load() {
-			return feed.wrapError(viewstate.ErrOverloaded)
+// refusal is why one partition takes no more flights, or the zero value.
+type refusal struct {
+	err error
+	// allowsMemory excepts the flights that mayUseMemory, and allowsContinuation those of which that field is set.
+	allowsMemory, allowsContinuation bool
+}
+
+// listRefusals returns nil, or a slice that is parallel to instance.feeds.
+func (l *loader) listRefusals(filters []usableFilter) (refusals []refusal) {
+	for index, feed := range l.instance.feeds {
+		var found refusal
+		if feed.refusesAllCalls.Load() {
+			found.err = feed.wrapError(viewstate.ErrOverloaded)
+		} else if queue := &l.storeQueues[index]; l.hasExcessiveBacklog(queue, false) {
+			found = refusal{feed.wrapError(errStraggler), !hasFilter(filters, index), !l.hasExcessiveBacklog(queue, true)}
+		} else {
+			continue
+		}
+		if refusals == nil {
+			refusals = make([]refusal, len(l.instance.feeds))
+		}
+		refusals[index] = found
+	}
+	return refusals
+}
+
+// findRefusal fails a flight before any partition works for it.
+func (f *flight) findRefusal(refusals []refusal) error {
+	if refusals == nil {
+		return nil
+	}
+	first, end := f.getPartitionRange(len(refusals))
+	for index := first; index < end; index++ {
+		found := &refusals[index]
+		if found.err != nil && f.shares[index-first].answer == nil && !(found.allowsContinuation && f.isContinuation) && !(found.allowsMemory && f.mayUseMemory(index)) {
+			return found.err
 		}
 	}
 	return nil
+}
+
+// separateAbandoned fails the flights whose reads have all failed. Most cells are read rarely, so loading those
+// would take a busy partition's time from reads that can still be answered.
+func (f *filler) separateAbandoned(flights []*flight) (awaited, abandoned []*flight) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	awaited = slices.DeleteFunc(flights, func(started *flight) bool {
+		if slices.ContainsFunc(started.waiters, func(round *waiter) bool { return round.err == nil }) {
+			return false
+		}
+		started.err, abandoned = errAbandoned, append(abandoned, started)
+		return true
+	})
+	return awaited, abandoned
 }

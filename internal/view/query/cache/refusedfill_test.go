@@ -76,6 +76,44 @@ func TestReadsWaitThroughBriefRefusals(t *testing.T) {
 	})
 }
 
+// Each read needs a record of a healthy partition, and a count to which a straggler with a backlog contributes.
+func TestRefusedReadCostsOtherPartitionsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, readInterval = 800, 10 * time.Millisecond
+		cells, owners := startWithStraggler(t)
+		formatURI := func(number int) string { return owners[1].FormatURI(fmt.Sprint("com.example.note/", number)) }
+		for _, liker := range owners[:2] {
+			var likes []querytest.Write
+			for number := range readCount {
+				likes = append(likes, liker.NewWrite(bsky.LikeCollection, querytest.Object{"subject": querytest.Object{"uri": formatURI(number)}}))
+			}
+			liker.Commit(likes...)
+		}
+		for _, owner := range owners {
+			owner.Partition.SendsListFilter.Store(true)
+		}
+		time.Sleep(20 * time.Second)
+		var queryCount, answerCount atomic.Int64
+		owners[1].Partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) { queryCount.Add(int64(len(queries))) }})
+		var reads sync.WaitGroup
+		for number := range readCount {
+			time.Sleep(readInterval)
+			reads.Go(func() {
+				err := cells.Read(t.Context(), new(cache.Reader), assembler{func(reader *cache.Reader) {
+					reader.Record(formatURI(number))
+					reader.Count(bsky.IndexLikes, formatURI(number))
+				}, func() error { return nil }})
+				if err == nil {
+					answerCount.Add(1)
+				}
+			})
+		}
+		if reads.Wait(); answerCount.Load() > readCount*3/4 || queryCount.Load() != 2*answerCount.Load() {
+			t.Errorf("%d of %d reads were answered with %d queries of the healthy partition, expected refusals, and two queries for each answer", answerCount.Load(), readCount, queryCount.Load())
+		}
+	})
+}
+
 // A partition stops while it has all permits. Once its feed is down, new reads do not wait for the timeouts of those calls.
 func TestStuckCallsDoNotDelayReadsOfAPartitionThatIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 )
 
 // A straggler is a partition whose fills are much slower than those of most others, as when its disk stalls or its machine
-// is overcommitted. Most cells ask every partition about a list that few of them have. A straggler answers those from memory,
-// in calls that do not wait for its store. And the reads that do need its store cannot take all turns from the other reads.
+// is overcommitted. Most cells ask every partition about a list that few of them have. Until the node has its filter, a straggler answers those
+// from memory, in calls that do not wait for its store. And the reads that do need its store cannot take all turns from the other reads.
 
 const (
 	// A straggler's delay exceeds both minStragglerDelay and stragglerFactor times the median.
@@ -21,7 +21,9 @@ const (
 	// Once the calls of a straggler have exceeded maxStragglerDelay for as long, its flights are limited, so that its reads do
 	// not fill the connection pools of clients. The limit halves in that time while they do, and otherwise doubles.
 	maxStragglerDelay = clockTime(time.Second)
-	minFlightLimit    = 64
+	// continuationFactor times that limit applies to the later rounds of reads.
+	continuationFactor = 2
+	minFlightLimit     = 64
 	// stalledReadFactor times Config.MaxReadsForStraggler reads may wait without a turn. That covers the time until a straggler isPersistent.
 	stalledReadFactor = 4
 )
@@ -106,7 +108,7 @@ func (l *loader) markStragglers() {
 func (l *loader) divertToMemory(ctx context.Context, partitionIndex int, flights []*flight) (others []*flight) {
 	var diverted []*flight
 	for _, queued := range flights {
-		if queries := queued.selectQueries(partitionIndex); int(queued.owner) != partitionIndex && queries[0].ReadsList() {
+		if queued.mayUseMemory(partitionIndex) {
 			diverted = append(diverted, queued)
 		} else {
 			others = append(others, queued)
@@ -116,13 +118,35 @@ func (l *loader) divertToMemory(ctx context.Context, partitionIndex int, flights
 	return others
 }
 
-// hasExcessiveBacklog reports whether queue must not take more flights.
-func (l *loader) hasExcessiveBacklog(queue *callQueue) bool {
+// mayUseMemory reports whether the flight asks a partition only about a list that it may not have.
+func (f *flight) mayUseMemory(partitionIndex int) bool {
+	return int(f.owner) != partitionIndex && f.selectQueries(partitionIndex)[0].ReadsList()
+}
+
+// enqueueDeferred takes the flights that a straggler could not answer from memory.
+func (l *loader) enqueueDeferred(ctx context.Context, queue *callQueue, flights []*flight) {
+	var answered []*flight
+	l.enqueueFlights(ctx, queue, slices.DeleteFunc(flights, func(deferred *flight) bool {
+		isRefused := l.hasExcessiveBacklog(queue, deferred.isContinuation)
+		if isRefused && deferred.refuseShare(l.instance.feeds[queue.partitionIndex].wrapError(errStraggler)) {
+			answered = append(answered, deferred)
+		}
+		return isRefused
+	}))
+	l.reportAnswered(answered)
+}
+
+// hasExcessiveBacklog reports whether queue must not take more flights. New reads are refused first, because
+// the refusal of a continuation wastes its earlier rounds.
+func (l *loader) hasExcessiveBacklog(queue *callQueue, isContinuation bool) bool {
 	if !queue.delay.isPersistent.Load() {
 		return false
 	}
 	c := l.instance.cache
 	readLimit, flightLimit := int64(c.config.MaxReadsForStraggler), queue.delay.flightLimit.Load()
+	if isContinuation {
+		readLimit, flightLimit = 0, continuationFactor*flightLimit
+	}
 	return readLimit > 0 && c.fillingReadCount.Load() > readLimit || flightLimit > 0 && queue.delay.flightCount.Load() >= flightLimit
 }
 
