@@ -147,7 +147,7 @@ func (m *Machine) Reload(reader writeback.Reader) error {
 	}
 	versionBytes := m.options.CacheBytes / 64
 	m.accounts.Store(newAccountCache(m.options.CacheBytes/4*3 - versionBytes))
-	m.versions.Store(newRecordVersions(versionBytes))
+	m.versions.Store(newRecordVersions(versionBytes, m.storedIDs))
 	m.filter.invalidate()
 	_, err = store.View(reader, sessionKey, func(value []byte) error {
 		decoder := wire.NewDecoder(value)

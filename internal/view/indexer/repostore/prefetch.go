@@ -27,6 +27,8 @@ const (
 	// A batch in which less than one write in minReplacingDivisor needs a read leaves the reads to its writers.
 	minReplacingDivisor = 8
 	versionSlotBytes    = 8
+	// minReadsPerAccountRead records justify reading their account, for the indexes in which it has no entries.
+	minReadsPerAccountRead = 8
 	// maxPooledScratchBytes keeps a commit of large records from holding their memory.
 	maxPooledScratchBytes = 1 << 20
 )
@@ -52,10 +54,11 @@ type recordVersions struct {
 	slots []atomic.Int64
 	// commandCount counts the commands that have started. All but the last are in the store.
 	commandCount atomic.Int64
+	storedIDs    []StoredID // Those of the Machine, until the Reload that replaces both.
 }
 
-func newRecordVersions(sizeBytes int64) *recordVersions {
-	return &recordVersions{slots: make([]atomic.Int64, max(1, sizeBytes/versionSlotBytes))}
+func newRecordVersions(sizeBytes int64, storedIDs []StoredID) *recordVersions {
+	return &recordVersions{storedIDs: storedIDs, slots: make([]atomic.Int64, max(1, sizeBytes/versionSlotBytes))}
 }
 
 func (v *recordVersions) getSlot(key []byte) *atomic.Int64 {
@@ -77,6 +80,13 @@ type prefetchedRecord struct {
 	versions     *recordVersions
 	commandCount int64
 	slot         *atomic.Int64 // In versions.
+	// skippedIDs are the indexes whose entries were not extracted, because the account had none in them.
+	skippedIDs []StoredID
+}
+
+// hasAllEntries reports whether the account still has no entry in a skipped index, so that the record has none to remove there.
+func (r *prefetchedRecord) hasAllEntries(account *account) bool {
+	return !slices.ContainsFunc(r.skippedIDs, func(id StoredID) bool { return account.getEntryCount(id) != 0 })
 }
 
 // loadVersionSlots overlaps the cache misses that isCurrent would have one at a time.
@@ -144,6 +154,13 @@ func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) error {
 	if len(results) > 0 && p.scratch == nil {
 		p.scratch = prefetchScratchPool.Get().(*prefetchScratch)
 	}
+	selection := indexSelection{schema: p.schema, storedIDs: p.versions.storedIDs}
+	if len(results) >= minReadsPerAccountRead {
+		selection.account = new(account)
+		if _, err := store.View(p.reader, newDIDKey(tableAccount, did), selection.account.decode); err != nil {
+			return err
+		}
+	}
 	for len(results) > 0 {
 		writes = p.scratch.selectGroup(did, writes)
 		if err := p.readRows(); err != nil {
@@ -152,7 +169,7 @@ func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) error {
 		if err := p.scratch.unpackRows(did); err != nil {
 			return err
 		}
-		p.extractRecords(results)
+		p.extractRecords(results, &selection)
 		results = results[len(p.scratch.writes):]
 		clear(p.scratch.writes)
 	}
@@ -225,19 +242,41 @@ func (s *prefetchScratch) unpackRows(did ids.DID) error {
 	return nil
 }
 
+// indexSelection has the indexes in which a record of one account and collection can have entries.
+type indexSelection struct {
+	schema     *Schema
+	storedIDs  []StoredID
+	account    *account // If it is nil, no index is skipped.
+	collection string
+	indexes    []*indexSchema
+	skippedIDs []StoredID
+}
+
+func (s *indexSelection) selectCollection(collection string) {
+	if collection == s.collection {
+		return
+	}
+	if s.collection, s.indexes, s.skippedIDs = collection, s.schema.byCollection[collection], nil; s.account == nil {
+		return
+	}
+	s.indexes = slices.DeleteFunc(slices.Clone(s.indexes), func(index *indexSchema) bool {
+		isSkipped := !index.Text && s.account.getEntryCount(s.storedIDs[index.id]) == 0 // Documents are not counted.
+		if isSkipped {
+			s.skippedIDs = append(s.skippedIDs, s.storedIDs[index.id])
+		}
+		return isSkipped
+	})
+}
+
 // extractRecords attaches results to the writes of the group. Their entries share one allocation.
-func (p *Prefetcher) extractRecords(results []prefetchedRecord) {
+func (p *Prefetcher) extractRecords(results []prefetchedRecord, selection *indexSelection) {
 	s := p.scratch
 	var entryEnds [writeback.GroupSize]int
-	var collection string
-	var indexes []*indexSchema
 	s.entries = s.entries[:0]
 	for index := range s.records {
 		if record := &s.records[index]; record.Path != "" {
-			if record.Collection() != collection {
-				collection, indexes = record.Collection(), p.schema.byCollection[record.Collection()]
-			}
-			s.entries = p.schema.appendEntries(s.entries, indexes, record, false)
+			selection.selectCollection(record.Collection())
+			s.entries, results[index].skippedIDs = p.schema.appendEntries(s.entries, selection.indexes, record, false), selection.skippedIDs
 			results[index].replacedRecord = replacedRecord{exists: true, isTakenDown: record.IsTakenDown, sortTime: record.SortTime}
 		}
 		entryEnds[index] = len(s.entries)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/view/indexer/indexertest"
 	"mumble.social/mumble/internal/view/viewstate"
 )
 
@@ -77,5 +79,36 @@ func TestPrefetchStaysCurrentUntilItsRecordChanges(t *testing.T) {
 	h.submit(h.newUpdate(alice, h.newPut(alice, notePath, map[string]any{"text": "changed"})))
 	if isCurrent() {
 		t.Error("the prefetched record is current after it was replaced")
+	}
+}
+
+func TestPrefetchSkipsAnIndexOnlyWhileTheAccountHasNoEntryInIt(t *testing.T) {
+	const recordCount = 2 * minReadsPerAccountRead
+	indexes, extractionCount := indexertest.Indexes()[:1], 0
+	extract := indexes[0].Extract
+	indexes[0].Extract = func(record viewstate.Record, emit func(string, []byte)) { extractionCount++; extract(record, emit) }
+	for _, isReactivated := range []bool{false, true} {
+		h := newHarness(t, indexes)
+		h.machine.options.CacheBytes = 1 << 20
+		h.check(h.machine.Reload(h.db))
+		var puts, deletes []Write
+		for number := range recordCount {
+			path := fmt.Sprint("test.mumble.vote/", number)
+			puts, deletes = append(puts, h.newPut(alice, path, map[string]any{"tags": []any{fmt.Sprint(number)}})), append(deletes, NewDelete(path))
+		}
+		h.submit(h.newUpdate(alice, puts...))
+		h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusDeactivated })
+		extractionCount = 0
+		if h.prefetchBatch(&Batch{Updates: []Update{{DID: alice, Writes: deletes}}}); extractionCount != 0 {
+			t.Errorf("%d records were extracted for an index without entries of their account", extractionCount)
+		}
+		if isReactivated {
+			h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusActive })
+		}
+		h.submit(h.newUpdate(alice, deletes...))
+		h.submitHead(alice, func(head *repostate.Head) { head.Status = repostate.StatusActive })
+		if count := h.query(viewstate.Query{Kind: viewstate.QuerySourceCount, DID: alice}).Count; count != 0 || h.countRows(tableDistinct) != 0 {
+			t.Errorf("isReactivated=%t: the account has %d entries and %d holders after all deletes", isReactivated, count, h.countRows(tableDistinct))
+		}
 	}
 }

@@ -223,7 +223,7 @@ func (w *repoWriter) applyWrite(write *Write, isNew bool) error {
 	w.recordPrefix = key[:pathStart]
 
 	var replaced replacedRecord
-	if w.versions.isCurrent(key, write.prefetched) {
+	if w.versions.isCurrent(key, write.prefetched) && write.prefetched.hasAllEntries(w.account) {
 		replaced = write.prefetched.replacedRecord
 	} else if !isNew {
 		var err error
