@@ -31,6 +31,8 @@ func TuneOptions(options *pebble.Options) {
 	options.Levels[0].BlockSize = blockBytes
 	options.LBaseMaxBytes = min(options.LBaseMaxBytes, maxBaseLevelBytes)
 	options.L0CompactionThreshold = 2 * levelZeroFlushes // Pebble counts each sublevel twice.
+	// With 30,000 random reads a second, the compactions that reads trigger took 7% of the CPU time, and evicted cached blocks.
+	options.Experimental.ReadSamplingMultiplier = -1
 	// An ingested table can then go to the last level even where a file spans its range.
 	options.Experimental.IngestSplit = func() bool { return true }
 	// Pebble runs more than one compaction only while it is behind, as in a backfill.
