@@ -156,13 +156,13 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		Workers: indexer.workers, CacheBytes: machineCacheBytes, MemberURL: indexer.getMemberURL(), GetLoggedOffset: func() int64 { return indexer.group.Events().AppendedSeq() },
 	})
 	groupConfig.CacheBytes = config.CacheBytes/10*7 - machineCacheBytes
-	var fillCacheBytes, extraResultBytes int64
+	var fillCacheBytes, extraFillCacheBytes int64
 	if groupConfig.Secret != "" { // Only then are there remote query nodes.
 		fillCacheBytes = config.CacheBytes / 8
 		if !config.IsInView { // A cached result takes about 300 bytes, where its rows keep a block of 8 KiB in the store's cache.
-			extraResultBytes = max(0, groupConfig.CacheBytes-fillCacheBytes-unsharedStoreBytes) / 3 * 2
+			extraFillCacheBytes = max(0, groupConfig.CacheBytes-fillCacheBytes-unsharedStoreBytes) / 3 * 2
 		}
-		groupConfig.CacheBytes -= fillCacheBytes + extraResultBytes
+		groupConfig.CacheBytes -= fillCacheBytes + extraFillCacheBytes
 	}
 	groupConfig.RetentionBytes = cmp.Or(config.RetentionBytes, DefaultRetentionBytes)
 	groupConfig.RetentionAge = cmp.Or(config.RetentionAge, DefaultRetentionAge)
@@ -205,7 +205,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	if err != nil {
 		return nil, errors.Join(err, indexer.group.Close())
 	}
-	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes, extraResultBytes)
+	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes, extraFillCacheBytes)
 	indexer.newSnapshot = indexer.group.NewBranchedSnapshot
 	indexer.registerRoutes()
 	return indexer, nil

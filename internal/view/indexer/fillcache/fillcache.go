@@ -4,8 +4,8 @@
 // A table of versions, derived from the member's change feed, bounds the offset at which each
 // query's result last changed. It validates cached results without ever removing one, and it finds
 // the earliest position at which a response is exact, so that the caller rarely has to wait for
-// its own feed. A filter answers the queries for lists that the partition does not have. A Cache is
-// safe for concurrent use and starts no goroutine.
+// its own feed. A filter answers the queries for lists that the partition does not have, and a table
+// those for the counts of short lists. A Cache is safe for concurrent use and starts no goroutine.
 package fillcache
 
 import (
@@ -51,14 +51,14 @@ type Cache struct {
 }
 
 // New returns an empty cache over a member's change feed. Its memory is paged in on demand, up to
-// about capacityBytes, or 1 MiB if that is more, and extraResultBytes for results alone. The caller must call Run.
-func New(events *eventlog.Log, capacityBytes, extraResultBytes int64) *Cache {
+// about capacityBytes, or 1 MiB if that is more, and extraBytes for results and counts alone. The caller must call Run.
+func New(events *eventlog.Log, capacityBytes, extraBytes int64) *Cache {
 	return &Cache{
 		versions: versionTable{
 			events: events, seed: maphash.MakeSeed(), offsets: make([]atomic.Int64, max(1, capacityBytes/bytesPerVersion)),
-			keys: repostore.NewListFilter(capacityBytes / 4),
+			keys: repostore.NewListFilter(capacityBytes / 4), countBytes: capacityBytes/8 + extraBytes/3,
 		},
-		results: newResultTable(capacityBytes/16*11 + extraResultBytes),
+		results: newResultTable(capacityBytes/16*9 + extraBytes/3*2),
 	}
 }
 
@@ -102,6 +102,7 @@ type fillBuffers struct {
 	lookups []lookup // Parallel to Queries.
 	missed  []viewstate.Query
 	value   []byte
+	counts  []int64
 }
 
 var bufferPool = sync.Pool{New: func() any { return new(fillBuffers) }}
@@ -115,8 +116,9 @@ func (b *fillBuffers) release() {
 
 // lookup is the state of one query of a fill.
 type lookup struct {
-	version     *atomic.Int64 // Nil unless the result may be cached.
-	hash        uint64        // Of key.
+	version     *atomic.Int64      // Nil unless the result may be cached.
+	hash        uint64             // Of key.
+	listHash    repostore.ListHash // If readsCountTable.
 	key, result span
 	isMissed    bool
 }
@@ -179,13 +181,49 @@ func (f *fill) prepareLookups(start, end int) {
 		f.buffer = wire.AppendQuery(f.buffer, &query)
 		prepared.key.end = len(f.buffer)
 		prepared.hash = maphash.Bytes(f.versions.seed, f.getBytes(prepared.key))
-		f.results.prefetchBucket(prepared.hash)
+		if f.readsCountTable(&query) {
+			prepared.listHash = repostore.NewListID(0, query.Key).Hash
+			f.covered.counts.prefetchCount(prepared.listHash)
+		} else {
+			f.results.prefetchBucket(prepared.hash)
+		}
 	}
-	for _, prepared := range f.lookups[start:end] {
-		if prepared.version != nil {
+	for index := start; index < end; index++ {
+		if prepared := &f.lookups[index]; prepared.version != nil && !f.readsCountTable(&f.Queries[index]) {
 			f.results.prefetchEntry(prepared.hash)
 		}
 	}
+}
+
+func (f *fill) readsCountTable(query *viewstate.Query) bool {
+	return (query.Kind == viewstate.QueryCount || query.Kind == viewstate.QueryCounts) && f.covered.counts != nil && f.covered.keysFirst <= f.Position.Offset
+}
+
+// findCounts is findResult for a query that readsCountTable.
+func (f *fill) findCounts(index int) bool {
+	query, prepared := &f.Queries[index], &f.lookups[index]
+	first, end := repostore.GetIndexRange(query)
+	f.counts = f.counts[:0]
+	for _, storedID := range f.Layout.StoredIDs[first:end] {
+		count, isKnown := f.covered.counts.getCount(repostore.ListID{Hash: prepared.listHash, Index: storedID})
+		if f.counts = append(f.counts, count); !isKnown {
+			return false
+		}
+	}
+	// The counts include no later change than the version that is read after them.
+	version := max(prepared.version.Load(), f.covered.first)
+	if version > f.Position.Offset {
+		return false
+	}
+	result := viewstate.Result{Count: f.counts[0]}
+	if query.Kind == viewstate.QueryCounts {
+		for result.Count, result.Counts = 0, f.counts; len(result.Counts) > 0 && result.Counts[len(result.Counts)-1] == 0; {
+			result.Counts = result.Counts[:len(result.Counts)-1]
+		}
+	}
+	f.changedOffset, f.value = max(f.changedOffset, version), wire.AppendResult(f.value[:0], query, &result)
+	f.addResult(index, f.value)
+	return true
 }
 
 func (f *fill) getBytes(s span) []byte { return f.buffer[s.start:s.end] }
@@ -193,6 +231,9 @@ func (f *fill) getBytes(s span) []byte { return f.buffer[s.start:s.end] }
 // findResult sets the span of a query, if a cached result equals the one at Position.
 func (f *fill) findResult(index int) bool {
 	query, prepared := &f.Queries[index], &f.lookups[index]
+	if f.readsCountTable(query) && f.findCounts(index) {
+		return true
+	}
 	if f.covered.hasAllKeys && f.covered.keysFirst <= f.Position.Offset && f.versions.keys.IsEmpty(query, f.Layout) {
 		f.changedOffset = max(f.changedOffset, f.covered.keysFirst)
 		f.addResult(index, emptyResult)

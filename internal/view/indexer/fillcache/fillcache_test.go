@@ -145,6 +145,7 @@ func TestFilterAnswersOnlyForListsWithoutEntries(t *testing.T) {
 	if err := s.cache.buildFilter(t.Context(), open, start); err != nil {
 		t.Fatal(err)
 	}
+	s.cache.versions.covered.counts = nil // It would answer before the filter.
 	s.addEntries("a")
 	if s.fill(0, 1, "a", "b"); s.readCount != 1 {
 		t.Errorf("%d queries were read from the store, expected only that of the list with an entry", s.readCount)

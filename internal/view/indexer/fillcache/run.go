@@ -46,7 +46,7 @@ func (c *Cache) Run(ctx context.Context, open OpenFunc) error {
 	}
 }
 
-// scanBuckets adds the lists of some buckets of the current state to the filter, from firstBucket on unless
+// scanBuckets adds the lists of some buckets of the current state to the filter and the counts, from firstBucket on unless
 // that is ListFilterBuckets, and reads the feed up to that state. It returns the first bucket that remains.
 func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, firstBucket int) (covered coverage, nextBucket int, err error) {
 	snapshot, position, layout, err := open()
@@ -54,13 +54,16 @@ func (c *Cache) scanBuckets(ctx context.Context, open OpenFunc, firstBucket int)
 		return coverage{}, 0, err
 	}
 	defer snapshot.Close()
+	var counts []repostore.ListCount
 	if nextBucket = firstBucket; firstBucket < repostore.ListFilterBuckets {
-		nextBucket, err = c.versions.keys.AddStored(snapshot, firstBucket, entriesPerSnapshot)
+		counts, nextBucket, err = c.versions.keys.AddStored(snapshot, firstBucket, entriesPerSnapshot)
 		if err = errors.Join(ctx.Err(), err); err != nil {
 			return coverage{}, 0, err
 		}
 	}
-	covered, err = c.versions.advance(ctx, position, layout)
+	if covered, err = c.versions.advance(ctx, position, layout); err == nil {
+		c.versions.addScannedCounts(covered.restartCount, counts, firstBucket, nextBucket, position.Offset)
+	}
 	return covered, nextBucket, err
 }
 

@@ -53,20 +53,24 @@ type coverage struct {
 	// If hasAllKeys, the filter has every list that has an entry at some offset in [keysFirst, last].
 	hasAllKeys bool
 	keysFirst  int64
+	// counts, if set, is complete, and has the changes up to last or a later offset.
+	counts *countTable
 }
 
 // versionTable holds an upper bound of the offset at which each subject last changed, and a filter
 // of the lists that have entries.
 type versionTable struct {
-	events  *eventlog.Log
-	seed    maphash.Seed
-	offsets []atomic.Int64       // They never decrease, and are written under mutex.
-	keys    repostore.ListFilter // It is never cleared.
+	events     *eventlog.Log
+	seed       maphash.Seed
+	offsets    []atomic.Int64       // They never decrease, and are written under mutex.
+	keys       repostore.ListFilter // It is never cleared.
+	countBytes int64
 
-	mutex         sync.Mutex
-	covered       coverage
-	layoutVersion uint64
-	cursor        *eventlog.Cursor // At covered.last.
+	mutex   sync.Mutex
+	covered coverage
+	layout  *repostore.Layout
+	counts  *countTable      // Of this uninterrupted part of the feed.
+	cursor  *eventlog.Cursor // At covered.last.
 }
 
 func (t *versionTable) selectSlot(s subject) *atomic.Int64 {
@@ -77,8 +81,8 @@ func (t *versionTable) selectSlot(s subject) *atomic.Int64 {
 func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosition, layout *repostore.Layout) (coverage, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.covered.feedID != position.FeedID || t.layoutVersion != layout.Version {
-		t.layoutVersion = layout.Version
+	if t.layout == nil || t.covered.feedID != position.FeedID || t.layout.Version != layout.Version {
+		t.layout = layout
 		t.restartAt(position)
 	}
 	for t.covered.last < position.Offset {
@@ -101,7 +105,16 @@ func (t *versionTable) advance(ctx context.Context, position viewstate.FeedPosit
 
 func (t *versionTable) restartAt(position viewstate.FeedPosition) {
 	t.covered = coverage{feedID: position.FeedID, first: position.Offset, last: position.Offset, restartCount: t.covered.restartCount + 1}
-	t.cursor = t.events.NewCursor(position.Offset)
+	t.cursor, t.counts = t.events.NewCursor(position.Offset), newCountTable(t.countBytes, position.Offset)
+}
+
+// addScannedCounts is countTable.addScanned, unless the feed was interrupted after restartCount was read.
+func (t *versionTable) addScannedCounts(restartCount int, lists []repostore.ListCount, firstBucket, nextBucket int, offset int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.covered.restartCount == restartCount {
+		t.counts.addScanned(lists, firstBucket, nextBucket, offset)
+	}
 }
 
 // markKeysComplete does nothing if the feed was interrupted after restartCount was read.
@@ -110,6 +123,9 @@ func (t *versionTable) markKeysComplete(restartCount int, offset int64) {
 	defer t.mutex.Unlock()
 	if t.covered.restartCount == restartCount {
 		t.covered.hasAllKeys, t.covered.keysFirst = true, offset
+		if t.counts.scannedBuckets == repostore.ListFilterBuckets {
+			t.covered.counts = t.counts
+		}
 	}
 }
 
@@ -146,8 +162,13 @@ func (t *versionTable) recordChange(change *viewstate.Change) {
 		entry := &change.Entries[index]
 		raiseVersion(viewstate.Query{Kind: viewstate.QueryList, Key: entry.Key})
 		raiseVersion(viewstate.Query{Kind: viewstate.QuerySourceEntries, DID: did, Index: entry.Index})
+		list := repostore.ListCount{ListID: repostore.NewListID(repostore.StoredID(entry.Index), entry.Key), Count: -1}
 		if !entry.Removed {
-			t.keys.Add(repostore.StoredID(entry.Index), entry.Key)
+			list.Count = 1
+			t.keys.Add(list.ListID)
+		}
+		if !t.layout.IsUncounted[list.Index] { // After the version, because a fill reads them in the opposite order.
+			t.counts.recordChange(countChange{change.Offset, list})
 		}
 	}
 }

@@ -120,6 +120,8 @@ type Layout struct {
 	StoredIDs []StoredID
 	// Unready lists the indexes that cannot be read.
 	Unready []viewstate.IndexID
+	// IsUncounted is by StoredID.
+	IsUncounted [256]bool
 	// Version changes whenever a ready index has gained rows that the feed did not report.
 	Version uint64
 }
@@ -131,6 +133,7 @@ func newLayout(schema *Schema, catalog *Catalog) *Layout {
 		if layout.StoredIDs = append(layout.StoredIDs, id); id == NoStoredID || catalog.Entries[id].State != IndexReady {
 			layout.Unready = append(layout.Unready, viewstate.IndexID(index))
 		} else {
+			layout.IsUncounted[id] = schema.indexes[index].Uncounted
 			fmt.Fprintln(hash, index, id, catalog.Entries[id].FeedOffset)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 // ListFilterBuckets is the number of parts in which a ListFilter reads the store.
 const ListFilterBuckets = 1 << 12
 
+const prefixesPerBucket = 1 << 16 / ListFilterBuckets
+
 // ListFilter is a Bloom filter of the lists that have entries. Of many partitions, most have none
 // for a given key, and the store can tell that only by a seek in every level. It is safe for concurrent use.
 type ListFilter struct{ keys *keyFilter }
@@ -21,10 +23,31 @@ type ListFilter struct{ keys *keyFilter }
 // NewListFilter returns an empty filter.
 func NewListFilter(sizeBytes int64) ListFilter { return ListFilter{newKeyFilter(sizeBytes)} }
 
-// Add records that the list of key in index has an entry.
-func (f ListFilter) Add(index StoredID, key string) {
-	f.keys.addHash(hashFilteredList(hashListKey(key), index))
+// ListHash stands for the key of a list.
+type ListHash = listHash
+
+// ListID names one list.
+type ListID struct {
+	Hash  ListHash
+	Index StoredID
 }
+
+// NewListID returns the ID of the list of key in index.
+func NewListID(index StoredID, key string) ListID { return ListID{hashListKey(key), index} }
+
+// GetFilterBucket returns the one of ListFilterBuckets that has the list.
+func (id ListID) GetFilterBucket() int {
+	return int(binary.BigEndian.Uint16(id.Hash[:])) / prefixesPerBucket
+}
+
+// ListCount is the length of a list.
+type ListCount struct {
+	ListID
+	Count int64
+}
+
+// Add records that list has an entry.
+func (f ListFilter) Add(list ListID) { f.keys.addHash(hashFilteredList(list.Hash, list.Index)) }
 
 func hashFilteredList(list listHash, index StoredID) uint64 {
 	return listfilter.HashList(listfilter.KeyHash(list), uint8(index))
@@ -36,25 +59,29 @@ func (f ListFilter) Encode(storedIDs []uint8, maxBytes int64, visit func(chunk [
 }
 
 // AddStored adds the stored lists of whole buckets, from firstBucket on, until it has read minEntryCount
-// entries. It returns the first bucket that remains, or ListFilterBuckets.
-func (f ListFilter) AddStored(reader writeback.Iterable, firstBucket, minEntryCount int) (nextBucket int, err error) {
-	const prefixesPerBucket = 1 << 16 / ListFilterBuckets
+// entries. It returns their counts, and the first bucket that remains or ListFilterBuckets.
+func (f ListFilter) AddStored(reader writeback.Iterable, firstBucket, minEntryCount int) (counts []ListCount, nextBucket int, err error) {
 	bounds := &pebble.IterOptions{
 		LowerBound: binary.BigEndian.AppendUint16([]byte{tableEntry}, uint16(firstBucket*prefixesPerBucket)),
 		UpperBound: []byte{tableEntry + 1},
 	}
 	entryCount, lastBucket, nextBucket := 0, firstBucket, ListFilterBuckets
-	err = store.Scan(reader, bounds, func(key, _ []byte) error {
-		bucket := int(binary.BigEndian.Uint16(key[1:])) / prefixesPerBucket
+	err = store.Scan(reader, bounds, func(key, value []byte) error {
+		list := ListID{listHash(key[1:]), StoredID(key[listKeyBytes-1])}
+		bucket := list.GetFilterBucket()
 		if bucket != lastBucket && entryCount >= minEntryCount {
 			nextBucket = bucket
 			return store.ErrStopScan
 		}
 		entryCount, lastBucket = entryCount+1, bucket
-		f.keys.addHash(hashFilteredList(listHash(key[1:]), StoredID(key[listKeyBytes-1])))
-		return nil
+		if f.Add(list); len(key) > listKeyBytes {
+			return nil
+		}
+		count, err := store.ParseCounter(value)
+		counts = append(counts, ListCount{list, count})
+		return err
 	})
-	return nextBucket, err
+	return counts, nextBucket, err
 }
 
 // IsEmpty reports whether query reads only lists that were never added.

@@ -164,11 +164,14 @@ func TestListFilterHasEveryStoredList(t *testing.T) {
 		run.applyRandomCommand()
 	}
 	run.finishJobs()
-	filter := NewListFilter(1 << 16)
+	filter, counts := NewListFilter(1<<16), map[ListID]int64{}
 	for bucket, minEntryCount := 0, 1; bucket < ListFilterBuckets; minEntryCount++ {
-		var err error
-		bucket, err = filter.AddStored(run.db, bucket, minEntryCount)
+		lists, nextBucket, err := filter.AddStored(run.db, bucket, minEntryCount)
 		run.check(err)
+		for _, list := range lists {
+			counts[list.ListID] = list.Count
+		}
+		bucket = nextBucket
 	}
 	if !filter.IsEmpty(&viewstate.Query{Kind: viewstate.QueryCounts, Index: 1, Key: "absent"}, run.loadMetadata().Layout) {
 		t.Error("the filter has a key that no record has")
@@ -176,6 +179,9 @@ func TestListFilterHasEveryStoredList(t *testing.T) {
 	run.check(run.model.Check(run.random, func(query viewstate.Query) (viewstate.Result, error) {
 		if filter.IsEmpty(&query, run.loadMetadata().Layout) {
 			return viewstate.Result{}, nil
+		}
+		if query.Kind == viewstate.QueryCount {
+			return viewstate.Result{Count: counts[NewListID(run.loadMetadata().Layout.StoredIDs[query.Index], query.Key)]}, nil
 		}
 		return run.fill(query)
 	}))
