@@ -69,6 +69,10 @@ func BenchmarkPurge(b *testing.B) {
 	b.Run("spread", func(b *testing.B) {
 		runPurge(b, purge{batchSize: 1, ownerCount: 1000, recordCount: 1000, maxInFlight: 6000, deletesPerSecond: 17_000})
 	})
+	// This is the whole purge of workloads/many-machines/overload.yaml on one host.
+	b.Run("whole", func(b *testing.B) {
+		runPurge(b, purge{batchSize: 1, ownerCount: 1200, recordCount: 800, maxInFlight: 12_000, deletesPerSecond: 50_000})
+	})
 }
 
 type purge struct {
