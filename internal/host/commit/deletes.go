@@ -19,8 +19,11 @@ import (
 const (
 	// lingerDuration is how long a batch of a purging account stays open. It is an eighth of the freshness target.
 	lingerDuration = 250 * time.Millisecond
-	// maxLiveDeletes is the length above which a batch is bulk work. Each of its requests has cost as much as a write
-	// before any turn, so the turn is the only point at which a purge can be slowed for the sake of other accounts.
+	// maxRunInterval is the longest time between two deletes of one run.
+	maxRunInterval = 100 * time.Millisecond
+	// maxLiveDeletes is the length of a run or a batch above which that is bulk work.
+	// Each of its requests has cost as much as a write before any turn, so the turn is the only point at which
+	// a purge can be slowed for the sake of other accounts.
 	maxLiveDeletes = 2
 	// maxBulkWait is how long a batch waits as bulk work. It then gets a live turn instead of a refusal, because its commit costs
 	// less than its responses, and refused deletes return at once, through followers and on new connections.
@@ -52,6 +55,9 @@ type deleteQueue struct {
 	latest <-chan struct{} // The committed of the latest batch.
 	// closedLength is that of the batch that was closed last, which predicts the next one's.
 	closedLength int
+	// runLength counts the deletes up to the one at lastDeleteAt. It shows a purge long before linger has its sample.
+	runLength    int
+	lastDeleteAt time.Time
 	linger       linger.Policy
 }
 
@@ -60,6 +66,10 @@ func (q *deleteQueue) add(request Request, now time.Time) (batch *deleteBatch, i
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	shouldLinger := q.linger.ObserveRequest(now, lingerDuration)
+	if now.Sub(q.lastDeleteAt) > maxRunInterval {
+		q.runLength = 0
+	}
+	q.runLength, q.lastDeleteAt = q.runLength+1, now
 	if batch = q.open; batch == nil {
 		capacity := min(q.closedLength+q.closedLength/4+1, firehose.MaxOps)
 		batch = &deleteBatch{
@@ -93,15 +103,15 @@ func (b *deleteBatch) waitForWrites() {
 	}
 }
 
-func (q *deleteQueue) countWrites(batch *deleteBatch) int {
+func (q *deleteQueue) isPurge(batch *deleteBatch) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(batch.writes)
+	return batch.lingers || max(len(batch.writes), q.runLength) > maxLiveDeletes
 }
 
 // admitDeletes waits for the turn of batch, which stays open meanwhile.
 func (c *Committer) admitDeletes(ctx context.Context, p *pipeline, batch *deleteBatch) (scheduler.Ticket, error) {
-	if batch.isPurge = batch.lingers || p.deletes.countWrites(batch) > maxLiveDeletes; !batch.isPurge {
+	if batch.isPurge = p.deletes.isPurge(batch); !batch.isPurge {
 		return c.admit(ctx, p, 1)
 	}
 	bulkCtx, cancel := context.WithTimeout(ctx, maxBulkWait)

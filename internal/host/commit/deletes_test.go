@@ -118,3 +118,19 @@ func TestRepeatedDeleteDoesNotSplitItsBatchIntoSingleCommits(t *testing.T) {
 		}
 	}
 }
+
+func TestThirdDeleteInQuickSuccessionIsPartOfAPurge(t *testing.T) {
+	var queue deleteQueue
+	now := time.Now()
+	for index, step := range []struct {
+		interval time.Duration
+		isPurge  bool
+	}{{0, false}, {maxRunInterval, false}, {maxRunInterval, true}, {maxRunInterval, true}, {2 * maxRunInterval, false}, {2 * maxRunInterval, false}} {
+		now = now.Add(step.interval)
+		batch, _ := queue.add(Request{Writes: []repo.Write{{Action: repo.ActionDelete}}}, now)
+		if queue.isPurge(batch) != step.isPurge {
+			t.Errorf("delete %d: isPurge = %t, expected %t", index, !step.isPurge, step.isPurge)
+		}
+		queue.closeBatch(batch)
+	}
+}
