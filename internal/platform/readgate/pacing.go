@@ -24,18 +24,21 @@ const (
 	// Commits are behind if over maxBacklogCount have accumulated while the backlog was being served. After a break of
 	// backlogStallTime the cause is an outage, and that backlog takes nothing from reads.
 	maxBacklogCount, backlogStallTime = 128, 500 * time.Millisecond
-	// Commits that are behind lower the guaranteed rate within yieldWindow, until they run at commitHeadroom times their usual rate.
-	// Beyond that the writes are the excess, and not the reads.
-	yieldWindow, commitHeadroom           = time.Second, 1.25
-	recentCommitWindow, usualCommitWindow = 250 * time.Millisecond, 10 * time.Second
+	// Commits that are behind lower the guaranteed rate within yieldWindow, down to minBaselineShare of the reads' baseline.
+	yieldWindow, minBaselineShare = time.Second, 0.25
+	// They do not if they are the excess: if their rate has grown by growthFactor and that of the reads has not. A burst shows against
+	// the rates of usualWindow, and a lasting flood against those of baselineWindow, which stand still while commits are behind.
+	growthFactor                              = 1.25
+	recentWindow, usualWindow, baselineWindow = 500 * time.Millisecond, 10 * time.Second, 30 * time.Second
 	// minCommitRate is that of an indexer which needs no protection.
 	minCommitRate = 1
 )
 
 // pacer derives the guaranteed rate of reads from samples. It is deterministic, and not safe for concurrent use.
 type pacer struct {
-	// The rates are per second.
-	guaranteedRate, recentCommitRate, usualCommitRate float64
+	// servedBaselineRate is baseline.readRate without the refused reads. All rates are per second.
+	guaranteedRate, servedBaselineRate float64
+	recent, usual, baseline            loadRates
 
 	load scheduler.IndexerLoad // At the previous sample.
 	// stalledTime is the time since a commit left the backlog, and excusedCount the part of the backlog that accumulated in a stall.
@@ -49,17 +52,34 @@ func approachRate(rate, count float64, elapsed, window time.Duration) float64 {
 	return (rate*window.Seconds() + count + 1e-9) / (window + elapsed).Seconds() // The addend prevents slow denormal numbers.
 }
 
-// observeSample takes the number of reads that started in elapsed, and reports whether reads are limited until the next sample.
-func (p *pacer) observeSample(elapsed, delay time.Duration, startedCount int, load scheduler.IndexerLoad) (isPacing bool) {
-	commitCount := float64(load.CommitCount - p.load.CommitCount)
-	p.recentCommitRate = approachRate(p.recentCommitRate, commitCount, elapsed, recentCommitWindow)
-	p.usualCommitRate = approachRate(p.usualCommitRate, commitCount, elapsed, usualCommitWindow)
-	if p.isBehind = p.observeBacklog(elapsed, load); !p.isBehind {
+// loadRates has the arriving reads and the accepted commits of a second.
+type loadRates struct{ readRate, commitRate float64 }
+
+func (r *loadRates) addCounts(readCount, commitCount float64, elapsed, window time.Duration) {
+	*r = loadRates{approachRate(r.readRate, readCount, elapsed, window), approachRate(r.commitRate, commitCount, elapsed, window)}
+}
+
+func (r loadRates) haveOnlyCommitsGrown(earlier loadRates) bool {
+	return r.commitRate >= growthFactor*earlier.commitRate && r.readRate < growthFactor*earlier.readRate
+}
+
+// observeSample takes the numbers of reads that arrived and that started in elapsed, and reports whether reads are limited until the next sample.
+func (p *pacer) observeSample(elapsed, delay time.Duration, arrivalCount, startedCount int, load scheduler.IndexerLoad) (isPacing bool) {
+	readCount, commitCount := float64(arrivalCount), float64(load.CommitCount-p.load.CommitCount)
+	p.recent.addCounts(readCount, commitCount, elapsed, recentWindow)
+	p.usual.addCounts(readCount, commitCount, elapsed, usualWindow)
+	switch p.isBehind = p.observeBacklog(elapsed, load); {
+	case !p.isBehind:
 		p.guaranteedRate = approachRate(p.guaranteedRate, rateHeadroom*float64(startedCount), elapsed, readRateWindow)
-	} else if p.recentCommitRate < commitHeadroom*p.usualCommitRate {
+		p.servedBaselineRate = approachRate(p.servedBaselineRate, float64(startedCount), elapsed, baselineWindow)
+		p.baseline.addCounts(readCount, commitCount, elapsed, baselineWindow)
+	case p.recent.haveOnlyCommitsGrown(p.usual), p.recent.haveOnlyCommitsGrown(p.baseline):
+		// This undoes what a brief rise of the reads has taken.
+		p.guaranteedRate = max(p.guaranteedRate, approachRate(p.guaranteedRate, rateHeadroom*p.servedBaselineRate*elapsed.Seconds(), elapsed, yieldWindow))
+	case p.guaranteedRate > minBaselineShare*p.servedBaselineRate:
 		p.guaranteedRate = approachRate(p.guaranteedRate, 0, min(elapsed, burstWindow), yieldWindow)
 	}
-	return p.isBehind || delay > pacingDelay && p.usualCommitRate > minCommitRate
+	return p.isBehind || delay > pacingDelay && p.usual.commitRate > minCommitRate
 }
 
 func (p *pacer) observeBacklog(elapsed time.Duration, load scheduler.IndexerLoad) (isBehind bool) {
@@ -74,8 +94,8 @@ func (p *pacer) observeBacklog(elapsed time.Duration, load scheduler.IndexerLoad
 }
 
 // updatePacing is called by takeSample.
-func (g *Gate) updatePacing(elapsed, delay time.Duration, startedCount int, load scheduler.IndexerLoad) {
-	g.isPacing.Store(g.pacer.observeSample(elapsed, delay, startedCount, load))
+func (g *Gate) updatePacing(elapsed, delay time.Duration, arrivalCount, startedCount int, load scheduler.IndexerLoad) {
+	g.isPacing.Store(g.pacer.observeSample(elapsed, delay, arrivalCount, startedCount, load))
 	g.areCommitsBehind.Store(g.pacer.isBehind)
 	g.pacesUrgentReads.Store(g.rankWeights[0] > maxUrgentShare*g.promptCount)
 	g.allowanceFraction += g.pacer.guaranteedRate * min(elapsed, burstWindow).Seconds()

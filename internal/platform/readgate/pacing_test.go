@@ -137,3 +137,32 @@ func TestRefusalsResumePromptlyWhenAnOverloadReturns(t *testing.T) {
 		n.expect("afterwards", after, after.refusalCount == 0)
 	})
 }
+
+func TestReadsKeepTheirRateBesideALastingFloodOfCommits(t *testing.T) {
+	runModel(t, func(n *modelNode) {
+		n.startIndexer(&modelIndexer{getLoad: func(now time.Duration) float64 {
+			if now > 60*second {
+				return 2
+			}
+			return 0.3
+		}}, 120*second)
+		client := n.startClient(&modelClient{connectionCount: 1024, tenantCount: 5000, load: 0.4}, 120*second)
+		n.clients.Wait()
+		all := client.summarize(0, time.Hour)
+		n.expect("all", all, all.refusalCount == 0 && all.p99 < 100*time.Millisecond)
+	})
+}
+
+func TestReadsYieldIfBothLoadsHaveGrown(t *testing.T) {
+	runModel(t, func(n *modelNode) {
+		indexer := n.startIndexer(&modelIndexer{getLoad: func(now time.Duration) float64 { return min(0.15+0.025*now.Seconds(), 0.65) }}, 50*second)
+		for index := range 5 {
+			n.startClient(&modelClient{connectionCount: 200, tenantCount: 5000 + index, load: 0.14}, 50*second-n.gate.GetTime())
+			time.Sleep(5 * second)
+		}
+		n.clients.Wait()
+		if t.Logf("lag %.2f s", indexer.maxLag); indexer.maxLag > 1 {
+			t.Errorf("commits were %.1f s late, expected at most 1", indexer.maxLag)
+		}
+	})
+}

@@ -212,7 +212,7 @@ func (g *Gate) takeSample(now time.Duration) {
 	g.promptTime = rankDecay*g.promptTime + elapsed.Seconds()
 	sample.Length = int(g.promptCount / g.promptTime * sample.Delay.Seconds()) // By Little's law.
 	g.delay.Store(int64(sample.Delay))
-	g.updatePacing(elapsed, sample.Delay, startedCount, load)
+	g.updatePacing(elapsed, sample.Delay, promptCount, startedCount, load)
 	g.addAdmittedReads(&sample, load)
 	if g.sampledAt, g.shedder.MaxShare = now, maxPromptShare; sample.Delay > holdingDelay {
 		g.shedder.MaxShare = maxRefusedShare
