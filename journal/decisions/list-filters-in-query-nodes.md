@@ -27,8 +27,9 @@ Below 8 GB it would get none, and only [the limit of calls](calls-in-flight.md) 
 
 ## Merged batches of the feed
 
-Each batch of a feed is a packet, its acknowledgment and a snapshot. A partition now pauses after a small batch for 0.4 ms for each other partition of its size, up to 8 ms, so a node gets about 2,500 batches a second at most. A partition with all slots, a feed that is catching up, and the feeds of
-Jetstream and of splits do not pause. It adds up to that pause to freshness. It gains nothing at 2,000 commits/s on 20 partitions (2,541 and 2,630 packets a second).
+Each batch of a feed is a packet, its acknowledgment and a snapshot. A partition now pauses after a small batch for 0.5 ms for each other partition of its size or, if they are more, each other reader, up to 16 ms.
+So neither side handles more than about 2,000 batches a second. My first version ignored the readers, and each partition of 30 nodes still sent about 3,000. The only reader of a partition with all slots, a feed that is catching up, and the feeds of
+Jetstream and of splits do not pause. It adds up to that pause to freshness. With a pause of 7.6 ms, it gained nothing for one node at 2,000 commits/s on 20 partitions (2,541 and 2,630 packets a second). Its gain at 8,000 was not measured by itself.
 
 ## Checks
 

@@ -16,17 +16,17 @@ import (
 // feedBatchBytes is the size at which a batch of the change feed ends.
 const feedBatchBytes = 256 << 10
 
-// A batch costs a query node a packet, its acknowledgment and a snapshot, whatever its size. A partition with a small share of the slots
-// therefore merges the changes of a short time, so that the node gets about briefBatchesPerSecond from all partitions together.
+// A batch costs both sides a packet and its acknowledgment, whatever its size. A partition therefore merges the changes of a short time,
+// so that a query node gets about briefBatchesPerSecond from all partitions together, and the partition sends about as many to all readers.
 const (
-	briefBatchesPerSecond = 2500
-	maxBriefBatchInterval = 8 * time.Millisecond
+	briefBatchesPerSecond = 2000
+	maxBriefBatchInterval = 16 * time.Millisecond
 )
 
-// computeBriefBatchInterval returns zero for a partition that has all slots.
-func computeBriefBatchInterval(slots ids.SlotRange) time.Duration {
-	otherPartitionCount := ids.SlotCount/(slots.Last-slots.First+1) - 1
-	return min(time.Duration(otherPartitionCount)*time.Second/briefBatchesPerSecond, maxBriefBatchInterval)
+// computeBriefBatchInterval returns zero for the only reader of a partition that has all slots.
+func computeBriefBatchInterval(slots ids.SlotRange, readerCount int) time.Duration {
+	partitionCount := ids.SlotCount / (slots.Last - slots.First + 1)
+	return min(time.Duration(max(partitionCount, readerCount)-1)*time.Second/briefBatchesPerSecond, maxBriefBatchInterval)
 }
 
 // Follow implements viewstate.Partition. Its changes include entries of an index that is being built,
@@ -62,8 +62,8 @@ func (r *feedReader) deliverBatches(ctx context.Context, deliver func(remote.Fee
 		if err := deliver(batch); err != nil {
 			return err
 		}
-		if len(events) > 0 && r.minBatchInterval > 0 && !isFullBatch(events) {
-			time.Sleep(time.Until(batch.BuildTime.Add(r.minBatchInterval)))
+		if len(events) > 0 && r.getBatchInterval != nil && !isFullBatch(events) {
+			time.Sleep(time.Until(batch.BuildTime.Add(r.getBatchInterval())))
 		}
 		if events, err = r.waitForEvents(ctx); err != nil {
 			return err
@@ -90,8 +90,8 @@ type feedReader struct {
 	watermark    int64
 	pending      *progress
 	openTime     time.Time
-	// minBatchInterval is the pause after a small batch of events.
-	minBatchInterval time.Duration
+	// getBatchInterval, if set, returns the pause after a small batch of events.
+	getBatchInterval func() time.Duration
 	// advanceTime is when the feed last had events.
 	advanceTime time.Time
 	// storedIDs are those of the reader's indexes. The feed ends if they change.

@@ -214,7 +214,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	isBrief := r.URL.Query().Get(remote.BriefParam) == "true"
 	reader.ignoresWithheldKeys = r.URL.Query().Get(remote.WithheldKeysParam) != "true"
 	if isBrief {
-		reader.minBatchInterval = computeBriefBatchInterval(s.config.Slots)
+		reader.getBatchInterval = func() time.Duration { return computeBriefBatchInterval(s.config.Slots, len(s.feedStreams)) }
 	}
 	reader.ignoresUnconfirmedDigest = r.URL.Query().Get(remote.UnconfirmedDigestParam) != "true"
 	var buffer []byte
