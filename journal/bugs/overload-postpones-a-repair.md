@@ -7,10 +7,11 @@
 
 **Fix.** A second deadline ignores the overload. After it, a stream that has passed the commit in any host's commits is no longer waited for, and neither is a repair's target that a relay keeps announcing.
 
-**What cannot be fixed.** If every relay keeps the view's reader busy with valid commits that are *older* than the missing one, the view's inputs are those of an honest backlog, up to the moment at which
+**What is still open** (`TestKnownIssueFloodOfOlderCommitsPostponesARepair`). If every relay keeps the view's reader busy with valid commits that are *older* than the missing one, the view's inputs are those of an honest backlog, up to the moment at which
 the commit would arrive. `TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver` is that history with an honest ending. Any rule that fetches after 2 minutes in one case does so in the other, for every
 active account at once. One honest relay ends the wait at the view's real lag, because each relay has its own share of the memory budget.
 
 Options that do not help: asking the relay for its log's end, or scanning ahead on a second connection, since the relay chooses both answers; and slowing the deadline only for hosts whose commits arrive, since it can feed those slowly.
+A bounded rate of fetches after 2 minutes would fetch undamaged repositories in every long catch-up, and a flood of many accounts would still put the withheld commit last.
 
 **Test.** `TestOverloadDoesNotPostponeTheRepairOfACommitThatTheStreamsHaveOvertaken`.

@@ -14,7 +14,10 @@ In `purge-and-catch-up-half.yaml` a view caught up at 2.5 times the arrival rate
 | At most 4,096 commits wait for the directory as live inputs | 22,000 used to reach the sink at once, and one run in five refused reads then. The others are now verified after the outage instead of during it. |
 
 The scheduler limits background work as soon as any input has waited 1 ms, unless a fifth of the machine is idle. The workers waited for it two thirds of the time, while reads were far from their target.
-A promoted worker keeps the limit of work in progress and the pause for late reads, and is demoted for 100 ms by one late read. So beside saturating reads nothing changes.
+A promoted worker keeps the limit of work in progress and the pause for late reads, and is demoted for 100 ms by one delayed read. So beside saturating reads nothing changes.
+
+The figures above are with a bound of 20 ms. One full run then had a read p99 of 384 ms in the catch-up, because half of the outage's commits had earned live credit: a relay delivers its accounts in turn, so their
+ages do not fall steadily. A late commit from before the directory's return now earns none, and the bound is 10 ms. The next two runs had 54 and 38 ms.
 
 ## Not built, and wrong guesses
 

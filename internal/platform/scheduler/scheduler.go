@@ -56,8 +56,8 @@ type Scheduler struct {
 	totals    [classCount]classTotals
 	// lastEventAt is the time of the latest arrival, release or tick, and resumedAt that of the latest one that
 	// followed stallThreshold without any.
-	lastEventAt, resumedAt         time.Duration
-	lateReadsUntil, lateFillsUntil time.Duration
+	lastEventAt, resumedAt                            time.Duration
+	lateReadsUntil, delayedReadsUntil, lateFillsUntil time.Duration
 }
 
 // New returns an idle Scheduler. A daemon also calls Run.

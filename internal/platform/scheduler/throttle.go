@@ -20,6 +20,14 @@ func (s *Scheduler) HasLateReads() bool {
 	return time.Since(s.origin) < s.lateReadsUntil
 }
 
+// HasPromptReads reports whether no read or fill has waited over MaxPollDelay for a processor within stallThreshold,
+// which covers the work that storage has yet to do.
+func (s *Scheduler) HasPromptReads() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.origin) >= s.delayedReadsUntil
+}
+
 // observeWait takes the time for which work of class waited. It requires s.mu.
 func (s *Scheduler) observeWait(class Class, waitTime, now time.Duration) {
 	if class == Read {
@@ -27,6 +35,9 @@ func (s *Scheduler) observeWait(class Class, waitTime, now time.Duration) {
 	}
 	if class == Fill && waitTime > Slice {
 		s.lateFillsUntil = now + stallThreshold
+	}
+	if class <= Fill && waitTime > MaxPollDelay {
+		s.delayedReadsUntil = now + stallThreshold
 	}
 	if class <= Fill && waitTime > readLatencyTarget {
 		s.lateReadsUntil = now + readLatencyTarget

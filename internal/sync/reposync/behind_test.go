@@ -1,6 +1,8 @@
 package reposync
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // smallDisk reports a constant amount of free space.
@@ -244,4 +247,47 @@ func TestAccountThatARelaysCatchUpHasNotReachedIsNotFetched(t *testing.T) {
 		s.expectStored(s.subjects...)
 		s.expectOnlyFetched(withheld)
 	})
+}
+
+// The forged announcements have a lower revision than the other relay's last commit.
+func TestRelayThatCallsForgedFramesTrimmedDelaysNoAccount(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		account, liar, honest := s.subjects[0], s.relays[0], s.relays[1]
+		liar.fetchDelay.Store(int64(stream.MaxLiveAge))
+		liar.update(func() { liar.trimmedSeq = math.MaxInt64 })
+		honest.fetchDelay.Store(int64(2 * stream.MaxLiveAge))
+		s.relay = honest.publish
+		s.relay(account.commit(newBulkWrites(0)...))
+		s.write(2 * virtualWriteInterval)
+		// Each fills a request, so the others grow old.
+		forged := account.clone().Apply(repotest.Put("app.bsky.feed.post/large", map[string]any{"text": strings.Repeat("x", 900<<10)}))
+		liar.publish(slices.Repeat([]firehose.Event{forged}, 40)...)
+		s.write(virtualWriteInterval)
+		s.relay(account.commit(newBulkWrites(1)...))
+		s.write(2 * delivery.FreshnessTarget)
+		s.expectStored(account)
+	})
+}
+
+// The engine's inputs are those of TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver, but the commit never arrives.
+func TestKnownIssueFloodOfOlderCommitsPostponesARepair(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 0)
+		s.stop()
+		s.recordCost = 50 * virtualRecordCost
+		s.startEngine(true)
+		s.waitUntilReady()
+		s.publishBulk(s.subjects[1:4], 10)
+		s.feignLocalDelay()
+		s.subjects[0].commit(newPost())
+		time.Sleep(maxWaitTime)
+		if commitCount, _ := s.subjects[0].getFetchCounts(); commitCount == 0 {
+			violation = fmt.Errorf("the withheld commit was not fetched within %s", maxWaitTime)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

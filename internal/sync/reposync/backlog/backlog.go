@@ -53,7 +53,6 @@ type Backlog struct {
 	isPaused bool
 	// promotedCount is the number of background workers whose turn is in the live class.
 	promotedCount int
-	lateReadsAt   time.Time
 	// prefersBulk alternates background work between the queues.
 	prefersBulk bool
 }

@@ -150,13 +150,13 @@ func (c *copier) run(ctx context.Context) error {
 }
 
 // skipToBacklog forgets the oldest frames that need no copy. It reports whether others remain, while the relay's oldest
-// unfinished input has waited for delivery.FreshnessTarget or is behind restored ones.
+// unfinished input has waited for stream.MaxLiveAge or is behind restored ones.
 func (c *copier) skipToBacklog(now time.Time) bool {
 	for c.frames.Len() > 0 && c.frames.Front().findUnspooled() == nil {
 		c.frames.Pop()
 	}
 	c.postponed = slices.DeleteFunc(c.postponed, backlogFrame.isFinished)
-	return c.frames.Len()+len(c.postponed) > 0 && (c.restored.deferredCount > 0 || now.Sub(c.source.Cursor.Spans.Front().OpenedAt) >= delivery.FreshnessTarget)
+	return c.frames.Len()+len(c.postponed) > 0 && (c.restored.deferredCount > 0 || now.Sub(c.source.Cursor.Spans.Front().OpenedAt) >= stream.MaxLiveAge)
 }
 
 // updateEndangeredSeq gives priority to the expiring frames while the spool takes no more, so that a backlog is lost only

@@ -73,26 +73,14 @@ func (f *deferredFrame) estimateWeight() int {
 	return max(1+min(f.opCount, firehose.MaxOps), f.sizeBytes/output.BytesPerWeight)
 }
 
-const (
-	// processorsPerPromotion processors allow one promoted worker, which together with the sink uses about two.
-	processorsPerPromotion = 4
-	// lateReadsPeriod is how long a late read counts. It covers the work that the sink has yet to do.
-	lateReadsPeriod = 100 * time.Millisecond
-)
-
-// hasLateReads reports whether a read has waited for over its latency target within lateReadsPeriod.
-func (d *Backlog) hasLateReads(now time.Time) bool {
-	if d.env.Scheduler.HasLateReads() {
-		d.lateReadsAt = now
-	}
-	return now.Sub(d.lateReadsAt) < lateReadsPeriod
-}
+// processorsPerPromotion processors allow one promoted worker, which together with the sink uses about two.
+const processorsPerPromotion = 4
 
 // beginTurn selects the class of the worker's next turn. The scheduler limits background work as soon as any input waits
-// a millisecond, which leaves processors idle, so a few workers take live turns until reads are late. They keep the
+// a millisecond, which leaves processors idle, so a few workers take live turns until reads are delayed. They keep the
 // limit of work in progress, and the pause for late reads. See journal/decisions/catch-up-speed.md.
-func (w *worker) beginTurn(now time.Time) {
-	if w.class.IsBackground() && w.env.HasReaders() && !w.hasLateReads(now) && w.promotedCount < max(1, w.env.ProcessorCount/processorsPerPromotion) {
+func (w *worker) beginTurn() {
+	if w.class.IsBackground() && w.env.HasReaders() && w.promotedCount < max(1, w.env.ProcessorCount/processorsPerPromotion) && w.env.Scheduler.HasPromptReads() {
 		w.turnClass, w.promotedCount = scheduler.Live, w.promotedCount+1
 	}
 }

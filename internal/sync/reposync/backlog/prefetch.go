@@ -187,7 +187,8 @@ func (p *prefetcher) watchRequest(ctx context.Context, request *prefetchRequest,
 func (run prefetchRun) hasOtherSource() bool {
 	now := time.Now()
 	return slices.ContainsFunc(run.queue.repo.queues, func(other *deferredQueue) bool {
-		return other != run.queue && !other.isUnreliable(now) && !other.source.prefetch.isFailing(now) && other.frames.Front().rev <= run.queue.frames.Front().rev
+		isUsable := !other.isUnreliable(now) && !other.source.prefetch.isFailing(now) && !slices.Contains(other.repo.trimmers, other.source)
+		return other != run.queue && isUsable && other.frames.Front().rev <= run.queue.frames.Front().rev
 	})
 }
 
@@ -232,7 +233,7 @@ func (p *prefetcher) addRun(request *prefetchRequest, item *scheduler.Entry[*rep
 		if run.frameCount, runBytes = run.frameCount+1, runBytes+frame.sizeBytes; frame.isReference() {
 			frame.isRequested, request.leases = true, append(request.leases, lease)
 			request.addFrame(entry, frame)
-			request.mayBeTrimmed = append(request.mayBeTrimmed, now.Sub(frame.token.Span.OpenedAt) >= delivery.FreshnessTarget)
+			request.mayBeTrimmed = append(request.mayBeTrimmed, now.Sub(frame.token.Span.OpenedAt) >= stream.MaxLiveAge)
 		} else {
 			lease = nil // The tree will not have this commit's deletes before it is applied.
 		}

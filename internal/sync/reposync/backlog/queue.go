@@ -80,6 +80,9 @@ type deferredRepo struct {
 	next      *deferredQueue // The one that item is for.
 	isRunning bool           // A worker or a prefetcher has its next frames.
 	waiters   []frameWaiter
+	// trimmers are the sources that have lacked a frame, the latest last. They get their next turn after the others, or one
+	// could keep the repository waiting by announcing frames that it then calls trimmed.
+	trimmers []*sourceBacklog
 	// The first queues share the allocation of their repository, since a catch-up mostly waits for cache misses.
 	inlineCount    int
 	inlinePointers [2]*deferredQueue
@@ -183,10 +186,15 @@ func (q *deferredQueue) isReliable(now time.Time) bool {
 func (d *deferredRepo) selectQueue(now time.Time) *deferredQueue {
 	return slices.MinFunc(d.queues, func(a, b *deferredQueue) int {
 		first, second := &a.frames.All()[0], &b.frames.All()[0]
-		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)), cmp.Compare(first.rev, second.rev),
+		return cmp.Or(compareBools(a.isUnreliable(now), b.isUnreliable(now)),
+			cmp.Compare(slices.Index(d.trimmers, a.source), slices.Index(d.trimmers, b.source)), cmp.Compare(first.rev, second.rev),
 			compareBools(first.isReference() && a.source.prefetch.isFailing(now), second.isReference() && b.source.prefetch.isFailing(now)),
 			compareBools(first.isReference(), second.isReference()))
 	})
+}
+
+func (d *deferredRepo) recordTrimmed(src *sourceBacklog) {
+	d.trimmers = append(slices.DeleteFunc(d.trimmers, func(other *sourceBacklog) bool { return other == src }), src)
 }
 
 func (q *deferredQueue) isUnreliable(now time.Time) bool {

@@ -172,6 +172,7 @@ func (d *Backlog) dropUselessFrames(pending *deferredQueue, head *repostate.Head
 			d.env.Metrics.Duplicates.Inc()
 		case frame.isTrimmed && frame.isReference():
 			d.discardFrame(pending, now)
+			pending.repo.recordTrimmed(pending.source)
 			d.env.Metrics.TrimmedFrames.Inc()
 		case d.isObstructive(pending, now):
 			d.dropFrame(pending)

@@ -47,7 +47,7 @@ func (d *Backlog) runWorker(ctx context.Context, class scheduler.Class) error {
 			w.deliverBatch()
 			w.endTurn()
 			err = d.env.WaitForSignal(ctx, wake, func() bool { return d.selectWork(class) != nil })
-			w.beginTurn(time.Now())
+			w.beginTurn()
 		})
 		if err == nil {
 			err = w.verifyBatch(ctx)
