@@ -70,6 +70,11 @@ func (r Reservation) Prefault(ctx context.Context) {
 	}
 }
 
+// Populate makes memory resident, and changes no content. It must start at a page boundary.
+func Populate(memory []byte) {
+	populate(uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(len(memory)))
+}
+
 // heapSize describes the heap. The runtime uses the lowest free addresses and releases the highest, so
 // both sizes are also approximate offsets in a Reservation.
 type heapSize struct {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"mumble.social/mumble/internal/platform/hugepage"
 	"mumble.social/mumble/internal/platform/offheap"
 )
 
@@ -22,6 +23,8 @@ const (
 	entryHeaderBytes = 8
 	// logBytesPerEntry limits an entry to that fraction of the log.
 	logBytesPerEntry = 16
+	// prefaultBytes is a multiple of every page size, and what a busy shard writes in several seconds.
+	prefaultBytes = 1 << 20
 )
 
 // resultTable is a map of bounded size from bytes to bytes, outside the Go heap. A lookup reads one cache line of
@@ -36,6 +39,8 @@ type resultShard struct {
 	log     []byte
 	// endOffset follows the last entry. It starts above the log's length, so that an empty slot counts as overwritten.
 	endOffset uint64
+	// unfaulted is the end of the shard's memory, which prefaultLogs has not reached. Only that uses it.
+	unfaulted []byte
 }
 
 // newResultTable returns a table whose memory is paged in on demand.
@@ -48,11 +53,28 @@ func newResultTable(capacityBytes int64) resultTable {
 		memory.Allocate(start)
 		shard, words, bucketCount := &table[index], memory.Slice(start)[:shardBytes/8], shardBytes/bytesPerBucket
 		shard.memory, shard.buckets = memory, unsafe.Slice((*[slotsPerBucket]uint64)(words), bucketCount)
+		shard.unfaulted = unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), 8*len(words))
 		words = words[bucketCount*slotsPerBucket:]
 		shard.log = unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), 8*len(words))
 		shard.endOffset = 2 * uint64(len(shard.log))
 	}
 	return table
+}
+
+// prefaultLogs makes the memory resident that is written next. In a virtual machine the first touch of a huge page
+// takes milliseconds, for which a writer would hold the shard's mutex. One goroutine calls it.
+func (t resultTable) prefaultLogs() {
+	for index := range t {
+		shard := &t[index]
+		shard.mutex.Lock()
+		unwrittenBytes := 3*int64(len(shard.log)) - int64(shard.endOffset)
+		shard.mutex.Unlock()
+		for unwrittenBytes < int64(len(shard.log)) && int64(len(shard.unfaulted)) > max(0, unwrittenBytes-prefaultBytes) {
+			length := min(prefaultBytes, len(shard.unfaulted))
+			hugepage.Populate(shard.unfaulted[:length])
+			shard.unfaulted = shard.unfaulted[length:]
+		}
+	}
 }
 
 func (t resultTable) selectBucket(hash uint64) (*resultShard, *[slotsPerBucket]uint64) {

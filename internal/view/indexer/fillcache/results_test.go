@@ -20,6 +20,7 @@ func TestResultTableReturnsTheLatestValueOrNone(t *testing.T) {
 				values[string(key)] = bytes.Repeat([]byte(strconv.Itoa(step)), 1+random.IntN(200))
 				table.setValue(hash, key, values[string(key)])
 			}
+			table.prefaultLogs()
 			table.prefetchBucket(hash)
 			table.prefetchEntry(hash)
 			if value := table.appendValue(nil, hash, key); (isWrite || value != nil) && !bytes.Equal(value, values[string(key)]) {

@@ -31,6 +31,7 @@ type OpenFunc func() (Snapshot, viewstate.FeedPosition, *repostore.Layout, error
 // interrupted. It returns nil when ctx is canceled.
 func (c *Cache) Run(ctx context.Context, open OpenFunc) error {
 	for {
+		c.results.prefaultLogs()
 		covered, _, err := c.scanBuckets(ctx, open, repostore.ListFilterBuckets)
 		if err == nil && !covered.hasAllKeys {
 			err = c.buildFilter(ctx, open, covered)
