@@ -14,6 +14,9 @@ const (
 	pacingDelay = scheduler.MaxPollDelay
 	// The guaranteed rate approaches rateHeadroom times the recent one, so that no other work takes from reads what they had.
 	rateHeadroom, readRateWindow = 1.3, 3 * time.Second
+	// While reads are paced, it follows their present rate instead, unless commits have been behind within cautionWindow.
+	// Otherwise a compaction would delay a rise of the reads for seconds.
+	cautionWindow = 5 * time.Second
 	// burstWindow is the time for which unused admissions are kept, because late input arrives in bursts.
 	burstWindow = 100 * time.Millisecond
 	// batchPerProcessor is the number of reads that resume after each poll, even without a guaranteed rate. While commits are behind, it is one.
@@ -45,6 +48,8 @@ type pacer struct {
 	stalledTime  time.Duration
 	excusedCount int64
 	isBehind     bool
+	// cautionTime is what remains of cautionWindow.
+	cautionTime time.Duration
 }
 
 // approachRate returns the mean of a rate over about window, after count further events in elapsed.
@@ -79,7 +84,17 @@ func (p *pacer) observeSample(elapsed, delay time.Duration, arrivalCount, starte
 	case p.guaranteedRate > minBaselineShare*p.servedBaselineRate:
 		p.guaranteedRate = approachRate(p.guaranteedRate, 0, min(elapsed, burstWindow), yieldWindow)
 	}
+	if p.cautionTime = max(p.cautionTime-elapsed, 0); p.isBehind {
+		p.cautionTime = cautionWindow
+	}
 	return p.isBehind || delay > pacingDelay && p.usual.commitRate > minCommitRate
+}
+
+// observeWaitingReads takes the rate at which reads start while others are paced.
+func (p *pacer) observeWaitingReads(startedRate float64) {
+	if p.cautionTime == 0 {
+		p.guaranteedRate = max(p.guaranteedRate, rateHeadroom*startedRate)
+	}
 }
 
 func (p *pacer) observeBacklog(elapsed time.Duration, load scheduler.IndexerLoad) (isBehind bool) {
@@ -96,7 +111,9 @@ func (p *pacer) observeBacklog(elapsed time.Duration, load scheduler.IndexerLoad
 // updatePacing is called by takeSample.
 func (g *Gate) updatePacing(elapsed, delay time.Duration, arrivalCount, startedCount int, load scheduler.IndexerLoad) {
 	g.isPacing.Store(g.pacer.observeSample(elapsed, delay, arrivalCount, startedCount, load))
-	g.areCommitsBehind.Store(g.pacer.isBehind)
+	if g.areCommitsBehind.Store(g.pacer.isBehind); g.pacedCount.Load() > 0 {
+		g.pacer.observeWaitingReads(g.startedCount / g.promptTime)
+	}
 	g.pacesUrgentReads.Store(g.rankWeights[0] > maxUrgentShare*g.promptCount)
 	g.allowanceFraction += g.pacer.guaranteedRate * min(elapsed, burstWindow).Seconds()
 	addedCount := int32(g.allowanceFraction)

@@ -166,3 +166,21 @@ func TestReadsYieldIfBothLoadsHaveGrown(t *testing.T) {
 		}
 	})
 }
+
+func TestRiseOfReadsTakesTheProcessorFromCompactions(t *testing.T) {
+	runModel(t, func(n *modelNode) {
+		n.startIndexer(&modelIndexer{getLoad: func(time.Duration) float64 { return 0.01 }}, 20*second)
+		n.startClient(&modelClient{connectionCount: 512, tenantCount: 5000, load: 0.05}, 20*second)
+		time.Sleep(9 * second)
+		n.clients.Go(func() {
+			for n.gate.GetTime() < 20*second {
+				n.compute(15 * time.Millisecond)
+			}
+		})
+		time.Sleep(second)
+		added := n.startClient(&modelClient{name: "added", connectionCount: 512, tenantCount: 5001, load: 0.6}, 10*second)
+		n.clients.Wait()
+		all := added.summarize(0, time.Minute)
+		n.expect("added", all, all.refusalCount == 0 && all.p99 < 500*time.Millisecond)
+	})
+}
