@@ -26,15 +26,18 @@ func (s *session) handleListHeldCommits(w http.ResponseWriter, request *http.Req
 	if !s.heldListings.Allow() {
 		return xrpc.Unavailable("this relay lists held commits at most %d times per second", heldListingsPerSecond)
 	}
-	frames, cursor := s.engine.ListHeldFrames(hostURL, request.URL.Query().Get("cursor"), maxHeldPageBytes)
+	frames, cursor := s.engine.ListHeldFrames(hostURL, request.URL.Query().Get("cursor"), maxHeldPageBytes, true)
+	if len(frames) > 0 { // No other host is contacted.
+		if err := s.authenticateHost(request.Context(), request.Header, hostapi.MethodListHeldCommits, hostURL); err != nil {
+			// An orphan can be of any age, so it must not stop a restore that the host's public URL does not lead to yet.
+			if frames, cursor = s.engine.ListHeldFrames(hostURL, request.URL.Query().Get("cursor"), maxHeldPageBytes, false); len(frames) > 0 {
+				return err
+			}
+		}
+	}
 	page := hostapi.HeldCommits{Cursor: cursor, Frames: []hostapi.Bytes{}}
 	for _, frame := range frames {
 		page.Frames = append(page.Frames, frame)
-	}
-	if len(frames) > 0 { // No other host is contacted.
-		if err := s.authenticateHost(request.Context(), request.Header, hostapi.MethodListHeldCommits, hostURL); err != nil {
-			return err
-		}
 	}
 	return xrpc.WriteJSON(w, page)
 }

@@ -152,12 +152,29 @@ func (r *lossRecord) listRelaysWithCommit(commit acknowledgedCommit, loss *perio
 		}
 	}
 	for _, received := range r.receipts {
-		if received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start &&
-			(received.relay.diedAt == 0 || received.relay.diedAt > end) {
+		if received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start && r.isHeldUntil(received, loss, end) {
 			relays = append(relays, received.source)
 		}
 	}
 	return relays
+}
+
+// isHeldUntil reports whether a relay must still have a commit that it has read, at end. Until it is published, the commit is
+// only in the memory of one leadership, and a later revision from the host's new history replaces it.
+func (r *lossRecord) isHeldUntil(received receipt, loss *period, end history.Time) bool {
+	if received.relay.diedAt != 0 && received.relay.diedAt <= end {
+		return false
+	}
+	publishedAt, replacedAt := end+1, end+1
+	for _, s := range r.sightings {
+		if s.source == received.source && s.did == received.did && s.rev == received.rev {
+			publishedAt = min(publishedAt, s.at)
+		} else if s.source == received.source && s.did == received.did && s.rev > received.rev && s.at > loss.start {
+			replacedAt = min(replacedAt, s.at)
+		}
+	}
+	hasChangedLeader := slices.ContainsFunc(received.relay.leaderChanges, func(at history.Time) bool { return received.at < at && at <= end })
+	return publishedAt <= end || replacedAt > end && !hasChangedLeader
 }
 
 func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end history.Time) bool {

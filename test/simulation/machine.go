@@ -60,6 +60,8 @@ type process struct {
 	// isDead makes each further use of the disk or the archive block forever, since goroutines cannot be killed.
 	isDead atomic.Bool
 	diedAt history.Time
+	// leaderChanges are the times at which the process has logged that its group has no leader, or another one.
+	leaderChanges []history.Time
 }
 
 func (p *process) blockIfDead() {
@@ -224,7 +226,12 @@ type logWriter struct {
 func (l logWriter) Write(line []byte) (int, error) {
 	if !l.process.isDead.Load() {
 		_, text, _ := strings.Cut(strings.TrimSpace(string(line)), "level=")
-		l.world.runLocked(func() { l.world.logf(l.machine.name, "%s", text) })
+		l.world.runLocked(func() {
+			l.world.logf(l.machine.name, "%s", text)
+			if strings.Contains(text, "this member knows no leader") || strings.Contains(text, "the group has a new leader") {
+				l.process.leaderChanges = append(l.process.leaderChanges, history.Now())
+			}
+		})
 	}
 	return len(line), nil
 }

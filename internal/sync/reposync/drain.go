@@ -48,7 +48,8 @@ func (e *Engine) DrainHost(ctx context.Context, hostURL string, exchangeCount in
 
 // ListHeldFrames returns copies of about maxBytes of the frames in the reorder buffers of a host's accounts, in the order of
 // their DIDs and revisions. cursor is empty, or the result of the previous call, which is empty after the last frame.
-func (e *Engine) ListHeldFrames(hostURL, cursor string, maxBytes int) (frames [][]byte, nextCursor string) {
+// includesOrphans adds that host's repair.Orphan frames.
+func (e *Engine) ListHeldFrames(hostURL, cursor string, maxBytes int, includesOrphans bool) (frames [][]byte, nextCursor string) {
 	e.env.Lock()
 	defer e.env.Unlock()
 	held := make(map[string][]byte)
@@ -60,6 +61,11 @@ func (e *Engine) ListHeldFrames(hostURL, cursor string, maxBytes int) (frames []
 			if key := string(did) + " " + commit.Rev.String(); key > cursor && commit.Frame != nil {
 				held[key] = commit.Frame
 			}
+		}
+	}
+	for _, orphan := range e.repairs.ListOrphans() {
+		if key := string(orphan.DID) + " " + orphan.Rev.String(); includesOrphans && orphan.HostURL == hostURL && key > cursor && held[key] == nil {
+			held[key] = orphan.Frame
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(held)) {

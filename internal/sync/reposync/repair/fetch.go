@@ -79,7 +79,7 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 		job.observe = func(now time.Time) {
 			_, isUnconfirmed := r.owner.Repos.Unconfirmed[job.entry.DID]
 			answer.IsHeadUnconfirmed = isUnconfirmed || r.host.Confirmation.IsStale || job.entry.NamedView.IsHeadUnconfirmed
-			job.entry.ObserveHostHead(job.token, answer, now)
+			r.owner.observeHostHead(job.entry, job.token, answer, now)
 		}
 	}
 	r.answeredCount = len(r.jobs)

@@ -56,6 +56,7 @@ type Repairer struct {
 	maxHostRepairs int // How many repairs of one host are kept in memory.
 	exportBuffers  *exportBuffers
 	prioritized    chan ids.DID
+	orphanQueue    orphanQueue
 
 	hosts                             map[*peer.Host]*hostQueues
 	tasks                             map[*repotable.Entry]*repairTask // Those with an active repair on a host that is followed.
