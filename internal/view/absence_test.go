@@ -27,8 +27,10 @@ func TestHostPolicyDoesNotExpireACachedAbsence(t *testing.T) {
 		}
 		return nil
 	}
-	daemontest.WaitUntil(t, "the accounts are absent", readProfiles)
-	time.Sleep(1500 * time.Millisecond) // The premise: the cells outlive their lifetime of one second while the feeds are healthy.
+	for range 2 { // The reversal can change the set of unconfirmed accounts after the first read, which ends those cells.
+		daemontest.WaitUntil(t, "the accounts are absent", readProfiles)
+		time.Sleep(1500 * time.Millisecond) // The premise: the cells outlive their lifetime of one second while the feeds are healthy.
+	}
 	for _, member := range v.indexers {
 		requireSuccess(t, member.Stop())
 	}

@@ -24,4 +24,4 @@ Up to 32 MiB in a relay. A restart or a new leader forgets them, as it does ever
 
 ## Test
 
-`TestOldDiskRecoversAHeldCommitAfterItHasAnsweredTheRelay`, which fails in both cases without the fix. It was not repeated with separate processes.
+`TestOldDiskRecoversAHeldCommitAfterItHasAnsweredTheRelay`, which fails in both cases without the fix. With separate processes, 2ed7ce04 and the code before the fix lose the post, and keep it if the host asks first.

@@ -18,6 +18,7 @@ Asking the relays for a later head would avoid the needless commits, but fails w
 ## Cost
 
 One empty commit for each reactivation of a `did:web`. A host keeps 32 lost ranges and joins the oldest, so revisions from more than 32 activations ago get `NotYet`.
+An independent, model-run test confirmed that with 40 activations. It also found that the next `account backup` takes the new range for a restore: it warns about preferences that the owner has replaced, and keeps their earlier copy.
 An owner who only edits the document, and never activates, still leaves no evidence.
 
 ## Tests

@@ -1,6 +1,6 @@
 # Wrong answers that have no fix
 
-In each case, two histories give the node the same inputs and need different answers. These are arguments, and no fix was built.
+In each case, two histories give the node the same inputs and need different answers. These are arguments, and no fix was built. [A review](../measurements/review-of-changed-tests-losses-and-answers.md#the-arguments-without-a-fix) accepts four, and the first only for an outage of the archive.
 
 ## A recent copy of a view's disk
 

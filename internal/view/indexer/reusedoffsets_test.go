@@ -25,6 +25,8 @@ func TestFeedPositionThatADeposedLeaderHasReusedIsReset(t *testing.T) {
 		}
 		return nil
 	})
+	// A change such as the result of a handle check can have been committed after keptPosition was read.
+	keptPosition.Offset = survivor.Service.group.Events().LastSeq()
 	requireNoError(t, survivor.Stop())
 	for _, member := range others {
 		member.Config.DataDir = t.TempDir()
