@@ -4,18 +4,23 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/platform/daemon"
 )
 
-// While a host has a backlog, the creates of one account that wait for a processor share its turn and its commit. None waits
-// longer for that, and at ordinary load each has a commit of its own. See journal/decisions/creates-share-a-commit-in-a-backlog.md.
+// While a host has a backlog, the creates of one account that wait for a processor share its turn and its commit. Only a lasting
+// backlog makes any wait longer for that, and at ordinary load each has a commit of its own. See journal/decisions/creates-share-a-commit-in-a-backlog.md.
 
 const (
 	// maxSharedCreates and maxSharedRecordBytes keep the commit from counting as bulk in relays and views.
 	maxSharedCreates     = 4
 	maxSharedRecordBytes = 2 << 10
+	// In a lasting backlog, the batch of an account above minLingeringLoad stays open for createLingerDuration, or until it is
+	// full. Its writes have waited longer than that before the host saw them, and fewer commits end the backlog sooner.
+	createLingerDuration = 200 * time.Millisecond
+	minLingeringLoad     = 2 * maxQuietLoad
 )
 
 func (r *Request) isMergeableCreate() bool {
@@ -25,6 +30,7 @@ func (r *Request) isMergeableCreate() bool {
 // createBatch is the creates of one turn. Its first request commits it.
 type createBatch struct {
 	creates []*queuedCreate
+	full    chan struct{} // Closed at maxSharedCreates.
 
 	done      chan struct{} // Closed once the remaining fields are set.
 	partCount int           // The creates that were not abandoned.
@@ -53,9 +59,11 @@ func (q *createQueue) add(create *queuedCreate) (_ *createBatch, isFirst bool) {
 		return a.Writes[0].Path == b.Writes[0].Path || a.Origin.ID != "" && a.digest == b.digest
 	}
 	if isFirst = q.open == nil || len(q.open.creates) == maxSharedCreates || slices.ContainsFunc(q.open.creates, mayRepeat); isFirst {
-		q.open = &createBatch{done: make(chan struct{})}
+		q.open = &createBatch{full: make(chan struct{}), done: make(chan struct{})}
 	}
-	q.open.creates = append(q.open.creates, create)
+	if q.open.creates = append(q.open.creates, create); len(q.open.creates) == maxSharedCreates {
+		close(q.open.full)
+	}
 	return q.open, isFirst
 }
 
@@ -84,7 +92,19 @@ func (c *Committer) commitCreate(ctx context.Context, p *pipeline, request Reque
 	return c.addExecutedKeys(&request, batch.result, batch.err)
 }
 
+// waitForCreates returns when batch should ask for its turn. The shedder does not count it meanwhile, so lingering cannot
+// prolong the excess that causes it.
+func (c *Committer) waitForCreates(p *pipeline, batch *createBatch) {
+	if p.load.getValue(time.Now()) > minLingeringLoad && c.shedder.hasLastingExcess() {
+		select {
+		case <-batch.full:
+		case <-time.After(createLingerDuration):
+		}
+	}
+}
+
 func (c *Committer) commitCreateBatch(ctx context.Context, p *pipeline, batch *createBatch) (Result, error) {
+	c.waitForCreates(p, batch)
 	ticket, err := c.admit(ctx, p, 1)
 	if p.creates.closeBatch(batch); err != nil {
 		return Result{}, err

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
 	"mumble.social/mumble/internal/atproto/handover"
@@ -127,5 +129,40 @@ func TestCreateStartsAnotherBatchIfItMayRepeatOneOrTheBatchIsFull(t *testing.T) 
 		if _, isFirst := queue.add(create); isFirst != step.isFirst {
 			t.Errorf("step %d: isFirst = %t, expected %t", index, isFirst, step.isFirst)
 		}
+	}
+}
+
+func TestOnlyABusyAccountsCreatesLingerAndOnlyInALastingExcess(t *testing.T) {
+	const busyLoad = 4 * minLingeringLoad
+	for _, test := range []struct {
+		load, createCount                  int
+		excessTime, idleTime, expectedWait time.Duration
+	}{
+		{busyLoad, 1, 2 * lastingExcessTime, 0, createLingerDuration},
+		{busyLoad, maxSharedCreates, 2 * lastingExcessTime, 0, 0},
+		{maxQuietLoad, 1, 2 * lastingExcessTime, 0, 0},
+		{busyLoad, 1, lastingExcessTime / 2, 0, 0},
+		{busyLoad, 1, 2 * lastingExcessTime, excessHoldTime, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, p := new(Committer), new(pipeline)
+			p.load.add(test.load, time.Now())
+			for index := range maxStandingAccounts + 1 {
+				c.shedder.tryBeginWait(ids.DID(fmt.Sprint(index)), false)
+			}
+			for range test.excessTime / commitDuration {
+				time.Sleep(commitDuration)
+				c.shedder.tryBeginWait(testDID, false)
+			}
+			time.Sleep(test.idleTime)
+			var batch *createBatch
+			for index := range test.createCount {
+				batch, _ = p.creates.add(&queuedCreate{request: newCreate(fmt.Sprint(index), "text", "")})
+			}
+			startedAt := time.Now()
+			if c.waitForCreates(p, batch); time.Since(startedAt) != test.expectedWait {
+				t.Errorf("the batch waited for %v, expected %+v", time.Since(startedAt), test)
+			}
+		})
 	}
 }

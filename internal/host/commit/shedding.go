@@ -18,6 +18,8 @@ const (
 	// excessHoldTime is how long an excess lasts after the last moment with that many. A pool's requests come back in bursts, one
 	// for each batch of the log, between which none waits.
 	excessHoldTime = 100 * time.Millisecond
+	// lastingExcessTime exceeds the excess after a garbage collection or a slow fsync.
+	lastingExcessTime = 500 * time.Millisecond
 	// sheddingDelay is the duration of an excess after which it is refused. At twice the capacity, a write in the
 	// proxy's queue has waited half as long by then.
 	sheddingDelay = 2 * AdmissionTimeout
@@ -49,6 +51,7 @@ type shedder struct {
 	excessTime    time.Duration
 	updatedAt     time.Time
 	lastExcessAt  time.Time      // When more than maxStandingAccounts last waited.
+	excessStartAt time.Time      // Of the uninterrupted excess that includes lastExcessAt.
 	period        sheddingCounts // Zero unless the excess is being refused.
 	refusalCredit int
 	refusedWrites map[uint64]struct{} // By hashWrites.
@@ -68,6 +71,9 @@ func (s *shedder) updateState() (isShedding bool) {
 	}
 	hasBacklog := isShedding && elapsed < sheddingPeriod && s.period.refusalCount*maxTurnsPerRefusal > s.period.turnCount
 	if len(s.waitingCounts) > maxStandingAccounts {
+		if now.Sub(s.lastExcessAt) >= excessHoldTime {
+			s.excessStartAt = now
+		}
 		s.lastExcessAt = now
 	}
 	if hasBacklog || now.Sub(s.lastExcessAt) < excessHoldTime {
@@ -87,6 +93,13 @@ func (s *shedder) hasExcess() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.waitingCounts) > maxStandingAccounts || time.Since(s.lastExcessAt) < excessHoldTime
+}
+
+// hasLastingExcess reports whether an excess has lasted for lastingExcessTime without an interruption.
+func (s *shedder) hasLastingExcess() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.lastExcessAt) < excessHoldTime && s.lastExcessAt.Sub(s.excessStartAt) >= lastingExcessTime
 }
 
 // isPartOfExcess spares a quiet account if most writes are those of busy ones. It requires s.mutex.
