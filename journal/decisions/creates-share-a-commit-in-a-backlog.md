@@ -32,3 +32,18 @@ The capacity rose from about 5,500 to 6,500 writes/s, by the backlog's decline. 
 `host-pool-overload` gained nothing: 3,260 against 3,270 writes/s, side by side. Once it refuses writes, at most eight accounts wait. **It failed there with and without every change of this series**,
 because the workload assumes a processor that commits 4,700 writes/s, and the earlier version reached 2,600. `host-overload` failed once, with a p99 of 509 ms in its last window and no failed write there.
 None of the three was run on an idle machine.
+
+## Waiting for each other
+
+With `sync` commits and two processors for each member, the storm still ended 1 s late. Only a quarter of the pool's 1,024 writes waited for a turn, for about 35 ms, so few met another of their account.
+Now, once an excess has lasted for 500 ms, the batch of an account with a load above 32 stays open for 200 ms, or until it has four creates. The shedder does not count such a batch, so lingering ends with the real queue.
+A shorter excess, as after a garbage collection, delays nothing.
+
+| `host-retry-storm`, unchanged; one run each on a shared VM | Writes per commit in the backlog | Best writes/s | Normal after the pause, s | Failed writes | Result |
+|---|---|---|---|---|---|
+| Before the cheaper requests | Not recorded | 8,300 | 12 | 15 | Failed |
+| With them | 1.19 to 1.26 | 9,000 | 11 | 41 | Failed |
+| **With lingering** | 1.34 to 1.37 | 9,700 | 8 to 9 | 0 | **Passed** |
+
+The VM's speed explains part of the last step: before the pause, the leader used 1.3 cores in that run, and 1.5 in the one above. My model had predicted 1.6 writes per commit.
+The margin is under 2 s, so a slower machine still fails. Tested by `TestOnlyABusyAccountsCreatesLingerAndOnlyInALastingExcess`.
