@@ -40,7 +40,7 @@ What stands in the way is Pebble's point read and its compactions, 18 µs, and t
 
 An ordinary commit is hardly cheaper. At 3,000 commits/s, applying, insertion, flushes and compactions took 47.6 and 42.1 µs in 2ed7ce04, and 39.4 and 39.6 now. Its feed and cache took 18 to 19 µs in both.
 
-## The brief's purge
+## A purge of 50,000 deletes a second
 
 | Run | Processors of the view, before and during | Deletes p50, p99, ms | Read p99 before and during, ms |
 |---|---|---|---|
