@@ -22,7 +22,7 @@ The gate knew only the runtime's queue, and three things hid the overload from i
 
 ## Cost
 
-Two atomic additions for each commit, and two for each wait for a fill. Under a lasting overload, answers take 30 to 60 ms instead of about 20.
+Two atomic additions for each commit, and two for each wait for a fill. Under a lasting overload, the gate aims at a delay of 30 ms, where it aimed at 80 reads.
 
 ## Test
 

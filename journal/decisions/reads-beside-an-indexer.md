@@ -16,7 +16,7 @@ and Go has no priorities: with a thousand runnable reads, each step of a commit 
 | How many are refused? | Enough for a delay of 30 ms, and for half of the length at which refusals began, which shows that no pool is full. The share stops rising while the queue shrinks. |
 | When do refusals resume? | After 0.5 s, if the last one is under 5 s ago. With the full tolerance, and its extension for lost time, `view-overload.yaml` had gaps of 6 s at 30% excess. |
 
-A node without an indexer paces nothing, and gets only the last two rules.
+A node without an indexer paces nothing, and gets only the last two rules. [The measurements](../measurements/view-above-its-capacity.md) have the results.
 
 ## Rejected, and wrong guesses
 
