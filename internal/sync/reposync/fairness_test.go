@@ -260,3 +260,28 @@ func TestBacklogExceedsItsShareWhileNoReadIsLate(t *testing.T) {
 		s.expectStored(s.subjects...)
 	})
 }
+
+func TestThrottledTurnDoesNotLimitALaterBacklog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newOverloadSimulation(t, 1)
+		isThrottled := func() (isThrottled bool) {
+			s.engine.env.WithLock(func() { isThrottled = s.engine.backlog.IsThrottled() })
+			return isThrottled
+		}
+		s.scheduleSink()
+		stopReads := s.startReads(1.5)
+		s.write(time.Second)
+		s.publish(commitUpdates(s.subjects, 4, 40)...)
+		s.write(delivery.FreshnessTarget)
+		s.expectStored(s.subjects...)
+		if stopReads(); !isThrottled() {
+			t.Fatal("the backlog was not throttled beside late reads")
+		}
+		s.write(time.Second)
+		s.publish(commitUpdates(s.subjects, 1, 40)...)
+		if s.write(time.Second); isThrottled() {
+			t.Error("the backlog is limited to its guaranteed work in progress, although no read waits")
+		}
+	})
+}

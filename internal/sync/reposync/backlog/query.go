@@ -99,3 +99,6 @@ func (d *Backlog) FindLastReference(entry *repotable.Entry) (lastSeq int64) {
 
 // GetSpoolBytes returns the disk space that the spool has reserved. It needs no lock.
 func (d *Backlog) GetSpoolBytes() int64 { return d.spool.space.Used() }
+
+// IsThrottled reports whether background work is limited to its guaranteed amount in progress.
+func (d *Backlog) IsThrottled() bool { return d.isThrottled }

@@ -69,7 +69,7 @@ func (w *worker) verifyBatch(ctx context.Context) error {
 	}
 	defer permit.Release()
 	w.env.WithLock(func() {
-		if w.turnClass.IsBackground() {
+		if w.class.IsBackground() {
 			w.isThrottled = w.env.HasReaders() && permit.IsThrottled()
 		}
 		w.takenAt = time.Now()
