@@ -26,11 +26,11 @@ Wrong guesses: that the posts index without rows had made reads dearer (only its
 | Results in a circular log with an index of one cache line for each key, prefetched for 32 queries at once. An entry that is read late in its life is written again. | With the next two rows: 22.0 to 15.5 µs. Not timed apart. In a real process, lookups and writes are now 7% of the profile. |
 | No filter of the last level for reads that usually find their row | See above |
 | Pooled buffers | See above |
-| Above 1 GiB, two thirds of the store's memory go to results and counts: 1.2 GiB of results at 6 GiB | Not measured: it needs a large partition |
+| Above 1 GiB, two thirds of the store's memory go to results and counts: 1.2 GiB of results at 6 GiB | Not measured apart; see the second run below |
 | The owners of prefixes in a four-way cache of 2 million, loaded by one scan | At most 4.5% |
 | A table of the counts below 255, filled by the scan for the filter of lists and kept exact by the feed | At most 12%. Benchmark, with too small a table: store reads fell from 0.64 to 0.53 a query, and the CPU time did not fall (12.7 µs, on a noisy machine). |
 | No compactions that reads trigger | Real processes: 2.0 and 0.3 s of 12 s before, none after |
-| Up to half as many brief fills as there are processors run without a turn | Not measured: the idle time did not appear on one machine |
+| Up to half as many brief fills as there are processors run without a turn | Not measured apart: the idle time did not appear on one machine |
 
 The benchmark is `BenchmarkRemoteFills` with `-benchtime 100000x` (10 million records, 3 cores, third round), once for each figure, on a loaded machine.
 
@@ -43,6 +43,18 @@ Real processes (3 partitions with 3.2 million records and 768 MiB each, 6 query 
 | Their resident memory | 2.9 GB | 3.4 GB |
 
 So a small partition gains a fifth, not a multiple. It has few counts to answer, and its caches had no extra memory.
+
+The run on many machines was repeated once, with these changes and those of the query nodes together. It answered 246,000 reads/s, none failed at the peak, and their p99 was 104 ms.
+The same partition at the peak:
+
+| | First run | Second run |
+|---|---|---|
+| Queries/s, and the share that read the store | 108,000; 39% | 145,000; 23% |
+| Cores | 3.3 | 2.4 |
+| Mean duration of a fill | 87 ms | 0.35 ms |
+| Idle time of 11 partitions' machines | 15 to 27% | 36 to 66% |
+
+That is 1.9 times the queries per core. The store is still half of the profile, at about 37 µs a query.
 
 ## Costs
 
