@@ -14,19 +14,20 @@ The small runs had 12 processors of a shared AMD EPYC VM at high priority, and d
 | Filters, and merged batches of the feed | 0 | 1.9; 20 | 1.53 | 0, 0 | 4.0; 1,111 and 3.5; 591 | 1.82, 1.80 |
 | Down to 2 calls while a partition queues | | | | 0 | 2.9; 105 | 1.79 |
 | Merged bulk calls | | | | 0 | 2.4; 55 | 1.80 |
+| Early refusals, and the first changes to the partitions | | | | 0 | 2.6; 60 | 1.66 |
 
 `query-nodes-collapse.yaml` itself has 2,950 reads/s. **2ed7ce04 did not fail it on this day's machine**, although it had failed 77 to 84% of the reads in the study, which is why the heavier file exists.
 
 | Query nodes | Version | Failed | p99 in the first 10 s, ms | Partitions' µs per read |
 |---|---|---|---|---|
 | 14 | 2ed7ce04 | 0 | 40 | 635 |
-| 14 | The last row above | 0, 0 | 17, 15 | 481, 471 |
+| 14 | The last two versions above, the first of them twice | 0, 0, 0 | 17, 15, 12 | 481, 471, 462 |
 | 30 | 2ed7ce04 | 0 | 111 | 620 |
-| 30 | The last row above | 0 | 25 | 551 |
+| 30 | The last two versions above | 0, 0 | 25, 36 | 551, 523 |
 
 One node on 20 partitions, with 60,000 accounts, 5,000 commits/s and 3,400 reads/s:
 
-| Between the node and the partitions, per second | 2ed7ce04 | The last row above |
+| Between the node and the partitions, per second | 2ed7ce04 | Up to merged bulk calls |
 |---|---|---|
 | Calls | 8,450 | 3,080 |
 | Partitions asked for each cell | 12, by the new version's counters | 1.8 |
@@ -51,4 +52,7 @@ At the peak of `target-small.yaml`, read p99 was 63 and 122 ms, against 270 for 
   My wrong guess was that refusals by the partitions and the factor of 20 were the whole collapse. The node's own refusals repeated it. Early refusals, and fewer batches of the feeds, followed from this run.
 
 **The limit.** Half of the profiles, threads and lists that this workload reads are of accounts that a node has never seen, so a read needs about 4 cells however warm the cache is (from the run with 14 nodes). 250,000 reads/s then need a million cells a second,
-with an estimated 2.2 million reads of the stores. The 20 partitions had about 66 cores for that, which allows 30 µs for each, and took about 70 with everything else that they do. So the must needs cheaper reads in the partitions, or more of them; the query nodes' side cannot reach it alone.
+with an estimated 2.2 million reads of the stores. The 20 partitions had about 66 cores for that, which allows 30 µs for each, and took about 70 with everything else that they do. So I expected that the query nodes' side could not reach 200,000 alone.
+
+The second run had all of these changes, cheaper fills in the partitions, and 8 cores for each partition instead of 6. **It answered 246,000 reads/s at the peak, and none failed there.** The run does not separate those three causes.
+Read p99 was 104 ms, against a threshold of 50, with the query nodes 39% idle and the partitions 52%.
