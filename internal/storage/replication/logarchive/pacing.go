@@ -11,7 +11,7 @@ import (
 )
 
 // Every commit waits for a segment, so a busy leader would upload one for each round trip to the store. These bound the requests,
-// the objects and the reads of a restore at any rate of commits. A commit waits for at most 20 ms longer, and only once the
+// the objects and the reads of a restore at any rate of commits. A commit waits for up to 20 ms longer, and only once the
 // burst is spent. A log that fills more segments of segmentCostBytes may have them, up to maxFullSegmentsPerSecond: their requests
 // cost a restore no more than their data does. See journal/decisions/one-batch-for-each-segment.md.
 const (
@@ -20,6 +20,7 @@ const (
 	maxSegmentBurst          = 1000
 	// tokensPerSegment is the cost of a segment in a log that is too slow to fill maxSegmentsPerSecond of them.
 	tokensPerSegment = 100
+	segmentInterval  = time.Second / maxSegmentsPerSecond
 )
 
 // segmentLimiter is a token bucket in which a segment costs less the faster the log grows. It is not safe for concurrent use.
@@ -28,6 +29,9 @@ type segmentLimiter struct {
 	// bytesPerSecond is a moving average as of updatedAt. The size of the last segment alone would make the intervals oscillate.
 	bytesPerSecond float64
 	updatedAt      time.Time
+	// batchDuration is the time that the leader took to store and apply the commands that it had held for the last segment, or 0.
+	// It grows with the load of the disk and the processors, and lengthens that segment's interval, at most to twice its length.
+	batchDuration time.Duration
 }
 
 func newSegmentLimiter() *segmentLimiter {
@@ -39,7 +43,9 @@ func (l *segmentLimiter) waitAfterSegment(ctx context.Context, sizeBytes int) er
 	now := time.Now()
 	l.bytesPerSecond, l.updatedAt = l.bytesPerSecond*math.Exp(-now.Sub(l.updatedAt).Seconds())+float64(sizeBytes), now
 	segmentsPerSecond := min(max(l.bytesPerSecond/segmentCostBytes, maxSegmentsPerSecond), maxFullSegmentsPerSecond)
-	return l.tokens.WaitN(ctx, int(math.Ceil(maxSegmentsPerSecond*tokensPerSegment/segmentsPerSecond)))
+	loadFactor := 1 + min(l.batchDuration.Seconds()/segmentInterval.Seconds(), 1)
+	l.batchDuration = 0
+	return l.tokens.WaitN(ctx, int(math.Ceil(loadFactor*maxSegmentsPerSecond*tokensPerSegment/segmentsPerSecond)))
 }
 
 // At full speed a snapshot takes a processor, and triples the time of a small host's writes. So one that nothing waits for is paced.

@@ -29,16 +29,22 @@ func TestPacerPausesInProportionToTheBytes(t *testing.T) {
 	})
 }
 
-func TestRateOfSegmentsFollowsTheSizeOfTheLogWithinItsBounds(t *testing.T) {
-	for bytesPerSecond, expectedRate := range map[float64]float64{
-		0: 50, 1 << 20: 50, 4 << 20: 128, 8 << 20: 250, 1 << 30: 250,
+func TestRateOfSegmentsFollowsTheLogAndTheLoadWithinItsBounds(t *testing.T) {
+	for _, test := range []struct {
+		bytesPerSecond float64
+		batchDuration  time.Duration
+		expectedRate   float64
+	}{
+		{0, 0, 50}, {1 << 20, 0, 50}, {4 << 20, 0, 128}, {8 << 20, 0, 250}, {1 << 30, 0, 250},
+		{0, 5 * time.Millisecond, 40}, {0, time.Second, 25}, {1 << 30, 5 * time.Millisecond, 200},
 	} {
+		bytesPerSecond, expectedRate := test.bytesPerSecond, test.expectedRate
 		synctest.Test(t, func(t *testing.T) {
 			limiter, previousAt := newSegmentLimiter(), time.Now()
 			countSegments := func(duration time.Duration) (count float64) {
 				for end := time.Now().Add(duration); time.Now().Before(end); count++ {
 					sizeBytes := int(bytesPerSecond * time.Since(previousAt).Seconds())
-					previousAt = time.Now()
+					previousAt, limiter.batchDuration = time.Now(), test.batchDuration
 					if err := limiter.waitAfterSegment(t.Context(), sizeBytes); err != nil {
 						t.Fatal(err)
 					}
@@ -47,7 +53,7 @@ func TestRateOfSegmentsFollowsTheSizeOfTheLogWithinItsBounds(t *testing.T) {
 			}
 			countSegments(10 * time.Second) // The burst.
 			if rate := countSegments(10*time.Second) / 10; rate < 0.96*expectedRate || rate > expectedRate+1 {
-				t.Errorf("bytesPerSecond=%v: %v segments a second, expected %v", bytesPerSecond, rate, expectedRate)
+				t.Errorf("%+v: %v segments a second", test, rate)
 			}
 		})
 	}

@@ -143,7 +143,7 @@ func (u *Uploader) uploadLog(ctx context.Context) error {
 	for err == nil {
 		var hasBacklog bool
 		u.attemptedAt = time.Now()
-		if end.Position, hasBacklog, err = u.uploadSegment(ctx, &manifest, end.Position); err == nil && !hasBacklog && !u.source.ApplyHeldCommands(ctx) {
+		if end.Position, hasBacklog, err = u.uploadSegment(ctx, &manifest, end.Position); err == nil && !hasBacklog && !u.applyHeldCommands(ctx) {
 			err = u.waitForEntries(ctx)
 		}
 	}
@@ -155,6 +155,14 @@ func (u *Uploader) uploadLog(ctx context.Context) error {
 		return u.uploadLog(ctx)
 	}
 	return err
+}
+
+func (u *Uploader) applyHeldCommands(ctx context.Context) (hasApplied bool) {
+	startedAt := time.Now()
+	if hasApplied = u.source.ApplyHeldCommands(ctx); hasApplied {
+		u.segments.batchDuration = time.Since(startedAt)
+	}
+	return hasApplied
 }
 
 // waitForEntries spaces the uploads that nobody waits for, so that a commit is archived within a second in few requests.
