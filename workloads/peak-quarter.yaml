@@ -1,3 +1,4 @@
+# A quarter of the hosts and commits of peak-short.yaml, for comparing the cost of a commit on 12 cores. Keep --data-dir on a real disk.
 name: peak-quarter
 seed: 1
 topology:

@@ -39,6 +39,8 @@ One upload is in flight at a time, so their rate was the inverse of the store's 
 | Merging old segments | Not built. It rewrites the whole log, and earlier releases take a missing segment for damage. |
 | A token bucket of 50 a second, with a burst of 1,000 | Chosen. Once the burst is spent, a commit waits for 10 ms more on average. A store that takes over 20 ms never reaches the limit. |
 
+The limit now [depends on the log's rate and on the load](one-batch-for-each-segment.md).
+
 ## Measurements
 
 One host on an S3 server in memory, with 16 clients that each wait for their response, on a shared 32-core machine at a load average of 190. One run each, at the same time.

@@ -1,0 +1,3 @@
+# Archived commits at peak
+
+Runs of `peak-short.yaml` before and after [one batch for each segment](../decisions/one-batch-for-each-segment.md).
