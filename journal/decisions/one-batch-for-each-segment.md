@@ -65,4 +65,4 @@ A loop in C: 40 processes, 2,900 files of 4 KB a second in all, two rounds.
 | The interval from the last segment's size | It oscillates once a log fills a segment within an interval. |
 | A smaller burst | It would help only in a benchmark's first minute. |
 
-**Wrong guess.** I expected the saturated disk to set the tail of freshness at peak. A fifth fewer writes improved the medians, and not the p99.
+**Wrong guess.** I expected the saturated disk to set the tail of freshness at peak. A fifth fewer writes improved the medians, but the disk stalls as before.
