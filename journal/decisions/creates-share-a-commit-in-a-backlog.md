@@ -46,4 +46,4 @@ A shorter excess, as after a garbage collection, delays nothing.
 | **With lingering** | 1.34 to 1.37 | 9,700 | 8 to 9 | 0 | **Passed** |
 
 The VM's speed explains part of the last step: before the pause, the leader used 1.3 cores in that run, and 1.5 in the one above. My model had predicted 1.6 writes per commit.
-The margin is under 2 s, so a slower machine still fails. Tested by `TestOnlyABusyAccountsCreatesLingerAndOnlyInALastingExcess`.
+A second run passed with no margin: it was normal after 10 to 11 s, and 5 writes timed out before the window. So a slower machine still fails. Tested by `TestOnlyABusyAccountsCreatesLingerAndOnlyInALastingExcess`.

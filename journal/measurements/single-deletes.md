@@ -11,7 +11,7 @@ All runs shared a VM of 32 cores with a load average of 60 to 110. The host had 
 | Below the limit of connections, alternating | 2ed7ce04 | 0, 0, 0 | 0, 0, 0 | 149, 1,178; 123, 1,080; 156, 1,802 | 17, 36, 22 |
 | | New | 0, 0, 0 | 0, 0, 0 | 32, 399; 52, 301; 31, 291 | 18, 20, 19 |
 | The same, once, in a slower period | 2ed7ce04 | 25% | 8.6% | 937, never | 21 |
-| At the limit, once | New | 0 | 0 | 27, 153 | 18 |
+| At the limit, twice | New | 0, 0 | 0, 0 | 27, 153; 42, 198, with a maximum of 4,424 | 18, 97 |
 | At the limit, three members on six shared processors, once | New | 0 | 0 | 7, 115 | 8 |
 | Below it, three members on two shared processors, 1,500 other writes/s, once | New | 38%, never sent | 0 | 139, 952 | 261, with the generator's backlog still running |
 
@@ -24,10 +24,11 @@ In an earlier series, whose runs reused one data directory by mistake, the new p
 |---|---|---|
 | `BenchmarkPurge/spread` with two processors and almost no other writes, which saturates both versions: all CPU time per acknowledged delete | 165, 155, 139 | 113, with 16,200 deletes/s against 11,200 to 13,700 |
 | The alternating runs above: the purge's CPU time minus that before it | 88, 88, 87 | 100, 88, 100 |
-| The same runs: cores in all; cores before the purge | 2.53 to 2.64; 1.14 to 1.25 | 2.30 to 2.51; 0.85 to 0.92 |
+| The same subtraction at the limit of connections | | 100, 113 |
+| The alternating runs: cores in all; cores before the purge | 2.53 to 2.64; 1.14 to 1.25 | 2.30 to 2.51; 0.85 to 0.92 |
 | `BenchmarkPurge/whole`, 48,800 deletes/s: 5.35 cores, less an estimated 0.7 for other writes | | 95 |
 
-**The must of 100 µs is only just met in the workload, and the goal of 50 is missed.** The subtraction shows no gain, because 2ed7ce04's other writes cost more before the purge than in its larger batches
+**The must of 100 µs is not met reliably, and the goal of 50 is missed.** The subtraction shows no gain, because 2ed7ce04's other writes cost more before the purge than in its larger batches
 during it. Its 150 to 200 µs appear only once it refuses deletes or closes connections, which the new version no longer does. The other two runs of the new version in `spread` ended while loading, with 503 for a batch of creates that had waited 5 s as bulk work. None of 2ed7ce04's did. The complete runs of both versions took 134 to 137 s, which puts the loader's 256 requests near that timeout in both; I did not look further.
 
 | Part, from a profile of 8,000 deletes/s on one processor | µs per delete |
