@@ -6,3 +6,60 @@
    within 10 s? That needs distance, and processors for each role: 33 machines.
 2. Once a query node limits its calls to each partition, does one view of 30 million accounts answer 200,000 reads a second on 30 query nodes?
    `synthetic/target-30-query-nodes.yaml`, on 75 machines. Its data alone is 208 GB.
+
+[The method](where-the-time-goes.md#method) is unchanged: AMD EPYC VMs whose speed varies by up to a factor of two, and whose network is a tunnel on their own cores. Each figure is from one run, and
+the figures of 2ed7ce04 are from the previous runs, on other machines. So these runs do not separate a change's gain from the machines' speed. Each linked decision has its own gain from one machine.
+
+## A view of 30 million accounts
+
+| | 2ed7ce04, 14 query nodes | 2ed7ce04, 30 | 9685a5a7, 30 | e45ecd77, 30 |
+|---|---|---|---|---|
+| Cores of a partition; of a query node | 6; 8 | 6; 6 | 6; 8 | 8; 8 |
+| Reads answered per second in the window `medium` | 77,600 | 12,200 | 66,000 | 81,800 |
+| At the peak | 111,000 | 27,600 | 54,200 | **246,000** |
+| Failed there | 47% | 84% of the run's | 71% | None |
+| Repair of 600,000 repositories, s | 96 | 81 | 102 | 22 |
+| Thresholds met, of 10 | 1 | | 1 | 6 |
+
+Neither new run had a wrong answer, or fetched an undamaged repository. They decoded 33,574 and 98,349 responses, and each compared 636,304 heads and 57,049 listings. Their histories were not checked.
+
+### The first run still collapsed
+
+It had [the limit of calls](../decisions/calls-in-flight.md) and [the filters of lists](../decisions/list-filters-in-query-nodes.md), and the small workload passed. I expected about 200,000 reads a second.
+The partitions' processors were saturated from a minute before the measurement, while the query nodes were half idle.
+
+- A query node loaded 11 cells for each answer, where about 4 are needed. [A read that one partition refused had already cost the others their work](../bugs/refused-reads-take-the-partitions-time.md), so the caches never became warm.
+- A partition spent half of its time in the store, for 29% of its queries. The small workload's stores fit in their caches, and hid that. [Its fills now cost half](../decisions/fills-of-a-large-partition.md).
+
+I suspected the `posts` index, which had just lost its rows, and the fixes since 2ed7ce04. The profiles implicate neither. The second run had both changes, and two more cores in each partition. A partition used only 2.4 of them.
+
+### Where the time goes
+
+| In the second run, ms | Typical (p50) | Slowest 1% (p99) | Limit |
+|---|---|---|---|
+| A read at the peak | 12 | 104 | About 4 for a warm read, which is the least round trip of this network; as much again for each round of fills |
+| A timeline, in the whole run | 7 | 86 | |
+| A page of followers, which asks every partition and then loads the profiles | 39 | 236 | |
+| Freshness at the peak | 58 | 150 | 37 at the median, as measured without reads |
+
+| Machines, at the peak | Count × cores | Computing, % | Kernel | Network | Disk | Stolen (most) | Idle (least) | What they wait for |
+|---|---|---|---|---|---|---|---|---|
+| Query nodes, first run | 30 × 8 | 30 | 17 | 10 | 0 | 2 (18) | 42 (27) | Calls of fills: 100 ms at one node |
+| Partitions, first run | 20 × 6 | 53 | 13 | 10 | 1 | 3 (14) | 20 (15) | A processor |
+| Query nodes | 30 × 8 | 28 | 17 | 12 | 0 | 4 (20) | 39 (25) | Calls of fills: 3.4 to 17 ms, by node |
+| Partitions | 20 × 8 | 23 | 13 | 9 | 1 | 3 (15) | 52 (37) | Requests. A fill takes 0.6 ms at one of them. |
+| Generators | 24 × 6 | 27 | 16 | 14 | 0 | 2 (16) | 40 (28) | |
+
+A read costs 390 µs of CPU time in all nodes together, beyond their ingestion. The query nodes are still filling their caches: one held 3 of its 12 GiB at the end of the peak, and loaded 3 cells for each answer.
+
+**The slowest reads are on slower machines.** The mean read took 4.7 ms in the fastest query nodes, and 14 to 22 ms in six. Five of those lost 9 to 20% of their time to their host, and the sixth needed the most processor time.
+46% of the reads wait for a fill at one sampled node, and a call takes 6 ms there, of which the partition works for a tenth. So what stands in the way of a p99 of 50 ms is the rounds of fills over this network. Fewer rounds, or a warmer cache, were not tried.
+
+| Backfill, s | Half of the partitions | 90% | The last | Query nodes ready |
+|---|---|---|---|---|
+| First run, 120 cores | 598 | 716 | 722 | 857 |
+| Second run, 160 cores | 441 | 513 | 525 | 613 |
+
+The partitions computed for 63% of that time in the second run, and were idle for 13%. Their processor time, spread evenly, would take 361 s.
+
+**Not measured:** the new version with 14 query nodes, so whether more nodes ever answer fewer; and its capacity, because it answered all that was sent.

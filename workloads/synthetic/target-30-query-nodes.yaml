@@ -1,5 +1,5 @@
 # target-wide.yaml with 30 query nodes, and with the same population, rates and thresholds. For `mumble bench synthetic` on 74 machines:
-# 24 generators and 20 partitions with 6 cores, 24 GiB and 30 GB of disk, and 30 query nodes with 8 cores and 32 GiB.
+# 24 generators with 6 cores and 24 GiB, and 20 partitions and 30 query nodes with 8 cores and 32 GiB. A partition needs 30 GB of disk.
 name: synthetic-target-30-query-nodes
 seed: 3
 topology:
