@@ -26,8 +26,9 @@ func TestSmallPartitionMergesTheBatchesOfAQueryNode(t *testing.T) {
 	defer cancel()
 	var follower sync.WaitGroup
 	defer follower.Wait()
+	startTime := time.Now() // It precedes every change. A reader that starts late gets a full batch, which no pause follows.
 	follower.Go(func() {
-		startTime, batchCount, receivedCount := time.Now(), 0, 0
+		batchCount, receivedCount := 0, 0
 		err := partition.FollowBriefly(ctx, start, func(batch viewstate.ChangeBatch) error {
 			batchCount += min(len(batch.Changes), 1)
 			if receivedCount += len(batch.Changes); receivedCount >= changeCount {

@@ -16,7 +16,6 @@ func TestFeedPositionThatADeposedLeaderHasReusedIsReset(t *testing.T) {
 	view.WriteCommits(1)
 	survivor, others := group.WaitForLeader()
 	view.waitUntilMatching(survivor.Service)
-	keptPosition := newFeedChecker(t, survivor.Service).position
 	requireNoError(t, others[0].Stop(), others[1].Stop())
 	view.WriteCommits(1) // The survivor appends it, unless it has stepped down already.
 	daemontest.WaitUntil(t, "the survivor has stepped down", func() error {
@@ -25,8 +24,10 @@ func TestFeedPositionThatADeposedLeaderHasReusedIsReset(t *testing.T) {
 		}
 		return nil
 	})
-	// A change such as the result of a handle check can have been committed after keptPosition was read.
-	keptPosition.Offset = survivor.Service.group.Events().LastSeq()
+	// Until now the group could commit a change, such as the result of a handle check, or begin a term with another feed ID.
+	metadata, err := survivor.Service.loadMetadata(survivor.Service.group.Store())
+	requireNoError(t, err)
+	keptPosition := viewstate.FeedPosition{FeedID: metadata.FeedID, Offset: survivor.Service.group.Events().LastSeq()}
 	requireNoError(t, survivor.Stop())
 	for _, member := range others {
 		member.Config.DataDir = t.TempDir()

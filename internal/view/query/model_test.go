@@ -209,12 +209,12 @@ func (m *model) listPagedReplies(viewer *querytest.Account, post *modelRecord, l
 	return append(firstPage, rest...)
 }
 
-// describePost returns what describePostView must return for a visible post.
 // isWithheld reports whether a part of a response that shows the record at uri is omitted, without a placeholder.
 func (m *model) isWithheld(uri string) bool {
 	return slices.ContainsFunc(m.accounts, func(a *querytest.Account) bool { return a.Withheld && strings.HasPrefix(uri, a.FormatURI("")) })
 }
 
+// describePost returns what describePostView must return for a visible post.
 func (m *model) describePost(viewer *querytest.Account, post *modelRecord) string {
 	author := post.author
 	quotedURI := post.subject
