@@ -31,6 +31,7 @@ Waiting is the only answer that costs nothing, so the excess waits, in a queue w
 
 - A host takes every connection from the kernel. Above 3/4 of its limit it peeks at the first request. If that is a `deleteRecord` whose `Authorization` header has two others in progress,
   the connection is served only while an eighth of the limit is free. Every other connection goes first.
+  While deletes hold under 1/32 of the limit, one is served every 10 ms regardless ([why](../bugs/deferred-deletes-starve-beside-busy-connections.md)).
 - One in 16 of such sessions' responses closes its connection, so the deferred ones take turns. Other clients keep theirs.
 - The header is hashed and not verified. So the rule costs no signature, and works on a follower, which does not know who is purging.
 

@@ -60,6 +60,11 @@ func (n *Node) DeferConnections(nsid string, handler xrpc.HandlerFunc) xrpc.Hand
 // hasRoomForBulk leaves an eighth of the connections to other clients.
 func (l socketLimits) hasRoomForBulk() bool { return len(l.clients) <= cap(l.clients)*7/8 }
 
+// hasFewBulkRequests reports whether they hold less than their guaranteed share of the connections, and so are not the cause of a shortage.
+func (l socketLimits) hasFewBulkRequests() bool {
+	return l.bulk.runningCount.Load() < int64(cap(l.clients)/32)
+}
+
 // mustCloseConnections reports whether every response should close its connection. While bulk requests hold a quarter of the
 // connections, closing theirs makes the room, and other clients keep their own.
 func (l socketLimits) mustCloseConnections() bool {

@@ -134,6 +134,20 @@ func TestOnlyBulkRequestsLoseTheirConnectionsAtTheLimit(t *testing.T) {
 	}
 }
 
+func TestDeferredConnectionIsServedWhileOtherClientsHoldTheRoom(t *testing.T) {
+	s := newBulkServer(t, bulkTestConnections)
+	close(s.release)
+	for s.node.sockets.hasRoomForBulk() {
+		s.node.sockets.clients <- struct{}{} // Stands for a connection that is never idle.
+	}
+	s.start()
+	for range 3 {
+		conn := s.sendRequest("delete", "purge")
+		s.readResponse(conn)
+		_ = conn.Close()
+	}
+}
+
 func countRunningRequests(listener *countingListener) (count int) {
 	for key := range listener.idle.connections.Range {
 		count += int(key.(*countingConn).activity.runningCount.Load())

@@ -16,7 +16,7 @@ const (
 	// peekTimeout is how long a new connection may take to show its request. After that it is not deferred.
 	peekTimeout = 100 * time.Millisecond
 	peekBytes   = 4 << 10
-	// roomCheckInterval is how soon a deferred connection is accepted once there is room.
+	// roomCheckInterval is how soon a deferred connection is accepted once there is room, and the least time between two without room.
 	roomCheckInterval = 10 * time.Millisecond
 )
 
@@ -31,6 +31,8 @@ type sortingListener struct {
 	heldCount      atomic.Int64
 	ordinary, bulk chan net.Conn // Unbuffered. Their senders are served in order.
 	failures       chan error
+
+	bulkAcceptedAt time.Time // Only the one goroutine that calls Accept uses it.
 }
 
 func newSortingListener(ctx context.Context, listener net.Listener, limits socketLimits) *sortingListener {
@@ -111,6 +113,15 @@ func peekRequest(socket net.Conn, prefix string) *http.Request {
 
 func (l *sortingListener) Accept() (net.Conn, error) {
 	for {
+		// Other clients can hold the room, or fill the queue, for any time.
+		if l.limits.hasFewBulkRequests() && time.Since(l.bulkAcceptedAt) >= roomCheckInterval {
+			select {
+			case socket := <-l.bulk:
+				l.bulkAcceptedAt = time.Now()
+				return socket, nil
+			default:
+			}
+		}
 		select {
 		case socket := <-l.ordinary:
 			return socket, nil
@@ -125,6 +136,7 @@ func (l *sortingListener) Accept() (net.Conn, error) {
 		case socket := <-l.ordinary:
 			return socket, nil
 		case socket := <-bulk:
+			l.bulkAcceptedAt = time.Now()
 			return socket, nil
 		case err := <-l.failures:
 			return nil, err
