@@ -18,7 +18,6 @@ import (
 	"mumble.social/mumble/internal/testing/loadgen/session"
 	"mumble.social/mumble/internal/testing/loadgen/transport"
 	"mumble.social/mumble/internal/testing/loadgen/verify"
-	"mumble.social/mumble/internal/testing/loadgen/workload"
 )
 
 const (
@@ -174,7 +173,7 @@ func (s *Sender) readPage(next schedule.Arrival, request *Read, deep *verify.Req
 	rev, err := s.checkEnvelope(exchange, request)
 	if err == nil && deep != nil && exchange.OK() {
 		recorder.Add("responses_checked_deeply", 1)
-		if deep.MayOmit = mayOmitRecords(s.shared.Workload, exchange); deep.MayOmit {
+		if deep.MayOmit = s.mayOmitRecords(exchange); deep.MayOmit {
 			recorder.Add("responses_checked_with_omissions", 1)
 		}
 		if err = s.checker.CheckResponse(deep, rev, exchange.Body()); request.Endpoint.isSelection {
@@ -191,10 +190,9 @@ func (s *Sender) readPage(next schedule.Arrival, request *Read, deep *verify.Req
 	return request.cursor != ""
 }
 
-// mayOmitRecords honors Mumble-Incomplete only in a workload with faults, or with notes about injected ones.
-// In any other, a view has no reason to lack a record.
-func mayOmitRecords(w *workload.Workload, exchange *transport.Exchange) bool {
-	return bytes.Contains(exchange.Header("Mumble-Incomplete"), []byte("records")) && (len(w.Faults) > 0 || w.RandomFaults != nil || len(w.Notes) > 0)
+// mayOmitRecords honors Mumble-Incomplete only from the first fault on. Until then a view has no reason to lack a record, even in an overload.
+func (s *Sender) mayOmitRecords(exchange *transport.Exchange) bool {
+	return bytes.Contains(exchange.Header("Mumble-Incomplete"), []byte("records")) && s.shared.Workload.HasFaultBegun(s.shared.Recorder.GetOffset(exchange.Received))
 }
 
 // measureCompleteness counts a marked response as a failure. An unmarked one must show the accounts that move or have lost their host.

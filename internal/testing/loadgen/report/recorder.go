@@ -31,6 +31,9 @@ func (r *Recorder) SetWindow(start time.Time, duration time.Duration) {
 	r.Update(func(report *Report) { report.Started, report.Seconds = start, duration.Seconds() })
 }
 
+// GetOffset returns the time from the start of the measured window to moment.
+func (r *Recorder) GetOffset(moment time.Time) time.Duration { return moment.Sub(r.start) }
+
 // Update calls change with exclusive access to the report.
 func (r *Recorder) Update(change func(*Report)) {
 	r.mutex.Lock()

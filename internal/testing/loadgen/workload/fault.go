@@ -116,6 +116,12 @@ func (w *Workload) ListFaults() []Fault {
 	return faults
 }
 
+// HasFaultBegun reports whether a fault, the copy of the disk for one, or a note about an injected one is due by offset.
+func (w *Workload) HasFaultBegun(offset time.Duration) bool {
+	return slices.ContainsFunc(w.ListFaults(), func(fault Fault) bool { return fault.At-fault.Age <= offset }) ||
+		slices.ContainsFunc(w.Notes, func(note Note) bool { return note.At <= offset })
+}
+
 // IsMigrated reports whether a fault migrates the class.
 func (w *Workload) IsMigrated(class string) bool {
 	return w.hasFaultOfClass(FaultMigrate, class) || w.hasFaultOfClass(FaultMigrateClass, class)

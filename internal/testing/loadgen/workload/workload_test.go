@@ -127,3 +127,20 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestNoFaultHasBegunBeforeTheFirstFaultOrNote(t *testing.T) {
+	const firstAt = 10 * time.Second
+	for name, w := range map[string]*Workload{
+		"fault":         {Faults: []Fault{{At: 2 * firstAt}, {At: firstAt}}},
+		"old disk":      {Faults: []Fault{{At: 3 * firstAt, Age: 2 * firstAt}}},
+		"random faults": {RandomFaults: &RandomFaults{From: firstAt, To: time.Minute, MeanGap: time.Second, Choices: []Fault{{}}}},
+		"note":          {Notes: []Note{{At: firstAt}}},
+	} {
+		if isBefore, isAt := w.HasFaultBegun(firstAt-1), w.HasFaultBegun(firstAt); isBefore || !isAt {
+			t.Errorf("%s: HasFaultBegun is %t before %v and %t then", name, isBefore, firstAt, isAt)
+		}
+	}
+	if new(Workload).HasFaultBegun(time.Hour) {
+		t.Error("a fault has begun in a workload without one")
+	}
+}
