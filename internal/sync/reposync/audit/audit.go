@@ -119,6 +119,8 @@ type auditor struct {
 	// refusal is the error of listChangedRepos while the host counts as standard, and sweepCount the sweeps since that began.
 	refusal    error
 	sweepCount uint
+	// hasSwept says that a sweep has completed since the last answer to listChangedRepos.
+	hasSwept bool
 	// relistAt is when a complete listing looks for dropped accounts again, or zero.
 	relistAt       time.Time
 	relistingCount int
@@ -232,7 +234,7 @@ func (a *auditor) auditHost(ctx context.Context) (nextAt time.Time, err error) {
 		case err != nil:
 			return time.Time{}, err
 		}
-		a.isBackfill, a.refusal, a.sweepCount = a.isBackfill && !a.isResumed, nil, 0
+		a.isBackfill, a.refusal, a.sweepCount, a.hasSwept = a.isBackfill && !a.isResumed, nil, 0, false
 		u.env.WithLock(func() { a.recordAnswer(false, listedAt) })
 		a.sweepCursor, a.swept, a.sweepDeadline = "", nil, time.Time{}
 		switch {

@@ -37,6 +37,12 @@ func (a *auditor) auditStandardHost(ctx context.Context, refusal error, listedAt
 	if hostapi.IsUnsupported(refusal) { // After any other error the next audit tries the extension again.
 		a.sweepCount++
 	}
+	// An outage can end between the refusal and the sweep. The pause after a sweep would then include the time for which that
+	// outage made requests hang. A proxy that always fails the extension causes only one further sweep.
+	isFirstSweep := !a.hasSwept
+	if a.hasSwept = true; isFirstSweep && hostclient.MayBeOutage(refusal) {
+		return time.Now().Add(u.env.AuditInterval), nil
+	}
 	return a.scheduleSweep(listedAt), nil
 }
 
