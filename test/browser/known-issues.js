@@ -310,6 +310,13 @@ describe('known issues', { concurrency: 4 }, () => {
     return findGenericRefusal(page.getByRole('region', { name: 'Provenance' }))
   })
 
+  testKnownIssue('interrupted move has no explanation', async (t) => {
+    const page = await beginMove(t, await createAccount('truncatedmover'))
+    await page.route('**/com.atproto.repo.importRepo', (route) => route.continue({ postData: Buffer.from([0x3a]) })) // The first byte of an archive.
+    await findButton(page, 'Copy my data').click()
+    return findGenericRefusal(page.getByRole('alert'))
+  })
+
   testKnownIssue('signed-out reader gets a message about tokens', async (t) => {
     const page = await openClient(t, { route: '#/search?q=from:me+word&kind=post' })
     const text = await readText(page.getByRole('alert'))

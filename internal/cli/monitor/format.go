@@ -32,7 +32,7 @@ func (s NodeStatus) FormatState() string {
 	case !s.Ready || s.Problem != "":
 		return s.Problem
 	case s.exceedsFreshnessBound() && s.StaleHostURL != "":
-		return fmt.Sprintf("stale for %.0f s: it lacks commits of the host %s", s.StalenessMs/1000, s.StaleHostURL)
+		return fmt.Sprintf("stale for %.0f s: it lacks commits of the host %s (%s)", s.StalenessMs/1000, s.StaleHostURL, strings.Join(s.staleHostMembers, ", "))
 	case s.exceedsFreshnessBound():
 		return fmt.Sprintf("stale for %.0f s: %s", s.StalenessMs/1000, cmp.Or(stalenessCauses[s.StalenessCause], s.StalenessCause))
 	case s.wasStale:

@@ -19,18 +19,24 @@ func (p *Poller) addHostStaleness(ctx context.Context, statuses []NodeStatus) {
 	if !slices.ContainsFunc(statuses, func(status NodeStatus) bool { return len(status.hostStaleness) > 0 }) {
 		return
 	}
-	uptimes := p.measureHostUptimes(ctx, statuses)
+	hosts := p.describeReadyHosts(ctx, statuses)
 	for index := range statuses {
 		for hostURL, seconds := range statuses[index].hostStaleness {
-			if uptime, isReady := uptimes[netclient.WebDID(hostURL)]; isReady {
-				statuses[index].raiseStaleness(1000*min(seconds, uptime.Seconds()), "hosts", hostURL)
+			if host, isReady := hosts[netclient.WebDID(hostURL)]; isReady {
+				statuses[index].raiseStaleness(1000*min(seconds, host.uptime.Seconds()), "hosts", hostURL, host.memberNames)
 			}
 		}
 	}
 }
 
-// measureHostUptimes returns, by the DID of each ready host, an upper bound of how long any of its members has been ready.
-func (p *Poller) measureHostUptimes(ctx context.Context, statuses []NodeStatus) map[string]time.Duration {
+// readyHost describes the ready members of one host.
+type readyHost struct {
+	uptime      time.Duration // The longest time since a member's start, or since the poll that found it ready again.
+	memberNames []string
+}
+
+// describeReadyHosts returns each ready host by its DID.
+func (p *Poller) describeReadyHosts(ctx context.Context, statuses []NodeStatus) map[string]readyHost {
 	now, hostDIDs := time.Now(), make([]string, len(statuses))
 	var requests errgroup.Group
 	requests.SetLimit(pollConcurrency)
@@ -47,11 +53,12 @@ func (p *Poller) measureHostUptimes(ctx context.Context, statuses []NodeStatus) 
 		}
 	}
 	_ = requests.Wait() // No request returns an error.
-	uptimes := make(map[string]time.Duration)
+	hosts := make(map[string]readyHost)
 	for index, did := range hostDIDs {
 		if did != "" {
-			uptimes[did] = max(uptimes[did], min(now.Sub(statuses[index].StartTime), now.Sub(p.unreadyAt[index])))
+			uptime := min(now.Sub(statuses[index].StartTime), now.Sub(p.recoveredAt[index]))
+			hosts[did] = readyHost{max(hosts[did].uptime, uptime), append(hosts[did].memberNames, statuses[index].Name)}
 		}
 	}
-	return uptimes
+	return hosts
 }

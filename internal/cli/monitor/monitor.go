@@ -66,6 +66,8 @@ type NodeStatus struct {
 	DemotedSources map[string]float64 `json:"demotedSources,omitempty"` // By URL.
 
 	hostStaleness map[string]float64 // In seconds, by the URL of each host that the node cannot reach.
+	// staleHostMembers names the ready members of the host at StaleHostURL, whose own addresses can differ from that URL.
+	staleHostMembers []string
 	// wasStale means that the node has been stale since its streams stopped delivering. Each listing of its
 	// hosts then lowers StalenessMs, which is no recovery.
 	wasStale bool
@@ -82,9 +84,10 @@ func (s NodeStatus) exceedsFreshnessBound() bool {
 	return s.StalenessMs > float64(maxHealthyStaleness.Milliseconds())
 }
 
-func (s *NodeStatus) raiseStaleness(milliseconds float64, cause, hostURL string) {
+func (s *NodeStatus) raiseStaleness(milliseconds float64, cause, hostURL string, hostMembers []string) {
 	if milliseconds > s.StalenessMs && cause != "none" {
 		s.StalenessMs, s.StalenessCause, s.StaleHostURL, s.LagMs = milliseconds, cause, hostURL, max(s.LagMs, milliseconds)
+		s.staleHostMembers = hostMembers
 	}
 	if s.isStale() || s.StalenessCause == "streams" {
 		s.FreshnessMs = max(s.FreshnessMs, s.StalenessMs)
@@ -102,7 +105,8 @@ type Poller struct {
 	nodes         []cluster.Node
 	previous      []reading
 	wasStale      []bool
-	unreadyAt     []time.Time               // When a poll last found each node not ready.
+	wasUnready    []bool                    // At the previous poll.
+	recoveredAt   []time.Time               // When a poll last found each node ready after it was not.
 	countRestarts func(nodeName string) int // Optional.
 }
 
@@ -110,7 +114,8 @@ type Poller struct {
 func NewPoller(client *http.Client, nodes []cluster.Node) *Poller {
 	return &Poller{
 		client: client, nodes: nodes,
-		previous: make([]reading, len(nodes)), wasStale: make([]bool, len(nodes)), unreadyAt: make([]time.Time, len(nodes)),
+		previous: make([]reading, len(nodes)), wasStale: make([]bool, len(nodes)),
+		wasUnready: make([]bool, len(nodes)), recoveredAt: make([]time.Time, len(nodes)),
 	}
 }
 
@@ -121,9 +126,11 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 	requests.SetLimit(pollConcurrency)
 	for index := range p.nodes {
 		requests.Go(func() error {
-			if statuses[index] = p.pollNode(ctx, index); !statuses[index].Ready {
-				p.unreadyAt[index] = time.Now()
+			// A hung node can answer at the end of this poll, after the other nodes have reported its outage.
+			if statuses[index] = p.pollNode(ctx, index); statuses[index].Ready && p.wasUnready[index] {
+				p.recoveredAt[index] = time.Now()
 			}
+			p.wasUnready[index] = !statuses[index].Ready
 			return nil
 		})
 	}
@@ -135,7 +142,7 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 		}
 		for index, member := range statuses { // Only a partition's leader knows its staleness.
 			if member.Service == leader.Service && member.Partition != nil && *member.Partition == *leader.Partition {
-				statuses[index].raiseStaleness(leader.StalenessMs, leader.StalenessCause, leader.StaleHostURL)
+				statuses[index].raiseStaleness(leader.StalenessMs, leader.StalenessCause, leader.StaleHostURL, leader.staleHostMembers)
 			}
 		}
 	}
@@ -188,7 +195,7 @@ func (s *NodeStatus) setLevels(metrics scrape.Metrics) {
 		s.LagMs = max(s.LagMs, 1000*seconds)
 	}
 	for cause, seconds := range metrics.SumByLabel("sync_staleness_seconds", "cause") {
-		s.raiseStaleness(1000*seconds, cause, "")
+		s.raiseStaleness(1000*seconds, cause, "", nil)
 	}
 	s.hostStaleness = metrics.SumByLabel("sync_host_staleness_seconds", "host")
 	for reason := range omitZeros(metrics.SumByLabel("mumble_identity_directory_alarm", "reason")) {
