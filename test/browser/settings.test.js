@@ -80,6 +80,10 @@ test('moves with every write, although interrupted, and tells other browsers', a
     unreferencedBlob = await uploadBlob(account, 'unreferenced content')
     await createPost(account, 'Written after the first copy')
   })
+  // The new host fetches such blobs too, but only once the move is published.
+  const { accessJwt: token } = await callXrpc(hostUrls[1], 'com.atproto.server.createSession', { input: { identifier: account.did, password: 'another-secret-password' } })
+  const { unreferenced } = await callXrpc(hostUrls[1], `com.atproto.sync.listBlobs?did=${account.did}&unreferenced=true`, { token })
+  assert.deepEqual(unreferenced, [unreferencedBlob.ref.$link])
   await findButton(page, 'Move my account').click()
   await waitForText(page, `Your account is now on ${hostUrls[1]}`)
   await findLink(page, 'Home').click()
