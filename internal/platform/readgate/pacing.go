@@ -48,6 +48,8 @@ type pacer struct {
 	stalledTime  time.Duration
 	excusedCount int64
 	isBehind     bool
+	// areReadsYielding means that commits are behind and are not the excess.
+	areReadsYielding bool
 	// cautionTime is what remains of cautionWindow.
 	cautionTime time.Duration
 }
@@ -73,12 +75,14 @@ func (p *pacer) observeSample(elapsed, delay time.Duration, arrivalCount, starte
 	readCount, commitCount := float64(arrivalCount), float64(load.CommitCount-p.load.CommitCount)
 	p.recent.addCounts(readCount, commitCount, elapsed, recentWindow)
 	p.usual.addCounts(readCount, commitCount, elapsed, usualWindow)
-	switch p.isBehind = p.observeBacklog(elapsed, load); {
+	p.isBehind = p.observeBacklog(elapsed, load)
+	p.areReadsYielding = p.isBehind && !p.recent.haveOnlyCommitsGrown(p.usual) && !p.recent.haveOnlyCommitsGrown(p.baseline)
+	switch {
 	case !p.isBehind:
 		p.guaranteedRate = approachRate(p.guaranteedRate, rateHeadroom*float64(startedCount), elapsed, readRateWindow)
 		p.servedBaselineRate = approachRate(p.servedBaselineRate, float64(startedCount), elapsed, baselineWindow)
 		p.baseline.addCounts(readCount, commitCount, elapsed, baselineWindow)
-	case p.recent.haveOnlyCommitsGrown(p.usual), p.recent.haveOnlyCommitsGrown(p.baseline):
+	case !p.areReadsYielding:
 		// This undoes what a brief rise of the reads has taken.
 		p.guaranteedRate = max(p.guaranteedRate, approachRate(p.guaranteedRate, rateHeadroom*p.servedBaselineRate*elapsed.Seconds(), elapsed, yieldWindow))
 	case p.guaranteedRate > minBaselineShare*p.servedBaselineRate:
@@ -113,6 +117,9 @@ func (g *Gate) updatePacing(elapsed, delay time.Duration, arrivalCount, startedC
 	g.isPacing.Store(g.pacer.observeSample(elapsed, delay, arrivalCount, startedCount, load))
 	if g.areCommitsBehind.Store(g.pacer.isBehind); g.pacedCount.Load() > 0 {
 		g.pacer.observeWaitingReads(g.startedCount / g.promptTime)
+	}
+	if g.pacer.areReadsYielding {
+		g.poller.PrioritizeCommits()
 	}
 	g.pacesUrgentReads.Store(g.rankWeights[0] > maxUrgentShare*g.promptCount)
 	g.allowanceFraction += g.pacer.guaranteedRate * min(elapsed, burstWindow).Seconds()

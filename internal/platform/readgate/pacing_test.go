@@ -184,3 +184,32 @@ func TestRiseOfReadsTakesTheProcessorFromCompactions(t *testing.T) {
 		n.expect("added", all, all.refusalCount == 0 && all.p99 < 500*time.Millisecond)
 	})
 }
+
+func TestCommitsArePrioritizedOnlyWhileReadsYield(t *testing.T) {
+	for _, test := range []struct {
+		name                      string
+		commitLoad, addedReadLoad float64
+		minEndTime, maxEndTime    time.Duration
+	}{
+		{"excess of reads", 0.5, 1, 94 * second, 100 * second},
+		{"excess of commits", 0.9, 0.01, 0, 90*second + recentWindow}, // Their growth shows only after a part of recentWindow.
+	} {
+		runModel(t, func(n *modelNode) {
+			n.startIndexer(&modelIndexer{getLoad: func(now time.Duration) float64 {
+				if now > 90*second && now < 95*second {
+					return test.commitLoad
+				}
+				return 0.5
+			}}, 110*second)
+			n.startClient(&modelClient{connectionCount: 512, tenantCount: 5000, load: 0.3}, 110*second)
+			time.Sleep(90 * second) // The baseline has settled by then.
+			n.startClient(&modelClient{name: "added", connectionCount: 512, tenantCount: 5001, load: test.addedReadLoad}, 5*second)
+			n.clients.Wait()
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			if n.prioritizedAt < test.minEndTime || n.prioritizedAt > test.maxEndTime {
+				t.Errorf("%s: prioritizedAt = %v, expected %v to %v", test.name, n.prioritizedAt, test.minEndTime, test.maxEndTime)
+			}
+		})
+	}
+}

@@ -57,6 +57,8 @@ type Poller interface {
 	MeasureReadDelay() time.Duration
 	// GetIndexerLoad describes the indexer that shares the processors.
 	GetIndexerLoad() scheduler.IndexerLoad
+	// PrioritizeCommits lets that indexer exceed its share of the processors for longer than a sample.
+	PrioritizeCommits()
 	// AfterPoll calls resume on another goroutine, behind the input that is ready now. At most one call is pending.
 	AfterPoll(resume func())
 }

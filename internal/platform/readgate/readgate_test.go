@@ -28,6 +28,8 @@ type modelNode struct {
 	probedAt  time.Time // Zero unless a probe waits.
 	lastDelay time.Duration
 	load      scheduler.IndexerLoad
+	// prioritizedAt is the time of the last call of PrioritizeCommits, or zero.
+	prioritizedAt time.Duration
 	// extraDelay is the least result of a probe.
 	extraDelay time.Duration
 	// fillCost is that of the fill which every read needs. One goroutine executes them in turn, while it holds filler.
@@ -69,6 +71,12 @@ func (n *modelNode) GetIndexerLoad() scheduler.IndexerLoad {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.load
+}
+
+func (n *modelNode) PrioritizeCommits() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.prioritizedAt = n.gate.GetTime()
 }
 
 func (n *modelNode) AfterPoll(resume func()) {

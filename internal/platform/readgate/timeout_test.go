@@ -40,4 +40,6 @@ func TestDeferredReadRunsWithinASecondOrIsRefusedAtTheNextPoll(t *testing.T) {
 	})
 }
 
+func (busyPoller) PrioritizeCommits() {}
+
 func (busyPoller) GetIndexerLoad() scheduler.IndexerLoad { return scheduler.IndexerLoad{} }

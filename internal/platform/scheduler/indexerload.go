@@ -21,6 +21,14 @@ func (s *Scheduler) ObserveLiveBacklog(backlogCount int) {
 	s.startedBacklogCount.Add(1)
 }
 
+// PrioritizeCommits implements readgate.Poller. The credit of Live keeps processors free for reads, so it must not apply
+// while reads yield to commits. The exemption ends after stallThreshold, because the gate takes no samples without reads.
+func (s *Scheduler) PrioritizeCommits() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.livePriorityUntil = time.Since(s.origin) + stallThreshold
+}
+
 // GetIndexerLoad implements readgate.Poller.
 func (s *Scheduler) GetIndexerLoad() IndexerLoad {
 	s.mu.Lock()

@@ -20,6 +20,8 @@ type Machine[T any] struct {
 	congestedUntil uint64
 	// hasSpareProcessors says that neither of those delays is due to a lack of processors.
 	hasSpareProcessors bool
+	// hasLivePriority exempts Live from its credit. Its weight in the queue still leaves the other classes their shares.
+	hasLivePriority bool
 	// credits is what remains of the time that a class gets although the runtime is saturated. The
 	// background classes share that of Bulk.
 	credits [Bulk + 1]time.Duration
@@ -113,6 +115,9 @@ func (m *Machine[T]) canStart(class Class, pollDelay time.Duration) bool {
 
 // needsCredit reports whether class is limited to its guaranteed share. Background work is limited first.
 func (m *Machine[T]) needsCredit(class Class, pollDelay time.Duration) bool {
+	if class == Live && m.hasLivePriority {
+		return false
+	}
 	return pollDelay > MaxPollDelay || class.IsBackground() && m.isCongested() && !m.hasSpareProcessors
 }
 

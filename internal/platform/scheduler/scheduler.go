@@ -58,6 +58,7 @@ type Scheduler struct {
 	// followed stallThreshold without any.
 	lastEventAt, resumedAt                            time.Duration
 	lateReadsUntil, delayedReadsUntil, lateFillsUntil time.Duration
+	livePriorityUntil                                 time.Duration
 }
 
 // New returns an idle Scheduler. A daemon also calls Run.
@@ -161,6 +162,7 @@ func (s *Scheduler) recordEvent(now time.Duration) {
 		s.resumedAt = now
 	}
 	s.lastEventAt = max(s.lastEventAt, now)
+	s.machine.hasLivePriority = s.lastEventAt < s.livePriorityUntil
 }
 
 // startWaiters requires s.mu.

@@ -197,6 +197,8 @@ type manualPoller struct {
 
 func (p *manualPoller) MeasureReadDelay() time.Duration { return p.delay }
 
+func (*manualPoller) PrioritizeCommits() {}
+
 func (p *manualPoller) GetIndexerLoad() scheduler.IndexerLoad { return p.load }
 
 func (p *manualPoller) AfterPoll(resume func()) {
