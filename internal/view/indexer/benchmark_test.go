@@ -447,3 +447,34 @@ func BenchmarkLongList(b *testing.B) {
 	}
 	measureRead("µs/count-10s-later", viewstate.QueryCount)
 }
+
+// BenchmarkPrepareSmallCommits prepares commits of 10 scattered deletes, in runs of one account of several lengths. It applies none.
+func BenchmarkPrepareSmallCommits(b *testing.B) {
+	const deletesPerCommit, postCount = 10, 1000
+	p, random := startBenchmarkPartition(b, bsky.LikeCollection), rand.New(rand.NewPCG(1, 2))
+	p.backfill()
+	deletions := make([][]repo.Op, b.N)
+	for account := range deletions {
+		var creations []repo.Op
+		creations, deletions[account] = newSpamOperations(account, postCount, random)
+		p.submitChanges(1, []repostate.Change{p.newCommit(account, creations...)})
+	}
+	p.check(p.member.Service.getStore().Compact(b.Context(), []byte{0}, []byte{0xff}, true))
+	p.waitForCompactions()
+	for _, runLength := range []int{20, 1, 5} {
+		var commits []repostate.AccountCommit
+		for start := 0; start < postCount; start += runLength * deletesPerCommit {
+			for account := range deletions {
+				for ops := range slices.Chunk(deletions[account][start:start+runLength*deletesPerCommit], deletesPerCommit) {
+					ops = slices.SortedFunc(slices.Values(ops), func(a, b repo.Op) int { return strings.Compare(a.Path, b.Path) })
+					commits = append(commits, repostate.AccountCommit{DID: formatDID(account), ProvenCommit: &repostate.ProvenCommit{Ops: ops}})
+				}
+			}
+		}
+		p.measure(fmt.Sprint("delete-in-run-of-", runLength), b.N*postCount, func() {
+			for batch := range slices.Chunk(commits, 20) {
+				p.check(p.sink.PrepareOps(batch))
+			}
+		})
+	}
+}

@@ -50,10 +50,14 @@ func newSink(s *session) *sink {
 func (s *sink) PrepareOps(commits []repostate.AccountCommit) error {
 	prefetcher := s.indexer.machine.NewPrefetcher(s.indexer.group.Store())
 	var err error
+	var run [][]repostore.Write // Of consecutive commits of one account.
 	for index := 0; index < len(commits) && err == nil; index++ {
 		commit := commits[index]
 		writes := s.convertOps(commit.DID, commit.Ops)
-		commit.PreparedOps, err = writes, prefetcher.Prefetch(commit.DID, writes)
+		commit.PreparedOps, run = writes, append(run, writes)
+		if index+1 == len(commits) || commits[index+1].DID != commit.DID {
+			err, run = prefetcher.PrefetchCommits(commit.DID, run), run[:0]
+		}
 	}
 	return errors.Join(err, prefetcher.Close())
 }

@@ -28,6 +28,9 @@ const (
 	maxPrefetchRequests     = 8
 	maxPrefetchRequestBytes = 2 << 20
 	MaxPrefetchedBytes      = maxPrefetchRequests * maxPrefetchRequestBytes
+	// minBulkRunLimit is the bytes of a run while many repositories wait. The oldest commit waits for one run of each, so
+	// 1,000 accounts add about 1.5 s at 50,000 deletes/s with proofs.
+	minBulkRunLimit = 64 << 10
 	// If a relay sends no byte for silenceTimeout, a request is left to another that has announced the same commits.
 	silenceTimeout     = delivery.FreshnessTarget / 4
 	prefetchRetryDelay = 200 * time.Millisecond
@@ -196,7 +199,11 @@ func (p *prefetcher) takeRuns() (request prefetchRequest) {
 	waiting := &p.work.waiting
 	request.startedAt = time.Now()
 	// A repository gets one run per round trip, and a request takes every time slice that fits: a busy account's is the last.
-	maxRunBytes := max(repotable.MaxVerifyBatchBytes, maxPrefetchRequestBytes/waiting.Len())
+	runLimit := repotable.MaxVerifyBatchBytes
+	if p.isBulk {
+		runLimit = minBulkRunLimit
+	}
+	maxRunBytes := max(runLimit, maxPrefetchRequestBytes/waiting.Len())
 	for waiting.Len() > 0 && !request.isFull() {
 		p.addRun(&request, waiting.Pop(), maxRunBytes)
 	}

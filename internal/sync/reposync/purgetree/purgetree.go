@@ -24,6 +24,9 @@ const (
 	// pageBytes of stored records are read at a time, and scanFactor bytes for each byte of a frame with a proof. A tree is then
 	// complete after about a twentieth of its records have been deleted, and a shorter purge pays for only a part of it.
 	pageBytes, scanFactor = 128 << 10, 4
+	// maxPagesPerScan consecutive pages are of one repository. A partial tree saves nothing, and page by page in turn
+	// all trees would be complete only at the end. The limit keeps a large repository from delaying the others.
+	maxPagesPerScan = 16
 	// maxMissCount is the number of consecutive fetches that may find the tree at another root, or a relay that sends proofs.
 	maxMissCount = 3
 	// retryFactor times the credit that a discarded tree has used must be earned before its successor is begun.
@@ -155,8 +158,10 @@ func (t *Table) discardTree(p *purge) {
 	p.phase, p.tree, p.deletedPaths, p.sizeBytes = phaseDiscarded, nil, nil, 0
 }
 
+func (p *purge) canScan() bool { return p.phase == phaseScanning && p.creditBytes >= pageBytes }
+
 func (t *Table) scheduleScan(p *purge) {
-	if p.phase == phaseScanning && !p.isBusy && p.creditBytes >= pageBytes {
+	if !p.isBusy && p.canScan() {
 		p.isBusy = true
 		t.scanQueue.Push(p)
 		t.scanWake.Notify()
@@ -168,27 +173,32 @@ func (t *Table) runScanner(ctx context.Context) error {
 	defer t.env.Unlock()
 	for t.env.WaitForSignal(ctx, t.scanWake, func() bool { return t.scanQueue.Len() > 0 }) == nil {
 		p := t.scanQueue.Pop()
-		if p.phase != phaseScanning {
-			continue
+		for pageCount := 0; pageCount < maxPagesPerScan && p.canScan(); pageCount++ {
+			t.extendTree(ctx, p)
 		}
-		tree := p.tree
-		t.env.Unlock()
-		lastPath, err := t.scanPage(ctx, p.did, tree, p.lastPath)
-		t.env.Lock()
-		p.creditBytes, p.scannedBytes = p.creditBytes-pageBytes, p.scannedBytes+pageBytes
-		if p.isBusy, p.lastPath = false, lastPath; err != nil || p.phase == phaseDiscarded {
-			t.discardTree(p) // The sink reports a failure of its store when it next writes.
-			continue
-		}
-		if lastPath == "" {
-			p.phase = phaseReady
-		}
-		treeGrowth := tree.SizeBytes() - p.treeBytes
-		p.treeBytes += treeGrowth
-		t.resize(p, p.sizeBytes+treeGrowth)
+		p.isBusy = false
 		t.scheduleScan(p)
 	}
 	return ctx.Err()
+}
+
+// extendTree adds one page to the tree of p, which is busy. It releases the engine's mutex meanwhile.
+func (t *Table) extendTree(ctx context.Context, p *purge) {
+	tree := p.tree
+	t.env.Unlock()
+	lastPath, err := t.scanPage(ctx, p.did, tree, p.lastPath)
+	t.env.Lock()
+	p.creditBytes, p.scannedBytes = p.creditBytes-pageBytes, p.scannedBytes+pageBytes
+	if p.lastPath = lastPath; err != nil || p.phase == phaseDiscarded {
+		t.discardTree(p) // The sink reports a failure of its store when it next writes.
+		return
+	}
+	if lastPath == "" {
+		p.phase = phaseReady
+	}
+	treeGrowth := tree.SizeBytes() - p.treeBytes
+	p.treeBytes += treeGrowth
+	t.resize(p, p.sizeBytes+treeGrowth)
 }
 
 // scanPage adds the records after a path to tree. lastPath is empty if none remain. The engine's mutex is not held.

@@ -3,6 +3,7 @@ package repostore
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -174,6 +175,32 @@ func (p *Prefetcher) Prefetch(did ids.DID, writes []Write) error {
 		clear(p.scratch.writes)
 	}
 	return nil
+}
+
+// PrefetchCommits is Prefetch for the writes of several commits of one account. It reads the account once, and the records in path
+// order. A path may occur twice: isCurrent rejects the later result once the earlier write has changed its record.
+func (p *Prefetcher) PrefetchCommits(did ids.DID, commits [][]Write) error {
+	if len(commits) == 1 {
+		return p.Prefetch(did, commits[0])
+	}
+	var unread []*Write
+	for _, writes := range commits {
+		for index := range writes {
+			if writes[index].needsRead() {
+				unread = append(unread, &writes[index])
+			}
+		}
+	}
+	slices.SortFunc(unread, func(a, b *Write) int { return strings.Compare(a.path, b.path) })
+	reads := make([]Write, len(unread))
+	for index, write := range unread {
+		reads[index].path = write.path
+	}
+	err := p.Prefetch(did, reads)
+	for index, write := range unread {
+		write.prefetched = reads[index].prefetched
+	}
+	return err
 }
 
 // selectGroup takes the next writes that need a read, encodes their keys, and returns the writes after them.

@@ -1,7 +1,9 @@
 package repostore
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"mumble.social/mumble/internal/sync/repostate"
@@ -110,5 +112,42 @@ func TestPrefetchSkipsAnIndexOnlyWhileTheAccountHasNoEntryInIt(t *testing.T) {
 		if count := h.query(viewstate.Query{Kind: viewstate.QuerySourceCount, DID: alice}).Count; count != 0 || h.countRows(tableDistinct) != 0 {
 			t.Errorf("isReactivated=%t: the account has %d entries and %d holders after all deletes", isReactivated, count, h.countRows(tableDistinct))
 		}
+	}
+}
+
+// Each commit is too small for a read of its account. Their paths descend, and the last three repeat one.
+func TestCommitsOfOneAccountShareTheirPrefetch(t *testing.T) {
+	const recordCount = 2 * minReadsPerAccountRead
+	h := newModelRun(t, 0).harness
+	h.isFollower, h.machine.options.CacheBytes = false, 1<<20
+	h.onChange = func(viewstate.Change) {}
+	h.check(h.machine.Reload(h.db))
+	newVote := func(path, tag string) Write { return h.newPut(alice, path, map[string]any{"tags": []any{tag}}) }
+	var commits [][]Write
+	var path string
+	for number := recordCount; number > 0; number-- {
+		path = fmt.Sprintf("test.mumble.vote/%02d", number)
+		h.submit(h.newUpdate(alice, newVote(path, fmt.Sprint(number))))
+		commits = append(commits, []Write{NewDelete(path)})
+	}
+	commits = append(commits, []Write{newVote(path, "recreated")}, []Write{NewDelete(path)})
+	if h.countRows(tableDistinct) == 0 {
+		t.Fatal("the records have no index entries")
+	}
+	prefetcher := h.machine.NewPrefetcher(h.db)
+	h.check(prefetcher.PrefetchCommits(alice, commits))
+	if count := len(prefetcher.scratch.keys); count < 2 || !slices.IsSortedFunc(prefetcher.scratch.keys, bytes.Compare) {
+		t.Errorf("the last group has %d keys, expected those of several commits in ascending order", count)
+	}
+	h.check(prefetcher.Close())
+	for index, writes := range commits {
+		isCurrent := h.machine.versions.Load().isCurrent(newPathKey(tableRecord, alice, writes[0].path), writes[0].prefetched)
+		if expected := index < recordCount; isCurrent != expected {
+			t.Errorf("commit %d: isCurrent = %t, expected %t", index, isCurrent, expected)
+		}
+		h.submit(h.newUpdate(alice, writes...))
+	}
+	if count := h.query(viewstate.Query{Kind: viewstate.QuerySourceCount, DID: alice}).Count; count != 0 || h.countRows(tableDistinct) != 0 {
+		t.Errorf("the account has %d entries and %d holders after all deletes", count, h.countRows(tableDistinct))
 	}
 }
