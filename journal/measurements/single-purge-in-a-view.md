@@ -37,15 +37,16 @@ A view on two processors, with 2,000 commits/s, 6,000 reads/s, and 15,000 single
 | Old | 5.6 | 54; 9 |
 
 With four processors, 25,000 deletes/s, 4,000 commits/s and 16,500 reads/s, the view got about 2.4 processors and the load generator was late, so reads queued for seconds in both versions.
-In each of the last three pairs, the run that came first had the slower reads. **Reads failed in two of four new runs and barely in the old ones**; I attribute that to the machine, but have not proved it.
+The spread within a version exceeds the difference between them. **Reads failed in two of five new runs and barely in the old ones**; I attribute that to the machine, but have not proved it.
 
 | Version, in the order of time | Purge p99, s | Read p50 in the purge, ms | Failed reads |
 |---|---|---|---|
 | Old | 8.6 | 33 | 0 |
-| New, on other processors, as the load average rose to 440 | not recorded | not recorded | 41,000 |
+| New, on other processors, as the load average rose to 440 | 14.3 | 2,703 | 41,046 |
 | New | 12.3 | 2,519 | 36,528 |
 | Old | 13.6 | 301 | 19 |
 | New | 11.8 | 1,121 | 0 |
 | Old | 8.1 | 63 | 0 |
 | Old | 11.1 | 1,137 | 0 |
 | New | 10.5 | 515 | 0 |
+| New | 2.4 | 15 | 0 |
