@@ -145,14 +145,14 @@ func (r *lossRecord) isExposed(commit acknowledgedCommit, loss *period) bool {
 }
 
 // listRelaysWithCommit returns the relays that have received commit before loss ended, and have kept it until end.
-func (r *lossRecord) listRelaysWithCommit(commit acknowledgedCommit, loss *period, end history.Time) (relays []*service) {
-	for _, s := range r.sightings {
-		if s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(r.diskLosses, s.source, s.at, end) {
+func (w *world) listRelaysWithCommit(commit acknowledgedCommit, loss *period, end history.Time) (relays []*service) {
+	for _, s := range w.sightings {
+		if s.did == commit.DID && s.rev == commit.Receipt.Rev && s.at < loss.end && !hasOverlap(w.diskLosses, s.source, s.at, end) {
 			relays = append(relays, s.source)
 		}
 	}
-	for _, received := range r.receipts {
-		if received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start && r.isHeldUntil(received, loss, end) {
+	for _, received := range w.receipts {
+		if received.did == commit.DID && received.rev == commit.Receipt.Rev && received.at < loss.start && w.isHeldUntil(received, loss, end) {
 			relays = append(relays, received.source)
 		}
 	}
@@ -161,24 +161,33 @@ func (r *lossRecord) listRelaysWithCommit(commit acknowledgedCommit, loss *perio
 
 // isHeldUntil reports whether a relay must still have a commit that it has read, at end. Until it is published, the commit is
 // only in the memory of one leadership, and a later revision from the host's new history replaces it.
-func (r *lossRecord) isHeldUntil(received receipt, loss *period, end history.Time) bool {
+func (w *world) isHeldUntil(received receipt, loss *period, end history.Time) bool {
 	if received.relay.diedAt != 0 && received.relay.diedAt <= end {
 		return false
 	}
-	publishedAt, replacedAt := end+1, end+1
-	for _, s := range r.sightings {
-		if s.source == received.source && s.did == received.did && s.rev == received.rev {
-			publishedAt = min(publishedAt, s.at)
-		} else if s.source == received.source && s.did == received.did && s.rev > received.rev && s.at > loss.start {
-			replacedAt = min(replacedAt, s.at)
-		}
+	if slices.ContainsFunc(w.sightings, func(s sighting) bool {
+		return s.source == received.source && s.did == received.did && s.rev == received.rev && s.at <= end
+	}) {
+		return true
 	}
 	hasChangedLeader := slices.ContainsFunc(received.relay.leaderChanges, func(at history.Time) bool { return received.at < at && at <= end })
-	return publishedAt <= end || replacedAt > end && !hasChangedLeader
+	return !hasChangedLeader && !w.isReplacedEarly(received, loss, end)
 }
 
-func (r *lossRecord) isAtRelay(commit acknowledgedCommit, loss *period, end history.Time) bool {
-	return len(r.listRelaysWithCommit(commit, loss, end)) > 0
+// isReplacedEarly reports whether the relay has published a later revision by end, and the host has signed one before it had
+// time to fetch the received commit. It is false at loss.end, because a host that reaches the relay must fetch before it signs.
+func (w *world) isReplacedEarly(received receipt, loss *period, end history.Time) bool {
+	isLater := func(s sighting) bool {
+		return s.did == received.did && s.rev > received.rev && s.at > loss.start && s.at <= end
+	}
+	return end > loss.end && slices.ContainsFunc(w.sightings, func(s sighting) bool { return s.source == received.source && isLater(s) }) &&
+		slices.ContainsFunc(slices.Concat(w.publications, w.sightings), func(s sighting) bool {
+			return isLater(s) && !w.hasHadTimeToFetch(received.source, loss, s.at)
+		})
+}
+
+func (w *world) isAtRelay(commit acknowledgedCommit, loss *period, end history.Time) bool {
+	return len(w.listRelaysWithCommit(commit, loss, end)) > 0
 }
 
 // mayBeUnreachable reports whether source may not have responded to host at some time between start and end.
@@ -412,11 +421,15 @@ func (w *world) applyReplayLimit(commit acknowledgedCommit, loss *period) {
 }
 
 func (w *world) hasHadTimeToReplay(commit acknowledgedCommit, loss *period, end history.Time) bool {
-	return slices.ContainsFunc(w.listRelaysWithCommit(commit, loss, end), func(relay *service) bool {
-		return hasUndisturbedTime(loss.end, end, replayTimeLimit, slices.Concat(w.outages, w.partitions), func(from, to history.Time) bool {
-			// A replay needs the directory too.
-			return hasOverlap(w.outages, commit.host, from, to) || w.mayBeUnreachable(commit.host, relay, from, to) || w.mayBeUnreachable(commit.host, w.plcDirectory, from, to)
-		})
+	return slices.ContainsFunc(w.listRelaysWithCommit(commit, loss, end), func(relay *service) bool { return w.hasHadTimeToFetch(relay, loss, end) })
+}
+
+// hasHadTimeToFetch reports whether the host of loss has reached relay for replayTimeLimit between loss.end and end.
+func (w *world) hasHadTimeToFetch(relay *service, loss *period, end history.Time) bool {
+	host := loss.service
+	return hasUndisturbedTime(loss.end, end, replayTimeLimit, slices.Concat(w.outages, w.partitions), func(from, to history.Time) bool {
+		// A replay needs the directory too.
+		return hasOverlap(w.outages, host, from, to) || w.mayBeUnreachable(host, relay, from, to) || w.mayBeUnreachable(host, w.plcDirectory, from, to)
 	})
 }
 
