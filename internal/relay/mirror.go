@@ -127,7 +127,11 @@ func (m *Mirror) copyStream(ctx context.Context) error {
 		request.Lanes = scheduler.NewBudget(2 * stream.MaxLanes) // One tenant gets half.
 	}
 	return stream.Subscribe(ctx, m.node.Network, request, func(frames [][]byte) error {
-		if err := cmp.Or(ctx.Err(), m.node.Disk.CheckWrite()); err != nil {
+		bufferedBytes := m.log.UnsyncedBytes()
+		for _, frame := range frames {
+			bufferedBytes += int64(len(frame))
+		}
+		if err := cmp.Or(ctx.Err(), m.node.Disk.CheckBuffer(bufferedBytes)); err != nil {
 			return err
 		}
 		defer func() { m.log.Publish(m.log.AppendedSeq()) }()

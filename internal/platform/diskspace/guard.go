@@ -167,3 +167,12 @@ func (g *Guard) CheckWrite() error {
 	}
 	return nil
 }
+
+// CheckBuffer is CheckWrite for a caller that would then have bufferedBytes in memory, and must write them later. Its floor is
+// higher, because the measurement can precede the write of an earlier buffer.
+func (g *Guard) CheckBuffer(bufferedBytes int64) error {
+	if g != nil && g.GetAvailableBytes()-bufferedBytes < flushFloorBytes {
+		return errExhausted
+	}
+	return nil
+}
