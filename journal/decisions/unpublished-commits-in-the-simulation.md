@@ -16,6 +16,8 @@ A held commit that a later revision replaces is still discarded. Its revision is
 A commit that a relay has read but not published stops counting as being there when that process logs a change of leader, or when the relay publishes a later revision of the account after the loss.
 A published commit counts as before. An excused commit must still be kept or get `NotYet`, and a discarded commit whose account has not written still fails.
 
+A [review](../measurements/review-of-changed-tests-sync-speed.md) narrowed the second condition: the later revision must have been signed before the host had time to fetch the commit, and never permits the loss itself.
+
 With only this change on 26e89b98, seed 20333 has the same schedule and passes. Seed 21138 loses the same two revisions and passes; its trace differs from line 533.
 
 Storing unverified events in the relay's log would close the first case. It would put unauthenticated input on the replicated write path, to narrow a loss that `sync`, the default, does not have. It was not built.
