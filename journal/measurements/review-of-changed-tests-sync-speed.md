@@ -12,6 +12,7 @@ No test was deleted, and no assertion of an existing Go test changed.
 | `mockRelay` | An optional `stateAgeSeconds` | As strict. Without it the relay's state has unlimited age, as before. |
 | `overloadSimulation` | Its node has a disk guard. | As strict. The spool's check of free space has moved there. |
 | `scripts/test-race` | It skips `TestExpiringFramesGoFirstWithoutASpool` and `TestTrimmedFramesCostOnlyTheirAccountsAndDemoteNoRelay`. | As strict for existing tests, since both are new and `scripts/test` runs them. They passed once with the detector, in 126 and 115 s on an overloaded machine. |
+| `scripts/test-race` | It skips `TestOldestBulkCommitDoesNotWaitForTheWholeBacklogOfOthers`. | As strict for existing tests. It is new, handles about 100 MB, and runs in `scripts/test`. It was not run with the detector. |
 
 ## The later revision
 
@@ -40,7 +41,7 @@ None failed at load averages of up to 400, so none was changed.
 
 | Package | Runs of each new test | Dependence on time |
 |---|---|---|
-| `reposync` | 12 | Virtual time |
+| `reposync`, `purgetree` | 10 or more | Virtual time |
 | `stream` | 44 | Virtual time |
 | `relay` | 30 | They wait for conditions. `TestCursorThatADeposedLeaderHasReusedIsOutdated` races a post against a leader's step-down, and also passed four times with the other order forced. |
 
