@@ -40,7 +40,26 @@ With lower steps of the same workload, f04093a9 had a freshness p99 of 11 and 16
 
 - **95% at twice the capacity.** A refusal takes about 13 µs, of which 8 are the kernel's, beside about 110 for an answer. [That allows](../decisions/admission-without-a-queue.md#what-cannot-be-had) 87%.
 - **Freshness when commits need most of the processors.** In the run with 3.7 s, reads were at their least guaranteed rate for 5 s, and the backlog stayed at 4,000 to 6,400. The live class held 1.1 to 1.2 processors,
-  and input was 7 to 13 ms late, so the scheduler's credit of 1.33 probably limited it (inferred). Raising that credit while reads give way was not tried.
+  and input was 7 to 13 ms late, so the scheduler's credit of 1.33 probably limited it (inferred). [An exemption from that credit](#the-exemption-from-the-credit) has since removed this limit.
+
+## The exemption from the credit
+
+`active-readers-3x.yaml`, with 8,050 commits/s and 9,600 to 12,000 offered reads/s. "Before" is d54bcc33, and "after" adds [the exemption](../bugs/live-credit-limits-commits-while-reads-yield.md).
+The rows are in order of time. Other programs shared the view's processors, so compare rows in which it used as much. No run had a wrong answer.
+
+| Version | Processors | Used by the view | Answers/s | Freshness p99, s | Most deferred frames | Live goroutines that wait |
+|---|---|---|---|---|---|---|
+| Before | 3 | 2.18 | 2,890 | **3.8** | 13,700 | 7.7 |
+| After | 3 | 2.29 | 4,510 | 1.1 | 4,100 | 4.6 |
+| Before | 3 | 2.18 | 2,510 | **48 of 2,709 probes never visible** | 35,300 | 5.4 |
+| After | 3 | 2.73 | 7,370 | 0.55 | 1,400 | 3.0 |
+| Before | 3 | 2.73 | 6,780 | 0.78 | 5,600 | 4.8 |
+| After | 3 | 2.96 | 10,760 | 0.44 | 49 | 1.4 |
+| After | 2 | 1.93 | 3,920 | 1.1 | 6,300 | 4.5 |
+| Before | 2 | 1.93 | 2,540 | **14.3** | About 25,000 | 5.0 |
+
+The second and third pairs mostly show the machine's variation. The capacity of these runs was not measured, so they do not show which share of it was answered.
+`purge-small-view.yaml`, `catch-up-small-view.yaml` and `view-overload.yaml` each passed their one run with the exemption. The last answered 3,240 reads/s of 6,000, with a freshness p99 of 0.9 s.
 
 ## The cost of a read
 
