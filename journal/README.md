@@ -59,6 +59,7 @@ These entries explain most of today's design.
 - [What a commit costs a host](decisions/host-cost-per-commit.md)
 - [What a host adds to the tail of freshness](decisions/tail-of-host-writes.md)
 - [Which services the host keeps private state for](decisions/proxy-to-other-services.md)
+- [Single deletes at the limit of connections](decisions/purges-at-the-connection-limit.md)
 
 ### Moves between hosts
 
@@ -120,6 +121,9 @@ These entries explain most of today's design.
 - [The log carries its own times, and a restore reads what it gives up](decisions/restore-to-a-time.md)
 - [Transfers are timed by the bytes that they move](decisions/timing-of-transfers.md)
 - [What a relay keeps outside its disk](decisions/relay-record.md)
+- [A copy of a host announces itself only from its public URL](decisions/a-copy-announces-only-from-its-public-url.md)
+- [The limits that were added after 2ed7ce04](decisions/limits-added-after-2ed7ce04.md)
+- [One batch of commits for each segment](decisions/one-batch-for-each-segment.md)
 
 ### Relays and synchronization
 
@@ -150,6 +154,10 @@ These entries explain most of today's design.
 - [Subscribers that are behind](decisions/lagging-subscribers.md)
 - [Two relays in full, or one in full and one as heads only](decisions/relay-heads-only.md) (**superseded** by [A view receives each frame once](decisions/one-copy-of-each-frame.md))
 - [When the head audit may fetch, and who asks the hosts](decisions/head-audit.md)
+- [What an empty relay has announced before](decisions/announced-accounts.md)
+- [Catching up beside reads](decisions/catch-up-speed.md)
+- [Further connections for a distant stream](decisions/stream-lanes.md)
+- [Wrong answers that have no fix](decisions/wrong-answers-without-a-fix.md)
 
 ### Views
 
@@ -207,6 +215,12 @@ These entries explain most of today's design.
 - [What a search keeps between assemblies](decisions/search-windows.md)
 - [What a write costs a view](decisions/view-write-cost.md)
 - [Which responses an unknown account marks](decisions/marks-of-unknown-accounts.md)
+- [One limit of calls in flight to each partition](decisions/calls-in-flight.md)
+- [What a fill costs in a large partition](decisions/fills-of-a-large-partition.md)
+- [Each partition's filter of lists in every query node](decisions/list-filters-in-query-nodes.md)
+- [Admitting reads beside an indexer](decisions/reads-beside-an-indexer.md)
+- [A purge of single deletes in a view of one process](decisions/single-purge-in-a-view.md)
+- [What a delete costs a view](decisions/view-delete-cost.md)
 
 ### Streams of a view, and labels
 
@@ -234,6 +248,7 @@ These entries explain most of today's design.
 - [One process per test](decisions/one-process-per-test.md)
 - [One view of 30 million accounts, without loading them](decisions/synthetic-hosts.md)
 - [Requests are counted in fixed arrays, and alerts are tested with their real durations](decisions/request-metrics-and-alerts.md)
+- [When the simulation counts an unpublished commit as being at a relay](decisions/unpublished-commits-in-the-simulation.md)
 
 ## Measurements
 
@@ -263,6 +278,14 @@ These entries explain most of today's design.
 - [Where a small host spends a commit](measurements/where-a-host-spends-a-commit.md)
 - [Where the time goes in a purge](measurements/purge-at-full-size.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [Archived commits at peak](measurements/archived-commits-at-peak.md)
+- [Catching up, and a view that lags on a small disk](measurements/catch-up.md)
+- [Fills of many query nodes](measurements/fills-of-many-query-nodes.md)
+- [Three limits on an idle machine: 2ed7ce04 and d54bcc33](measurements/limits-on-an-idle-machine.md)
+- [Single deletes at a host](measurements/single-deletes.md)
+- [Single deletes in a view of one process](measurements/single-purge-in-a-view.md)
+- [A view above its capacity](measurements/view-above-its-capacity.md)
+- [Where a view spends a delete](measurements/where-a-view-spends-a-delete.md)
 
 ### Checks and reviews
 
@@ -301,6 +324,10 @@ These entries explain most of today's design.
 - [Testing limits at their boundaries](measurements/limit-tests.md)
 - [Two leads about upgrades of views](measurements/unconfirmed-leads-of-view-upgrades.md)
 - [Two suspects of overload that were no defects of ingestion](measurements/fetches-during-a-pause-of-all-relays.md)
+- [A review of the tests that changed with the speed of hosts and with admission](measurements/review-of-changed-tests-host-speed.md)
+- [Review of the tests that 5d6846cd to 26e89b98 have changed](measurements/review-of-changed-tests-losses-and-answers.md)
+- [Review of the changed tests of the sync engine, streams and the simulation's losses](measurements/review-of-changed-tests-sync-speed.md)
+- [Review of the changed tests of a view's storage and caches](measurements/review-of-changed-tests-view-speed.md)
 
 ## Bugs
 
@@ -408,6 +435,9 @@ These entries explain most of today's design.
 - [The printed reversal of a purge reinstated other accounts](bugs/reversal-names-another-purge.md)
 - [The revision of a deleted record counted as lost](bugs/deleted-record-counts-as-lost.md)
 - [Three kinds of 429 lacked `Retry-After`, and a generator's empty page lost its cursor](bugs/missing-retry-after.md)
+- [Deferred deletes were never answered beside busy connections](bugs/deferred-deletes-starve-beside-busy-connections.md)
+- [A saturated host refused batches of deletes, which came back at a higher cost](bugs/refused-deletes-return-through-followers.md)
+- [Single deletes failed other accounts' writes](bugs/single-deletes-fail-other-writes.md)
 
 ### Moves between hosts
 
@@ -472,6 +502,10 @@ These entries explain most of today's design.
 - [The former host of a did:web acknowledged writes after the move](bugs/former-host-acknowledges-web-writes.md)
 - [The hourly pass erased accounts that had not left](bugs/erasure-of-arriving-account.md)
 - [The old host acknowledged writes after a published move](bugs/writes-after-published-move.md)
+- [A recovery from an export file activated a deactivated account](bugs/export-omits-a-deactivation.md)
+- [A move to a standard host forgot the revisions that a restore had lost](bugs/standard-host-forgets-lost-revisions.md)
+- [A move lost a blob that no record referred to yet](bugs/unreferenced-blob-is-not-moved.md)
+- [A view met a lost revision after a did:web had returned to a host that had not noticed its departure](bugs/web-account-returns-to-an-unaware-host.md)
 
 ### Directory and identities
 
@@ -613,6 +647,9 @@ These entries explain most of today's design.
 - [The rehearsal of a restore stopped the real host](bugs/rehearsal-stops-the-real-host.md)
 - [Transfers failed for ever on slow, interrupted or slightly different stores](bugs/transfers-fail-on-real-object-stores.md)
 - [Views disagreed with a host that had gone back](bugs/views-disagree-after-host-rollback.md)
+- [A restore to a time did not announce an account that it gave up](bugs/given-up-account-is-not-announced.md)
+- [The limit of segments doubled the write time of a large host](bugs/limit-of-segments-doubles-write-time.md)
+- [The download of a snapshot started again after an outage of 25 s](bugs/snapshot-download-restarts-after-an-outage.md)
 
 ### Relays and synchronization
 
@@ -696,6 +733,16 @@ These entries explain most of today's design.
 - [The deletion of an inactive account was lost](bugs/deletion-of-inactive-account-is-lost.md)
 - [Three kinds of request used up a host's rate limit](bugs/requests-bypass-the-pacing-of-a-host.md)
 - [Valid repositories could not be read](bugs/valid-repositories-are-unreadable.md)
+- [A distant relay or mirror never caught up](bugs/distant-backlog-never-drains.md)
+- [An empty relay omitted the changes of status and identity that it had missed](bugs/empty-relay-omits-changes-of-status-and-identity.md)
+- [A view that started empty with its relay denied the accounts of a host that was down](bugs/empty-view-trusts-an-empty-relay.md)
+- [A sweep after an outage hid the host's next outage](bugs/fallback-sweep-hides-a-second-outage.md)
+- [A view that was behind demoted honest relays, and fetched undamaged repositories](bugs/lagging-view-blames-its-relays.md)
+- [A mirror with a backlog exited on a full disk](bugs/mirror-overfills-its-disk.md)
+- [An overload postponed the repair of a withheld commit by 30 minutes](bugs/overload-postpones-a-repair.md)
+- [A purge stayed throttled in a view with idle processors](bugs/promoted-worker-keeps-a-stale-limit.md)
+- [A relay dropped the only copy of a commit when a host on an old disk answered first](bugs/relay-drops-a-held-commit-for-an-old-disk.md)
+- [A relay whose retention exceeded its disk stopped each second](bugs/relay-on-a-small-disk-stalls.md)
 
 ### Views
 
@@ -831,6 +878,13 @@ These entries explain most of today's design.
 - [Two views at the same revisions disagreed on a gate](bugs/views-disagree-on-a-gate.md)
 - [Undone reposts starved a timeline](bugs/undone-reposts-starve-a-timeline.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
 - [Valid images were refused](bugs/valid-images-are-refused.md)
+- [Many cold query nodes made their partitions refuse most fills](bugs/cold-query-nodes-collapse.md)
+- [A saturated view let its heap grow to twice the intended size](bugs/heap-grows-under-saturation.md)
+- [The scheduler limited commits while reads yielded to them](bugs/live-credit-limits-commits-while-reads-yield.md)
+- [Refused reads took most of the time of overloaded partitions](bugs/refused-reads-take-the-partitions-time.md)
+- [Each window of a search parsed every record that arrived during the read](bugs/search-scans-new-records.md)
+- [A split to a slow partition never ended](bugs/split-to-a-slow-partition-never-ends.md)
+- [A view of one process collapsed just above its capacity](bugs/view-collapses-above-its-capacity.md)
 
 ### Streams of a view, and labels
 
@@ -946,6 +1000,9 @@ These entries explain most of today's design.
 - [The dashboard missed or misdated outages](bugs/dashboard-misses-outages.md)
 - [The manual contradicted itself and the requirements](bugs/contradictions-in-the-manual.md)
 - [The test of a forged handle failed by chance](bugs/provenance-test-races-with-suggestions.md)
+- [The benchmark's final check had no free connections](bugs/benchmark-has-no-free-connections.md)
+- [The benchmark counted marked omissions as wrong answers](bugs/benchmark-rejects-marked-omissions.md)
+- [The dashboard counted a host's hang as staleness, and named the host by an unknown URL](bugs/dashboard-counts-a-hang-as-staleness.md)
 
 ### Seals and copies at relays (superseded)
 

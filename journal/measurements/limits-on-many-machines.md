@@ -63,3 +63,49 @@ A read costs 390 µs of CPU time in all nodes together, beyond their ingestion. 
 The partitions computed for 63% of that time in the second run, and were idle for 13%. Their processor time, spread evenly, would take 361 s.
 
 **Not measured:** the new version with 14 query nodes, so whether more nodes ever answer fewer; and its capacity, because it answered all that was sent.
+
+## `overload.yaml`
+
+33 machines, seed 41, with `sync` commits and the outages as pauses. The directory's archive was in `east`. The views' disks had 8 GiB. No read failed, no answer was wrong, and `mumble check` found no violation in 323 repositories of each run.
+**After the first run, every machine of hosts and load generators had 8 cores,** instead of the 4 or 6 of the topology, and the relays had larger disks.
+
+| | 2ed7ce04, `async` | 9685a5a7 | e45ecd77 | 73c3e88d |
+|---|---|---|---|---|
+| Thresholds met, of 19 | 12 | 13 | 15 | 15 |
+| Healthy freshness p99, ms | 614 | 435 | 366 | 384 |
+| Batched purge p99 in the three views, s | 1.0, 16, 27 | 1.3, 1.7, 3.1 | 0.5, 1.3, 9.3 | **0.5, 0.6, 0.7** |
+| Single deletes that failed | 0.06% | 21% | None | 14% |
+| Other writes in that window: failed; p99, s | | 425; 10.4 | 0; 0.85 | 1; 5.9 |
+| Single purge p99 in the three views, without the failed deletes, s | | 17, 16, 16 | 1.2, 13, 31 | 12, 12, 12 |
+| Freshness p99 after the directory's outage, s | 45 | 13 | 13 | 16 |
+
+The first run showed [refused batches that came back through followers](../bugs/refused-deletes-return-through-followers.md), and [relays that stalled on a full disk](../bugs/relay-on-a-small-disk-stalls.md).
+The 9.3 s of the second was probably [a stale limit](../bugs/promoted-worker-keeps-a-stale-limit.md). Each demotion that was looked at, in the first and the last run, followed the lying relays' withholding.
+
+### Where the time goes, in the last run
+
+| Phase in the healthy window, ms | Typical (p50) | Its limit | Slowest 1% (p99) | Its limit |
+|---|---|---|---|---|
+| The host has answered | 108 | | 227 | |
+| The first view shows it | 177 | | 288 | |
+| Two of the three views | 201 | | 328 | |
+| **The last view: freshness** | **288** | **254** | **384** | **302** |
+
+| Machines: computing, kernel, network, disk, stolen, idle, % | Healthy | Batched purge | Single purge |
+|---|---|---|---|
+| The largest host | 8, 7, 5, 3, 6, 71 | 10, 7, 5, 3, 4, 71 | 17, 10, 7, 3, 7, 54 |
+| Other hosts | 12, 12, 8, 7, 5, 56 | 14, 13, 9, 6, 3, 54 | 22, 17, 10, 5, 2, 45 |
+| The busiest of those | | | 42, 29, 15, 3, 1, 10 |
+| Relays | 15, 13, 9, 1, 6, 56 | 20, 15, 10, 1, 8, 45 | 29, 19, 11, 1, 6, 34 |
+| Indexers | 12, 7, 6, 2, 0, 74 | 21, 9, 7, 2, 0, 60 | 33, 12, 8, 2, 0, 44 |
+| Views of one process | 31, 11, 10, 1, 2, 45 | 49, 14, 10, 1, 1, 24 | 54, 13, 10, 1, 0, 22 |
+
+### What stands in the way of the single purge
+
+**No run had it in every view within 10 s.** In the second, the hosts accepted all of it, and [the views of one process lacked processors](single-purge-in-a-view.md). In the third, a host was last.
+
+That host's leader shared a machine with three other hosts' members. The machine was 12% idle in the second run and 10% in the third, with its tunnel's thread at 0.9 cores, while machines that had only followers were 60 to 70% idle.
+In the third run that leader refused 6,400 deletes a second, and most failures were timeouts of the client. So the second run passed with almost no margin. The three views of the third run were equally late, so the hosts' delay hides what their own changes gain.
+
+The hosts also answered 18 ms later in the third run's healthy window, which makes a purge hold more connections. I did not find out why, nor rule out the three changes of hosts between those runs: 65fd6f56, 0710bfbb and 78211e1e.
+By reading, the second concerns only hosts of one member, and the third only a higher limit of files. The next step is that run with one leader on each machine.
