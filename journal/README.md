@@ -736,6 +736,7 @@ These entries explain most of today's design.
 - [A distant relay or mirror never caught up](bugs/distant-backlog-never-drains.md)
 - [An empty relay omitted the changes of status and identity that it had missed](bugs/empty-relay-omits-changes-of-status-and-identity.md)
 - [A view that started empty with its relay denied the accounts of a host that was down](bugs/empty-view-trusts-an-empty-relay.md)
+- [A slow store passed for an outage of the directory](bugs/slow-sink-passes-for-an-outage.md)
 - [A sweep after an outage hid the host's next outage](bugs/fallback-sweep-hides-a-second-outage.md)
 - [A view that was behind demoted honest relays, and fetched undamaged repositories](bugs/lagging-view-blames-its-relays.md)
 - [A mirror with a backlog exited on a full disk](bugs/mirror-overfills-its-disk.md)

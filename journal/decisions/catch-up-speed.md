@@ -18,6 +18,7 @@ A promoted worker keeps the limit of work in progress and the pause for late rea
 
 The figures above are with a bound of 20 ms. One full run then had a read p99 of 384 ms in the catch-up, because half of the outage's commits had earned live credit: a relay delivers its accounts in turn, so their
 ages do not fall steadily. A late commit from before the directory's return now earns none, and the bound is 10 ms. The next two runs had 54 and 38 ms.
+The first of those two rules [was removed again](../bugs/slow-sink-passes-for-an-outage.md), so the figures of a catch-up are from before that.
 
 ## Not built, and wrong guesses
 

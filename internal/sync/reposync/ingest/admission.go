@@ -8,7 +8,6 @@ import (
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
-	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 	"mumble.social/mumble/internal/sync/reposync/repotable"
 	"mumble.social/mumble/internal/sync/reposync/resumestate"
@@ -106,7 +105,7 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 		if event.IsCommit() && src.Host == nil {
 			g.peers.RecordLaggingAccount(src.Source, position, &event.Summary, max(len(event.Frame), event.ReferencedBytes), now)
 		}
-		isCatchUp := hasReaders && g.isCatchUp(position, wallTime.Sub(event.Summary.Rev.Time()), now)
+		isCatchUp := hasReaders && (len(g.firstCopies) >= backlog.MaxLiveCommits || position.IsCatchUp(wallTime.Sub(event.Summary.Rev.Time())))
 		switch {
 		case event.IsCommit() && src.Host == nil && g.refusesUnread(src, entry):
 			g.output.Finish(token)
@@ -134,13 +133,6 @@ func (g *Pipeline) admitFrames(src *subscription, batch *receivedFrames) (admitt
 	src.isPaused = g.isAhead(src, g.GetPacingLimit())
 	admitted.isPaused, admitted.penalty, src.Health.Penalty = src.isPaused, src.Health.Penalty, 0
 	return admitted
-}
-
-// isCatchUp reports whether a commit that arrives at this age belongs to the backlog of an outage. After one of the directory,
-// a relay delivers its accounts in turn, so the ages do not show that its stream is gaining.
-func (g *Pipeline) isCatchUp(position *delivery.Watermark, age time.Duration, now time.Time) bool {
-	precedesResumption := age > delivery.FreshnessTarget && age > now.Sub(g.peers.SuspendedAt)
-	return len(g.firstCopies) >= backlog.MaxLiveCommits || precedesResumption || position.IsCatchUp(age)
 }
 
 // refusesUnread reports whether a relay's commit is left to the head audit, because its host is banned or
