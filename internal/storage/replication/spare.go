@@ -108,13 +108,19 @@ func (g *Group) assessMembers(commitIndex uint64) (members []replacement.Member)
 	return members
 }
 
+// confirmDead asks a member that is silent or behind. One that is starting answers only this request, and a pause of this
+// process looks like its silence. One whose disk is blocked still answers, but can never be part of a majority.
+func (g *Group) confirmDead(ctx context.Context, member replacement.Member) bool {
+	status, err := g.fetchStatus(ctx, member.URL, statusRequest{})
+	return err != nil && member.IsDead || status.StallDuration > g.config.DeadMemberTimeout
+}
+
 // replaceDeadVoter takes at most one step.
 func (g *Group) replaceDeadVoter(current *leadership, members []replacement.Member, spareURLs []string) (isChanged bool, err error) {
 	var deadURLs []string
 	for index, member := range members {
-		if member.IsDead { // A member that is starting answers only this, and a pause of this process looks like its silence.
-			_, err := g.fetchStatus(current.ctx, member.URL, statusRequest{})
-			if members[index].IsDead = err != nil; err != nil {
+		if member.IsDead || !member.IsCaughtUp {
+			if members[index].IsDead = g.confirmDead(current.ctx, member); members[index].IsDead {
 				deadURLs = append(deadURLs, member.URL)
 			}
 		}

@@ -1,11 +1,14 @@
 package replication_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
@@ -137,6 +140,37 @@ func TestMemberThatIsCutOffIsReplacedOnce(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestSpareReplacesAMemberWithABlockedDisk(t *testing.T) {
+	t.Parallel()
+	var cluster *listCluster
+	cluster = replicationtest.New(t, "test", 4, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		configureSpares(&config, cluster.Members)
+		return openListService(node, config)
+	})
+	blocked, spare := &faultMember{listInstance: cluster.Members[2]}, cluster.Members[3]
+	blocked.mountDisk(vfs.NewCrashableMem())
+	for _, member := range cluster.Members {
+		member.Start()
+	}
+	appendValue(t, cluster.Members[0], "a=1")
+	for _, voter := range cluster.Members[:3] {
+		requireList(t, voter, "a", "1")
+	}
+	blocked.diskMutex.Lock()
+	defer blocked.diskMutex.Unlock()
+	daemontest.WaitUntil(t, "the blocked member is removed", func() error {
+		for _, member := range cluster.Members[:3] { // Only a write shows that a disk is blocked, and any member may lead.
+			member.Service.Propose([]byte("b=1"), nil)
+		}
+		if slices.Contains(cluster.Members[0].Service.ListMemberURLs(), blocked.URL) {
+			return errors.New("it is still a voter")
+		}
+		return nil
+	})
+	waitForReplacement(t, cluster.Members[0], blocked.listInstance, cluster.Members[3:])
+	requireList(t, spare, "a", "1")
 }
 
 func TestSpareRefusesTheDataOfAStandaloneNode(t *testing.T) {
