@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -19,6 +20,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
@@ -49,6 +52,8 @@ func startProxy(t *testing.T, nodes []cluster.Node) xrpc.Client {
 	if nodes[0].Role == cluster.RoleView {
 		site = strings.Replace(site, "http://mumble_host", "http://mumble_view", 1)
 	}
+	// As on a machine with two services.
+	site += strings.ReplaceAll(site, "host.example.com", "other.example.com")
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		site += module + "_temp_path temporary;\n"
 	}
@@ -134,31 +139,44 @@ func TestSuppliedProxyPassesTheLongestJetstreamURL(t *testing.T) {
 	}
 }
 
-func TestSuppliedProxySendsARetryToAnotherHostMember(t *testing.T) {
+func TestSuppliedProxySendsNoRequestToANodeThatHangs(t *testing.T) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		t.Skip(err)
 	}
-	firstCtx, cancelFirst := context.WithCancel(t.Context())
-	defer cancelFirst()
-	var pausedNumber atomic.Int32 // That of the member which receives the first write.
-	var members []cluster.Node
-	for _, number := range []int32{1, 2, 3} {
-		member := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost && (pausedNumber.CompareAndSwap(0, number) || pausedNumber.Load() == number) {
-				cancelFirst()
-				<-t.Context().Done()
+	for _, role := range []string{cluster.RoleHost, cluster.RoleView} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			var isPaused atomic.Bool
+			var writeCount atomic.Int32
+			var nodes []cluster.Node
+			for index := range 5 {
+				node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+					if index == 0 && isPaused.Load() {
+						<-t.Context().Done()
+					} else if body, _ := io.ReadAll(request.Body); strings.TrimSpace(string(body)) == `"post"` {
+						writeCount.Add(1)
+					}
+				}))
+				t.Cleanup(node.Close)
+				nodes = append(nodes, cluster.Node{Role: role, URL: strings.Replace(node.URL, "127.0.0.1", "localhost", 1)})
 			}
-		}))
-		t.Cleanup(member.Close)
-		members = append(members, cluster.Node{URL: strings.Replace(member.URL, "127.0.0.1", "localhost", 1)})
+			proxy := startProxy(t, nodes)
+			isPaused.Store(true)
+			const readerCount = 40
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			var requests errgroup.Group
+			for index := range readerCount {
+				reader := proxy
+				reader.Token = "e30." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"iss":"did:plc:%03daaaaaaaaaaaaaaaaaaaaa","aud":"did:web:view.test"}`, index))
+				requests.Go(func() error { return reader.Procedure(ctx, "com.atproto.repo.createRecord", "post", nil) })
+				requests.Go(func() error { return reader.Query(ctx, "app.bsky.feed.getTimeline", nil, nil) })
+			}
+			if err := requests.Wait(); err != nil || writeCount.Load() != readerCount {
+				t.Errorf("error = %v, and the nodes received %d writes; expected each of %d once", err, writeCount.Load(), readerCount)
+			}
+		})
 	}
-	proxy := startProxy(t, members)
-	if err := proxy.Procedure(firstCtx, "com.atproto.repo.createRecord", nil, nil); err == nil {
-		t.Fatal("the paused member answered")
-	}
-	retryCtx, cancelRetry := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancelRetry()
-	requireNoError(t, proxy.Procedure(retryCtx, "com.atproto.repo.createRecord", nil, nil))
 }
 
 func TestSuppliedProxyDividesTheReadersOfOneHostByDID(t *testing.T) {
