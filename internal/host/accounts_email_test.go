@@ -129,6 +129,19 @@ func TestEmailConfirmationAndUpdate(t *testing.T) {
 	f.expectError(f.call(bob.Client, signOperation, object{"token": code}), "InvalidToken")
 }
 
+func TestOnlyAModeratorsEmailIsHTML(t *testing.T) {
+	f := newEmailFixture(t)
+	bob, _ := f.signUpWithKey("bob")
+	f.check(f.call(f.newAdminClient(f.host), "com.atproto.admin.sendEmail", object{"recipientDid": bob.DID, "content": "<p>A warning</p>"}))
+	f.check(f.call(f.host.API.XRPC, requestPasswordReset, object{"email": "bob@example.test"}))
+	for _, expected := range []string{"text/html", "text/plain"} {
+		message, err := mail.ReadMessage(strings.NewReader(<-f.messages))
+		if f.check(err); !strings.HasPrefix(message.Header.Get("Content-Type"), expected) {
+			t.Errorf("Content-Type = %q, expected %s", message.Header.Get("Content-Type"), expected)
+		}
+	}
+}
+
 func TestPasswordResetOverSMTP(t *testing.T) {
 	f := newEmailFixture(t)
 	bob, _ := f.signUpWithKey("bob")

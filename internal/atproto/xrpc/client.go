@@ -118,6 +118,9 @@ func ReadError(response *http.Response) *Error {
 	}
 	if json.Unmarshal(body, &result.Fields) != nil {
 		result.Message = fmt.Sprintf("%.200q", bytes.TrimSpace(body))
+		if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+			result.Message = fmt.Sprintf("the response is the web page of a proxy or another server, with %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+		}
 		return result
 	}
 	if name, ok := result.Fields["error"].(string); ok {

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -9,13 +8,11 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/urfave/cli/v3"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/administration"
-	"mumble.social/mumble/internal/host/relays"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
 )
@@ -101,25 +98,4 @@ func resetPassword(ctx context.Context, command *cli.Command, client xrpc.Client
 		return err
 	}
 	return printResult(command, map[string]string{"password": password}, "%s", password)
-}
-
-func showSubscribers(ctx context.Context, command *cli.Command, client xrpc.Client) error {
-	var report relays.Report
-	if err := client.Query(ctx, relays.MethodListSubscribers, nil, &report); err != nil {
-		return err
-	}
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "The stream is at seq %d.\n\nRELAY\tSTATUS\tSEQ\tLAG\n", report.LastSeq)
-	for _, relay := range report.Relays {
-		fmt.Fprintf(table, "%s\t%q\t%d\t%d\n", relay.URL, cmp.Or(relay.Error, relay.Status), relay.Seq, report.LastSeq-relay.Seq)
-	}
-	fmt.Fprintf(table, "\nSUBSCRIBER\tUSER AGENT\tSEQ\tLAG\n")
-	for _, subscriber := range report.Subscribers {
-		fmt.Fprintf(table, "%s\t%q\t%d\t%d\n", subscriber.Address, subscriber.UserAgent, subscriber.Cursor, subscriber.Lag)
-	}
-	if err := table.Flush(); err != nil {
-		return err
-	}
-	return printResult(command, report, "%s", strings.TrimSpace(text.String()))
 }

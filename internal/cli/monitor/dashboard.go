@@ -22,6 +22,8 @@ const (
 	idlePollInterval = 2 * time.Second
 	chartPointCount  = 90
 	maxEventCount    = 40
+	// repetitionInterval exceeds the longest delay of a restart.
+	repetitionInterval = 5 * time.Minute
 )
 
 //go:embed dashboard.html
@@ -67,8 +69,12 @@ func (d *Dashboard) AddEvent(text string) {
 	d.logEvent(event{time: time.Now(), text: text})
 }
 
-// logEvent makes room by dropping the oldest event of the node that has the most, so that a crash loop displaces only its own.
+// logEvent makes room by dropping an event of the node that has the most, so that a crash loop displaces only its own.
+// That is its oldest repetition, if it has one, because the first events of a loop show when and how it began.
 func (d *Dashboard) logEvent(added event) {
+	added.isRepetition = added.nodeName != "" && slices.ContainsFunc(d.events, func(logged event) bool {
+		return logged.nodeName == added.nodeName && logged.kind == added.kind && added.time.Sub(logged.time) < repetitionInterval
+	})
 	d.events = append(d.events, added)
 	slices.SortStableFunc(d.events, func(first, second event) int { return first.time.Compare(second.time) })
 	if len(d.events) <= maxEventCount {
@@ -80,13 +86,27 @@ func (d *Dashboard) logEvent(added event) {
 		maxCount = max(maxCount, eventCounts[logged.nodeName])
 	}
 	index := slices.IndexFunc(d.events, func(logged event) bool { return eventCounts[logged.nodeName] == maxCount })
+	olderHalf := d.events[:maxEventCount/2] // The latest events stay, whatever they are.
+	if found := slices.IndexFunc(olderHalf, func(logged event) bool { return logged.isRepetition && logged.nodeName == d.events[index].nodeName }); found >= 0 {
+		index = found
+	}
 	d.events = slices.Delete(d.events, index, index+1)
 }
+
+type eventKind int
+
+const (
+	eventExit eventKind = iota
+	eventHealth
+)
 
 type event struct {
 	time     time.Time
 	nodeName string // Empty for those of AddEvent.
 	text     string
+	kind     eventKind
+	// isRepetition means that the node had an event of the same kind in the preceding repetitionInterval.
+	isRepetition bool
 }
 
 func (e event) String() string { return e.time.Local().Format(time.TimeOnly) + "  " + e.text }
@@ -120,10 +140,11 @@ func (d *Dashboard) logTransitions(statuses []NodeStatus) {
 			previous = d.previous[index]
 		}
 		if status.RestartCount > previous.RestartCount {
-			d.logEvent(event{cmp.Or(status.StartTime, d.polledAt), status.Name, fmt.Sprintf("%s exited and was restarted (%d in all)", status.Name, status.RestartCount)})
+			d.logEvent(event{time: cmp.Or(status.StartTime, d.polledAt), nodeName: status.Name, kind: eventExit,
+				text: fmt.Sprintf("%s exited and was restarted (%d in all)", status.Name, status.RestartCount)})
 		}
 		if status.IsHealthy() != previous.IsHealthy() {
-			d.logEvent(event{d.polledAt, status.Name, status.Name + ": " + status.FormatState()})
+			d.logEvent(event{time: d.polledAt, nodeName: status.Name, kind: eventHealth, text: status.Name + ": " + status.FormatState()})
 		}
 	}
 	d.previous = statuses

@@ -29,8 +29,12 @@ func DiscoverNodes(ctx context.Context, client *http.Client, nodes []cluster.Nod
 	for _, node := range nodes {
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		if node.Role != cluster.RoleView {
-			for _, url := range fetchMemberURLs(ctx, client, node.URL) {
+			memberURLs := fetchMemberURLs(ctx, client, node.URL)
+			for _, url := range memberURLs {
 				add(url, node.Role, node.Service, nil)
+			}
+			if isRedundantAlias(ctx, client, node.URL, memberURLs) {
+				all = slices.DeleteFunc(all, func(other cluster.Node) bool { return other.URL == node.URL })
 			}
 		} else if metrics, err := scrape.Fetch(ctx, client, node.URL); err == nil { // Polling the node reports an error.
 			const metric = "query_indexer_first_slot"
@@ -46,6 +50,16 @@ func DiscoverNodes(ctx context.Context, client *http.Client, nodes []cluster.Nod
 		return slices.Index(cluster.Roles, a.Role) - slices.Index(cluster.Roles, b.Role)
 	})
 	return all
+}
+
+// isRedundantAlias reports whether nodeURL, such as a proxy's, only leads to one of memberURLs. It is not redundant if it
+// is the only way to the metrics, as a member's own address behind a proxy is.
+func isRedundantAlias(ctx context.Context, client *http.Client, nodeURL string, memberURLs []string) bool {
+	hasMetrics := func(url string) bool {
+		_, err := scrape.Fetch(ctx, client, url)
+		return err == nil
+	}
+	return len(memberURLs) > 0 && !slices.Contains(memberURLs, nodeURL) && (!hasMetrics(nodeURL) || slices.ContainsFunc(memberURLs, hasMetrics))
 }
 
 // fetchMemberURLs returns nothing for a node that is down or is no member of a group.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/internal/cli/cluster"
@@ -34,5 +35,33 @@ func TestMembersAndPartitionsAreDiscovered(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Errorf("the nodes are %q, expected %q", actual, expected)
 		}
+	}
+}
+
+func TestProxyOfAGroupIsNotListedAsAMember(t *testing.T) {
+	for _, hidesMetrics := range []bool{true, false} {
+		member := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		defer member.Close()
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set(netclient.MembersHeader, member.URL); hidesMetrics && r.URL.Path == "/metrics" {
+				http.NotFound(w, r)
+			}
+		}))
+		defer proxy.Close()
+		if nodes := DiscoverNodes(t.Context(), proxy.Client(), []cluster.Node{{Role: cluster.RoleHost, URL: proxy.URL}}); len(nodes) != 1 || nodes[0].URL != member.URL {
+			t.Errorf("hidesMetrics=%t: nodes = %+v, expected only %s", hidesMetrics, nodes, member.URL)
+		}
+	}
+}
+
+func TestErrorPageOfAProxyIsNotANodesState(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusBadGateway)
+		fmt.Fprint(w, "<html><body>502 Bad Gateway</body></html>")
+	}))
+	defer proxy.Close()
+	status := NewPoller(proxy.Client(), []cluster.Node{{Role: cluster.RoleHost, URL: proxy.URL}}).Poll(t.Context())[0]
+	if state := status.FormatState(); status.IsHealthy() || strings.Contains(state, "<") || !strings.Contains(state, "502 Bad Gateway") {
+		t.Errorf("state = %q, expected the status without the page", state)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/cli/cluster"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // hungHostTransport serves, in virtual time, a host that hangs from hangStart to hangEnd, and a view that has not reached it since hangStart.
@@ -68,16 +67,14 @@ func TestStaleNodeNamesTheMembersOfItsHost(t *testing.T) {
 }
 
 // The only poll during the hang gets its answer before pollTimeout, so the poller never sees that the host was down.
-func TestKnownIssueBriefHangOfAHostMakesOtherNodesStale(t *testing.T) {
-	var violation error
+func TestBriefHangOfAHostMakesNoOtherNodeStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pollDelay = maxHealthyStaleness + time.Second/2
 		poller := newHungHostPoller(pollDelay + pollTimeout/2)
 		poller.Poll(t.Context())
 		time.Sleep(pollDelay)
 		if view := poller.Poll(t.Context())[1]; !view.IsHealthy() {
-			violation = fmt.Errorf("the view is %q at the moment of the host's return", view.FormatState())
+			t.Errorf("the view is %q at the moment of the host's return", view.FormatState())
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ const (
 	startTimeMetric = "process_start_time_seconds"
 	pollTimeout     = 2 * time.Second
 	pollConcurrency = 64
+	minHangDuration = 200 * time.Millisecond
 	// maxHealthyStaleness is the freshness that a view promises.
 	maxHealthyStaleness = 2 * time.Second
 	// maxHealthyArchiveLag exceeds the time for which a change waits for the archive.
@@ -106,6 +108,7 @@ type Poller struct {
 	previous      []reading
 	wasStale      []bool
 	wasUnready    []bool                    // At the previous poll.
+	pollDurations []time.Duration           // Of the previous poll.
 	recoveredAt   []time.Time               // When a poll last found each node ready after it was not.
 	countRestarts func(nodeName string) int // Optional.
 }
@@ -116,6 +119,7 @@ func NewPoller(client *http.Client, nodes []cluster.Node) *Poller {
 		client: client, nodes: nodes,
 		previous: make([]reading, len(nodes)), wasStale: make([]bool, len(nodes)),
 		wasUnready: make([]bool, len(nodes)), recoveredAt: make([]time.Time, len(nodes)),
+		pollDurations: slices.Repeat([]time.Duration{pollTimeout}, len(nodes)),
 	}
 }
 
@@ -127,10 +131,14 @@ func (p *Poller) Poll(ctx context.Context) []NodeStatus {
 	for index := range p.nodes {
 		requests.Go(func() error {
 			// A hung node can answer at the end of this poll, after the other nodes have reported its outage.
-			if statuses[index] = p.pollNode(ctx, index); statuses[index].Ready && p.wasUnready[index] {
+			// If the hang was brief, only the delay shows it. A node that is always slow has not recovered from anything.
+			startedAt := time.Now()
+			statuses[index] = p.pollNode(ctx, index)
+			duration := time.Since(startedAt)
+			if hasHung := duration > 2*p.pollDurations[index]+minHangDuration; statuses[index].Ready && (p.wasUnready[index] || hasHung) {
 				p.recoveredAt[index] = time.Now()
 			}
-			p.wasUnready[index] = !statuses[index].Ready
+			p.wasUnready[index], p.pollDurations[index] = !statuses[index].Ready, duration
 			return nil
 		})
 	}

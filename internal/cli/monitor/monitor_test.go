@@ -82,6 +82,18 @@ func TestCrashLoopDisplacesOnlyItsOwnEvents(t *testing.T) {
 	}
 }
 
+func TestCrashLoopKeepsItsFirstAndLastExits(t *testing.T) {
+	dashboard := NewDashboard(nil)
+	for count := range 101 {
+		dashboard.polledAt = time.Unix(int64(10*count), 0)
+		dashboard.logTransitions([]NodeStatus{{Node: cluster.Node{Name: "host-0", RestartCount: count}, Problem: "unreachable"}})
+		dashboard.logTransitions([]NodeStatus{{Node: cluster.Node{Name: "host-0", RestartCount: count}, Ready: true}})
+	}
+	if log := fmt.Sprint(dashboard.events); len(dashboard.events) != maxEventCount || !strings.Contains(log, "(1 in all)") || !strings.Contains(log, "(100 in all)") {
+		t.Errorf("log = %s, expected %d events with the first and the last restart", log, maxEventCount)
+	}
+}
+
 func TestViewWithoutStreamsStaysStaleBetweenItsListings(t *testing.T) {
 	samples := make(chan string, 1)
 	mux := http.NewServeMux()

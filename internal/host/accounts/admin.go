@@ -8,6 +8,7 @@ import (
 	"mumble.social/mumble/internal/host/administration"
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/email"
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
@@ -49,7 +50,9 @@ func (s *Service) sendEmailAsAdministrator(w http.ResponseWriter, r *http.Reques
 	if err := s.Store.Execute(r.Context(), &command); err != nil {
 		return err
 	}
-	if err := s.SendEmail(r.Context(), account, cmp.Or(input.Subject, "A message from "+s.PublicURL), input.Content); err != nil {
+	// Moderation tools send HTML, because the reference PDS delivers the content as that.
+	message := email.Message{Subject: cmp.Or(input.Subject, "A message from "+s.PublicURL), Body: input.Content, IsHTML: true}
+	if err := s.SendEmail(r.Context(), account, message); err != nil {
 		return err
 	}
 	return xrpc.WriteJSON(w, map[string]bool{"sent": true})

@@ -16,11 +16,12 @@ import (
 
 const sendTimeout = 20 * time.Second
 
-// Message is an email in plain text.
+// Message is an email. Its body is plain text unless IsHTML is set.
 type Message struct {
 	To      string `json:"to"`
 	Subject string `json:"subject"`
 	Body    string `json:"body"`
+	IsHTML  bool   `json:"html,omitempty"`
 }
 
 // Mailer delivers messages.
@@ -72,7 +73,11 @@ func (m SMTPMailer) Send(ctx context.Context, message Message) error {
 		return err
 	}
 	encoded.Subject(message.Subject)
-	encoded.SetBodyString(mail.TypeTextPlain, message.Body)
+	contentType := mail.TypeTextPlain
+	if message.IsHTML {
+		contentType = mail.TypeTextHTML
+	}
+	encoded.SetBodyString(contentType, message.Body)
 	return m.client.DialAndSendWithContext(ctx, encoded)
 }
 

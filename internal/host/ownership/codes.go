@@ -82,7 +82,7 @@ func (v Verifier) SendCode(ctx context.Context, account *state.Repo, method stri
 	if warning := v.DescribeFormerCopy(account); warning != "" {
 		body += "\n" + warning + "\n"
 	}
-	return v.SendEmail(ctx, account, purpose.subject, body)
+	return v.SendEmail(ctx, account, email.Message{Subject: purpose.subject, Body: body})
 }
 
 // CheckCanEmail returns the reason why no email can be sent to the owner of account.
@@ -96,9 +96,10 @@ func (v Verifier) CheckCanEmail(account *state.Repo) error {
 	return nil
 }
 
-// SendEmail requires that CheckCanEmail has succeeded.
-func (v Verifier) SendEmail(ctx context.Context, account *state.Repo, subject, body string) error {
-	if err := v.Mailer.Send(ctx, email.Message{To: account.Email, Subject: subject, Body: body}); err != nil {
+// SendEmail sends message to the account's address. It requires that CheckCanEmail has succeeded.
+func (v Verifier) SendEmail(ctx context.Context, account *state.Repo, message email.Message) error {
+	message.To = account.Email
+	if err := v.Mailer.Send(ctx, message); err != nil {
 		v.Logger.Warn("sending an email failed", "did", account.DID, "error", err)
 		return xrpc.NewError(http.StatusBadGateway, "UpstreamFailure", "the mail server did not accept the email; try again, or tell the host's operator")
 	}
