@@ -107,5 +107,15 @@ The 9.3 s of the second was probably [a stale limit](../bugs/promoted-worker-kee
 That host's leader shared a machine with three other hosts' members. The machine was 12% idle in the second run and 10% in the third, with its tunnel's thread at 0.9 cores, while machines that had only followers were 60 to 70% idle.
 In the third run that leader refused 6,400 deletes a second, and most failures were timeouts of the client. So the second run passed with almost no margin. The three views of the third run were equally late, so the hosts' delay hides what their own changes gain.
 
-The hosts also answered 18 ms later in the third run's healthy window, which makes a purge hold more connections. I did not find out why, nor rule out the three changes of hosts between those runs: 65fd6f56, 0710bfbb and 78211e1e.
-By reading, the second concerns only hosts of one member, and the third only a higher limit of files. The next step is that run with one leader on each machine.
+The hosts also answered 18 ms later in the third run's healthy window, which makes a purge hold more connections. I suspected the three changes of hosts between those runs: 65fd6f56, 0710bfbb and 78211e1e.
+On one machine they are not the cause. I ran `purge-single-connection-limit.yaml` with `hostReplicas: 3` and three processors for each member, before and after them, alternately on an otherwise idle VM of 32 cores. No write or delete failed.
+
+| Four runs of each | e45ecd77 | b3ba5c42 |
+|---|---|---|
+| Write p50 before the purge, ms | 7.1, 7.5, 13.6, 10.2 | 5.6, 15.8, 7.6, 9.5 |
+| Other writes' p99 during it, ms | 591, 169, 266, 292 | 145, 666, 210, 252 |
+| The deletes' p99, s | 2.6, 0.5, 2.4, 1.9 | 0.4, 3.2, 0.6, 1.6 |
+| CPU time of the run, s | 365, 333, 339, 343 | 335, 334, 335, 343 |
+| Time that the VM waited for its host's processors, s | 4, 25, 71, 70 | 1, 167, 2, 55 |
+
+The write p50 follows the last row, not the version. This leaves out distance, S3 and several hosts on one machine. The next step is the run on many machines, with one leader on each.
