@@ -1,11 +1,18 @@
 import assert from 'node:assert/strict'
+import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
-import { approveAtHost, enterHandle, findButton, findLink, findPost, openClient, waitForText } from './client.js'
+import { approveAtHost, enterHandle, findButton, findLink, findPost, holdRequests, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createPost, createRecords, hostUrls, listRecords, viewUrl } from './network.js'
 
-const PROFILE = 'app.bsky.actor.profile'
+const [PROFILE, POSTS] = ['app.bsky.actor.profile', 'app.bsky.feed.post']
 const headers = { 'Access-Control-Allow-Origin': '*' }
+
+// Returns a GIF of one pixel, with one or two frames.
+function createGif(frameCount) {
+  const frames = ['44', '4c'].slice(0, frameCount).map((code) => `21f904000a0000002c0000000001000100000202${code}0100`)
+  return Buffer.from(`47494638396101000100800000ff00000000ff${frames.join('')}3b`, 'hex')
+}
 
 async function readAlert(page, route) {
   await page.goto(`${viewUrl}/${route}`)
@@ -116,4 +123,120 @@ test('a reply to another account in the thread is not called a reply to the user
   const page = await openClient(t, { account, route: '#/notifications' })
   assert.match(await findPost(page, 'Nested').innerText(), /Replied in your thread/)
   assert.match(await findPost(page, 'Direct').innerText(), /Replied to you/)
+})
+
+test('a sign-up with an existing handle and its password does not sign in', async (t) => {
+  const account = await createAccount('resigner')
+  const page = await openClient(t, { hostUrl: account.hostUrl, route: '#/sign-up' })
+  await page.getByLabel('Address of any host').fill(account.hostUrl)
+  await findButton(page, 'Continue').click()
+  await page.getByLabel('Handle').fill('resigner')
+  await approveAtHost(page, account.password, 'Create account and allow')
+  assert.match(await page.getByRole('alert').innerText(), /is taken/)
+  await findLink(page, 'Sign in instead').waitFor()
+})
+
+test('a visitor is told what is wrong with a search or an identifier', async (t) => {
+  const page = await openClient(t)
+  for (const [q, expected] of [['word since:yesterday', /Write a date as since:/], ['from:a!b', /^This search is not valid/], ['from:me word', /^Sign in to see this\.$/]]) {
+    assert.match(await readAlert(page, `#/search?${new URLSearchParams({ q, kind: 'post' })}`), expected)
+  }
+  for (const [identifier, expected] of [['alice@mumble.test', /An email address does not tell where/], ['a b.test', /No account has that handle/]]) {
+    await findLink(page, 'Sign in').click()
+    await enterHandle(page, identifier)
+    assert.match(await page.locator('main small').innerText(), expected)
+  }
+})
+
+test('the words of the server are available for a refusal without an explanation', async (t) => {
+  const page = await openClient(t)
+  await page.route(/searchActors/, (route) => route.fulfill({ status: 400, json: { error: 'Unheard', message: 'limit=25: too high' } }))
+  assert.equal(await readAlert(page, '#/search?q=word'), 'This view refused this.')
+  await page.getByText('Details').click()
+  assert.match(await page.locator('main').innerText(), /limit=25: too high/)
+})
+
+test('a page that the view never serves, or that it fails through the host, names the view', async (t) => {
+  const page = await openClient(t, { account: await createAccount('partialreader') })
+  // As a view with --collection.
+  await page.route(/xrpc\/app\.bsky\.(feed\.get(Timeline|AuthorFeed)|actor\.get(Profile|Suggestions)|notification\.)/, (route) => route.fulfill({ headers, status: 501, json: { error: 'MethodNotImplemented' } }))
+  for (const route of ['#/notifications', '#/profile/alice.test', '#/']) {
+    assert.equal(await readAlert(page, route), 'This view does not offer this. Use the web client of a full view.')
+    assert.equal(await findButton(page, 'Try again').count(), 0)
+  }
+  await page.getByRole('navigation', { name: 'Feeds' }).waitFor()
+  await page.route(/listNotifications/, (route) => route.fulfill({ headers, status: 502, json: { error: 'UpstreamFailure' } }))
+  assert.match(await readAlert(page, '#/notifications'), /^This view could not do this now/)
+})
+
+test('a post or a reply that the view cannot show is reported with the outage', async (t) => {
+  const account = await createAccount('unviewed')
+  await createPost(account, 'Parent')
+  const page = await openClient(t, { account })
+  await findPost(page, 'Parent').waitFor()
+  await page.route(`${viewUrl}/xrpc/**`, (route) => route.abort())
+  for (const buttonName of ['Reply', 'New post']) {
+    await findButton(page, buttonName).click()
+    await submitDraft(page, buttonName)
+    await waitForText(page, /^Posted, but not shown here yet\..*This view is not available now/)
+    await page.locator('.toast').evaluate((toast) => toast.remove())
+  }
+  assert.equal((await listRecords(account, POSTS)).length, 3)
+})
+
+test('a hung lookup of a mention names the view, and a discard then stops the post', async (t) => {
+  const account = await createAccount('blamer')
+  const page = await openClient(t, { account })
+  const { release } = await holdRequests(page, /identity\.resolveHandle/)
+  await findButton(page, 'New post').click()
+  await page.getByLabel('Text', { exact: true }).fill(`Hello @${account.handle}`)
+  await findButton(page, 'Post').click()
+  await waitForText(page, 'This view has not looked up the mentions yet')
+  await findButton(page, 'Cancel').click()
+  await waitForText(page, 'It has not been posted.')
+  await Promise.all([page.waitForEvent('requestfinished', (request) => request.url().includes('resolveHandle')), release()])
+  await findButton(page, 'Discard').click()
+  await findButton(page, 'New post').click()
+  await submitDraft(page, 'The next one')
+  assert.deepEqual((await listRecords(account, POSTS)).map(({ text }) => text), ['The next one'])
+})
+
+test('a draft whose upload has failed is not said to be published, and its files are checked', async (t) => {
+  const page = await openClient(t, { account: await createAccount('attacher') })
+  const fileInput = page.locator('input[type=file]')
+  await findButton(page, 'New post').click()
+  const video = readFileSync(new URL('testdata/red-then-blue.mp4', import.meta.url))
+  const audioOnly = Buffer.from(video.toString('latin1').replaceAll('vide', 'soun'), 'latin1')
+  for (const [name, buffer] of Object.entries({ 'notes.mp4': Buffer.from('This is text, and not a video.\n'), 'half.mp4': video.subarray(0, -100), 'audio.mp4': audioOnly })) {
+    await fileInput.setInputFiles({ name, mimeType: 'video/mp4', buffer })
+    await waitForText(page, `"${name}" is not an MP4 video`)
+  }
+  await fileInput.setInputFiles([['still.gif', 1], ['animated.gif', 2]].map(([name, frameCount]) => ({ name, mimeType: 'image/gif', buffer: createGif(frameCount) })))
+  await page.getByLabel('Alt text for animated.gif').waitFor()
+  assert.match((await page.locator('.attachment .notice').allInnerTexts()).join(), /^Only the first frame of "animated.gif" will be posted[^"]*$/)
+  await page.route(/repo\.uploadBlob/, (route) => route.abort())
+  await findButton(page, 'Post').click()
+  await waitForText(page, 'did not respond')
+  await findButton(page, 'Cancel').click()
+  await waitForText(page, 'It has not been posted.')
+})
+
+test('a page from before a block allows no follow, like or reply', async (t) => {
+  const [account, blocker] = await Promise.all([createAccount('latefollower'), createAccount('earlyblocker')])
+  await createPost(blocker, 'Before the block')
+  const page = await openClient(t, { account, route: `#/profile/${blocker.did}` })
+  await findPost(page, 'Before the block').waitFor()
+  await createRecords(blocker, 'app.bsky.graph.block', [{ subject: account.did }])
+  await page.clock.install()
+  await page.clock.pauseAt(Date.now() + 60_000) // The timeout of the check must not pass on a slow machine.
+  for (const buttonName of [`Follow @${blocker.handle}`, 'Like']) {
+    await findButton(page.locator('main'), buttonName).click()
+    await waitForText(page, 'This account has blocked you.')
+    await page.locator('.toast').evaluate((toast) => toast.remove())
+  }
+  await findButton(page, 'Reply').click()
+  await page.getByLabel('Text', { exact: true }).fill('Unwelcome')
+  await findButton(page, 'Post').click()
+  assert.equal(await page.getByRole('alert').innerText(), 'This account has blocked you.')
+  for (const collection of ['app.bsky.graph.follow', 'app.bsky.feed.like', POSTS]) assert.deepEqual(await listRecords(account, collection), [])
 })

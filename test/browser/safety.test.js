@@ -133,3 +133,23 @@ test('markup and script URLs stay text', async (t) => {
   await waitForText(page, 'This item is malformed.')
   await post.waitFor()
 })
+
+test('an edit, a maintenance page and a deactivation are not reported as forgeries', async (t) => {
+  const account = await createAccount('lateeditor')
+  const post = await createPost(account, 'First version')
+  const page = await openClient(t, { route: formatThreadRoute(post) })
+  const verifyAndClose = () => verifyAnchor(page).finally(() => findButton(page.locator('.anchor'), 'Verify provenance').click())
+  const callHost = (method, input) => callXrpc(account.hostUrl, method, { input, token: account.accessJwt })
+  for (const pattern of [/sync\.getRecord/, `${directoryUrl}/${account.did}/log`]) {
+    for (const response of [{ contentType: 'text/html', body: '<h1>Maintenance</h1>' }, { json: { status: 'maintenance' } }, { body: '' }]) {
+      await page.route(pattern, (route) => route.fulfill({ ...response, headers: { 'Access-Control-Allow-Origin': '*' } }))
+      assert.match(await verifyAndClose(), /^Could not be verified.*did not answer/)
+    }
+    await page.unrouteAll()
+  }
+  const record = { text: 'Second version', createdAt: new Date().toISOString() }
+  await callHost('com.atproto.repo.putRecord', { repo: account.did, collection: 'app.bsky.feed.post', rkey: post.uri.split('/').at(-1), record })
+  assert.match(await verifyAndClose(), /^Not the current version.*"Second version"/)
+  await callHost('com.atproto.server.deactivateAccount', {})
+  assert.match(await verifyAndClose(), /^Could not be verified.*The account is deactivated/)
+})

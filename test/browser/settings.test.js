@@ -5,27 +5,10 @@ import { tmpdir } from 'node:os'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
 import { approveAtHost, enterHandle, findButton, findLink, findPost, holdRequests, loadOriginalImage, openClient, signInAtHost, submitDraft, waitForText } from './client.js'
+import { beginMove, enterCodeFromHost, finishMove, openHostPage, openSettings } from './move-steps.js'
 import { callXrpc, changeHandle, createAccount, createInviteCode, createPost, createRecords, directoryUrl, hostUrls, listRecords, takeDownAccount, viewUrl, waitUntil } from './network.js'
 
 const fetchIdentity = async ({ did }) => (await fetch(`${directoryUrl}/${did}/data`)).json()
-
-async function openSettings(page, linkName) {
-  await findLink(page, 'Account').click()
-  await findLink(page, linkName).click()
-}
-
-async function openHostPage(page, linkName, password) {
-  const [hostPage] = await Promise.all([page.context().waitForEvent('page'), findLink(page, linkName).click()])
-  await approveAtHost(hostPage, password, 'Sign in')
-  return hostPage
-}
-
-async function enterCodeFromHost(page, password) {
-  const hostPage = await openHostPage(page, "your host's account page", password)
-  await findButton(hostPage, 'Show a code').click()
-  await page.getByLabel('Confirmation code').fill(await hostPage.locator('code').innerText())
-  await hostPage.close()
-}
 
 async function downloadFile(page, buttonName) {
   const [download] = await Promise.all([page.waitForEvent('download'), findButton(page, buttonName).click()])
@@ -43,19 +26,6 @@ async function createBlob(account, content) {
   const blob = await uploadBlob(account, content)
   await createRecords(account, 'com.example.file', [{ blob }])
   return async (hostUrl) => (await fetch(`${hostUrl}/xrpc/com.atproto.sync.getBlob?did=${account.did}&cid=${blob.ref.$link}`)).text()
-}
-
-// Returns a page that offers to copy the data to the second host.
-async function beginMove(t, account, afterSignIn) {
-  const page = await signInAtHost(t, account, { destinationUrl: hostUrls[1] })
-  await afterSignIn?.()
-  await openSettings(page, 'Move to another host')
-  await page.getByLabel('Address of the new host').fill(hostUrls[1])
-  await findButton(page, 'Continue').click()
-  await page.getByLabel('Invite code').fill(await createInviteCode(hostUrls[1]))
-  await approveAtHost(page, 'another-secret-password', 'Create account and allow')
-  await findButton(page, 'Copy my data').waitFor()
-  return page
 }
 
 // Returns a page whose move is signed, and whose request to publish it has failed.
@@ -611,14 +581,6 @@ test('a slow action does not reach an account that another tab has signed in to'
   }
   assert.deepEqual([await fetchStatus(other.hostUrl, other), await listRecords(other, 'app.bsky.actor.profile')], [undefined, []])
 })
-
-async function finishMove(page, password, beforeSignature) {
-  await findButton(page, 'Copy my data').click()
-  await enterCodeFromHost(page, password)
-  await beforeSignature?.()
-  await findButton(page, 'Move my account').click()
-  return page.getByText('Your account is now on').innerText()
-}
 
 test('a move publishes the handle that was changed meanwhile, and keeps the email address', async (t) => {
   const account = await createAccount('formername', { email: 'formername@example.test' })

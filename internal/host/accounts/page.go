@@ -28,13 +28,14 @@ type accountPage struct {
 	FormID                string // For pages.ReplayDuplicates.
 	Notice, Secret, Error string
 	Warning               string // Set for the old copy of an account that has moved.
-	SendsEmail            bool
+	SendsEmail, IsDeleted bool
 
 	// The remaining fields are set once the owner has signed in.
 	Account        *state.Repo
 	Token          string
 	Details        state.Details
 	Authorizations []authorizationView
+	Hosts          otherHosts
 }
 
 // servePage sets no cookie. Each form carries the password or a token, so another site cannot forge one.
@@ -71,7 +72,7 @@ func (s *Service) submitPage(r *http.Request, page *accountPage) error {
 	if err != nil {
 		return err
 	}
-	page.Warning = s.DescribeFormerCopy(account)
+	page.Warning, page.Hosts = s.DescribeFormerCopy(account), s.findOtherHosts(r.Context(), account)
 	failure := s.applyPageAction(r, account, page)
 	current := s.Store.GetRepo(account.DID)
 	if page.Identifier = s.DescribeIdentifier(string(account.DID)); !bytes.Equal(current.PasswordHash, account.PasswordHash) {
@@ -154,7 +155,12 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 		if handle, err := identity.NormalizeHandle(value); err != nil || handle != account.Handle {
 			return xrpc.InvalidRequest("Nothing was deleted. Type %s to confirm.", account.Handle)
 		}
-		page.Notice, err = "Your account has been deleted.", s.eraseAccount(r, confirmation)
+		if err := s.eraseAccount(r, confirmation); err != nil {
+			return err
+		}
+		if page.Notice, page.Warning, page.IsDeleted = "Your account has been deleted.", "", true; page.Hosts.Current != "" {
+			page.Notice = "The copy on this host has been deleted. That does not affect your account on " + page.Hosts.Current + "."
+		}
 	default:
 		return xrpc.InvalidRequest("action=%.100q is unknown", action)
 	}

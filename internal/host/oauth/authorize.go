@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -41,6 +42,8 @@ type authorizationPage struct {
 	Identifier                 pages.Identifier
 	// IsReturn is set if MovingDID has left this host. A sign-in would revive the credentials of that time, which a sign-up replaces.
 	IsReturn bool
+	// HasMovingAccount is set if MovingDID has another account here than that of a return, and IsRepeatedMove if an earlier attempt has left it.
+	HasMovingAccount, IsRepeatedMove bool
 }
 
 // ClientName is the part of the client's identity that it cannot choose freely.
@@ -78,6 +81,7 @@ func (s *server) serveAuthorization(w http.ResponseWriter, r *http.Request) (err
 	}
 	if existing := s.Store.GetRepo(ids.DID(page.MovingDID)); existing != nil && !existing.IsDeleted() {
 		page.IsReturn, page.RequiresInvite = existing.HasDeparted(), false
+		page.HasMovingAccount, page.IsRepeatedMove = !page.IsReturn, existing.Phase() == handover.MigratingIn
 	}
 	if formTitles[page.Form] == "" {
 		if page.Form = formSignIn; page.Prompt == "create" {
@@ -141,7 +145,7 @@ func (s *server) submitForm(r *http.Request, page *authorizationPage) (response 
 	return url.Values{"code": {code}}, err
 }
 
-// submitSignUp signs in if the account already exists with that password, as after the first of two clicks.
+// submitSignUp signs in if this request has already created the account with that password, as after the first of two clicks.
 func (s *server) submitSignUp(r *http.Request, page *authorizationPage) (*state.Repo, error) {
 	values := page.Values
 	handle, password := s.CompleteHandle(values.Get("handle")), values.Get("password")
@@ -155,12 +159,24 @@ func (s *server) submitSignUp(r *http.Request, page *authorizationPage) (*state.
 	if err == nil {
 		return account, nil
 	}
-	if _, findErr := s.Store.FindRepo(handle); findErr == nil {
-		if existing, _ := s.SignIn(r, handle, password); existing != nil && cmp.Or(page.MovingDID, string(existing.DID)) == string(existing.DID) {
+	if holder, findErr := s.Store.FindRepo(handle); findErr == nil && s.isResultOfRequest(holder, page) {
+		if existing, _ := s.SignIn(r, handle, password); existing != nil && existing.DID == holder.DID {
 			return existing, nil
 		}
 	}
 	return nil, err
+}
+
+// isResultOfRequest reports whether account can be the one that a sign-up on page creates.
+func (s *server) isResultOfRequest(account *state.Repo, page *authorizationPage) bool {
+	if page.MovingDID != "" {
+		return page.MovingDID == string(account.DID)
+	}
+	if !s.Store.HasFormat(state.Format5) { // No time of a sign-up is stored before that.
+		return true
+	}
+	signup, err := s.Store.ReadSignup(account.DID)
+	return err == nil && signup.CreatedAt.UnixMicro() >= page.CreatedAt.UnixMicro()
 }
 
 func (s *server) redirectToClient(w http.ResponseWriter, request pushedRequest, response url.Values) error {

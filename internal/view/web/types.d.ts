@@ -120,7 +120,7 @@ type ProgressListener = (text: string) => void;
 type PublicationOutcome = 'published' | 'different' | 'deleted';
 interface Identity { did: string; documentUrl: string; hostUrl: string; signingKey: string; handles: string[] }
 interface PreparedImage { blob: Blob; aspectRatio: AspectRatio }
-interface Attachment { name: string; alt: string; blob: Blob; aspectRatio?: AspectRatio }
+interface Attachment { name: string; alt: string; blob: Blob; aspectRatio?: AspectRatio; isFirstFrame?: boolean }
 interface DraftReferences { parent?: Post; quoted?: Post }
 interface Draft extends DraftReferences { text: string; attachments: Attachment[]; pollOptions?: string[] }
 /** A field of a subject's viewer state. */
@@ -129,8 +129,10 @@ type Relation = 'like' | 'repost' | 'following' | 'blocking';
 /** A post or a profile. The client adds expectedRelations, the state that the writes in progress lead to. */
 interface Subject { viewer?: Partial<Record<Relation, string>>; expectedRelations?: Partial<Record<Relation, boolean>> }
 
-/** Reads the loaded pages of a list again, as far as any of visibleKeys. It returns the function that shows them. */
-type ListUpdater = (visibleKeys: (string | undefined)[]) => Promise<() => void>;
+/** A list reads at least minPageCount pages, and as far as any of visibleKeys. With keepsFirstItem, it adds no items above its present ones. */
+interface UpdateOptions { visibleKeys?: (string | undefined)[]; minPageCount?: number; keepsFirstItem?: boolean }
+/** Reads a part of a page again, and returns the function that shows the result. */
+type PartUpdater = (options: UpdateOptions) => Promise<() => void>;
 
 /** Back loads a volatile page again. */
 interface Page { title: string; content: Child[]; focusTarget?: HTMLElement; isVolatile?: boolean; onShow?: () => void }

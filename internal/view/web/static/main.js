@@ -2,7 +2,7 @@
 
 import { clearStoredAnswers } from './api/outage.js';
 import { currentHost, getSession, refreshHandle, watchAccount } from './api/session.js';
-import { posts, profiles } from './api/store.js';
+import { ownReplyUris, posts, profiles } from './api/store.js';
 import { unindexedRelations } from './api/unindexed.js';
 import { prefetchHostAnswers } from './api/view.js';
 import { loadAccountPage } from './pages/account.js';
@@ -26,6 +26,7 @@ watchAccount((lastDid) => {
   prefetchHostAnswers();
   posts.clear();
   profiles.clear();
+  ownReplyUris.clear();
   unindexedRelations.clear();
   shell.renderAccount();
   if (currentHost.hasExpired ? suspendForms() : getSession()?.did === lastDid && resumeForms()) return discardCachedPages();

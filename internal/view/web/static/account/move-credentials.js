@@ -11,13 +11,20 @@ export async function removeHostDomain(handle) {
   return availableUserDomains.some((/** @type {string} */ domain) => handle.endsWith(domain)) ? handle.split('.')[0] : handle;
 }
 
-/** Repeats at the new host a change of the handle since the sign-up there. A refusal only adds a warning, so that it cannot stop the move. */
-export async function copyHandleChange() {
+/** Returns the handle to request at the new host, if the account's own has changed since it got its handle there. */
+async function findHandleChange() {
   const { did, hostUrl } = destinationHost.requireSession();
   const [[sourceHandle], record] = [(await resolveDid(did)).handles, readMoveRecord()];
-  if (!sourceHandle || (record?.hostUrl === hostUrl && record.sourceHandle === sourceHandle)) return;
+  if (!sourceHandle || (record?.hostUrl === hostUrl && record.sourceHandle === sourceHandle)) return undefined;
   const [name, { availableUserDomains: [domain = ''] }] = await Promise.all([removeHostDomain(sourceHandle), callXrpc(hostUrl, 'com.atproto.server.describeServer')]);
-  const handle = name.includes('.') ? name : name + domain;
+  return { hostUrl, sourceHandle, handle: name.includes('.') ? name : name + domain };
+}
+
+/** Repeats at the new host a change of the handle since the sign-up there. A refusal only adds a warning, so that it cannot stop the move. */
+export async function copyHandleChange() {
+  const change = await findHandleChange();
+  if (!change) return;
+  const { hostUrl, sourceHandle, handle } = change;
   try {
     await destinationHost.callMethod('com.atproto.identity.updateHandle', { input: { handle } });
     destinationHost.updateSession({ refusedHandle: undefined });
@@ -33,14 +40,17 @@ export async function fetchEmail() {
   return (await callHost('com.atproto.server.getSession')).email;
 }
 
-/** Says which handle and email address the account has at the new host. @param {number} sourceTimeoutMs */
-export async function describeCredentials(sourceTimeoutMs) {
+/** Says which handle and email address the account has at the new host. @param {number} sourceTimeoutMs @param {boolean} [isUnsigned] Whether copyHandleChange will run again. */
+export async function describeCredentials(sourceTimeoutMs, isUnsigned) {
+  const change = isUnsigned ? await findHandleChange() : undefined;
   const [{ handle, email }, source] = await Promise.all([
     destinationHost.callMethod('com.atproto.server.getSession'),
     currentHost.callMethod('com.atproto.server.getSession', { timeoutMs: sourceTimeoutMs }).catch(() => ({})),
   ]);
   const { refusedHandle } = destinationHost.requireSession();
-  const handleText = `Your handle there is @${handle}${refusedHandle ? `, because that host refused @${refusedHandle}` : ''}.`;
+  const handleText = change && change.handle !== handle
+    ? `Your handle there is @${change.handle}. If that host refuses it, you get @${handle}.`
+    : `Your handle there is @${handle}${refusedHandle ? `, because that host refused @${refusedHandle}` : ''}.`;
   if (!email) return `${handleText} That host has no email address for you, so it cannot reset your password until you add one on its account page.`;
   return `${handleText} Password resets go to ${email}${source.email && source.email !== email ? `, not to ${source.email}` : ''}.`;
 }

@@ -6,7 +6,7 @@ import { describeAuthorizationServer, startAuthorization } from '../api/oauth.js
 import { adoptSession, callHost, currentHost, destinationHost, requireCurrentHost, requireSession, sendToHost } from '../api/session.js';
 import { formatVersionHeader } from '../api/version.js';
 import { callNotifications } from '../api/view.js';
-import { XrpcError, callXrpc, hasErrorCode, iteratePages } from '../api/xrpc.js';
+import { XrpcError, callXrpc, hasErrorCode, isServiceFailure, iteratePages } from '../api/xrpc.js';
 import { TRANSFER_TIMEOUT_MS, fetchBlob, readRepository } from './backup.js';
 import { fetchRotationKeys } from './keys.js';
 import { hasLostWrites } from './lost-writes.js';
@@ -56,10 +56,11 @@ export async function startMove(hostUrl) {
   const record = readMoveRecord();
   // A sign-up at a former host replaces the password, the email address and the handle of the earlier stay.
   const isReturn = formerHostUrls.includes(hostUrl) && !(record?.hostUrl === hostUrl && record.isBegun);
-  if (status && status.status !== 'deleted' && !isReturn) return startAuthorization(hostUrl, 'move', { login_hint: did });
   const server = await callXrpc(hostUrl, 'com.atproto.server.describeServer');
   const parameters = { aud: server.did, lxm: 'com.atproto.server.createAccount', exp: Math.floor(Date.now() / 1000) + SIGN_UP_TOKEN_LIFETIME_SECONDS };
   const { token } = await callHost('com.atproto.server.getServiceAuth', { parameters });
+  // With the token, the host's page explains the earlier attempt, and offers no sign-up of another account.
+  if (status && status.status !== 'deleted' && !isReturn) return startAuthorization(hostUrl, 'move', { login_hint: did, mumble_service_token: token });
   const [name, email = ''] = await Promise.all([removeHostDomain(sourceHandle), fetchEmail()]);
   storeMoveRecord({ hostUrl, sourceHandle });
   return startAuthorization(hostUrl, 'move', { prompt: 'create', login_hint: name, mumble_service_token: token, mumble_email_hint: email });
@@ -197,7 +198,9 @@ async function signMove(token) {
     if (hasErrorCode(error, 'InvalidToken') && (await fetchStatus(currentHost)).migrationVersion === migrationVersion) {
       addSignatureRequests(-1);
     }
-    throw error;
+    const mayBeSigned = isServiceFailure(error) || hasErrorCode(error, 'InvalidToken');
+    if (!mayBeSigned || !(await fetchStatus(currentHost).catch(() => ({}))).hasSignedMove) throw error;
+    throw new Error('Your host has signed the move, but its answer did not reach this page. That has used up the code, and you cannot post now. Enter a new code to finish the move, or stay on the current host.', { cause: error });
   }
 }
 
@@ -232,6 +235,7 @@ export async function prepareMove(reportProgress) {
   await checkSourceIsNotBehind();
   await checkDestinationHasNoLostWrites();
   await copyData(reportProgress, isPublished);
+  await copyHandleChange();
 }
 
 async function adoptDestination() {

@@ -10,7 +10,7 @@ import { cancelWithdrawal, checkNotWithdrawn, storeWithdrawal } from './withdraw
 
 /** A repetition within this time sends the same record, which the host recognizes even after a deletion. */
 const REPETITION_TIMEOUT_MS = 60 * 60_000;
-/** The timeout of an upload. */
+/** No submission lasts this long. */
 const SUBMISSION_TIMEOUT_MS = 10 * 60_000;
 /** @type {(keyof DraftFields)[]} */
 const CONTENT_FIELDS = ['text', 'pollText', 'mediaSummary'];
@@ -141,9 +141,26 @@ export class StoredDraft {
     return writeValue(this.#storageKey, attachments);
   }
 
-  /** Returns the post's URI. @param {Draft} draft */
-  async publish(draft) {
+  #requireAccount() {
     if (requireSession().did !== this.#did) throw new Error('This draft belongs to another account. Sign in to that one to post it.');
+  }
+
+  /**
+   * Returns the result of buildFields, and throws if any dialog has meanwhile changed or removed the draft.
+   * @param {() => Promise<object>} buildFields It writes no record, so the draft does not count as sent while it runs or after it has failed.
+   */
+  async preparePost(buildFields) {
+    this.#requireAccount();
+    this.saveFields({});
+    const storageKey = this.#storageKey;
+    const postFields = await buildFields();
+    if (this.#storageKey === storageKey && localStorage.getItem(storageKey) !== null && !this.#isReplaced()) return postFields;
+    throw new Error('This draft was edited, posted or discarded in another tab, so this tab has not sent it. Select Post to publish it all the same.');
+  }
+
+  /** Returns the post's URI. @param {Draft} draft @param {object} postFields The result of preparePost. */
+  async publish(draft, postFields) {
+    this.#requireAccount();
     const sentContent = JSON.stringify([draft.text, draft.pollOptions, summarizeAttachments(draft.attachments)]);
     cancelWithdrawal(this.#did, this.fields.rkey ?? '');
     // Another content must not take the URI of a deleted post, with its likes and replies.
@@ -158,7 +175,7 @@ export class StoredDraft {
     const isRepetition = Date.now() - Date.parse(this.fields.createdAt ?? '') < REPETITION_TIMEOUT_MS;
     this.saveFields({ sentContent, isFirstAttempt: !this.fields.createdAt, createdAt: isRepetition ? this.fields.createdAt : new Date().toISOString() });
     const { rkey = '', createdAt = '', formerKeys = [] } = this.fields;
-    const { uri, outcome } = await publishPost(draft, { repo: this.#did, rkey, createdAt, formerKeys }).finally(() => {
+    const { uri, outcome } = await publishPost(draft, postFields, { repo: this.#did, rkey, createdAt, formerKeys }).finally(() => {
       this.fields.isFirstAttempt = undefined;
       checkNotWithdrawn(this.#did, rkey);
       if (localStorage.getItem(this.#storageKey) !== null) this.saveFields({});

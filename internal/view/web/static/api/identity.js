@@ -2,6 +2,7 @@
 
 import { verifyOperations } from '../proof/operations.js';
 import { config } from './config.js';
+import { nameService } from './explanations.js';
 import { normalizeServerUrl, parseWebUrl } from './syntax.js';
 import { callXrpc, readJson, sendRequest } from './xrpc.js';
 
@@ -35,7 +36,10 @@ export async function resolveDid(did) {
 
 /** Returns the verified data of each operation of a did:plc, oldest first. @param {string} did */
 export async function fetchHistory(did) {
-  return verifyOperations(did, await readJson(await sendRequest(`${locateDocument(did)}/log`)));
+  const url = `${locateDocument(did)}/log`;
+  const operations = await readJson(await sendRequest(url));
+  if (!Array.isArray(operations)) throw new Error(`${nameService(new URL(url).origin)} did not answer with an operation log. Try again later.`);
+  return verifyOperations(did, operations);
 }
 
 /**

@@ -17,6 +17,19 @@ function encodeImage(bitmap, { width, height }, type) {
   return canvas.convertToBlob({ type, quality: 0.85 });
 }
 
+/** Whether file has more frames than prepareImage keeps. Without ImageDecoder, as on a page without HTTPS, any GIF may. @param {File} file */
+export async function mayBeAnimated(file) {
+  try {
+    const decoder = new ImageDecoder({ type: file.type, data: await file.arrayBuffer(), preferAnimation: true });
+    await Promise.all([decoder.tracks.ready, decoder.completed]);
+    const frameCount = decoder.tracks.selectedTrack?.frameCount ?? 1;
+    decoder.close();
+    return frameCount > 1;
+  } catch {
+    return file.type === 'image/gif';
+  }
+}
+
 /**
  * Scales file to at most maxSidePixels and MAX_IMAGE_BYTES. Every image is encoded again, which
  * removes metadata such as the location of a photograph.

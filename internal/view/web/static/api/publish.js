@@ -3,7 +3,7 @@
 // migrationVersion instead, which an edited draft advances first.
 
 import { advanceVersion } from './preferences.js';
-import { POLL_COLLECTION, buildPostFields, findRecord } from './records.js';
+import { POLL_COLLECTION, findRecord } from './records.js';
 import { callHost } from './session.js';
 import { POST_COLLECTION } from './syntax.js';
 import { writeInOrder } from './version.js';
@@ -73,11 +73,11 @@ async function createRecords(records, repo, rkey, precondition) {
   return compareWithHost(records, rkey);
 }
 
-/** @param {Draft} draft @param {Attempt} attempt Equal for the repetitions of a draft. */
-export async function publishPost(draft, attempt) {
+/** @param {Draft} draft @param {object} postFields @param {Attempt} attempt Equal for the repetitions of a draft. */
+export async function publishPost(draft, postFields, attempt) {
   const { repo, rkey, createdAt } = attempt;
   const [uri, pollUri] = [POST_COLLECTION, POLL_COLLECTION].map((collection) => `at://${repo}/${collection}/${rkey}`);
-  const post = { $type: POST_COLLECTION, createdAt, ...(await buildPostFields(draft)), pollUri: draft.pollOptions && pollUri };
+  const post = { $type: POST_COLLECTION, createdAt, ...postFields, pollUri: draft.pollOptions && pollUri };
   const polls = draft.pollOptions ? [{ $type: POLL_COLLECTION, createdAt, post: uri, options: draft.pollOptions }] : [];
   return { uri, outcome: await retryWrite(() => createRecordsInOrder([post, ...polls], attempt)).catch(describeUnknownOutcome) };
 }

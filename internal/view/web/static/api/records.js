@@ -3,7 +3,6 @@
 import { readCar } from '../proof/car.js';
 import { decodeCbor } from '../proof/cbor.js';
 import { findRecord as findRecordInTree } from '../proof/mst.js';
-import { detectFacets } from './facets.js';
 import { resolveDid } from './identity.js';
 import { callHost, requireSession, sendToHost } from './session.js';
 import { POST_COLLECTION, generateTid, namesList, parseAtUri } from './syntax.js';
@@ -140,10 +139,10 @@ async function buildEmbed({ attachments, quoted }) {
   return media && record ? { $type: 'app.bsky.embed.recordWithMedia', media, record } : (media ?? record);
 }
 
-/** Uploads the attachments. @param {Draft} draft */
-export async function buildPostFields(draft) {
+/** Uploads the attachments. @param {Draft} draft @param {Facet[]} facets */
+export async function buildPostFields(draft, facets) {
   const { text, parent } = draft;
-  const [facets, embed] = await Promise.all([detectFacets(text), buildEmbed(draft)]);
+  const embed = await buildEmbed(draft);
   const reply = parent && { root: getStrongRef(parent.record.reply?.root ?? parent), parent: getStrongRef(parent) };
   const langs = [navigator.language.split(/[-@]/)[0]];
   return { text, facets: facets.length > 0 ? facets : undefined, embed, reply, langs };

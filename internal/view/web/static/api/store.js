@@ -109,3 +109,6 @@ class EntityStore {
 
 export const posts = new EntityStore((/** @type {Post} */ post) => post.uri);
 export const profiles = new EntityStore((/** @type {Profile} */ profile) => profile.did);
+
+/** @type {Map<string, string[]>} The replies that this tab has posted, newest first, by the URI of their parent. */
+export const ownReplyUris = new Map();

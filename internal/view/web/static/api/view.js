@@ -5,11 +5,13 @@ import { isReadingAsVisitor } from './outage.js';
 import { getPosition, mergePosition } from './position.js';
 import { loadPreferences } from './preferences.js';
 import { callHost, endSessionIfMoved, getSession } from './session.js';
+import { parseAtUri } from './syntax.js';
 import { discardToken, getServiceToken, prefetchToken } from './tokens.js';
 import { confirmWrite } from './unindexed.js';
 import { XrpcError, callXrpc, hasErrorCode, readJson, sendXrpc } from './xrpc.js';
 
 const MIN_REV_TIMEOUT_MS = 3000;
+const BLOCK_CHECK_TIMEOUT_MS = 2000;
 /** Reads stop requiring a write after this time, so a view that never receives it does not delay each one. */
 const MIN_REV_LIFETIME_MS = 5 * 60_000;
 
@@ -71,6 +73,8 @@ export async function queryView(nsid, parameters, generatorDid, { allowsStaleRea
     return await send();
   } catch (error) {
     if (!(error instanceof XrpcError && error.status === 401)) throw error;
+    if (!getSession()) throw new Error('Sign in to see this.');
+    if (isReadingAsVisitor()) throw new Error('This needs your host, which is not answering.');
     // The token has expired, or the account's key has changed.
     discardToken(scope);
     await endSessionIfMoved(error);
@@ -78,9 +82,27 @@ export async function queryView(nsid, parameters, generatorDid, { allowsStaleRea
   }
 }
 
+/**
+ * Throws if the account, or the author of the post, blocks the user. A page can be older than the block, and a record
+ * from then would count once the block ends. A write must not depend on the view, so a failed or late answer allows it.
+ * @param {string | StrongRef} subject
+ */
+export async function checkNotBlocked(subject) {
+  const actor = typeof subject === 'string' ? subject : parseAtUri(subject.uri).did;
+  if (actor === getSession()?.did) return;
+  const nsid = 'app.bsky.actor.getProfile';
+  const request = getServiceToken({ aud: config.viewDid, lxm: nsid }).then((token) => callXrpc(location.origin, nsid, { parameters: { actor }, token }));
+  const profile = await Promise.race([request.catch(() => undefined), new Promise((resolve) => setTimeout(resolve, BLOCK_CHECK_TIMEOUT_MS))]);
+  if (profile?.viewer?.blockedBy) throw new Error('This account has blocked you.');
+}
+
 /** Calls this view through the host's proxy. @param {string} nsid @param {import('./xrpc.js').RequestOptions} [options] */
 export async function callThroughHost(nsid, options) {
-  return callHost(nsid, { ...options, headers: { ...options?.headers, 'atproto-proxy': `${config.viewDid}#bsky_appview`, ...(await formatLabelerHeader()) } });
+  const headers = { ...options?.headers, 'atproto-proxy': `${config.viewDid}#bsky_appview`, ...(await formatLabelerHeader()) };
+  return callHost(nsid, { ...options, headers }).catch((error) => {
+    const isOfView = hasErrorCode(error, 'UpstreamFailure', 'UpstreamTimeout', 'MethodNotImplemented');
+    throw isOfView ? new XrpcError(location.origin, error.status, error.code, error.serverMessage) : error;
+  });
 }
 
 /** The host stores the read state of notifications. @param {string} method @param {import('./xrpc.js').RequestOptions} [options] */

@@ -1,6 +1,6 @@
 // HTTP and XRPC requests, with timeouts and errors that name the server.
 
-import { explainError } from './explanations.js';
+import { explainError, nameService } from './explanations.js';
 
 const REQUEST_TIMEOUT_MS = 30_000;
 
@@ -19,17 +19,24 @@ export class XrpcError extends Error {
   /** Its message is for the user. @param {string} origin @param {number} status @param {string} code @param {string} serverMessage */
   constructor(origin, status, code, serverMessage) {
     super(explainError(origin, status, code, serverMessage));
+    this.origin = origin;
     this.serverMessage = serverMessage;
     this.status = status;
     this.code = code;
   }
 }
 
-export class ConnectionError extends Error {}
+export class ConnectionError extends Error {
+  /** @param {string} origin @param {string} predicate What the server did, with advice. @param {unknown} cause */
+  constructor(origin, predicate, cause) {
+    super(`${nameService(origin)} ${predicate}`, { cause });
+    this.origin = origin;
+  }
+}
 
 /** Whether a service failed or was silent, which says nothing about the request's result. @param {unknown} error */
 export function isServiceFailure(error) {
-  return error instanceof ConnectionError || (error instanceof XrpcError && error.status >= 500);
+  return error instanceof ConnectionError || (error instanceof XrpcError && error.status >= 500 && error.status !== 501);
 }
 
 /** @param {unknown} error @param {string[]} codes */
@@ -50,7 +57,7 @@ export async function sendRequest(url, { input, method, token, headers, observeH
     redirect: 'error',
     signal: AbortSignal.timeout(timeoutMs),
   }).catch((cause) => {
-    throw new ConnectionError(`${origin} did not respond. Check your connection, or try again later.`, { cause });
+    throw new ConnectionError(origin, 'did not respond. Check your connection, or try again later.', cause);
   });
   observeHeaders?.(response.headers);
   if (!response.ok) {
@@ -77,12 +84,12 @@ export function sendXrpc(serviceUrl, nsid, options = {}) {
 /** Returns the JSON body, or an empty object if there is none. @param {Response} response */
 export async function readJson(response) {
   const text = await response.text().catch((cause) => {
-    throw new ConnectionError(`The response of ${new URL(response.url).origin} is incomplete. Check your connection.`, { cause });
+    throw new ConnectionError(new URL(response.url).origin, 'sent an incomplete response. Check your connection.', cause);
   });
   try {
     return JSON.parse(text || '{}');
   } catch (cause) {
-    throw new Error(`${new URL(response.url).origin} did not answer as an AT Protocol server.`, { cause });
+    throw new Error(`${nameService(new URL(response.url).origin)} did not answer as an AT Protocol server.`, { cause });
   }
 }
 

@@ -34,7 +34,7 @@ export async function loadEditProfilePage() {
   const form = renderForm(saveProfile,
     renderField('Display name', nameInput, `Up to ${MAX_NAME_GRAPHEMES} characters.`),
     renderField('Description', descriptionInput, `Up to ${MAX_DESCRIPTION_GRAPHEMES} characters.`),
-    renderField('Avatar', avatarInput),
+    renderField('Avatar', avatarInput, 'An animation becomes a still image.'),
     !!previous.value.avatar && createElement('label', { class: 'checkbox' }, removalInput, 'Remove the current image'),
     renderSubmitButton('Save'));
   return { title: 'Edit profile', content: [form], focusTarget: nameInput, isVolatile: true };

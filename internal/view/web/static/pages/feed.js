@@ -6,9 +6,10 @@ import { loadPreferences } from '../api/preferences.js';
 import { getSession } from '../api/session.js';
 import { listFeeds, queryView } from '../api/view.js';
 import { parseAtUri } from '../api/syntax.js';
+import { hasErrorCode } from '../api/xrpc.js';
 import { hideWhileMuted } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
-import { describeError, renderError, showToast } from '../ui/feedback.js';
+import { renderError, showErrorToast } from '../ui/feedback.js';
 import { renderFeedSummary, renderPinButton } from '../ui/generator.js';
 import { PAGE_LENGTH, loadList, renderItems, renderTabs } from '../ui/list.js';
 import { renderFeedItem } from '../ui/post.js';
@@ -50,7 +51,7 @@ async function listPinnedFeeds() {
   try {
     return feeds.length > 0 ? (await queryView('app.bsky.feed.getFeedGenerators', { feeds })).feeds : [];
   } catch (error) {
-    showToast(`Your pinned feeds cannot be listed. ${describeError(error)}`);
+    showErrorToast(error, 'Your pinned feeds cannot be listed.');
     return [];
   }
 }
@@ -77,6 +78,12 @@ async function loadCustomFeedPage(uri) {
   return { title: 'Home', content: [renderFeedTabs(feeds, pinnedFeeds, uri), renderFeedSummary(feed, 'caption', pinButton), list] };
 }
 
+/** A view of selected collections has no timeline, but can have other feeds. @param {unknown} error */
+function renderIfUnserved(error) {
+  if (!hasErrorCode(error, 'MethodNotImplemented')) throw error;
+  return renderError(error);
+}
+
 /** @type {PageLoader} */
 export async function loadFeedPage([requestedName, rkey], query) {
   if (rkey) return loadCustomFeedPage(`at://${requestedName}/app.bsky.feed.generator/${rkey}`);
@@ -86,7 +93,7 @@ export async function loadFeedPage([requestedName, rkey], query) {
   const [feeds, pinnedFeeds, timeline] = await Promise.all([
     listFeeds(),
     listPinnedFeeds(),
-    isTimeline && loadFeedList('app.bsky.feed.getTimeline', {}, 'Your posts, and those of the accounts that you follow, appear here.'),
+    isTimeline && loadFeedList('app.bsky.feed.getTimeline', {}, 'Your posts, and those of the accounts that you follow, appear here.').catch(renderIfUnserved),
   ]);
   const selected = isTimeline ? undefined : feeds.find((feed) => !requestedName || getFeedName(feed) === requestedName);
   if (requestedName && !selected) throw new Error(`This view offers you no feed named "${requestedName}".`);

@@ -11,7 +11,7 @@ import { createElement } from '../ui/dom.js';
 import { renderError } from '../ui/feedback.js';
 import { renderStatistic } from '../ui/format.js';
 import { renderFeedSummary } from '../ui/generator.js';
-import { loadViewList, renderTabs } from '../ui/list.js';
+import { loadViewList, renderTabs, renderUpdatablePart } from '../ui/list.js';
 import { hasWarning, renderLabels } from '../ui/moderation.js';
 import { formatRoute } from '../ui/router.js';
 import { loadFeedList } from './feed.js';
@@ -55,15 +55,20 @@ function loadTabList(actor, { name, nsid, filter }) {
 /** @type {PageLoader} */
 export async function loadProfilePage([actor, tabName]) {
   const selected = TABS.find(({ name }) => name === tabName) ?? TABS[0];
+  /** @param {string} identifier @returns {Promise<Profile>} */
+  const fetchProfile = async (identifier) => {
+    const [output, mutes] = await Promise.all([queryView('app.bsky.actor.getProfile', { actor: identifier }), loadMutes()]);
+    return { ...output, isMuted: mutes.has(output.did) };
+  };
   const [profile, list] = await Promise.all([
-    queryView('app.bsky.actor.getProfile', { actor }),
+    fetchProfile(actor),
     // A block hides the posts, but not the profile.
     loadTabList(actor, selected).catch(renderError),
   ]);
   const tabs = TABS.filter(({ isOwnerOnly }) => !isOwnerOnly || profile.did === getSession()?.did)
     .map((tab) => ({ label: tab.label, href: formatRoute('profile', profile.did, tab.name), isCurrent: tab === selected }));
-  const isMuted = (await loadMutes()).has(profile.did);
-  return { title: 'Profile', content: [renderHeader({ ...profile, isMuted }), renderTabs('Posts', tabs), list] };
+  const header = renderUpdatablePart(profile, () => fetchProfile(profile.did), (current) => [renderHeader(current)]);
+  return { title: 'Profile', content: [header, renderTabs('Posts', tabs), list] };
 }
 
 /** @type {PageLoader} */

@@ -2,6 +2,7 @@
 
 import { loadMutes } from '../api/mutes.js';
 import { listSuggestions } from '../api/view.js';
+import { XrpcError, hasErrorCode } from '../api/xrpc.js';
 import { hideWhileMuted, renderActorRow } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderError } from '../ui/feedback.js';
@@ -12,7 +13,7 @@ import { renderPost } from '../ui/post.js';
 import { navigateTo } from '../ui/router.js';
 
 export async function loadSuggestions() {
-  const actors = await listSuggestions(10);
+  const actors = await listSuggestions(10).catch((error) => (hasErrorCode(error, 'MethodNotImplemented') ? [] : Promise.reject(error)));
   return actors.length > 0 && createElement('section', {},
     createElement('h2', { class: 'caption' }, 'Suggested accounts'), ...renderItems(actors, renderActorRow));
 }
@@ -27,12 +28,17 @@ const KINDS = [
 /** @param {string} text @param {string} noun */
 const formatSearchRoute = (text, noun) => `#/search?${new URLSearchParams({ q: text, kind: noun })}`;
 
+/** The text is the only parameter that a user can make invalid. @param {any} error */
+function renderSearchError(error) {
+  return renderError(hasErrorCode(error, 'InvalidRequest') ? new XrpcError(location.origin, error.status, 'BadQueryString', error.serverMessage) : error);
+}
+
 /** @param {string} text @param {typeof KINDS[number]} kind */
 async function loadResults(text, kind) {
   const mutes = await loadMutes();
   const tabs = KINDS.map(({ label, noun }) => ({ label, href: formatSearchRoute(text, noun), isCurrent: noun === kind.noun }));
   const emptyText = `No ${kind.noun} matches "${text}".`;
-  return [renderTabs('Results', tabs), await loadViewList({ ...kind, parameters: { [kind.parameter]: text }, renderItem: (item) => kind.renderItem(item, mutes), emptyText }).catch(renderError)];
+  return [renderTabs('Results', tabs), await loadViewList({ ...kind, parameters: { [kind.parameter]: text }, renderItem: (item) => kind.renderItem(item, mutes), emptyText }).catch(renderSearchError)];
 }
 
 /** @type {PageLoader} */

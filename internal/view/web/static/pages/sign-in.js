@@ -6,8 +6,9 @@ import { OAuthUnavailableError, completeAuthorization, startAuthorization } from
 import { adoptAuthorizedSession, getSession, signIn } from '../api/session.js';
 import { normalizeIdentifier } from '../api/syntax.js';
 import { listKnownHosts } from '../api/view.js';
+import { hasErrorCode } from '../api/xrpc.js';
 import { createElement } from '../ui/dom.js';
-import { describeError, showToast } from '../ui/feedback.js';
+import { describeError, showErrorToast } from '../ui/feedback.js';
 import { IDENTIFIER_ATTRIBUTES, renderField, renderForm, renderPasswordDestination, renderSubmitButton, submitAddress } from '../ui/forms.js';
 import { loadFeedPage } from './feed.js';
 
@@ -27,7 +28,7 @@ export async function resumeAuthorization() {
     if (session.did !== getSession()?.did) throw new Error('You signed in to another account at the new host. Start the move again.');
     storeDestination(session);
   } catch (error) {
-    showToast(describeError(error));
+    showErrorToast(error);
   }
 }
 
@@ -44,11 +45,12 @@ function showPasswordStep(container, hostUrl, identifier, reason) {
 
 /** @param {string} identifier */
 async function suggestHost(identifier) {
+  if (identifier.includes('@')) return { hostUrl: '', hint: 'An email address does not tell where the account is. Enter the address of your host, or use your handle instead.' };
   try {
     if (/[.:]/.test(identifier)) return { hostUrl: await resolveHost(identifier), hint: 'The directory names this host for the account.' };
     return { hostUrl: (await listKnownHosts())[0], hint: `Several hosts can have the name "${identifier}". Check that this one is yours, or use your whole handle.` };
   } catch (error) {
-    return { hostUrl: '', hint: `The host was not found automatically. ${describeError(error)}` };
+    return { hostUrl: '', hint: `The host was not found automatically. ${hasErrorCode(error, 'InvalidRequest') ? 'No account has that handle.' : describeError(error)}` };
   }
 }
 

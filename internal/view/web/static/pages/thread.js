@@ -1,13 +1,13 @@
 // A post with its ancestors and replies, and the accounts that reacted to it.
 
 import { loadMutes } from '../api/mutes.js';
-import { posts } from '../api/store.js';
+import { ownReplyUris, posts } from '../api/store.js';
 import { POST_COLLECTION } from '../api/syntax.js';
 import { queryView } from '../api/view.js';
 import { hideWhileMuted, renderActorRow } from '../ui/actor.js';
 import { createElement } from '../ui/dom.js';
 import { renderStatistic } from '../ui/format.js';
-import { PAGE_LENGTH, loadList, loadViewList, renderItems, renderPlaceholder } from '../ui/list.js';
+import { PAGE_LENGTH, loadList, loadViewList, renderItems, renderPlaceholder, renderUpdatablePart } from '../ui/list.js';
 import { renderPost } from '../ui/post.js';
 import { formatPostRoute } from '../ui/router.js';
 
@@ -58,27 +58,45 @@ function renderReactionLinks(post) {
     ...REACTION_KINDS.map((kind) => renderStatistic(formatPostRoute(post.uri, 'reactions', kind), posts.mergeValue(post), `${kind}Count`, kind)));
 }
 
+/** Adds the replies that this tab has posted beyond the depth or the limit of the response. @param {Thread} thread @returns {Promise<Thread>} */
+async function addOwnReplies(thread) {
+  const replies = thread.replies ?? [];
+  const uris = (ownReplyUris.get(thread.post?.uri ?? '') ?? []).filter((uri) => !replies.some(({ post }) => post?.uri === uri)).slice(0, PAGE_LENGTH);
+  /** @type {Post[]} */
+  const missingPosts = uris.length > 0 ? (await queryView('app.bsky.feed.getPosts', { uris })).posts : [];
+  return { ...thread, replies: await Promise.all([...missingPosts.map((post) => ({ post })), ...replies].map(addOwnReplies)) };
+}
+
+/** Returns the anchor without its replies, preceded by its ancestors. @param {Thread} thread @returns {Promise<Thread[]>} */
+async function fetchChain(thread) {
+  return [...(await fetchAncestors(thread)), thread].map(({ uri, post }) => ({ uri, post }));
+}
+
+/** @param {Thread[]} chain */
+function renderChain(chain) {
+  const thread = chain[chain.length - 1];
+  const ancestors = renderItems(chain.slice(0, -1), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
+  return [...ancestors, Object.assign(renderThreadPost(thread, 'anchor'), { tabIndex: -1 }), thread.post && renderReactionLinks(thread.post)];
+}
+
 /** @type {PageLoader} */
 export async function loadThreadPage([actor, rkey]) {
-  /** @param {string} [cursor] @returns {Promise<{thread: Thread, cursor?: string}>} */
-  const fetchThread = (cursor) =>
-    queryView('app.bsky.feed.getPostThread', { uri: `at://${actor}/${POST_COLLECTION}/${rkey}`, depth: REPLY_DEPTH, limit: PAGE_LENGTH, cursor });
-  /** @type {Thread} */
+  /** @param {number} depth @param {string} [cursor] @returns {Promise<{thread: Thread, cursor?: string}>} */
+  const fetchThread = (depth, cursor) =>
+    queryView('app.bsky.feed.getPostThread', { uri: `at://${actor}/${POST_COLLECTION}/${rkey}`, depth, limit: PAGE_LENGTH, cursor });
+  /** @type {Thread} With the replies of the first page. */
   let thread = {};
   const replyList = await loadList(async (cursor) => {
-    const [page, mutes] = await Promise.all([fetchThread(cursor), loadMutes()]);
-    if (!cursor) thread = page.thread;
-    const replies = [...(page.thread.replies ?? []), ...groupDetachedReplies(page.thread)];
+    const [page, mutes] = await Promise.all([fetchThread(REPLY_DEPTH, cursor), loadMutes()]);
+    if (!cursor) thread = await addOwnReplies(page.thread);
+    const laterReplies = (page.thread.replies ?? []).filter(({ post }) => !post || !thread.replies?.some((first) => first.post?.uri === post.uri));
+    const otherReplies = await Promise.all([...(cursor ? laterReplies : []), ...groupDetachedReplies(page.thread)].map(addOwnReplies));
+    const replies = [...((!cursor && thread.replies) || []), ...otherReplies];
     return { elements: renderItems(replies, (reply) => renderReply(reply, mutes)), cursor: page.cursor };
   }, 'No replies yet.');
-  const ancestors = renderItems(await fetchAncestors(thread), (ancestor) => renderThreadPost(ancestor, 'ancestor'));
-  const anchor = renderThreadPost(thread, 'anchor');
-  anchor.tabIndex = -1;
-  return {
-    title: 'Thread',
-    content: [...ancestors, anchor, thread.post && renderReactionLinks(thread.post), replyList],
-    focusTarget: ancestors.length > 0 ? anchor : undefined,
-  };
+  const chain = await fetchChain(thread);
+  const chainPart = renderUpdatablePart(chain, async () => fetchChain((await fetchThread(0)).thread), renderChain);
+  return { title: 'Thread', content: [chainPart, replyList], focusTarget: chain.length > 1 ? /** @type {HTMLElement} */ (chainPart.children[chain.length - 1]) : undefined };
 }
 
 /** @type {PageLoader} */

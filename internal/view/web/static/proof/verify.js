@@ -9,6 +9,9 @@ import { parsePublicKey, verifySignature } from './signature.js';
 /** The proof is valid, and shows that the repository has no such record. */
 export class AbsentRecordError extends Error {}
 
+/** The proof is valid, and has another record under the key. A repository keeps no earlier versions, so an edit looks like an invention. */
+export class ReplacedRecordError extends Error {}
+
 /** @param {Bytes} block @param {Pick<Identity, 'did' | 'signingKey'>} identity */
 export async function verifyCommit(block, { did, signingKey }) {
   const commit = decodeCbor(block);
@@ -60,7 +63,14 @@ export async function verifyPost(post, identity, carBytes, mediaUrl) {
   const { collection, rkey } = parseAtUri(post.uri);
   const { cid, nodeCount } = findRecord(proof, data, `${collection}/${rkey}`);
   if (!cid) throw new AbsentRecordError(`The signed repository has no such post at revision ${rev}. Its author has deleted it, or never wrote it.`);
-  if (cid !== post.cid || !matchesJson(decodeCbor(proof.getBlock(cid)), post.record)) {
+  const signedRecord = decodeCbor(proof.getBlock(cid));
+  const isSameContent = matchesJson(signedRecord, post.record);
+  if (cid !== post.cid && !isSameContent) {
+    const signedText = typeof signedRecord?.text === 'string' ? ` The signed text is "${signedRecord.text}".` : '';
+    throw new ReplacedRecordError(`The signed repository has another version of this post at revision ${rev}. Its author has edited it, or never wrote this one.${signedText}`);
+  }
+  // No edit gives two contents one CID, or one content two.
+  if (cid !== post.cid || !isSameContent) {
     throw new Error(`The post that this view shows differs from the record signed at revision ${rev}.`);
   }
   verifyImageOrigin(post, identity, mediaUrl); // It is last, because a FormerHostError must not hide a forgery.

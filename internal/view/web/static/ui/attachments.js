@@ -1,6 +1,7 @@
 // The images or the video of a draft, each with a field for its alt text.
 
-import { prepareImage } from '../api/images.js';
+import { mayBeAnimated, prepareImage } from '../api/images.js';
+import { checkVideo } from '../api/videos.js';
 import { createElement } from './dom.js';
 import { renderError } from './feedback.js';
 import { renderField } from './forms.js';
@@ -9,7 +10,6 @@ import { createIcon } from './icons.js';
 
 const MAX_IMAGES = 4;
 const MAX_IMAGE_SIDE_PIXELS = 2000;
-const MAX_VIDEO_BYTES = 100_000_000;
 
 /** @param {Blob} blob */
 const isVideo = (blob) => blob.type.startsWith('video/');
@@ -56,13 +56,14 @@ export class AttachmentList {
   async #addFile(file) {
     if (this.#attachments.size === MAX_IMAGES) throw new Error(`A post can have at most ${MAX_IMAGES} images.`);
     if ([...this.#attachments].some(({ blob }) => isVideo(blob) || isVideo(file))) throw new Error('A post with a video can have no other media.');
-    if (isVideo(file) && (file.type !== 'video/mp4' || file.size > MAX_VIDEO_BYTES)) throw new Error(`"${file.name}" is not an MP4 video of at most 100 MB.`);
-    this.#showAttachment({ name: file.name, alt: '', ...(isVideo(file) ? { blob: file } : await prepareImage(file, MAX_IMAGE_SIDE_PIXELS)) });
+    if (isVideo(file)) await checkVideo(file);
+    const media = isVideo(file) ? { blob: file } : { ...(await prepareImage(file, MAX_IMAGE_SIDE_PIXELS)), isFirstFrame: await mayBeAnimated(file) };
+    this.#showAttachment({ name: file.name, alt: '', ...media });
   }
 
   /** @param {Attachment} attachment */
   #showAttachment(attachment) {
-    const { name, alt, blob } = attachment;
+    const { name, alt, blob, isFirstFrame } = attachment;
     const src = isVideo(blob) ? undefined : URL.createObjectURL(blob);
     const altInput = createElement('input', { placeholder: 'Describe it', value: alt });
     altInput.addEventListener('input', () => this.#enqueueChange(() => (attachment.alt = altInput.value.trim())));
@@ -74,7 +75,8 @@ export class AttachmentList {
     const row = createElement('div', { class: 'attachment' },
       src ? createElement('img', { src, alt: '', load: () => URL.revokeObjectURL(src) }) : createElement('span', { class: 'muted' }, 'Video'),
       renderField(`Alt text for ${name}`, altInput),
-      createElement('button', { type: 'button', class: 'action', 'aria-label': `Remove ${name}`, click: removeAttachment }, createIcon('close')));
+      createElement('button', { type: 'button', class: 'action', 'aria-label': `Remove ${name}`, click: removeAttachment }, createIcon('close')),
+      isFirstFrame && createElement('p', { class: 'notice' }, `Only the first frame of "${name}" will be posted, as a still image. To keep an animation, attach it as an MP4 video.`));
     this.#attachments.add(attachment);
     this.#errorRegion.before(row);
   }

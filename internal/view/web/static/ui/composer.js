@@ -1,13 +1,17 @@
 // The dialog that writes a post, a reply or a quote.
 
 import { StoredDraft, listDrafts } from '../api/drafts.js';
+import { nameService } from '../api/explanations.js';
+import { detectFacets } from '../api/facets.js';
+import { buildPostFields } from '../api/records.js';
 import { requireSession } from '../api/session.js';
-import { posts, profiles } from '../api/store.js';
-import { queryView } from '../api/view.js';
+import { ownReplyUris, posts, profiles } from '../api/store.js';
+import { checkNotBlocked, queryView } from '../api/view.js';
+import { callXrpc, isServiceFailure } from '../api/xrpc.js';
 import { AttachmentList } from './attachments.js';
 import { createElement } from './dom.js';
 import { renderExcerpt } from './embed.js';
-import { openDialog, renderButton, requestConfirmation, showToast } from './feedback.js';
+import { openDialog, renderButton, requestConfirmation, showErrorToast, showToast } from './feedback.js';
 import { checkLength, countGraphemes, renderField, renderForm, renderSubmitButton } from './forms.js';
 import { createIcon } from './icons.js';
 import { formatPostRoute, invalidatePages, updateCurrentPage } from './router.js';
@@ -61,12 +65,20 @@ async function showPublishedPost(uri, { parent, quoted }) {
   posts.findEntity(parent?.uri)?.adjustCount('replyCount', 1);
   posts.findEntity(quoted?.uri)?.adjustCount('quoteCount', 1);
   profiles.findEntity(requireSession().did)?.adjustCount('postsCount', 1);
+  if (parent) ownReplyUris.set(parent.uri, [uri, ...(ownReplyUris.get(parent.uri) ?? [])]);
   showToast('Posted. ', createElement('a', { href: formatPostRoute(uri) }, 'View post'));
   const canShowPost = (/** @type {string} */ route) => !parent || route.startsWith('#/post/') || route.endsWith('/replies');
   invalidatePages(canShowPost);
   if (!parent && !quoted) scrollTo(0, 0);
-  // The post is published, so a failure only leaves the page as it is until the next visit.
-  if (canShowPost(location.hash)) await updateCurrentPage().catch(() => {});
+  // The request finds an outage also if the page has nothing to update.
+  const reads = [callXrpc(location.origin, 'app.bsky.feed.getPosts', { parameters: { uris: uri } }), canShowPost(location.hash) && updateCurrentPage()];
+  const context = 'Posted, but not shown here yet. Do not post it again.';
+  const timer = setTimeout(() => showToast(`${context} This view has not answered.`), SLOW_SUBMISSION_MS);
+  await Promise.all(reads).catch((cause) => {
+    // The advice of a service failure is to try again.
+    showErrorToast(isServiceFailure(cause) ? new Error(`${nameService(cause.origin)} is not available now.`, { cause }) : cause, context);
+  });
+  clearTimeout(timer);
 }
 
 /** Lists the other drafts, because the post that one refers to may be gone. @param {StoredDraft} current @param {() => void} closeDialog */
@@ -102,27 +114,43 @@ export function openComposer(references = {}, summary = { parentUri: references.
   const lockInputs = (isLocked) => {
     textInput.readOnly = pollInput.readOnly = attachments.element.inert = attachments.addButton.inert = isLocked;
   };
+  /** @template T @param {Promise<T>} step @param {string} text What the dialog says while step is late. */
+  const explainDelay = (step, text) => {
+    const timer = setTimeout(() => (status.textContent = text), SLOW_SUBMISSION_MS);
+    return step.finally(() => {
+      clearTimeout(timer);
+      status.textContent = '';
+    });
+  };
+  /** @type {Promise<void> | undefined} */
+  let pendingDiscard;
+  /** @param {Draft} content */
+  const preparePost = async (content) => {
+    const subject = parent ?? quoted;
+    const [facets] = await explainDelay(Promise.all([detectFacets(content.text), subject && checkNotBlocked(subject)]), 'This view has not looked up the mentions yet, so the post has not been sent.');
+    const postFields = await explainDelay(buildPostFields(content, facets), 'Your host has not received the files yet, so the post has not been sent.');
+    await pendingDiscard; // Its question says that the draft has not been posted.
+    return postFields;
+  };
   const publishDraft = async () => {
     const pollOptions = draft.fields.pollText?.match(/\S(.*\S)?/g) ?? undefined;
     const content = { ...references, text: textInput.value.trim(), attachments: await attachments.getAttachments(), pollOptions };
     validateDraft(content);
     lockInputs(true);
-    const timer = setTimeout(() => (status.textContent = 'Your host has not confirmed this yet. The draft is kept until it does.'), SLOW_SUBMISSION_MS);
-    const uri = await draft.publish(content).finally(() => {
-      clearTimeout(timer);
-      status.textContent = '';
-      lockInputs(false);
-    });
+    const publishPrepared = (/** @type {object} */ postFields) =>
+      explainDelay(draft.publish(content, postFields), 'Your host has not confirmed this yet. The draft is kept until it does.');
+    const uri = await draft.preparePost(() => preparePost(content)).then(publishPrepared).finally(() => lockInputs(false));
     dialog.close();
     await showPublishedPost(uri, references);
   };
-  const discardDraft = async () => {
+  const discardIfConfirmed = async () => {
     const isEmpty = !textInput.value.trim() && !draft.fields.pollText && attachments.isEmpty;
     if (!isEmpty && !(await requestConfirmation('Discard this draft?', explainDiscard(draft), 'Discard'))) return;
     dialog.close();
     await attachments.getAttachments();
     await draft.discard();
   };
+  const discardDraft = () => (pendingDiscard = discardIfConfirmed());
   const form = renderForm(publishDraft,
     parent && renderExcerpt(parent),
     isReferenceMissing && createElement('p', { class: 'notice' }, `The post that this draft ${summary.parentUri ? 'replies to' : 'quotes'} is deleted or not available, so it becomes a post of its own.`),

@@ -3,7 +3,7 @@
 
 import { config } from '../api/config.js';
 import { posts, profiles } from '../api/store.js';
-import { formatBlobUrl, formatImageUrl, formatVideoUrl, getImageOrigin, getQuotedUri, parseAtUri } from '../api/syntax.js';
+import { POST_COLLECTION, formatBlobUrl, formatImageUrl, formatVideoUrl, getImageOrigin, getQuotedUri, parseAtUri } from '../api/syntax.js';
 import { mergeProfile, renderActorLink } from './actor.js';
 import { createElement, setChildren } from './dom.js';
 import { openDialog, renderButton } from './feedback.js';
@@ -50,13 +50,15 @@ function renderMedia(post) {
 export function renderExcerpt(post, link) {
   const author = profiles.findEntity(post.author.did) ?? mergeProfile(post.author);
   return createElement('blockquote', { class: 'embed' }, createElement('div', { class: 'byline' }, renderActorLink(author), link),
-    ...applyLabels(post, renderRichText(post.record), renderMedia(post)));
+    ...applyLabels(post, renderRichText(post.record), ...renderEmbeds(post)));
 }
 
 const UNAVAILABLE_TEXT = 'The quoted post is not available.';
 
 /** @param {string} uri @param {QuoteView | undefined} view */
 function renderQuote(uri, view) {
+  // A view includes quotes only to a fixed depth.
+  if (!view && uri.includes(`/${POST_COLLECTION}/`)) return createElement('p', { class: 'embed' }, createElement('a', { href: formatPostRoute(uri) }, 'Open the quoted post'));
   if (view?.uri === uri && view.$type === 'app.bsky.feed.defs#generatorView') return renderFeedSummary(/** @type {Feed} */ (view), 'embed');
   if (view?.uri !== uri || !view.cid || !view.author || !view.value) return createElement('p', { class: 'embed muted' }, UNAVAILABLE_TEXT);
   const quoted = { uri, cid: view.cid, author: view.author, record: view.value, labels: view.labels, embed: view.embeds?.[0] };

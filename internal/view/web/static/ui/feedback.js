@@ -15,14 +15,31 @@ export function describeError(error) {
 
 /** Replaces the previous toast. @param {Child[]} content */
 export function showToast(...content) {
-  const toast = createElement('p', { class: 'toast' }, ...content);
+  const toast = createElement('div', { class: 'toast' }, ...content);
   toastRegion.replaceChildren(toast);
-  setTimeout(() => toast.remove(), Math.max(MIN_TOAST_DURATION_MS, toast.textContent.length * TOAST_MS_PER_CHARACTER));
+  toast.querySelector('details')?.addEventListener('toggle', () => toast.querySelector('[open]') || toast.remove());
+  setTimeout(() => toast.querySelector('[open]') || toast.remove(), Math.max(MIN_TOAST_DURATION_MS, toast.textContent.length * TOAST_MS_PER_CHARACTER));
 }
 
-/** The server's own words are in the tooltip. @param {unknown} error */
+/** Returns a disclosure with the server's own words about error or one of its causes. @param {unknown} error @returns {Child} */
+export function renderServerMessage(error) {
+  if (!(error instanceof XrpcError)) return error instanceof Error && renderServerMessage(error.cause);
+  return createElement('details', { class: 'server-message' }, createElement('summary', {}, 'Details'), error.serverMessage);
+}
+
+/** @param {unknown} error @param {string} [context] A sentence about the consequence. */
+export function showErrorToast(error, context) {
+  showToast(context && `${context} `, describeError(error), renderServerMessage(error));
+}
+
+/** @type {WeakMap<object, unknown>} The argument of renderError, by its result. */
+export const errorsByElement = new WeakMap();
+
+/** @param {unknown} error */
 export function renderError(error) {
-  return createElement('p', { class: 'notice failure', role: 'alert', title: error instanceof XrpcError && error.serverMessage }, describeError(error));
+  const element = createElement('div', { class: 'notice failure' }, createElement('p', { role: 'alert' }, describeError(error)), renderServerMessage(error));
+  errorsByElement.set(element, error);
+  return element;
 }
 
 /**
@@ -30,7 +47,7 @@ export function renderError(error) {
  * because that would remove the keyboard focus from it.
  * @param {HTMLElement} control @param {() => unknown} action @param {(error: unknown) => void} [reportError]
  */
-export async function runAction(control, action, reportError = (error) => showToast(describeError(error))) {
+export async function runAction(control, action, reportError = showErrorToast) {
   if (control.hasAttribute('aria-busy')) return;
   control.setAttribute('aria-busy', 'true');
   try {

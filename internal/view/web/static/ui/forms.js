@@ -59,7 +59,7 @@ export function checkLength(name, text, maxGraphemes) {
 export function submitAddress(input, action) {
   const url = normalizeServerUrl(input.value);
   return action(url).catch((cause) => {
-    throw cause instanceof ConnectionError && cause.message.startsWith(`${url} `) ? new Error(`${url} did not respond. Check the address and your connection.`, { cause }) : cause;
+    throw cause instanceof ConnectionError && cause.origin === url ? new Error(`${url} did not respond. Check the address and your connection.`, { cause }) : cause;
   });
 }
 

@@ -4,7 +4,7 @@ import { trackLoad } from '../api/unindexed.js';
 import { queryView } from '../api/view.js';
 import { createElement, setChildren } from './dom.js';
 import { renderButton } from './feedback.js';
-import { listUpdaters } from './router.js';
+import { partUpdaters } from './router.js';
 
 export const PAGE_LENGTH = 25;
 
@@ -43,34 +43,60 @@ export async function loadList(loadPage, emptyText) {
   const list = createElement('div', { class: 'list' });
   /** @type {string | undefined} */
   let cursor;
-  let [pageCount, updateCount] = [1, 0];
+  let updateCount = 0;
+  const getPageCount = () => Number(list.dataset.pageCount ?? 1);
   const moreButton = renderButton('Load more', async () => {
     const updateIndex = updateCount;
     const page = await trackLoad(() => loadPage(cursor));
     if (updateIndex !== updateCount) return; // The cursor is that of the replaced items.
-    [cursor, pageCount] = [page.cursor, pageCount + 1];
+    cursor = page.cursor;
+    list.dataset.pageCount = String(getPageCount() + 1);
     moreButton.before(...page.elements);
     page.elements[0]?.setAttribute('tabindex', '-1');
     page.elements[0]?.focus({ preventScroll: true });
     if (!cursor) moreButton.remove();
   }, 'load-more');
-  /** @type {ListUpdater} */
-  const fetchItems = async (visibleKeys) => {
-    let page = await loadPage();
+  /** @type {PartUpdater} */
+  const fetchItems = async ({ visibleKeys = [], minPageCount = 1, keepsFirstItem }) => {
+    let [page, count] = [await loadPage(), 1];
     const elements = [...page.elements];
     const lacksVisibleItems = () => visibleKeys.length > 0 && !elements.some(({ dataset }) => visibleKeys.includes(dataset.key));
-    for (let count = 1; page.cursor && count < pageCount + (lacksVisibleItems() ? MAX_EXTRA_PAGES : 0); count++) {
+    for (; page.cursor && count < Math.max(minPageCount, getPageCount()) + (lacksVisibleItems() ? MAX_EXTRA_PAGES : 0); count++) {
       page = await loadPage(page.cursor);
       elements.push(...page.elements);
     }
     return () => {
       [cursor, updateCount] = [page.cursor, updateCount + 1];
+      list.dataset.pageCount = String(count);
+      const shownKeys = new Set([...list.children].map((child) => child.getAttribute('data-key')));
+      if (keepsFirstItem) elements.splice(0, elements.findIndex(({ dataset }) => shownKeys.has(dataset.key ?? '')));
       setChildren(list, ...elements, cursor ? moreButton : elements.length === 0 && renderPlaceholder(emptyText));
     };
   };
-  (await fetchItems([]))();
-  listUpdaters.set(list, fetchItems);
+  (await fetchItems({}))();
+  partUpdaters.set(list, fetchItems);
   return list;
+}
+
+/** Entities keep the elements of these fields current. @param {string} name @param {unknown} value */
+const omitBoundFields = (name, value) => (/Count$|^(like|repost|following)$/.test(name) ? undefined : value);
+
+/**
+ * Returns a part of a page that is updated with the page's list. Its elements stay, with their focus and playback, unless more than counts has changed.
+ * @template T @param {T} value @param {() => Promise<T>} fetchValue @param {(value: T) => Child[]} render It merges the entities of value.
+ */
+export function renderUpdatablePart(value, fetchValue, render) {
+  const container = createElement('div', {}, ...render(value));
+  let shownJson = JSON.stringify(value, omitBoundFields);
+  partUpdaters.set(container, async () => {
+    const current = await fetchValue();
+    const [children, json] = [render(current), JSON.stringify(current, omitBoundFields)];
+    return () => {
+      if (json !== shownJson) setChildren(container, ...children);
+      shownJson = json;
+    };
+  });
+  return container;
 }
 
 /**

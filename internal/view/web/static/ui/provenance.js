@@ -5,9 +5,9 @@ import { resolveVerifiedDid } from '../api/identity.js';
 import { parseAtUri } from '../api/syntax.js';
 import { sendXrpc } from '../api/xrpc.js';
 import { InvalidLogError } from '../proof/operations.js';
-import { AbsentRecordError, FormerHostError, verifyAuthor, verifyHandle, verifyPost } from '../proof/verify.js';
+import { AbsentRecordError, FormerHostError, ReplacedRecordError, verifyAuthor, verifyHandle, verifyPost } from '../proof/verify.js';
 import { createElement, setChildren } from './dom.js';
-import { describeError } from './feedback.js';
+import { describeError, renderServerMessage } from './feedback.js';
 import { renderFacts } from './format.js';
 import { createIcon } from './icons.js';
 
@@ -26,6 +26,8 @@ async function readProof(response) {
   });
   const buffer = await new Response(response.body?.pipeThrough(limiter)).arrayBuffer();
   if (byteCount > MAX_PROOF_BYTES) throw new Error(`The host's proof has more than ${MAX_PROOF_BYTES} bytes.`);
+  // A proxy can answer in place of the host, with status 200.
+  if (byteCount === 0 || /^text\/|json|xml/.test(response.headers.get('Content-Type') ?? '')) throw new Error(`${new URL(response.url).origin} did not answer with a proof. Try again later.`);
   return new Uint8Array(buffer);
 }
 
@@ -82,9 +84,10 @@ async function checkProvenance(post) {
     return { outcome: 'success', heading: 'Verified in your browser', details: renderDetails(post, identity, result) };
   } catch (error) {
     if (error instanceof AbsentRecordError) return { outcome: '', heading: 'Not in the account now', details: [createElement('p', {}, error.message)] };
+    if (error instanceof ReplacedRecordError) return { outcome: '', heading: 'Not the current version', details: [createElement('p', {}, error.message)] };
     const isForged = !(error instanceof MissingEvidenceError || error instanceof FormerHostError);
     const verdict = isForged ? { outcome: 'failure', heading: 'Verification failed' } : { outcome: '', heading: 'Could not be verified' };
-    return { ...verdict, details: [createElement('p', {}, describeError(error))] };
+    return { ...verdict, details: [createElement('p', {}, describeError(error)), renderServerMessage(error)] };
   }
 }
 

@@ -21,7 +21,7 @@ export function suspendForms() {
 /** Returns whether any form was still suspended. */
 export function resumeForms() {
   const notices = document.querySelectorAll('.session-notice');
-  for (const notice of notices) notice.parentElement?.querySelector('[role=alert]')?.remove();
+  for (const notice of notices) notice.parentElement?.querySelector('.failure')?.remove();
   for (const notice of notices) notice.remove();
   return notices.length > 0;
 }

@@ -4,9 +4,10 @@ import { RELATIONS, deleteDuplicates, deleteRecord } from '../api/records.js';
 import { getSession } from '../api/session.js';
 import { applyExpectedRelations, profiles } from '../api/store.js';
 import { unindexedRelations } from '../api/unindexed.js';
+import { checkNotBlocked } from '../api/view.js';
 import { NewRecord } from '../api/writes.js';
 import { createElement } from './dom.js';
-import { describeError, showToast } from './feedback.js';
+import { showErrorToast } from './feedback.js';
 import { discardCachedPages, invalidatePages, navigateTo, reloadPage } from './router.js';
 /** @import { Entity } from '../api/store.js' */
 
@@ -38,6 +39,7 @@ async function writeRelation({ entity, relation, subject }, isExpected, newRecor
   if (isExpected === !!currentUri) return;
   let uri;
   if (isExpected) {
+    if (relation !== 'blocking') await checkNotBlocked(subject);
     const newRecord = newRecords.get(relation) ?? new NewRecord(collection);
     newRecords.set(relation, newRecord);
     uri = await newRecord.save({ subject });
@@ -73,7 +75,7 @@ export function renderToggle({ renderState, ...target }) {
     await (queue.lastWrite = queue.lastWrite.then(async () => {
       const isExpected = getExpected();
       if (isExpected === undefined) return;
-      await writeRelation(target, isExpected, queue.newRecords).catch((error) => showToast(describeError(error)));
+      await writeRelation(target, isExpected, queue.newRecords).catch(showErrorToast);
       if (getExpected() === isExpected) setExpected(entity, relation, undefined);
     }));
     if (--clickCount === 0) button.ariaBusy = null;
