@@ -25,6 +25,8 @@ Cached files and ETags have a version, so an upgraded view converts again.
 
 ## Remaining differences
 
-- The thumbnail of an HDR video has the library's tone mapping. For HLG it was up to 16 from Chromium's, and for PQ far more in colors outside of sRGB.
+- The thumbnail of an HDR video had the library's tone mapping, up to 16 from Chromium's for HLG. It now has [a curve that fits Chromium's](../bugs/hdr-thumbnail-has-another-contrast.md).
 - Full-range H.264 that names neither its primaries nor its transfer function was up to 25 from its original in HLS. Chromium ignored the range in both.
-- A view without ffmpeg refuses a progressive JPEG of 4:2:0 with restart markers.
+- A view without ffmpeg refuses a progressive JPEG of 4:2:0 with restart markers. In a scan of one component, both Go decoders count the restart interval in units of four luma blocks, instead of one.
+  Go 1.26.8 and `imaging` 1.12.0 still do, and `jpegn` and `jpegli` were refused again by the module proxy. Dividing the interval in the file works only if it and the row's length are multiples of four, and removing the markers
+  needs a Huffman decoder of our own. Neither was built.

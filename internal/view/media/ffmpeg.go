@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -24,6 +25,8 @@ const (
 	transcodingTimeout = 30 * time.Minute
 	// maxWaitFactor is how many timeouts of a pool a job may wait for its turn.
 	maxWaitFactor = 4
+	// maxRetainedOriginals bounds the jobs that wait for a pool with an open original.
+	maxRetainedOriginals = 3
 	// ffmpegNiceness gives ffmpeg a third of the weight of a node's thread. At 19, a busy machine would starve it.
 	ffmpegNiceness = 5
 	// maxFFmpegMemoryBytes covers the reference frames of 4K video with 10 bits.
@@ -34,16 +37,18 @@ const (
 )
 
 // limitScript limits a program before its first instruction, which os/exec cannot. The units are KiB for -d and 512 bytes for -f.
-var limitScript = fmt.Sprintf(`ulimit -c 0; ulimit -d %d; ulimit -f %d; exec "$0" "$@"`, maxFFmpegMemoryBytes>>10, maxFFmpegOutputBytes>>9)
+// The CPU time ends a process that has outlived its node, on a system where newProcessAttributes cannot.
+var limitScript = fmt.Sprintf(`ulimit -c 0; ulimit -d %d; ulimit -f %d; ulimit -t %.0f; exec "$0" "$@"`,
+	maxFFmpegMemoryBytes>>10, maxFFmpegOutputBytes>>9, 2*transcodingTimeout.Seconds())
 
 // processPool bounds the number and the duration of one kind of ffmpeg process. An account has one at a time.
 type processPool struct {
-	queue   *fairQueue
-	timeout time.Duration
+	queue, retainedOriginals *fairQueue
+	timeout                  time.Duration
 }
 
 func newProcessPool(processCount int64, timeout time.Duration) processPool {
-	return processPool{&fairQueue{capacity: processCount, accountCapacity: 1}, timeout}
+	return processPool{&fairQueue{capacity: processCount, accountCapacity: 1}, &fairQueue{capacity: maxRetainedOriginals, accountCapacity: 1}, timeout}
 }
 
 // runTurn calls work, which runs one process at a time. All of them share one turn, so that a job waits only once.
@@ -93,6 +98,9 @@ func (i ffmpegInput) runFFmpeg(ctx context.Context, stdout io.Writer, outputArgs
 	var log logTail
 	command.Dir, command.ExtraFiles, command.Stdout, command.Stderr, command.WaitDelay = i.workspace, []*os.File{i.file}, stdout, &log, ffmpegTimeout
 	command.Env = []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")} // The node's environment can have credentials.
+	command.SysProcAttr = newProcessAttributes()
+	runtime.LockOSThread() // Linux takes the thread that starts a process for its parent, so that thread must outlive it.
+	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start ffmpeg: %w", err)
 	}

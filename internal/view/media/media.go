@@ -40,7 +40,7 @@ const (
 	// maxAccountJobs leaves most of a host's share to its other accounts.
 	maxAccountJobs = 512
 	// conversionVersion changes with the content of converted files, so that no cache keeps those of an earlier release.
-	conversionVersion = "2"
+	conversionVersion = "3"
 	// A blob that was refused for its content is not fetched again for refusalLifetime.
 	refusalLifetime = time.Minute
 	maxRefusals     = 10_000

@@ -77,23 +77,45 @@ func (s *Server) newOriginalRecipe() recipe {
 	}}
 }
 
-// openOriginal returns an input whose file the caller closes.
-func (s *Server) openOriginal(ctx context.Context, blob hostedBlob, workspace string) (ffmpegInput, error) {
+// runWithOriginal calls work in a turn of pool. An open file keeps its disk space after an eviction, so a job waits without one.
+// If the store drops the original meanwhile, the job fetches it again, and then waits as one of maxRetainedOriginals that keep it open.
+func (s *Server) runWithOriginal(ctx context.Context, pool processPool, blob hostedBlob, workspace string, work func(context.Context, ffmpegInput) error) error {
+	input := ffmpegInput{programPath: s.config.FFmpegPath, blob: blob, format: "mov", workspace: workspace}
 	original, _, err := s.openFile(ctx, blob, s.newOriginalRecipe(), mediaurl.OriginalFile)
-	return ffmpegInput{programPath: s.config.FFmpegPath, blob: blob, file: original, format: "mov", workspace: workspace}, err
+	if err != nil {
+		return err
+	}
+	_ = original.Close() // It was not written.
+	err = pool.runTurn(ctx, blob, func(ctx context.Context) (err error) {
+		if input.file, err = s.openCheckedFile(blob, blob.formatName(mediaurl.OriginalFile)); input.file == nil {
+			return err
+		}
+		defer input.file.Close()
+		return work(ctx, input)
+	})
+	if err != nil || input.file != nil {
+		return err
+	}
+	waitCtx, cancelWait := context.WithTimeout(ctx, maxWaitFactor*pool.timeout)
+	defer cancelWait()
+	release, err := pool.retainedOriginals.acquire(waitCtx, blob, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if input.file, _, err = s.openFile(ctx, blob, s.newOriginalRecipe(), mediaurl.OriginalFile); err != nil {
+		return err
+	}
+	defer input.file.Close()
+	return pool.runTurn(ctx, blob, func(ctx context.Context) error { return work(ctx, input) })
 }
 
 // produceHLS copies the first video and audio streams into one fragmented MP4. HLS has no edit lists, so a copy would play
 // what the author has trimmed. Such a stream is transcoded, and video to at most 1,280 pixels on a side. So is audio that players lack.
 // The frames are never rotated: the stream gets the display matrix of the original.
 func (s *Server) produceHLS(ctx context.Context, blob hostedBlob, workspace string) error {
-	input, err := s.openOriginal(ctx, blob, workspace)
-	if err != nil {
-		return err
-	}
-	defer input.file.Close()
 	var packets packetSummary
-	err = s.ffmpegProcesses.runTurn(ctx, blob, func(ctx context.Context) (err error) {
+	err := s.runWithOriginal(ctx, s.ffmpegProcesses, blob, workspace, func(ctx context.Context, input ffmpegInput) (err error) {
 		if packets, err = input.summarizePackets(ctx); err != nil || packets.needsTranscoding() {
 			return err
 		}
@@ -102,7 +124,7 @@ func (s *Server) produceHLS(ctx context.Context, blob hostedBlob, workspace stri
 	if err != nil || !packets.needsTranscoding() {
 		return err
 	}
-	return s.transcodings.runTurn(ctx, blob, func(ctx context.Context) error {
+	return s.runWithOriginal(ctx, s.transcodings, blob, workspace, func(ctx context.Context, input ffmpegInput) error {
 		if packets.hiddenVideoCount == 0 {
 			return input.copyVideo(ctx, packets, "aac")
 		}
@@ -191,15 +213,10 @@ func (i ffmpegInput) summarizePackets(ctx context.Context) (packetSummary, error
 }
 
 func (s *Server) producePoster(ctx context.Context, blob hostedBlob, workspace string) error {
-	input, err := s.openOriginal(ctx, blob, workspace)
-	if err != nil {
-		return err
-	}
-	defer input.file.Close()
-	input.rotates = true
 	var color videoColor
 	limits, path := presets[mediaurl.Thumbnail], filepath.Join(workspace, mediaurl.PosterFile)
-	err = s.ffmpegProcesses.runTurn(ctx, blob, func(ctx context.Context) (err error) {
+	err := s.runWithOriginal(ctx, s.ffmpegProcesses, blob, workspace, func(ctx context.Context, input ffmpegInput) (err error) {
+		input.rotates = true
 		if color, err = input.probeColor(ctx); err != nil {
 			return err
 		}

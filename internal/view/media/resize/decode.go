@@ -50,6 +50,8 @@ func findFirstFrame(encoded []byte) (frame firstFrame, err error) {
 	switch contentType {
 	case webpType:
 		frame.encoded, offset = extractWebPFrame(encoded)
+	case pngType:
+		frame.encoded, offset = extractPNGFrame(encoded)
 	case jpegType:
 		frame.encoded = slices.Concat(encoded, []byte{0xff, 0xd9}) // Browsers do not require the end marker.
 	}

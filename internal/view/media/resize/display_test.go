@@ -1,8 +1,10 @@
 package resize
 
 import (
+	"bytes"
 	"image"
 	"image/color"
+	"image/png"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,9 +18,11 @@ var displayedImages = []struct {
 	size        image.Point
 	left, right [3]int
 }{
+	{"fallback.png", image.Pt(128, 64), [3]int{255, 255, 255}, [3]int{200, 100, 50}}, // Animated, with a first frame in the right half.
 	{"alpha-flag.webp", image.Pt(128, 64), [3]int{201, 100, 50}, [3]int{48, 48, 48}},
 	{"code-points.png", image.Pt(128, 64), [3]int{215, 93, 31}, [3]int{48, 48, 48}},
 	{"fill-byte.jpg", image.Pt(64, 128), [3]int{160, 160, 160}, [3]int{200, 100, 50}},
+	{"first-frame.png", image.Pt(128, 64), [3]int{48, 48, 48}, [3]int{48, 48, 48}}, // Animated, without a fallback.
 	{"gray-profile.png", image.Pt(128, 64), [3]int{143, 143, 143}, [3]int{63, 63, 63}},
 	{"linear.png", image.Pt(128, 64), [3]int{229, 168, 122}, [3]int{120, 120, 120}},
 	{"lossy.webp", image.Pt(128, 64), [3]int{201, 100, 50}, [3]int{48, 48, 48}},
@@ -57,6 +61,32 @@ func TestImagesLookAsInChromium(t *testing.T) {
 			checkColor(t, converted, test.size.X/4, test.size.Y/4, test.left)
 			checkColor(t, converted, test.size.X*3/4, test.size.Y/4, test.right)
 		})
+	}
+}
+
+func TestHDRFramesLookAsInChromium(t *testing.T) {
+	const bt2020Primaries, pq, hlg = 9, 16, 18
+	for _, test := range []struct {
+		transfer uint8
+		signal   [3]byte
+		expected [3]int
+	}{
+		{hlg, [3]byte{48, 48, 48}, [3]int{29, 29, 29}},
+		{hlg, [3]byte{192, 192, 192}, [3]int{189, 189, 189}},
+		{hlg, [3]byte{223, 223, 223}, [3]int{227, 227, 227}},
+		{hlg, [3]byte{29, 150, 91}, [3]int{0, 125, 65}},
+		{pq, [3]byte{128, 128, 128}, [3]int{132, 132, 132}},
+		{pq, [3]byte{160, 160, 160}, [3]int{213, 213, 213}},
+		{pq, [3]byte{223, 223, 223}, [3]int{255, 255, 255}},
+		{pq, [3]byte{149, 90, 34}, [3]int{235, 0, 0}},
+	} {
+		var encoded bytes.Buffer
+		_ = png.Encode(&encoded, &image.RGBA{Pix: append(test.signal[:], 0xff), Stride: 4, Rect: image.Rect(0, 0, 1, 1)})
+		converted, err := ConvertWithMetadata(encoded.Bytes(), NewVideoMetadata(bt2020Primaries, test.transfer), Limits{MaxSide: 1, MaxBytes: 10_000}, continueWork)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkColor(t, convertAndDecode(t, converted, 1), 0, 0, test.expected)
 	}
 }
 

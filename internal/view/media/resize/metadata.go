@@ -56,14 +56,14 @@ func ReadMetadata(encoded []byte, step StepFunc) (metadata Metadata) {
 // readPNGMetadata replaces the library's function, which ignores the chunk gAMA, and inflates every chunk iCCP to up to 64 MiB.
 // Like browsers, it uses the first chunk of each type.
 func readPNGMetadata(encoded []byte, step StepFunc) (metadata Metadata) {
-	const signatureBytes, chunkOverheadBytes, srgbGamma, tolerance = 8, 12, 1 / 2.2, 0.05
+	const srgbGamma, tolerance = 1 / 2.2, 0.05
 	chunks := map[string][]byte{"eXIf": nil, "iCCP": nil, "cICP": nil, "sRGB": nil, "gAMA": nil}
-	for rest := encoded[signatureBytes:]; len(rest) >= chunkOverheadBytes && string(rest[4:8]) != "IDAT"; {
-		end := min(int64(len(rest)), chunkOverheadBytes+int64(binary.BigEndian.Uint32(rest)))
-		if content, isUsed := chunks[string(rest[4:8])]; isUsed && content == nil {
-			chunks[string(rest[4:8])] = rest[8 : end-4]
+	for name, content := range listPNGChunks(encoded) {
+		if string(name) == "IDAT" {
+			break
+		} else if earlier, isUsed := chunks[string(name)]; isUsed && earlier == nil {
+			chunks[string(name)] = content
 		}
-		rest = rest[end:]
 	}
 	metadata.orientation = findTIFFOrientation(chunks["eXIf"])
 	if _, compressed, hasName := bytes.Cut(chunks["iCCP"], []byte{0, 0}); hasName { // The second byte is the compression method.
@@ -163,6 +163,10 @@ func (m Metadata) convertToSRGB(pixels *image.RGBA, source image.Image, step Ste
 	if m.gamma > 0 {
 		applyGamma(pixels, m.gamma)
 	}
+	mapTones := newToneMapper(m.codePoints)
+	if mapTones != nil {
+		m.codePoints.TransferCharacteristics = linearTransfer
+	}
 	transform, channelCount := m.createTransform()
 	_, isCMYK := source.(*image.CMYK)
 	if transform == nil || isCMYK != (channelCount == 4) || channelCount == 1 && !isGray(pixels) {
@@ -186,6 +190,9 @@ func (m Metadata) convertToSRGB(pixels *image.RGBA, source image.Image, step Ste
 		input = [4]float64{float64(pixel[0]) / 255, float64(pixel[1]) / 255, float64(pixel[2]) / 255}
 		if isCMYK {
 			input = [4]float64{1 - input[0], 1 - input[1], 1 - input[2]} // As in Chromium, the black ink is a part of the other three.
+		}
+		if mapTones != nil {
+			mapTones((*[3]float64)(input[:]))
 		}
 		if channelCount == 3 {
 			output[0], output[1], output[2] = transform.Transform(input[0], input[1], input[2])
