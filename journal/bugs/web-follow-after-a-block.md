@@ -1,13 +1,13 @@
 # A blocked account followed from a page that was older than the block
 
-**Found by:** An independent, model-run test of the web client in Chromium.
+**Found by** an independent, model-run test of the web client in Chromium.
 
-**Symptom:** The follow was written, and counted once the block was deleted. Likes, reposts, replies and quotes did the same.
+**Symptom.** The follow was written, and counted once the block was deleted. Likes, reposts, replies and quotes did the same.
 
-**Cause:** Only the rendering of the page looked at `blockedBy`.
+**Cause.** Only the rendering of the page looked at `blockedBy`.
 
-**Fix:** The client asks the view before each such write. A repository belongs to its owner, so other clients can still write these records, and so does this one if the view fails or takes over 2 s.
+**Fix.** The client asks the view before each such write. A repository belongs to its owner, so other clients can still write these records, and so does this one if the view fails or takes over 2 s.
 
-**Cost:** One read before each such write. The button still changes at once.
+**Cost.** One read before each such write. The button still changes at once.
 
-**Test:** "a page from before a block allows no follow, like or reply" in `test/browser/messages.test.js`.
+**Test.** "a page from before a block allows no follow, like or reply" in `test/browser/messages.test.js`.
