@@ -40,7 +40,7 @@ test('a deletion of the copy at a former host says where the account stays', asy
   await finishMove(page, account.password)
   await openAccountPage(page, account.hostUrl, account, account.password)
   await page.getByRole('heading', { name: 'Delete the copy on this host' }).waitFor()
-  assert.equal(await deleteAtHost(page), `The copy on this host has been deleted. That does not affect your account on ${hostUrls[1]}.`)
+  assert.equal(await deleteAtHost(page), `The copy on this host has been deleted. Your account has moved to ${hostUrls[1]}, and stays there.`)
   assert.ok((await callXrpc(hostUrls[1], `com.atproto.sync.getRepoStatus?did=${account.did}`)).active)
 })
 
@@ -57,7 +57,7 @@ test('a repeated move explains its password, offers no other account, and leaves
   await approveAtHost(page, DESTINATION_PASSWORD)
   await findButton(page, 'Copy my data').waitFor()
   await openAccountPage(page, hostUrls[1], account, DESTINATION_PASSWORD)
-  assert.equal(await deleteAtHost(page), `The copy on this host has been deleted. That does not affect your account on ${account.hostUrl}.`)
+  assert.equal(await deleteAtHost(page), `The copy on this host has been deleted. Your account stays on ${account.hostUrl}.`)
 })
 
 test('the last step of a move shows the handle that it publishes', async (t) => {

@@ -48,3 +48,14 @@ func (s *Service) findOtherHosts(ctx context.Context, account *state.Repo) other
 	}
 	return hosts
 }
+
+// describeDeletion says what the deletion of account on this host has removed.
+func (h otherHosts) describeDeletion(account *state.Repo) string {
+	switch {
+	case h.Current == "":
+		return "Your account has been deleted."
+	case account.IsLeaving():
+		return "The copy on this host has been deleted. Your account has moved to " + h.Current + ", and stays there."
+	}
+	return "The copy on this host has been deleted. Your account stays on " + h.Current + "."
+}

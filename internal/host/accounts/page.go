@@ -158,9 +158,7 @@ func (s *Service) applyPageAction(r *http.Request, account *state.Repo, page *ac
 		if err := s.eraseAccount(r, confirmation); err != nil {
 			return err
 		}
-		if page.Notice, page.Warning, page.IsDeleted = "Your account has been deleted.", "", true; page.Hosts.Current != "" {
-			page.Notice = "The copy on this host has been deleted. That does not affect your account on " + page.Hosts.Current + "."
-		}
+		page.Notice, page.Warning, page.IsDeleted = page.Hosts.describeDeletion(account), "", true
 	default:
 		return xrpc.InvalidRequest("action=%.100q is unknown", action)
 	}
