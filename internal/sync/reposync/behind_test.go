@@ -1,7 +1,6 @@
 package reposync
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -15,8 +14,8 @@ import (
 	"mumble.social/mumble/internal/atproto/repo/repotest"
 	"mumble.social/mumble/internal/sync/reposync/backlog"
 	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // smallDisk reports a constant amount of free space.
@@ -271,23 +270,44 @@ func TestRelayThatCallsForgedFramesTrimmedDelaysNoAccount(t *testing.T) {
 	})
 }
 
-// The engine's inputs are those of TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver, but the commit never arrives.
-func TestKnownIssueFloodOfOlderCommitsPostponesARepair(t *testing.T) {
+// startFlood overloads the engine with commits that are older than one which the relays withhold.
+func startFlood(t *testing.T) (s *overloadSimulation, withheld *hostedRepo) {
+	s = newOverloadSimulation(t, 0)
+	s.stop()
+	s.recordCost = 50 * virtualRecordCost
+	s.startEngine(true)
+	s.waitUntilReady()
+	s.publishBulk(s.subjects[1:4], 10)
+	s.subjects[0].commit(newPost())
+	return s, s.subjects[0]
+}
+
+func TestBurstsOfOlderCommitsDoNotPostponeARepair(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		s := newOverloadSimulation(t, 0)
-		s.stop()
-		s.recordCost = 50 * virtualRecordCost
-		s.startEngine(true)
-		s.waitUntilReady()
-		s.publishBulk(s.subjects[1:4], 10)
-		s.feignLocalDelay()
-		s.subjects[0].commit(newPost())
-		time.Sleep(maxWaitTime)
-		if commitCount, _ := s.subjects[0].getFetchCounts(); commitCount == 0 {
-			violation = fmt.Errorf("the withheld commit was not fetched within %s", maxWaitTime)
+		const burstInterval = delivery.DefaultDeliveryTimeout / 2
+		s, withheld := startFlood(t)
+		engine := s.engine
+		s.repeat(burstInterval, func() { engine.env.WithLock(func() { engine.peers.RecordLocalDelay(time.Now()) }) })
+		time.Sleep(maxWaitTime + maxWaitTime/burstInterval*2*env.TickInterval)
+		if commitCount, _ := withheld.getFetchCounts(); commitCount != 1 {
+			t.Errorf("the withheld commit was fetched %d times, expected once", commitCount)
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
+}
+
+// The engine's inputs are those of TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver, but the commit never arrives.
+// See docs/unpreventable.md.
+func TestFloodThatSaturatesTheReaderPostponesARepair(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, withheld := startFlood(t)
+		s.feignLocalDelay()
+		time.Sleep(maxWaitTime)
+		earlyCount, _ := withheld.getFetchCounts()
+		time.Sleep((delivery.OverloadSlowdown - 1) * maxWaitTime)
+		if finalCount, _ := withheld.getFetchCounts(); earlyCount != 0 || finalCount != 1 {
+			t.Errorf("the withheld commit was fetched %d times within %s and %d times in all, expected 0 and 1", earlyCount, maxWaitTime, finalCount)
+		}
+	})
 }

@@ -67,7 +67,9 @@ func (d *LossDetector) classifyDelivery(h *peer.Host, missing *missingCommit, no
 		observation.IsDeferred = d.backlog.HasCommit(entry, missing.rev, missing.cid, now)
 	}
 	for src := range d.peers.ListStreams(h) {
-		observation.Streams = append(observation.Streams, src.DescribeStream(h.ID, missing.did, now))
+		described := src.DescribeStream(h.ID, missing.did, now)
+		described.IsExpired = src.IdleDeadline.HasExpired(awaitedSince)
+		observation.Streams = append(observation.Streams, described)
 	}
 	return delivery.Classify(d.env.Timing, &observation, now)
 }

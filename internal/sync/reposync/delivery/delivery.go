@@ -58,6 +58,8 @@ type Stream struct {
 	IsDelivering bool // Commits are arriving, or would if this node read them.
 	// IsRefusing says that the last attempt failed before a connection, and not by a timeout, which may only mean load.
 	IsRefusing bool
+	// IsExpired says that this node has been ready to read it for Timing.BacklogTimeout in total since the wait for the commit began.
+	IsExpired bool
 
 	DisconnectedAt time.Time // When its last connection ended.
 	ReceivedAt     time.Time // When the last commit arrived.
@@ -149,7 +151,7 @@ func (o *Observation) isBehindAccount(timing *Timing, now time.Time) bool {
 func (o *Observation) mayDeliver(timing *Timing, stream *Stream, now time.Time) bool {
 	commit := &o.Commit
 	switch {
-	case stream.HostPosition.isSuperseded(timing, o.OverdueAt, now):
+	case stream.IsExpired || stream.HostPosition.isSuperseded(timing, o.OverdueAt, now):
 		return false
 	case o.IsExpiredUnslowed && stream.Position.HasPassed(timing, commit):
 		return false // This node reads later commits from the stream, so its own backlog is not what delays this one.

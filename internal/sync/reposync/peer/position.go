@@ -135,10 +135,23 @@ func (t *Table) SampleLoad(hasWaitingCommits bool, now time.Time) {
 		if isValid && hasWaitingCommits && isLate || isDelayed && src.Host != nil {
 			load = delivery.LoadOverloaded
 		}
+		if src.Host == nil {
+			src.advanceIdleDeadline(t.env.Timing, t.IsSuspended(now), now)
+		}
 	}
 	if t.IsSuspended(now) {
 		load, unslowedLoad, t.SuspendedAt = delivery.LoadSuspended, delivery.LoadSuspended, now
 	}
 	t.Deadline.Advance(t.env.Timing, load, now)
 	t.UnslowedDeadline.Advance(t.env.Timing, unslowedLoad, now)
+}
+
+// advanceIdleDeadline counts the last tick unless the reader was busy in it. DelayedAt restarts the other timeouts, so a relay
+// could otherwise extend them with one short burst in each.
+func (src *Source) advanceIdleDeadline(timing *delivery.Timing, isSuspended bool, now time.Time) {
+	load := delivery.LoadNormal
+	if isSuspended || now.Sub(src.DelayedAt) <= env.TickInterval {
+		load = delivery.LoadSuspended
+	}
+	src.IdleDeadline.Advance(timing, load, now)
 }

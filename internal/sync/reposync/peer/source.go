@@ -34,9 +34,10 @@ type Source struct {
 	Load             readerLoad
 	Blocks           blocksource.Relay
 	Omissions        omissionEvidence
-	DelayedAt        time.Time // When this node last kept it from delivering.
-	PrefetchFailedAt time.Time // When its referenced frames were last discarded.
-	DiscardedAt      time.Time // When this node last gave up a commit that the source had delivered or announced.
+	DelayedAt        time.Time         // When this node last kept it from delivering.
+	PrefetchFailedAt time.Time         // When its referenced frames were last discarded.
+	DiscardedAt      time.Time         // When this node last gave up a commit that the source had delivered or announced.
+	IdleDeadline     delivery.Deadline // Of a relay. It stops only while this node keeps the relay from delivering.
 	Progress         delivery.Watermark
 	Watermarks       map[repostate.HostID]*delivery.Watermark
 	laggingAccounts  map[ids.DID]time.Time // When a relay last delivered a part of their backlog.
