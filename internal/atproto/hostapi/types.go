@@ -68,6 +68,9 @@ type SignedHead struct {
 	LastImport Import `json:"lastImport,omitzero"`
 	// LostRevs, which a host or a view sends in getHeads, holds revisions that a restore or an earlier move has skipped.
 	LostRevs []RevRange `json:"lostRevs,omitempty"`
+	// UnrestoredSince, which a host sends in getHeads for a did:web, is above every revision that a restore of that host has
+	// skipped. The later ranges are those of activations.
+	UnrestoredSince ids.TID `json:"unrestoredSince,omitzero"`
 	// IsProvisional, which a host sends in getHeads, says that it may have lost the request's KnownRev. It will recover
 	// that commit or sign above it, so the caller must not go back to this head.
 	IsProvisional bool `json:"provisional,omitempty"`

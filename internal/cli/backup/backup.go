@@ -95,6 +95,7 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 	}
 	b.TruncatedBlobs = cmp.Or(b.TruncatedBlobs, new(sync.Map))
 	for range maxUpdateCount {
+		previous, _ := ReadHead(b.Directory) // updateRepository reports any failure.
 		repository, lostRevs, err := b.updateRepository(ctx, host)
 		if err != nil || repository.Commit == summary.Commit {
 			return summary, err
@@ -106,7 +107,8 @@ func (b Backup) Update(ctx context.Context, host *client.Client) (summary Summar
 			}
 		}
 		knownRevs, _ := b.ReadLostRevs() // A damaged file is replaced.
-		if err := b.updatePreferences(ctx, host, !slices.Equal(hostapi.MergeRevRanges(knownRevs, lostRevs), knownRevs)); err != nil {
+		followsLoss := !slices.Equal(hostapi.MergeRevRanges(knownRevs, lostRevs), knownRevs) && !b.isOnlyReactivated(ctx, host.Session().Host, previous)
+		if err := b.updatePreferences(ctx, host, followsLoss); err != nil {
 			return summary, err
 		}
 		if err := b.writeLostRevs(lostRevs); err != nil {

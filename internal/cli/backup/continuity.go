@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -37,6 +38,20 @@ func (b Backup) FetchLostRevs(ctx context.Context, serviceURL string, did ids.DI
 		return nil, err
 	}
 	return heads[0].ListLostRevs(), nil
+}
+
+// isOnlyReactivated reports whether the host of a did:web has signed previous itself, and has not been restored since. It then
+// has every preference that it had, although each activation adds a lost range. A failure gives false, which only keeps a copy.
+func (b Backup) isOnlyReactivated(ctx context.Context, hostURL string, previous repo.Head) bool {
+	current, err := ReadHead(b.Directory)
+	if err != nil || !previous.CID.Defined() || previous.Commit.DID.IsPLC() || !slices.ContainsFunc(b.Keys, func(key signing.PublicKey) bool {
+		return previous.Commit.Verify(key) == nil && current.Commit.Verify(key) == nil
+	}) {
+		return false
+	}
+	heads, err := hostapi.NewClient(b.HTTP, hostURL).GetHeads(ctx, []ids.DID{previous.Commit.DID})
+	return err == nil && heads[0].UnrestoredSince != 0 && heads[0].UnrestoredSince <= previous.Commit.Rev &&
+		!hostapi.ContainsRev(heads[0].ListLostRevs(), previous.Commit.Rev)
 }
 
 // ReadLostRevs returns the revisions that the sources of the backup have reported as missing from its repository.

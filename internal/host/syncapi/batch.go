@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -172,6 +173,12 @@ func (s service) writeHeads(w http.ResponseWriter, input hostapi.DIDBatch) error
 			inherited, err := s.Store.ReadInheritedRevs(did)
 			if err != nil {
 				return err
+			}
+			if !did.IsPLC() {
+				head.UnrestoredSince = 1
+				for _, revs := range slices.Concat(head.LostRevs, skipped) {
+					head.UnrestoredSince = max(head.UnrestoredSince, revs.Last+1)
+				}
 			}
 			head.LostRevs = append(append(inherited, head.LostRevs...), skipped...)
 		}

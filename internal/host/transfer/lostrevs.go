@@ -26,8 +26,27 @@ func InheritLostRevs(store *state.Store, change *commit.Change, reported []hosta
 	ranges := slices.DeleteFunc(slices.Concat(stored, previous.ListSkippedRevs(), reported), func(revs hostapi.RevRange) bool {
 		return revs.Last >= change.Current.Rev
 	})
-	if ranges = hostapi.MergeRevRanges(ranges); !slices.Equal(ranges, stored) {
+	if ranges = joinIdleStays(hostapi.MergeRevRanges(ranges)); !slices.Equal(ranges, stored) {
 		change.SetInheritedRevs(ranges)
 	}
 	return nil
+}
+
+// maxUnjoinedRanges leaves room, below hostapi.MaxLostRevRanges, for the ranges that a head reports beside the inherited ones.
+const maxUnjoinedRanges = hostapi.MaxLostRevRanges * 3 / 4
+
+// joinIdleStays joins, in a long list, the ranges that only one revision separates. That is the empty commit of an activation
+// which no write has followed. Otherwise the lowest ranges would be joined, with the writes between them.
+func joinIdleStays(ranges []hostapi.RevRange) (joined []hostapi.RevRange) {
+	if len(ranges) <= maxUnjoinedRanges {
+		return ranges
+	}
+	for _, next := range ranges {
+		if last := len(joined) - 1; last >= 0 && next.First <= joined[last].Last+2 && !hostapi.HasRestoreMarker(next.First-1) {
+			joined[last].Last = next.Last
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
 }
