@@ -113,6 +113,8 @@ func (s *session) handleRequestCrawl(w http.ResponseWriter, request *http.Reques
 		if err := s.checkNewHost(request.Context(), hostURL); err != nil {
 			return err
 		}
+	} else if source, _ := s.engine.GetSource(hostURL); !source.Connected {
+		s.discovery.RequestSearch(hostURL)
 	}
 	if err := s.hosts.updateHost(hostURL, func(*storedPolicy) {}); err != nil {
 		return err
@@ -132,6 +134,7 @@ func (s *session) checkNewHost(ctx context.Context, hostURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, hostCheckTimeout)
 	defer cancel()
 	if _, err := hostapi.NewClient(s.node.Network.HTTP(), hostURL).DescribeServer(ctx); err != nil {
+		s.discovery.RequestSearch(hostURL) // Another member may have sent the request.
 		return xrpc.InvalidRequest("%s does not answer describeServer as a host: %v", hostURL, err)
 	}
 	return nil

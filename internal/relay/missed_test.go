@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -15,7 +16,6 @@ import (
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/stream"
-	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func (n *network) callProcedure(account *hosttest.Account, nsid string, input any) {
@@ -127,7 +127,7 @@ func TestMissedReactivationSurvivesASecondLossAndARestart(t *testing.T) {
 	n.waitForEvents(cursor, formatAccountEvent(alice.DID, ""))
 }
 
-func TestKnownIssueUnarchivedDeactivationHidesAMissedReactivation(t *testing.T) {
+func TestEmptyRelayPublishesTheReactivationAfterAnUnarchivedDeactivation(t *testing.T) {
 	t.Parallel()
 	n, _ := startArchivedNetwork(t)
 	alice, location := n.host.CreateAccount("alice"), n.relay.Config.Archive
@@ -138,10 +138,31 @@ func TestKnownIssueUnarchivedDeactivationHidesAMissedReactivation(t *testing.T) 
 	n.waitForEvents(0, formatAccountEvent(alice.DID, "deactivated"))
 	n.relay.Config.Archive = location
 	n.startRelayOnEmptyDisk(func() { n.callProcedure(alice, "com.atproto.server.activateAccount", nil) })
-	n.relay.WaitUntilReady()
-	var violation error
-	if !slices.ContainsFunc(readUntil(t, n.relay.URL, 0, n.post(alice)), func(summary firehose.Summary) bool { return summary.Type == firehose.TypeAccount }) {
-		violation = errors.New("the relay has published no #account for the reactivation")
+	n.waitForEvents(0, formatAccountEvent(alice.DID, ""))
+}
+
+func TestRelayOnAnOldDiskRepeatsAStatusThatItHasStored(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 0)
+	reactivated, deactivated := n.host.CreateAccount("reactivated"), n.host.CreateAccount("deactivated")
+	n.waitForHead(deactivated.DID, n.post(deactivated))
+	n.callProcedure(deactivated, "com.atproto.server.deactivateAccount", struct{}{})
+	n.waitForEvents(0, formatAccountEvent(deactivated.DID, "deactivated"))
+	cursor, oldDirectory := readLastSeq(t, n.relay, n.post(reactivated)), t.TempDir()
+	if err := errors.Join(n.relay.Stop(), os.CopyFS(oldDirectory, os.DirFS(n.relay.Config.DataDir))); err != nil {
+		t.Fatal(err)
 	}
-	knownissue.ExpectFailure(t, violation)
+	n.relay.Start()
+	n.callProcedure(reactivated, "com.atproto.server.deactivateAccount", struct{}{})
+	n.callProcedure(deactivated, "com.atproto.server.activateAccount", nil)
+	n.waitForEvents(cursor, formatAccountEvent(reactivated.DID, "deactivated"), formatAccountEvent(deactivated.DID, ""))
+	if err := n.relay.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	n.callProcedure(reactivated, "com.atproto.server.activateAccount", nil)
+	n.callProcedure(deactivated, "com.atproto.server.deactivateAccount", struct{}{})
+	n.relay.Config.DataDir = oldDirectory
+	n.relay.SimulateReboot()
+	n.relay.Start()
+	n.waitForEvents(cursor, formatAccountEvent(reactivated.DID, ""), formatAccountEvent(deactivated.DID, "deactivated"))
 }

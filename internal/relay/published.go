@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -85,7 +84,8 @@ func (p *publishedRevs) removeRepeated(batch *repostate.Batch) *repostate.Batch 
 		mayBeNew := p.wasThrottled[change.Head.Host] || p.getAnnounced(change.DID).getStatus() == repostate.StatusDeleted
 		frames := slices.DeleteFunc(slices.Clone(change.Frames), func(frame []byte) bool {
 			summary, _ := firehose.Peek(frame)
-			return !change.Previous.Exists() && !mayBeNew || summary.Type == firehose.TypeCommit || summary.Type == firehose.TypeSync
+			isRepeatedStatus := change.RepeatsStatus && summary.Type == firehose.TypeAccount
+			return !change.Previous.Exists() && !mayBeNew && !isRepeatedStatus || summary.Type == firehose.TypeCommit || summary.Type == firehose.TypeSync
 		})
 		if mayBeNew && !p.isFollowedByRepeatedCommit(batch.Changes, index) {
 			if head, err := repo.DecodeHead(change.Block); err == nil { // A change without a block has no commit.
@@ -123,15 +123,7 @@ func (p *publishedRevs) addChanges(changes []repostate.Change, now time.Time) {
 
 // readLossRecord returns the value of lossRecordKey for a state that starts empty.
 func (p *publishedRevs) readLossRecord(ctx context.Context, source *archive.Archive) ([]byte, error) {
-	readObject := func(name string, value any) error {
-		encoded, err := source.ReadObject(ctx, name)
-		if errors.Is(err, archive.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		return json.Unmarshal(encoded, value)
-	}
+	readObject := func(name string, value any) error { return readJSONObject(ctx, source, name, value) }
 	if err := cmp.Or(readObject(publishedObjectName, &p.beforeLoss), readObject(throttledObjectName, &p.wasThrottled),
 		readObject(directorySeqObjectName, &p.directorySeq)); err != nil {
 		return nil, err

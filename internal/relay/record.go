@@ -48,6 +48,9 @@ type recordKeeper struct {
 	isMerged    bool  // The disk has the archive's policies.
 	isReserved  bool  // This session has seen reservedSeq in the archive, which may have been replaced since an earlier one.
 	admitted    admittedProgress
+	// savedCursors and savedMembers are what this session has last written to the archive.
+	savedCursors hostCursors
+	savedMembers map[string]string
 }
 
 func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, identities *identity.Replica, isCurrent bool) (_ *recordKeeper, err error) {
@@ -83,7 +86,7 @@ func (k *recordKeeper) skipStart() { k.startErr.Store(nil) }
 // start returns the next sequence number, once the relay may publish. clockSeq is the result of computeClockSeq.
 func (k *recordKeeper) start(ctx context.Context, clockSeq int64) (nextSeq int64, err error) {
 	if k.archive == nil {
-		return clockSeq, nil
+		return clockSeq, k.scheduleStatusReplays(ctx)
 	}
 	if k.isCurrent {
 		var cancel context.CancelFunc
@@ -119,6 +122,9 @@ func (k *recordKeeper) adoptRecord(ctx context.Context, clockSeq int64) (nextSeq
 	if err := k.mergePolicies(ctx); err != nil {
 		return 0, err
 	}
+	if err := k.restoreHostMembers(ctx); err != nil {
+		return 0, err
+	}
 	if k.sink.isEmpty() {
 		encoded, err := k.sink.published.readLossRecord(ctx, k.archive)
 		if err == nil {
@@ -130,6 +136,9 @@ func (k *recordKeeper) adoptRecord(ctx context.Context, clockSeq int64) (nextSeq
 		if err != nil {
 			return 0, err
 		}
+	}
+	if err := k.scheduleStatusReplays(ctx); err != nil {
+		return 0, err
 	}
 	if err := k.reserveAdmitted(ctx); err != nil {
 		return 0, err
@@ -218,6 +227,12 @@ func (k *recordKeeper) writeChanges(ctx context.Context) error {
 		return err
 	}
 	if err := k.saveAnnounced(ctx); err != nil {
+		return err
+	}
+	if err := k.saveHostCursors(ctx); err != nil {
+		return err
+	}
+	if err := k.saveHostMembers(ctx); err != nil {
 		return err
 	}
 	return k.saveAdmitted(ctx)

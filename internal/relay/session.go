@@ -32,6 +32,7 @@ type session struct {
 	engine    *reposync.Engine
 	hosts     *hostTable
 	record    *recordKeeper
+	discovery *hostmembers.RelayDiscovery
 	createdAt time.Time // Of the state; zero if an earlier release created it.
 	// isSuccessor says that the session continues the current state of a group, and so its sequence numbers.
 	isSuccessor bool
@@ -57,10 +58,11 @@ func (r *Relay) lead(ctx context.Context) error {
 		}
 		tasks.Go(func() error { return s.record.run(ctx) })
 		tasks.Go(func() error { return s.confirmWhenCaughtUp(ctx) })
+		tasks.Go(func() error { return s.runStatusReplays(ctx) })
 		return s.runEngine(ctx)
 	})
 	tasks.Go(func() error {
-		return hostmembers.DiscoverConfiguredHosts(ctx, r.node, r.identities, r.config.DirectoryURL, r.config.HostURLs, func(hostURL string) bool {
+		return s.discovery.Run(ctx, r.config.HostURLs, func(hostURL string) bool {
 			source, _ := s.engine.GetSource(hostURL)
 			return !source.Banned // A stored listing does not suffice, because provisional members are not stored.
 		})
@@ -74,7 +76,7 @@ func (r *Relay) openSession(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Relay: r, sink: &sink{storage: r.storage, publisher: publisher}}
+	s := &session{Relay: r, sink: &sink{storage: r.storage, publisher: publisher}, discovery: hostmembers.NewRelayDiscovery(r.node, r.identities, r.config.DirectoryURL)}
 	isCurrent := r.storage.isCurrent()
 	s.isSuccessor = isCurrent && r.group.CountMembers() > 1
 	s.wasCaughtUp = s.isSuccessor && r.storage.hasCaughtUp()

@@ -32,6 +32,7 @@ const (
 	lossRecordKey      = "L" // A storedLossRecord.
 	reusedSeqsKey      = "W" // The JSON of loadReusedSeqs.
 	announcedPrefix    = "A" // Followed by the index of one of lossRecord.announcedShards.
+	statusReplayPrefix = "S" // Followed by a host's URL. The value is the decimal cursor of replayStatuses.
 )
 
 const (

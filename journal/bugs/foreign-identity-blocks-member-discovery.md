@@ -19,7 +19,11 @@ The members are not listed, so the host's other accounts stay unavailable, as do
 
 An empty relay gets the URLs of the other relays from the directory's signed list of copies. It asks them for the members of each `--host` that has not answered, and uses a list whose key is a rotation key of every identity there.
 
-**Still open.** Without another registered relay, nothing that an empty relay can reach names the members. It also has no routes for single accounts, so a foreign identity still hides the host from it. It then answers 503.
+A relay later also searched for a host that requests a crawl and does not answer, so it needs no `--host`. Its archive keeps the members that each host's own URL has named. Those have the authority of its own disk,
+so no foreign identity affects them. That costs one write when members change, and a scan of the identities, at a quarter of one processor, for each such request.
+
+**Still open.** Without that archive, a relay has no routes for single accounts, so a foreign identity still hides the host from it. It then answers 503. Subscribing to members that speak for only some accounts
+would let anyone who names the host set its cursors and the evidence that a restored host reads.
 The view's routes were considered for a relay, and not built: they fetch each head once, and its commits come from no other stream, so it would report an ever older head instead of 503.
 
 ## Options and wrong guesses
@@ -32,4 +36,4 @@ While such a host fails, one scan of the identity mirror at a time, at a twentie
 
 ## Test
 
-`TestListedMembersAnswerOnlyForAccountsWithTheirKey` in `internal/sync/reposync`, and `TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay`. `TestKnownIssueEmptyRelayKnowsOnlyTheHostMemberThatIsDown` in `internal/host` shows the open part.
+`TestListedMembersAnswerOnlyForAccountsWithTheirKey` in `internal/sync/reposync`, `TestEmptyRelayLearnsTheMembersOfAHostFromAnotherRelay`, `TestEmptyRelayLearnsTheMembersOfAHostThatRequestsACrawl` and `TestEmptyRelayTakesTheMembersOfAHostFromItsArchive`. `TestKnownIssueEmptyRelayKnowsOnlyTheHostMemberThatIsDown` in `internal/host` shows the open part.

@@ -1,6 +1,6 @@
 # Without an archive, Jetstream misses the gap of a lowered cursor
 
-Found by a model-run review of the manual's limits. It is open.
+Found by a model-run review of the manual's limits. It is among the [cases that Mumble cannot prevent](../../docs/unpreventable.md#old-disks-and-restores).
 
 ## How it showed
 
@@ -14,6 +14,8 @@ Only the archive tells an old disk from a reboot. The lowered cursor is also tha
 
 The view would have to refuse every earlier cursor after every reboot, and `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot` requires those to resume. [No fix exists](../decisions/wrong-answers-without-a-fix.md).
 
+The relays cannot tell the histories apart either. They have the later commits whether the view received them before the reboot or not, and a standard relay does not know its subscribers' cursors.
+
 ## Test
 
-`TestKnownIssueJetstreamWithoutAnArchiveMissesTheGapOfALoweredCursor`.
+`TestJetstreamWithoutAnArchiveMissesTheGapOfALoweredCursor`.

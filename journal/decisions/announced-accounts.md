@@ -26,4 +26,4 @@ One conditional write a second while identities change, and one for each object 
 
 ## What remains
 
-A deactivation from the last second before the loss, or from an outage of the archive, is not recorded. If that account is also reactivated before the relay is back, it gets no event. Archiving first would make the publication of a takedown wait for the archive.
+A deactivation from the last second before the loss, or from an outage of the archive, is not recorded. If that account is also reactivated before the relay is back, only [a replay of the host's stream](../bugs/unarchived-deactivation-hides-a-reactivation.md) finds it. Archiving first would make the publication of a takedown wait for the archive.

@@ -8,12 +8,12 @@ The view applies commit C, which it has fetched from the host, and no relay has.
 The disk, the relays and the host are the same, so only the archive can differ. It does only if C waited for a write to it. While the archive is unreachable, that stops every repair, and with it the takedowns that views learn from hosts.
 A relay may also omit in its replay what it once sent, so the same would hold for every commit. Refusing both histories would hide a dead host's accounts after each reboot.
 
-A write before each fetch, skipped in an outage, would close only the second before a crash. It was not built. `TestKnownIssueRecentCopyOfADiskLacksAFetchedCommit` shows the case of an outage.
+A write before each fetch, skipped in an outage, closes the second before a crash, and [was built later](../bugs/recent-copy-lacks-a-fetched-commit.md). `TestRecentCopyOfADiskLacksACommitFetchedDuringAnOutageOfTheArchive` shows the case of an outage.
 
 ## A lowered Jetstream cursor without an archive
 
 A client sends the time of the disk's last event, either because it has seen nothing later, or because it has lowered a later cursor. The request and the disk are the same, and nothing else outlives the machine.
-Refusing it would end every subscription at every reboot. `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot` requires exactly the cursor of `TestKnownIssueJetstreamWithoutAnArchiveMissesTheGapOfALoweredCursor` to resume.
+Refusing it would end every subscription at every reboot. `TestJetstreamReportsTheGapOfAnOldDiskButNotOfAReboot` requires exactly the cursor of `TestJetstreamWithoutAnArchiveMissesTheGapOfALoweredCursor` to resume.
 
 ## A kept revision after another tool's move
 

@@ -26,12 +26,44 @@ func loadMemberTable(fs vfs.FS, path string) *memberTable {
 	var entries map[string]string
 	if content, err := durable.ReadFile(cmp.Or(fs, vfs.Default), path); err == nil && json.Unmarshal(content, &entries) == nil {
 		for service, entry := range entries {
-			if members, names, _ := strings.Cut(entry, "\n"); isWithinLimits(service, members, names) {
-				table.setMembers(service, members).names = names
-			}
+			table.addEntry(service, entry)
 		}
 	}
 	return table
+}
+
+// addEntry takes a result of formatEntry, unless the service's members are known. It requires mutex.
+func (t *memberTable) addEntry(service, entry string) {
+	if members, names, _ := strings.Cut(entry, "\n"); t.services[service] == nil && isWithinLimits(service, members, names) {
+		t.setMembers(service, members).names = names
+	}
+}
+
+func (s *replicatedService) formatEntry() string { return strings.Join(s.listed, ",") + "\n" + s.names }
+
+// ExportMembers returns what each of services has said about its members, in an opaque form for ImportMembers.
+func (c *Client) ExportMembers(services []string) map[string]string {
+	c.members.mutex.Lock()
+	defer c.members.mutex.Unlock()
+	entries := make(map[string]string)
+	for _, service := range services {
+		if state := c.members.services[service]; state != nil && !state.isProvisional {
+			entries[service] = state.formatEntry()
+		}
+	}
+	return entries
+}
+
+// ImportMembers trusts entries like the client's own file. It changes no service whose members are known.
+func (c *Client) ImportMembers(entries map[string]string) {
+	c.members.mutex.Lock()
+	for service, entry := range entries {
+		c.members.addEntry(service, entry)
+	}
+	c.members.mutex.Unlock()
+	if len(entries) > 0 {
+		c.members.requestSave()
+	}
 }
 
 // requestSave writes the table now, or within saveInterval. The caller must not hold mutex.
@@ -69,7 +101,7 @@ func (t *memberTable) save() {
 	entries := make(map[string]string, len(t.services))
 	for service, state := range t.services {
 		if !state.isProvisional {
-			entries[service] = strings.Join(state.listed, ",") + "\n" + state.names
+			entries[service] = state.formatEntry()
 		}
 	}
 	t.mutex.Unlock()

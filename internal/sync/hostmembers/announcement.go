@@ -109,7 +109,10 @@ func ServeOnDirectory(router *xrpc.Router, now func() time.Time, onLeader func(x
 // listAnnouncedMembers returns what the directory has for the keys that can be the host's.
 func (d *discovery) listAnnouncedMembers(ctx context.Context, directoryURL, hostURL string) (members []string) {
 	d.scanMutex.Lock()
+	startedAt := time.Now()
 	didKeys := d.replica.FindRotationKeys(ctx, hostURL)
+	// Anyone can cause this scan, so it takes at most a quarter of one processor.
+	_ = syncutil.Sleep(ctx, 3*time.Since(startedAt), nil)
 	d.scanMutex.Unlock()
 	for _, didKey := range didKeys {
 		if list, err := fetchList(ctx, d.node.Network, directoryURL, url.Values{"host": {hostURL}, "key": {didKey}}); err == nil {

@@ -121,6 +121,9 @@ type Machine struct {
 	lostRevs []hostapi.RevRange
 	// isErasedAhead says that the host last served the account below the revision at which it was erased here.
 	isErasedAhead bool
+	// repeatsStatus is set by RepeatStatus, until a transition has checkedStatus, the host's answer since then.
+	repeatsStatus bool
+	checkedStatus *AccountStatus
 
 	Transitions []Transition
 	Findings    []Finding
@@ -372,7 +375,10 @@ func (m *Machine) emit(step Transition, next Head) {
 	if step.LostRevs = m.lostRevs; m.repair.target == nil { // The report also belongs to the head that the host has named with it.
 		m.lostRevs = nil
 	}
-	if next == m.Head && step.Snapshot == nil && !step.NeedsHandleCheck && step.LostRevs == nil {
+	if m.checkedStatus != nil && *m.checkedStatus == next.Status && next.Exists() {
+		step.RepeatsStatus, m.repeatsStatus, m.checkedStatus = true, false, nil
+	}
+	if next == m.Head && step.Snapshot == nil && !step.NeedsHandleCheck && step.LostRevs == nil && !step.RepeatsStatus {
 		return
 	}
 	step.DID, step.Previous, step.Head = m.DID, m.Head, next

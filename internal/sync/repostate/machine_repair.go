@@ -241,6 +241,9 @@ func (m *Machine) ObserveHostHead(token StepToken, answer HostHead, now time.Tim
 	}
 	m.repair.inFlight, m.repair.retryAt, m.repair.isStatusDisputed = StepNone, time.Time{}, false
 	m.repair.isStatusSuspected = m.repair.isStatusSuspected && m.repair.isCheckRequested
+	if m.repeatsStatus {
+		m.checkedStatus = new(answer.Status)
+	}
 	if answer.Status != StatusActive {
 		m.observeInactiveHead(token, answer, now)
 	}

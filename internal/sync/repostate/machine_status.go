@@ -66,3 +66,12 @@ func (m *Machine) ObserveLinkedTarget(token StepToken) { m.repair.linkedTarget =
 
 // StoresRecords is that of the machine's Role.
 func (m *Machine) StoresRecords() bool { return m.storesRecords }
+
+// RepeatStatus asks the host for the account's status, and makes a transition announce it even if it equals the stored one.
+func (m *Machine) RepeatStatus(now time.Time) {
+	m.repeatsStatus = true
+	m.RetryNow(now)
+}
+
+// IsRepeatingStatus reports whether the transition of RepeatStatus is still expected.
+func (m *Machine) IsRepeatingStatus() bool { return m.repeatsStatus && m.repair.isActive() }

@@ -64,6 +64,10 @@ type RecordLister interface {
 	ListRecordCIDs(did ids.DID, afterPath string, maxBytes int, visit func(path string, id cid.CID) error) (lastPath string, err error)
 }
 
+// EndFetchFunc is called once the changes that follow from a host's answer are queued for a Sink. The engine stores row, which
+// may be empty, after all output so far, and then calls onStored. Neither function may block.
+type EndFetchFunc func() (row ResumeStateEntry, onStored func())
+
 // AccountCommit is a commit with a valid signature of DID.
 type AccountCommit struct {
 	DID ids.DID
@@ -120,6 +124,8 @@ type Change struct {
 	// IsHistory says, for a plain Sink, that the change was fetched, not streamed, before the first listing of the account's
 	// host was complete.
 	IsHistory bool
+	// RepeatsStatus says that Frames has an #account because of Machine.RepeatStatus. Head may equal Previous.
+	RepeatsStatus bool
 	// Block is the signed commit of Head, if the change has moved to that commit, or has reactivated it in a RecordSink.
 	Block []byte
 }

@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/identity"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/accountlimit"
@@ -70,6 +71,10 @@ type Config struct {
 	KnownHosts map[repostate.HostID]bool
 	// IsSinkAtRecord says that the sink can lack only its last commits, so a relay's replay also confirms its accounts.
 	IsSinkAtRecord bool
+	// FetchedHosts are exempt from IsSinkAtRecord, because the sink may have had changes of theirs that no relay has.
+	FetchedHosts []repostate.HostID
+	// BeginFetch, if set, precedes the changes that follow from a host's answer, and may block.
+	BeginFetch func(ctx context.Context, hostIDs []repostate.HostID) repostate.EndFetchFunc
 	// IsSinkUnread, if set, reports that nobody reads the sink yet, so that throughput matters more than
 	// the delay of live commits. It must not block.
 	IsSinkUnread func() bool
@@ -135,7 +140,7 @@ func NewEngine(node *daemon.Node, config Config, sink repostate.Sink) (*Engine, 
 	e := &Engine{config: config, monitor: env.NewMonitor()}
 	e.env = &env.Env{
 		Monitor: e.monitor, Role: config.Role, Slots: config.Slots, Selection: config.Selection, Relays: config.Relays, NamedViews: config.NamedViews, AuditInterval: config.AuditInterval,
-		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, Forward: config.Forward, IsForwarding: config.IsForwarding,
+		Timing: &e.config.Timing, IsSinkUnread: config.IsSinkUnread, CheckGrowth: config.CheckGrowth, BeginFetch: config.BeginFetch, Forward: config.Forward, IsForwarding: config.IsForwarding,
 		Sink: sink, Identities: env.NewIdentitySource(config.Replica), Metrics: config.Metrics.counters, Network: node.Network, Logger: node.Logger,
 		Scheduler: node.Scheduler, Memory: node.Memory.NewShare(), ProcessorCount: runtime.GOMAXPROCS(0), DataDirectory: node.DataDir,
 		WallClock: node.Now, StartedAt: time.Now(),
@@ -203,6 +208,33 @@ func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
 		entry.RetryNow(now)
 		entry.IsPrioritized = true
 	})
+}
+
+// RepeatStatuses makes a relay publish the current status of those dids that are on hostURL, and returns once that is stored.
+func (e *Engine) RepeatStatuses(ctx context.Context, hostURL string, dids []ids.DID) error {
+	if err := e.Barrier(ctx, dids...); err != nil {
+		return err
+	}
+	var entries []*repotable.Entry
+	err := e.repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
+		if entry.GetHostURL() == hostURL {
+			entry.RepeatStatus(now)
+			entry.IsPrioritized, entries = true, append(entries, entry) // No limit of the host's repairs suspends it.
+		}
+	})
+	for isPending := true; isPending && err == nil; {
+		err = syncutil.Sleep(ctx, env.TickInterval, nil)
+		e.env.WithLock(func() {
+			entries = slices.DeleteFunc(entries, func(entry *repotable.Entry) bool { return !entry.IsRepeatingStatus() || entry.GetHostURL() != hostURL })
+			isPending = len(entries) > 0
+		})
+	}
+	if err != nil {
+		return err
+	}
+	isStored := false
+	e.env.WithLock(func() { e.output.QueueAfterAll(repostate.ResumeStateEntry{}, func() { isStored = true }) })
+	return e.env.LockAndWaitUntil(ctx, func() bool { return isStored })
 }
 
 // ErrUnknownDID reports a DID that the directory does not have.

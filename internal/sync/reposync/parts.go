@@ -51,7 +51,7 @@ func (e *Engine) createParts(node *daemon.Node) (err error) {
 		Peers: e.peers, Repos: e.repos, Output: e.output, Repairs: e.repairs, Unresolved: e.directory.Unresolved.ListUnconfirmed, KnownHosts: e.config.KnownHosts,
 	}, e.config.IsSinkCurrent)
 	if err == nil && e.config.IsSinkAtRecord {
-		e.readiness.ExpectReplay()
+		e.readiness.ExpectReplay(e.config.FetchedHosts)
 	}
 	return err
 }

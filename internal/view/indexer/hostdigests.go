@@ -55,6 +55,14 @@ func newHostDigests(recorded string) *hostDigests {
 	return d
 }
 
+// discardRecorded keeps the record from confirming hostIDs. It precedes every other call.
+func (d *hostDigests) discardRecorded(hostIDs []repostate.HostID) {
+	for _, hostID := range hostIDs {
+		delete(d.recorded, hostID)
+		delete(d.awaited, hostID)
+	}
+}
+
 // hashHead covers what readers see of a head. It omits the sync state, which a replay can leave different.
 func hashHead(did ids.DID, head *repostate.Head) uint64 {
 	if !head.Exists() {

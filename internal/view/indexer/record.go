@@ -21,6 +21,8 @@ import (
 const (
 	recordSection  = "partition"
 	recordInterval = time.Second
+	// minRecordInterval applies while a fetch waits for the record.
+	minRecordInterval = 20 * time.Millisecond
 	// archiveGraceTime is how long the archive can delay a shutdown, or the start of a disk that its witness proves.
 	archiveGraceTime  = 2 * time.Second
 	archiveRetryDelay = 250 * time.Millisecond
@@ -36,6 +38,8 @@ type recordedPosition struct {
 	Time   int64  `json:"time"` // Of the writer's clock, in Unix microseconds.
 	// HostDigests, if set, is from hostDigests.encode, for this position or a later one.
 	HostDigests string `json:"hostDigests,omitempty"`
+	// FetchMark names the hosts of which the partition may have served fetched changes beyond this position.
+	FetchMark fetchMark `json:"fetchMark,omitzero"`
 	// IsStopped means that a shutdown has written the position, so the partition has served nothing beyond it.
 	IsStopped bool `json:"stopped,omitempty"`
 }
@@ -171,14 +175,24 @@ func (s *session) maintainRecord(ctx context.Context) error {
 		case !hasFailed && ctx.Err() == nil:
 			x.node.Logger.Warn("the partition's record in the archive is not current; it keeps serving", "error", err)
 		}
-		if hasFailed = err != nil; syncutil.Sleep(ctx, recordInterval-time.Since(start), nil) != nil {
-			return ctx.Err()
+		hasFailed = err != nil
+		if err := cmp.Or(syncutil.Sleep(ctx, minRecordInterval-time.Since(start), nil), syncutil.Sleep(ctx, recordInterval-time.Since(start), s.fetchMarks.wake)); err != nil {
+			return err
 		}
 	}
 }
 
 func (s *session) updateArchive(ctx context.Context, written *recordedPosition) error {
+	if err := s.updateRecord(ctx, written); err != nil {
+		return err
+	}
+	return s.policies.archivePolicies(ctx)
+}
+
+func (s *session) updateRecord(ctx context.Context, written *recordedPosition) (err error) {
 	x := s.indexer
+	mark, endWrite := s.fetchMarks.beginWrite()
+	defer func() { endWrite(err) }()
 	metadata, err := x.loadMetadata(x.group.Store())
 	if err != nil {
 		return err
@@ -192,18 +206,27 @@ func (s *session) updateArchive(ctx context.Context, written *recordedPosition) 
 		}
 		s.isRecordChecked = true
 	}
-	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq()}
+	position := recordedPosition{FeedID: metadata.FeedID, Offset: x.group.Events().LastSeq(), FetchMark: mark}
 	if position.HostDigests = s.encodeDigests(false); position != *written {
 		// A record of another history is replaced, because this state has caught up from its sources since.
 		if err := x.writeRecord(ctx, metadata, position, func(stored recordedPosition) bool {
 			hasOtherDigests := position.HostDigests != "" && stored.HostDigests != position.HostDigests
-			return stored.FeedID != position.FeedID || stored.Offset < position.Offset || stored.Offset == position.Offset && (hasOtherDigests || stored.IsStopped)
+			return stored.FeedID != position.FeedID || stored.Offset < position.Offset || stored.Offset == position.Offset && (hasOtherDigests || stored.IsStopped || stored.FetchMark != position.FetchMark)
 		}); err != nil {
 			return err
 		}
 		*written = position
 	}
-	return s.policies.archivePolicies(ctx)
+	return nil
+}
+
+// recordCatchUp precedes the first read of a partition that has fetched changes while it caught up.
+func (s *session) recordCatchUp(ctx context.Context) {
+	if x := s.indexer; x.archive != nil && !x.isCaughtUp() && s.isRecordChecked && s.fetchMarks.hasFetched() {
+		ctx, cancel := context.WithTimeout(ctx, archiveGraceTime)
+		defer cancel()
+		_ = s.updateRecord(ctx, new(recordedPosition)) // maintainRecord repeats it, and reports a failure.
+	}
 }
 
 // writeFinalRecord runs once the member has stopped. Any member may be the last, so each writes unless the record is ahead.

@@ -51,6 +51,9 @@ type session struct {
 	policies    *policyKeeper
 	diskAge     diskAge
 	digests     *hostDigests // Nil without an archive.
+	fetchMarks  *fetchMarks  // Nil without an archive.
+	// fetchedHosts are those of the record's mark at the start, if the disk may lack their changes.
+	fetchedHosts []repostate.HostID
 	// isRecordChecked is false while the state may be behind a record that the archive has not returned yet.
 	isRecordChecked bool
 	// withdrawalCount is the number of commands of this session that removed the takedowns of a labeler.
@@ -128,7 +131,11 @@ func (s *session) beginTerm(ctx context.Context) error {
 		return err
 	}
 	if x.archive != nil {
-		s.digests = newHostDigests(recorded.HostDigests)
+		if s.fetchedHosts, err = x.listOpenHosts(recorded.FetchMark); err != nil {
+			return err
+		}
+		s.digests, s.fetchMarks = newHostDigests(recorded.HostDigests), newFetchMarks(s.id, x.isCaughtUp())
+		s.digests.discardRecorded(s.fetchedHosts)
 	}
 	s.clock.continueAfter(x.leaderProgress.Load(), recorded.Time)
 	term := &repostore.BeginTerm{Slots: x.config.Slots, Phase: repostore.PhaseActive, Schema: metadata.Schema, IsRestart: !x.isCaughtUp()}
@@ -157,7 +164,7 @@ func (s *session) runActive(ctx context.Context, metadata *repostore.Metadata) e
 	config.AuditGateway = xrpc.Client{HTTP: x.node.Network.HTTP(), BaseURL: x.config.GatewayURL, Token: remote.DeriveToken(x.config.Replication.Secret)}
 	config.IsSinkCurrent, config.NamedViews = s.diskAge == diskCurrent, x.config.NamedViews
 	if s.digests != nil {
-		config.KnownHosts = s.digests.knownHosts
+		config.KnownHosts, config.FetchedHosts, config.BeginFetch = s.digests.knownHosts, s.fetchedHosts, s.fetchMarks.beginFetch
 	}
 	config.IsSinkAtRecord = s.diskAge == diskAtRecord
 	config.CheckGrowth = x.group.CheckGrowth
@@ -221,6 +228,9 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 				err = x.group.ConfirmCurrent(ctx)
 			}
 			if !errors.Is(err, repostore.ErrRejected) { // A rejection means that jobs are unfinished.
+				if err == nil {
+					s.recordCatchUp(ctx)
+				}
 				x.isCurrent.CompareAndSwap(false, err == nil)
 				return err
 			}

@@ -39,9 +39,10 @@ type Env struct {
 	Logger         *slog.Logger
 	Scheduler      *scheduler.Scheduler
 	Memory         *scheduler.Budget
-	Forward        func([]stream.ProvisionalCommit) // May be nil.
-	IsForwarding   func() bool                      // May be nil.
-	CheckGrowth    func() error                     // Fails while the sink's disk is full.
+	Forward        func([]stream.ProvisionalCommit)                                 // May be nil.
+	IsForwarding   func() bool                                                      // May be nil.
+	CheckGrowth    func() error                                                     // Fails while the sink's disk is full.
+	BeginFetch     func(context.Context, []repostate.HostID) repostate.EndFetchFunc // May be nil.
 	ProcessorCount int
 	DataDirectory  string
 	WallClock      func() time.Time // Only for comparisons with revisions. Timeouts use the monotonic clock.

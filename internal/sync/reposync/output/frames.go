@@ -22,7 +22,7 @@ func buildFrames(step *repostate.Transition, wallClock func() time.Time) [][]byt
 		frames = append(frames, event.Append(nil))
 	}
 	hasMigrated := previous.State == repostate.AwaitingHost && head.State != repostate.AwaitingHost
-	if previous.Status != head.Status || isNewAccount || hasMigrated {
+	if previous.Status != head.Status || isNewAccount || hasMigrated || step.RepeatsStatus {
 		event := firehose.Account{Seq: placeholderSeq, DID: step.DID, Time: wallClock(), Active: head.Active(), Status: head.Status.String()}
 		frames = append(frames, event.Append(nil))
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,7 @@ type Tracker struct {
 	restoredHosts    map[repostate.HostID]bool      // Those of ConfirmHost.
 	goneAccounts     map[ids.DID]bool               // Those of Repos.Unconfirmed that the set has omitted because their host was declared gone.
 	awaitsReplay     map[string]bool                // By URL: the stale hosts that a relay's replay confirms. Nil without ExpectReplay.
+	fetchedHosts     []repostate.HostID             // Those of ExpectReplay.
 	importProgressAt time.Time
 	importTime       time.Duration // What readiness gives the named views beyond its base time.
 	wasReady         bool          // An earlier engine became ready with this sink.
@@ -110,7 +112,7 @@ func NewTracker(environment *env.Env, dependencies Dependencies, isSinkCurrent b
 func (r *Tracker) AddHost(h *peer.Host) {
 	wasStale := r.staleGoneHosts[h.URL] || r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindStaleHost))
 	h.Confirmation.IsStale = r.mayBeOld && !r.isCaughtUp || wasStale
-	if r.awaitsReplay != nil && h.Confirmation.IsStale && !wasStale {
+	if r.awaitsReplay != nil && h.Confirmation.IsStale && !wasStale && !slices.Contains(r.fetchedHosts, h.ID) {
 		r.awaitsReplay[h.URL] = true
 	}
 	wasUnlisted := r.inherited.HasElement(repostate.NewHostElement(h.ID, repostate.KindUnlistedHost))

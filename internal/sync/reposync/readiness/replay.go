@@ -3,6 +3,7 @@ package readiness
 import (
 	"time"
 
+	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/peer"
 )
 
@@ -10,8 +11,10 @@ import (
 // before commits that only relays and hosts know of. So a relay's replay must confirm it, unless the caller has
 // other evidence; see ConfirmHost.
 
-// ExpectReplay declares that a sink which may be old has reached its record. It must precede Run.
-func (r *Tracker) ExpectReplay() { r.awaitsReplay = make(map[string]bool) }
+// ExpectReplay declares that a sink which may be old has reached its record. It must precede Run. A replay does not confirm fetchedHosts.
+func (r *Tracker) ExpectReplay(fetchedHosts []repostate.HostID) {
+	r.awaitsReplay, r.fetchedHosts = make(map[string]bool), fetchedHosts
+}
 
 // confirmByRecord ends the staleness of h if the record and the relays account for all of its commits.
 func (r *Tracker) confirmByRecord(h *peer.Host, now time.Time) {

@@ -76,6 +76,8 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 			answer.Status, answer.IsNotFound, answer.IsStandard = repostate.StatusDeleted, true, r.isStandard
 		}
 		job.reportsInactivity = answer.Status != repostate.StatusActive
+		stored := &job.token.Head
+		job.isReplayable = !stored.Exists() || answer.Status == stored.Status && (answer.Commit == nil || answer.Commit.CID == stored.Commit)
 		job.observe = func(now time.Time) {
 			_, isUnconfirmed := r.owner.Repos.Unconfirmed[job.entry.DID]
 			answer.IsHeadUnconfirmed = isUnconfirmed || r.host.Confirmation.IsStale || job.entry.NamedView.IsHeadUnconfirmed

@@ -2,11 +2,13 @@ package repair
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -42,6 +44,8 @@ type repairJob struct {
 	observe func(now time.Time)
 	// reportsInactivity says that the answer is that the host does not serve the account.
 	reportsInactivity bool
+	// isReplayable says that the answer changes nothing, or only lets a new account begin with the commits of its streams.
+	isReplayable bool
 	// snapshot is set from when the sink prepared it until the machine takes it.
 	snapshot      *output.PreparedSnapshot
 	export        *io.LimitedReader // Set once its export is being read.
@@ -237,8 +241,10 @@ func (r *repairRequest) deliverAnswers() (err error) {
 				job.failure = &verify.Rejection{Reason: verify.ReasonUnconfirmedIdentity, Detail: cause.Error()}
 			}
 		}
+		endFetch := r.beginFetch(jobs)
 		p.env.Lock()
 		defer p.env.Unlock()
+		defer endFetch()
 		err = p.env.WaitUntil(r.runCtx, func() bool {
 			return r.priority == priorityUrgent && isLight || r.requestKind.fetchesHeads() || p.Output.HasRepairCapacity()
 		})
@@ -256,6 +262,23 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		}
 	}
 	return err
+}
+
+// beginFetch calls Env.BeginFetch for the hosts whose accounts the answers may change. The result must follow their delivery,
+// with the engine's mutex held.
+func (r *repairRequest) beginFetch(jobs []*repairJob) (end func()) {
+	p := r.owner
+	var hostIDs []repostate.HostID // A named view answers for several.
+	for _, job := range jobs {
+		if hostID := cmp.Or(job.token.Head.Host, r.host.ID); job.failure == nil && job.observe != nil && !job.isReplayable && !slices.Contains(hostIDs, hostID) {
+			hostIDs = append(hostIDs, hostID)
+		}
+	}
+	if p.env.BeginFetch == nil || len(hostIDs) == 0 {
+		return func() {}
+	}
+	endFetch := p.env.BeginFetch(r.runCtx, hostIDs)
+	return func() { p.Output.QueueAfterAll(endFetch()) }
 }
 
 // moveToUnresolvedQueue frees the slot of a request whose document is slow. It is called with the engine's mutex held.
