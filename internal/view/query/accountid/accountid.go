@@ -24,18 +24,43 @@ const (
 	textFlag = 1 << 63
 	// BytesPerID is the mean size of an ID in a Table.
 	BytesPerID = 16 + 15
+	// bytesPerText is what a DID that is no did:plc takes besides that and its text.
+	bytesPerText = 96
+	// optionalBytesPerID lets a table grow with the network: two accounts that are only followed for each that has posted.
+	optionalBytesPerID = 2 * BytesPerID
 )
 
-// Table is safe for concurrent use. It never removes an ID. The zero value is not usable.
+// additionMode says whether a DID without an ID gets one.
+type additionMode uint8
+
+const (
+	addNever additionMode = iota
+	addWithinBudget
+	addAlways
+)
+
+// Fingerprint is a hash of a DID, by which one Table finds its ID once it has one.
+type Fingerprint uint64
+
+// textFingerprintFlag marks the fingerprint of a DID that is no did:plc. It is the lowest bit that a shard does not use.
+const textFingerprintFlag = 1 << shardBits
+
+// Table is safe for concurrent use. It never removes an ID, so one for a DID that need not have a repository is optional:
+// those have a budget, beyond which callers keep a Fingerprint instead. The zero value is not usable.
 type Table struct {
 	seed   maphash.Seed
 	shards [1 << shardBits]shard
 	lastID atomic.Uint32
 	dids   offheap.Words // Two words for each ID.
 
-	textMu  sync.RWMutex
-	textIDs map[ids.DID]ID
-	texts   []ids.DID
+	// OptionalBytes is the budget of optional IDs, besides optionalBytesPerID for each other ID. It is set before the first use.
+	OptionalBytes                    int64
+	optionalCount, usedOptionalBytes atomic.Int64
+
+	textMu           sync.RWMutex
+	textFingerprints map[Fingerprint]ID
+	textIDs          map[ids.DID]ID
+	texts            []ids.DID
 }
 
 // shard is a hash table with linear probing, whose readers take no lock. A slot has 32 bits of the hash of a did:plc above
@@ -48,7 +73,7 @@ type shard struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	t, noSlots := &Table{seed: maphash.MakeSeed(), textIDs: make(map[ids.DID]ID)}, make([]uint64, 1)
+	t, noSlots := &Table{seed: maphash.MakeSeed(), textIDs: make(map[ids.DID]ID), textFingerprints: make(map[Fingerprint]ID)}, make([]uint64, 1)
 	for index := range t.shards {
 		t.shards[index].slots.Store(&noSlots)
 	}
@@ -59,21 +84,72 @@ func NewTable() *Table {
 func (t *Table) Count() int { return int(t.lastID.Load()) }
 
 // Intern returns the ID of did, which it adds if necessary. It returns zero for a DID that is too long for an account.
-func (t *Table) Intern(did ids.DID) ID { return t.resolve(did, true) }
+func (t *Table) Intern(did ids.DID) ID { return t.resolve(did, addAlways) }
+
+// InternOptional is Intern that returns zero instead of exceeding the budget.
+func (t *Table) InternOptional(did ids.DID) ID { return t.resolve(did, addWithinBudget) }
 
 // Find returns the ID of did, or zero if it has none.
-func (t *Table) Find(did ids.DID) ID { return t.resolve(did, false) }
+func (t *Table) Find(did ids.DID) ID { return t.resolve(did, addNever) }
 
-func (t *Table) resolve(did ids.DID, mayAdd bool) ID {
+// ComputeFingerprint has a random seed, so nobody can choose DIDs that collide.
+func (t *Table) ComputeFingerprint(did ids.DID) Fingerprint {
+	if packed, isPLC := did.Pack(); isPLC {
+		return t.ComputePackedFingerprint(packed)
+	}
+	return Fingerprint(maphash.Comparable(t.seed, did) | textFingerprintFlag)
+}
+
+// ComputePackedFingerprint is ComputeFingerprint for a did:plc.
+func (t *Table) ComputePackedFingerprint(packed ids.PackedPLC) Fingerprint {
+	return Fingerprint(maphash.Comparable(t.seed, packed) &^ textFingerprintFlag)
+}
+
+// FindByFingerprint is Find for the DID of fingerprint.
+func (t *Table) FindByFingerprint(fingerprint Fingerprint) ID {
+	if fingerprint&textFingerprintFlag != 0 {
+		t.textMu.RLock()
+		defer t.textMu.RUnlock()
+		return t.textFingerprints[fingerprint]
+	}
+	hash := uint64(fingerprint)
+	_, id := t.getShard(hash).probe(hash, func(id ID) bool { return t.ComputePackedFingerprint(t.getWords(id)) == fingerprint })
+	return id
+}
+
+// mayAdd charges an ID of sizeBytes to the budget, if mode requires that.
+func (t *Table) mayAdd(mode additionMode, sizeBytes int64) bool {
+	if mode != addWithinBudget {
+		return mode == addAlways
+	}
+	requiredCount := int64(t.lastID.Load()) - t.optionalCount.Load()
+	if t.usedOptionalBytes.Load()+sizeBytes > t.OptionalBytes+requiredCount*optionalBytesPerID {
+		return false
+	}
+	t.optionalCount.Add(1)
+	t.usedOptionalBytes.Add(sizeBytes)
+	return true
+}
+
+func (t *Table) resolve(did ids.DID, mode additionMode) ID {
 	packed, isPLC := did.Pack()
 	if !isPLC {
-		return t.resolveText(did, mayAdd)
+		return t.resolveText(did, mode)
 	}
-	return t.resolvePLC(packed, maphash.Comparable(t.seed, packed), mayAdd)
+	return t.resolvePLC(packed, maphash.Comparable(t.seed, packed), mode)
 }
 
 // InternAll is Intern for count did:plc, with overlapping cache misses. It calls setID in order.
 func (t *Table) InternAll(count int, getDID func(index int) ids.PackedPLC, setID func(index int, id ID)) {
+	t.resolveAll(count, getDID, setID, addAlways)
+}
+
+// InternAllOptional is InternAll with InternOptional.
+func (t *Table) InternAllOptional(count int, getDID func(index int) ids.PackedPLC, setID func(index int, id ID)) {
+	t.resolveAll(count, getDID, setID, addWithinBudget)
+}
+
+func (t *Table) resolveAll(count int, getDID func(index int) ids.PackedPLC, setID func(index int, id ID), mode additionMode) {
 	const batchLength = 64
 	var hashes [batchLength]uint64
 	for start := 0; start < count; start += batchLength {
@@ -90,7 +166,7 @@ func (t *Table) InternAll(count int, getDID func(index int) ids.PackedPLC, setID
 			t.Prefetch(probable)
 		}
 		for index, hash := range batch {
-			setID(start+index, t.resolvePLC(getDID(start+index), hash, true))
+			setID(start+index, t.resolvePLC(getDID(start+index), hash, mode))
 		}
 	}
 }
@@ -108,9 +184,9 @@ func (s *shard) probe(hash uint64, isMatch func(ID) bool) (*uint64, ID) {
 	}
 }
 
-func (t *Table) resolvePLC(packed ids.PackedPLC, hash uint64, mayAdd bool) ID {
+func (t *Table) resolvePLC(packed ids.PackedPLC, hash uint64, mode additionMode) ID {
 	s, isMatch := t.getShard(hash), func(id ID) bool { return t.getWords(id) == packed }
-	if _, id := s.probe(hash, isMatch); id != 0 || !mayAdd {
+	if _, id := s.probe(hash, isMatch); id != 0 || mode == addNever {
 		return id
 	}
 	s.mu.Lock()
@@ -119,7 +195,7 @@ func (t *Table) resolvePLC(packed ids.PackedPLC, hash uint64, mayAdd bool) ID {
 		s.grow()
 	}
 	slot, id := s.probe(hash, isMatch)
-	if id == 0 {
+	if id == 0 && t.mayAdd(mode, BytesPerID) {
 		id = t.add(packed)
 		atomic.StoreUint64(slot, hash>>32<<32|uint64(id))
 		s.usedCount++
@@ -144,13 +220,13 @@ func (s *shard) grow() {
 	s.slots.Store(&slots)
 }
 
-func (t *Table) resolveText(did ids.DID, mayAdd bool) ID {
+func (t *Table) resolveText(did ids.DID, mode additionMode) ID {
 	t.textMu.Lock()
 	defer t.textMu.Unlock()
 	id := t.textIDs[did]
-	if id == 0 && mayAdd && len(did) <= maxDIDBytes {
+	if id == 0 && len(did) <= maxDIDBytes && t.mayAdd(mode, int64(BytesPerID+bytesPerText+len(did))) {
 		did, id = ids.DID(strings.Clone(string(did))), t.add([2]uint64{textFlag, uint64(len(t.texts))})
-		t.textIDs[did], t.texts = id, append(t.texts, did)
+		t.textIDs[did], t.textFingerprints[t.ComputeFingerprint(did)], t.texts = id, id, append(t.texts, did)
 	}
 	return id
 }

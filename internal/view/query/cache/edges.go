@@ -33,6 +33,9 @@ type edgeSet struct {
 	// of each entry. Both are nil in a set that has always been empty.
 	follows *relation.Set[accountid.ID]
 	others  *relation.Set[uint64]
+	// unnumbered has the follows of DIDs that got no ID, and is nil unless follows is set. An account can get one later, and after
+	// a load of several pages it can be in both sets.
+	unnumbered *relation.Set[accountid.Fingerprint]
 	// omittedPostKey, if set, means that others may lack the posts whose record keys are TIDs up to that one.
 	omittedPostKey ids.TID
 	// overflowed means that the set was too large or could not be loaded whole, and so has no entries.
@@ -46,9 +49,10 @@ type edgeSet struct {
 
 // edgeLoad collects the results of an edgeSet.
 type edgeLoad struct {
-	accounts *accountid.Table
-	follows  []relation.Edge[accountid.ID]
-	others   []relation.Edge[uint64]
+	accounts   *accountid.Table
+	follows    []relation.Edge[accountid.ID]
+	others     []relation.Edge[uint64]
+	unnumbered []relation.Edge[accountid.Fingerprint]
 	// nextPath is the cursor of the next page of follows.
 	nextPath string
 	// isRepeated means that a first load has found more than maxEdges entries.
@@ -123,7 +127,7 @@ func (r *Reader) FindRecordKey(edges Relation, otherKey Key, other string) relat
 		}
 		return parseRecordKey(r.Lookup(set.index, other, set.owner))
 	case set.follows != nil:
-		return set.findFollow(r.instance.accounts.Find(ids.DID(other)))
+		return set.findFollow(r.instance.accounts, r.instance.accounts.Find(ids.DID(other)), ids.DID(other))
 	case set.overflowed && set.inbound:
 		// An account that writes much usually reads too, so its own entries are often cached.
 		if opposite := find[edgeSet](r, otherKey.derive(roleOutbound, set.index)); opposite != nil && !opposite.overflowed {
@@ -148,7 +152,7 @@ func (r *Reader) HasEntry(index viewstate.IndexID, key string, source ids.DID, p
 // FindActorRecordKey is FindRecordKey for an account.
 func (r *Reader) FindActorRecordKey(edges Relation, other *Actor) relation.RecordKey {
 	if set := edges.set; set != nil && set.follows != nil && other.id != 0 {
-		return set.findFollow(other.id)
+		return set.findFollow(r.instance.accounts, other.id, other.Account.DID)
 	}
 	return r.FindRecordKey(edges, other.Key, string(other.Account.DID))
 }
@@ -165,15 +169,21 @@ func (s *edgeSet) mayOmit(uri string) bool {
 	return err == nil && postKey <= s.omittedPostKey
 }
 
-func (s *edgeSet) findFollow(account accountid.ID) relation.RecordKey {
-	if account == 0 {
-		return relation.RecordKey{}
+// findFollow takes the ID of did, or zero.
+func (s *edgeSet) findFollow(accounts *accountid.Table, account accountid.ID, did ids.DID) (recordKey relation.RecordKey) {
+	if account != 0 {
+		recordKey = s.follows.Find(account)
 	}
-	return s.follows.Find(account)
+	if s.unnumbered != nil && recordKey.IsZero() {
+		recordKey = s.unnumbered.Find(accounts.ComputeFingerprint(did))
+	}
+	return recordKey
 }
 
 func (s *edgeSet) countEdges() int {
 	switch {
+	case s.unnumbered != nil:
+		return s.follows.Len() + s.unnumbered.Len()
 	case s.follows != nil:
 		return s.follows.Len()
 	case s.others != nil:
@@ -193,6 +203,9 @@ func (s *edgeSet) clone() cell {
 	}
 	if s.others != nil {
 		cloned.others = new(s.others.Clone())
+	}
+	if s.unnumbered != nil {
+		cloned.unnumbered = new(s.unnumbered.Clone())
 	}
 	return &cloned
 }
@@ -234,7 +247,7 @@ func (s *edgeSet) planQueries(plan *planner) {
 func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 	load := s.load.(*edgeLoad)
 	load.nextPath = ""
-	if s.overflowed || result.More && !s.isFollowList() || len(load.follows)+len(load.others)+len(result.Entries)+len(result.Edges) > s.getMaxEdges(maxEdges) {
+	if s.overflowed || result.More && !s.isFollowList() || len(load.follows)+len(load.unnumbered)+len(load.others)+len(result.Entries)+len(result.Edges) > s.getMaxEdges(maxEdges) {
 		s.markOverflowed()
 		return
 	}
@@ -242,14 +255,7 @@ func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 		load.nextPath = result.Cursor
 	}
 	if s.isFollowList() {
-		load.follows = slices.Grow(load.follows, len(result.Entries)+len(result.Edges))
-		load.accounts.InternAll(len(result.Edges), func(index int) ids.PackedPLC { return result.Edges[index].Account }, func(index int, account accountid.ID) {
-			load.follows = append(load.follows, relation.Edge[accountid.ID]{Subject: account, RecordKey: relation.RecordKey{TID: result.Edges[index].RecordKey}})
-		})
-		for index := range result.Entries {
-			entry := &result.Entries[index]
-			load.follows = append(load.follows, relation.Edge[accountid.ID]{Subject: load.accounts.Intern(ids.DID(entry.Key)), RecordKey: parseRecordKey(entry.Path)})
-		}
+		load.addFollows(result)
 		return
 	}
 	load.others, s.omittedPostKey = slices.Grow(load.others, len(result.Entries)+len(result.Edges)), result.OmittedPostKey
@@ -269,6 +275,8 @@ func (s *edgeSet) loadResult(_ *viewstate.Query, result *viewstate.Result) {
 func (s *edgeSet) finishLoad(*accountid.Table) {
 	switch load := s.load.(*edgeLoad); {
 	case s.overflowed:
+	case len(load.unnumbered) > 0:
+		s.follows, s.unnumbered = new(relation.NewSet(load.follows)), new(relation.NewSet(load.unnumbered))
 	case len(load.follows) > 0:
 		s.follows = new(relation.NewSet(load.follows))
 	case len(load.others) > 0:
@@ -292,7 +300,9 @@ func (s *edgeSet) getMaxEdges(maxOthers int) int {
 	return maxOthers
 }
 
-func (s *edgeSet) markOverflowed() { s.follows, s.others, s.overflowed = nil, nil, true }
+func (s *edgeSet) markOverflowed() {
+	s.follows, s.unnumbered, s.others, s.overflowed = nil, nil, nil, true
+}
 
 func (s *edgeSet) hashOtherEnd(entry *viewstate.Entry) uint64 {
 	if s.inbound {
@@ -310,7 +320,7 @@ func (s *edgeSet) applyEvent(event event) {
 	switch {
 	case s.overflowed:
 	case s.isFollowList():
-		s.follows = putEdge(s.follows, event.accounts.Intern(ids.DID(event.entry.Key)), recordKey)
+		s.putFollow(event.accounts, ids.DID(event.entry.Key), recordKey)
 	default:
 		s.others = putEdge(s.others, s.hashOtherEnd(&event.entry.Entry), recordKey)
 	}

@@ -59,6 +59,7 @@ type instance struct {
 func newInstance(cache *Cache) *instance {
 	x := &instance{cache: cache, table: cache.config.Routing.Table()}
 	x.accounts = accountid.NewTable()
+	x.accounts.OptionalBytes = cache.config.CapacityBytes / capacityPerOptionalIDByte
 	x.feedIndex = feedindex.New(x.accounts, x.table.Partitions(), cache.config.Logger)
 	x.tableErr = x.table.CheckComplete()
 	x.ended, x.end = context.WithCancelCause(context.Background())

@@ -36,7 +36,16 @@ func (c *Cache) CountFeedChunks() int64 { return c.current.Load().feedIndex.Coun
 // reports that one of those IsUnknown and may lack entries, so that no item reveals the omission. It must be called once, before Next.
 func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed bool, err error) {
 	r := m.reader
-	followed, err := r.listFollowed(follows)
+	// Once the index is complete, every account with an item has an ID. So the follows are resolved afterwards.
+	index, isComplete := r.instance.feedIndex.GetSnapshot(r.pin.version)
+	followed, unnumbered, err := r.listFollowed(follows)
+	if !isComplete {
+		for did := range r.readUnnumberedDIDs(follows, unnumbered) {
+			followed = append(followed, r.instance.accounts.Intern(ids.DID(did)))
+		}
+	} else if len(unnumbered) > 0 && r.HasUnknownAccounts() {
+		r.NoteUseOfAllAccounts()
+	}
 	if err != nil || len(followed) == 0 && (follows.set == nil || follows.set.overflowed) && r.HasMissed() { // A page of the viewer's own posts would load posts that the timeline does not show.
 		return false, err
 	}
@@ -44,8 +53,7 @@ func (m *Merger) AddTimeline(viewer ids.DID, follows Relation) (omitsUnknownFeed
 		_, recordKeys := follows.set.follows.GetArrays()
 		defer prefetchSlice(recordKeys) // The views of the items need these next.
 	}
-	index, isComplete := r.instance.feedIndex.GetSnapshot(r.pin.version)
-	m.indexed.Start(index, followed, r.getViewerID(viewer), m.after)
+	m.indexed.Start(index, followed, r.getViewerID(viewer, isComplete), m.after)
 	if m.indexed.Peek(); m.indexed.HasUnknownEmptyFeed || r.hasPartialFeed(m.indexed.UnknownAccounts) {
 		return true, nil
 	} else if isComplete && !r.HasUnknownAccounts() {
@@ -72,9 +80,11 @@ func (r *Reader) hasPartialFeed(accounts []accountid.ID) bool {
 	})
 }
 
-func (r *Reader) getViewerID(did ids.DID) accountid.ID {
+func (r *Reader) getViewerID(did ids.DID, isIndexComplete bool) accountid.ID {
 	if actor := find[Actor](r, HashDID(did).derive(roleActor, 0)); actor != nil && actor.id != 0 {
 		return actor.id
+	} else if isIndexComplete { // A token can name any did:web.
+		return r.instance.accounts.Find(did)
 	}
 	return r.instance.accounts.Intern(did)
 }
