@@ -246,6 +246,8 @@ func (s *session) describeHost(source reposync.SourceStatus) HostStatus {
 		status.Status, status.Reason = "throttled", source.Reason
 	case !source.Connected:
 		status.Status, status.Reason = "offline", source.LastError
+	case source.ExceedsHostQuota:
+		status.Status, status.Reason = "throttled", "the host exceeds the rate of its hostQuota; its commits are published as that refills"
 	}
 	return status
 }

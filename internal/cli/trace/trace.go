@@ -191,12 +191,13 @@ func describePostRead(ctx context.Context, view xrpc.Client, did ids.DID, path s
 func fetchHostRestriction(ctx context.Context, relay xrpc.Client, hostURL string, hasRepository bool) string {
 	var host struct {
 		Status string `json:"status"`
+		Reason string `json:"reason"`
 	}
 	err := relay.Query(ctx, "com.atproto.sync.getHostStatus", url.Values{"hostname": {netclient.Hostname(hostURL)}}, &host)
 	switch {
 	case err == nil && host.Status == "banned":
 		return "it has banned the host; `mumble admin unban-host` lifts the ban"
-	case err == nil && host.Status == "throttled" && !hasRepository:
+	case err == nil && host.Status == "throttled" && !hasRepository && !strings.Contains(host.Reason, "hostQuota"):
 		return "the host exceeds its quota of accounts; `mumble admin limit-host` raises it"
 	}
 	return ""

@@ -122,7 +122,11 @@ func (s service) checkCrawling(ctx context.Context) error {
 	var problems []error
 	for _, relay := range relays.FetchStatuses(ctx, s.Node, s.RelayURLs, nil) {
 		if relay.Status != "active" && relay.Status != "idle" {
-			problems = append(problems, errors.New(cmp.Or(relay.Error, fmt.Sprintf("relay %s reports the status %q for this host", relay.URL, relay.Status))))
+			problem := fmt.Sprintf("relay %s reports the status %q for this host", relay.URL, relay.Status)
+			if relay.Reason != "" {
+				problem += fmt.Sprintf(": %.300q", relay.Reason)
+			}
+			problems = append(problems, errors.New(cmp.Or(relay.Error, problem)))
 		}
 	}
 	return errors.Join(problems...)

@@ -19,6 +19,7 @@ import (
 type Status struct {
 	URL          string `json:"url"`
 	Status       string `json:"status,omitempty"`
+	Reason       string `json:"reason,omitempty"`
 	Seq          int64  `json:"seq"`
 	AccountCount int64  `json:"accountCount,omitempty"`
 	// PendingBytes is the size of the events that a Mumble relay has received and not stored yet.

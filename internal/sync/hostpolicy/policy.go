@@ -2,6 +2,7 @@ package hostpolicy
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -57,6 +58,8 @@ type Usage struct {
 	quota     ByteQuota
 	usedBytes float64
 	chargedAt time.Time
+	// exceededUntil is when the last charge that went beyond the quota has drained to its burst.
+	exceededUntil time.Time
 }
 
 func (u *Usage) getUsedBytes(quota ByteQuota, now time.Time) float64 {
@@ -67,8 +70,16 @@ func (u *Usage) getUsedBytes(quota ByteQuota, now time.Time) float64 {
 }
 
 func (u *Usage) charge(quota ByteQuota, byteCount int64, now time.Time) {
-	if quota != (ByteQuota{}) {
-		*u = Usage{quota, u.getUsedBytes(quota, now) + float64(byteCount), now}
+	if quota == (ByteQuota{}) {
+		return
+	}
+	if u.quota != quota {
+		*u = Usage{quota: quota}
+	}
+	if u.usedBytes, u.chargedAt = u.getUsedBytes(quota, now)+float64(byteCount), now; u.isExceeded(quota, now) {
+		const maxExcessSeconds = 1e9 // It fits a Duration.
+		excessSeconds := min((u.usedBytes-float64(quota.BurstBytes))/float64(quota.BytesPerSecond), maxExcessSeconds)
+		u.exceededUntil = now.Add(time.Duration(excessSeconds * float64(time.Second)))
 	}
 }
 
@@ -80,11 +91,55 @@ func (u *Usage) isExceeded(quota ByteQuota, now time.Time) bool {
 // IsEmpty reports whether the bucket has drained, so that it need not be kept.
 func (u *Usage) IsEmpty(now time.Time) bool { return u.getUsedBytes(u.quota, now) == 0 }
 
+// overheadBytes is what an input costs besides its size.
+const overheadBytes = 1 << 10
+
 // Charge counts a commit or an export of byteCount bytes against the quotas of its host and its account.
 func (p *Policy) Charge(hostUsage, accountUsage *Usage, byteCount int64, now time.Time) {
-	const overheadBytes = 1 << 10
 	hostUsage.charge(p.HostQuota, byteCount+overheadBytes, now)
 	accountUsage.charge(p.getAccountQuota(), byteCount+overheadBytes, now)
+}
+
+// Allowance is what remains of the quotas of an account and its host, in bytes.
+type Allowance float64
+
+// GetAllowance returns what GetRestriction admits from now on, without a refill.
+func (p *Policy) GetAllowance(hostUsage, accountUsage *Usage, now time.Time) Allowance {
+	quota := p.getAccountQuota()
+	remainingBytes := float64(quota.BurstBytes) - accountUsage.getUsedBytes(quota, now)
+	if p.HostQuota != (ByteQuota{}) {
+		remainingBytes = min(remainingBytes, float64(p.HostQuota.BurstBytes)-hostUsage.getUsedBytes(p.HostQuota, now))
+	}
+	return Allowance(remainingBytes)
+}
+
+// TryTake reports whether another input is admitted, and then deducts its cost. As in a bucket, the last may be of any size.
+func (a *Allowance) TryTake(byteCount int) bool {
+	if *a < 0 {
+		return false
+	}
+	*a -= Allowance(byteCount + overheadBytes)
+	return true
+}
+
+// CountAdmissibleInputs returns the most commits or exports that HostQuota admits now.
+func (p *Policy) CountAdmissibleInputs(hostUsage *Usage, now time.Time) int {
+	if p.HostQuota == (ByteQuota{}) {
+		return math.MaxInt
+	}
+	return 1 + int((float64(p.HostQuota.BurstBytes)-hostUsage.getUsedBytes(p.HostQuota, now))/overheadBytes)
+}
+
+// throttledStatusTime is how long a host stays throttled after its bucket has room again. It exceeds the interval at which
+// the repairs that wait for the quota try again, so the status does not alternate while they fetch a backlog.
+const throttledStatusTime = 10 * time.Second
+
+// IsHostThrottled reports whether the host's commits wait for HostQuota.
+func (p *Policy) IsHostThrottled(hostUsage *Usage, now time.Time) bool {
+	if p.HostQuota == (ByteQuota{}) || hostUsage.quota != p.HostQuota {
+		return false
+	}
+	return now.Before(hostUsage.exceededUntil.Add(throttledStatusTime))
 }
 
 // GetRestriction returns why no content is taken from an account now, or "".

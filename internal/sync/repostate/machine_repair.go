@@ -378,6 +378,16 @@ func (m *Machine) escalate() {
 
 // ObserveFetchedCommits takes the answer to StepCommits, oldest first. It may be empty.
 func (m *Machine) ObserveFetchedCommits(token StepToken, commits []*ProvenCommit, now time.Time) {
+	m.observeFetched(token, commits, false, now)
+}
+
+// ObserveFetchedPrefix is ObserveFetchedCommits for the first commits of an answer whose rest a quota has refused. If they
+// advance the head, the step is repeated for the rest, instead of being replaced by a snapshot.
+func (m *Machine) ObserveFetchedPrefix(token StepToken, commits []*ProvenCommit, now time.Time) {
+	m.observeFetched(token, commits, true, now)
+}
+
+func (m *Machine) observeFetched(token StepToken, commits []*ProvenCommit, isPrefix bool, now time.Time) {
 	if !m.IsCurrent(token) {
 		return
 	}
@@ -398,7 +408,7 @@ func (m *Machine) ObserveFetchedCommits(token StepToken, commits []*ProvenCommit
 	gapStart := m.Head.Commit
 	m.resumeAtEqualRoot()
 	// If the head has passed the gap, StepCommits is repeated from there.
-	if m.repair.target != nil && m.Head.Commit == gapStart {
+	if m.repair.target != nil && m.Head.Commit == gapStart && !(isPrefix && m.Head.Commit != token.Head.Commit) {
 		m.escalate()
 	}
 	m.Settle(now)

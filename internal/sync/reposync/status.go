@@ -65,6 +65,8 @@ type SourceStatus struct {
 	ExchangeCount int64 `json:"-"`
 	Throttled     bool  `json:"throttled,omitempty"` // Accounts were refused because of Policy.AccountLimit.
 	Banned        bool  `json:"banned,omitempty"`
+	// ExceedsHostQuota says that commits wait for Policy.HostQuota.
+	ExceedsHostQuota bool `json:"-"`
 	// IsStandard says that neither the host's stream nor its listing has the extensions.
 	IsStandard bool `json:"-"`
 	// OfflineTime is how long the source has been without a connection, since the engine started.
@@ -162,7 +164,7 @@ func (e *Engine) describeSource(src *peer.Source) SourceStatus {
 	}
 	if h := src.Host; h != nil {
 		status.AccountCount, status.Throttled = e.limiter.GetUsage(h)
-		status.Banned = h.Policy.Banned
+		status.Banned, status.ExceedsHostQuota = h.Policy.Banned, h.Policy.IsHostThrottled(&h.Usage, now)
 		status.PendingBytes, status.ExchangeCount = status.PendingBytes+h.UnstoredBytes, h.Exchanges.Count
 		status.PendingSeq = src.Cursor.FindPendingSeq()
 		status.IsStandard, status.IsListed = h.IsStandard && !health.HasExtensions, h.Confirmation.IsListed

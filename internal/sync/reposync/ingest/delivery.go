@@ -141,7 +141,9 @@ func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {
 		commit := result.Commit
 		commit.Source, commit.IsBulk, commit.IsFromHost = in.Source, in.IsBulk, g.isFromCurrentHost(in)
 		commit.MayBeOutdated = !entry.Head.Commit.Defined() && g.mayBeOutdated(h, entry, commit.Rev)
-		entry.ObserveCommit(commit, g.mayBuffer(commit), now)
+		// A buffered commit is charged only when its gap closes, so a run of them would pass the host's quota at once.
+		isThrottled := h != nil && h.Policy.IsHostThrottled(&h.Usage, now)
+		entry.ObserveCommit(commit, !isThrottled && g.mayBuffer(commit), now)
 		entry.HasProvisionalGap = entry.HasGap() && (entry.HasProvisionalGap || in.IsProvisional)
 		if h != nil && entry.AwaitsAccountConfirmation() && (h.Audit.IsFailing(now) || h.Repairs.RetryAt.After(now)) {
 			entry.RequireRepair() // A marker frees the stream's cursor, which must not wait for this host.

@@ -141,6 +141,11 @@ func (h *Host) GetRestriction(accountUsage *hostpolicy.Usage, now time.Time) str
 	return h.Policy.GetRestriction(&h.Usage, accountUsage, now)
 }
 
+// GetAllowance returns how much more is taken from an account on h before GetRestriction names a quota.
+func (h *Host) GetAllowance(accountUsage *hostpolicy.Usage, now time.Time) hostpolicy.Allowance {
+	return h.Policy.GetAllowance(&h.Usage, accountUsage, now)
+}
+
 // IsOutOfContact reports whether the host can be neither listed nor followed in its own stream.
 func (h *Host) IsOutOfContact(now time.Time) bool {
 	return h.Audit.IsFailing(now) && (h.Source == nil || !h.Source.Health.IsConnected)

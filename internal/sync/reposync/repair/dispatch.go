@@ -127,6 +127,11 @@ func (p *Repairer) takeJobs(queue *repairQueue, limit int, now time.Time) []*rep
 		}
 		entry.PinCount, task.postponedAt = entry.PinCount+1, time.Time{}
 		jobs = append(jobs, &repairJob{entry: entry, token: entry.StartStep(now), key: entry.Identity.SigningKey, isLarge: entry.IsLarge})
+		jobs[len(jobs)-1].allowance = task.host.GetAllowance(&entry.Usage, now)
+		// No answer is requested that the host's quota cannot admit, even at the lowest cost.
+		if step == repostate.StepCommits || step == repostate.StepSnapshot {
+			limit = min(limit, task.host.Policy.CountAdmissibleInputs(&task.host.Usage, now))
+		}
 		p.Repos.Flush(entry, now)
 	}
 	return jobs

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
@@ -227,7 +228,7 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	var signatures verify.SignatureBatch
 	buffer, release := r.reserveExportBuffer()
 	defer release()
-	byteCount := 0
+	byteCount, allowance, isPrefix := 0, job.allowance, false
 	for len(results) < maxCommits && byteCount < maxFetchedCommitBytes {
 		frame, err := data.NextChunk()
 		if errors.Is(err, io.EOF) {
@@ -235,6 +236,9 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		}
 		if err != nil {
 			return err
+		}
+		if isPrefix = !allowance.TryTake(len(frame)); isPrefix {
+			break // The step is repeated once the quota has refilled.
 		}
 		if byteCount += len(frame); byteCount > maxUnreservedCommitBytes && buffer.Reserve(len(frame)) != nil {
 			break // An export replaces the rest.
@@ -267,6 +271,14 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	}
 	isLinked := linksHeadToTarget(job.token, results)
 	job.observe = func(now time.Time) {
+		// Other requests to the host have used the same quota since this one began.
+		allowance := r.host.GetAllowance(&job.entry.Usage, now)
+		if admittedCount := slices.IndexFunc(commits, func(commit *repostate.ProvenCommit) bool { return !allowance.TryTake(commit.SizeBytes) }); admittedCount == 0 {
+			job.entry.RepeatStep(job.token, now)
+			return
+		} else if admittedCount > 0 {
+			commits, isPrefix = commits[:admittedCount], true
+		}
 		if isLinked {
 			job.entry.ObserveLinkedTarget(job.token)
 		}
@@ -274,7 +286,11 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 		if cause != nil && job.token.Head.State != repostate.AwaitingHost && job.token.Head.Exists() {
 			p.Peers.Reject(job.entry.DID, r.host.URL, cause.Reason, "fetching the commits: "+cause.Detail)
 		}
-		job.entry.ObserveFetchedCommits(job.token, commits, now)
+		if isPrefix {
+			job.entry.ObserveFetchedPrefix(job.token, commits, now)
+		} else {
+			job.entry.ObserveFetchedCommits(job.token, commits, now)
+		}
 	}
 	return r.finishCommitsJob(weight, byteCount)
 }

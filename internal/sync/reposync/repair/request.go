@@ -51,7 +51,9 @@ type repairJob struct {
 	export        *io.LimitedReader // Set once its export is being read.
 	isExportStale bool              // The export is older than the head that the host has named.
 	isLarge       bool              // That of the entry.
-	hasLock       bool              // The job has locked the entry's records.
+	// allowance is that at the start of the request. It spares the verification of commits that the quotas will not admit.
+	allowance hostpolicy.Allowance
+	hasLock   bool // The job has locked the entry's records.
 }
 
 // repairRequest is one request to a host, for one kind of step of one or more repositories.
