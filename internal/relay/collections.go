@@ -40,6 +40,11 @@ const (
 	// offlineHostAge is how long a host must have been disconnected before the listing ends without it.
 	offlineHostAge   = 10 * time.Minute
 	maxDeferredHosts = 32
+	// A host whose pages have taken collectionHostTime in one request continues after the others.
+	collectionHostTime = collectionPageTime / 3
+	// An honest host has at most one page for each account, and the relay may not know all of its inactive ones. A listing
+	// ends a host's part after basePageCount pages, and pagesPerAccount for each account that the relay has.
+	basePageCount, pagesPerAccount = 1000, 2
 	// searchLifetime is how long an unfinished search is kept. indigo's tap repeats a failed request after a minute.
 	searchLifetime = 3 * time.Minute
 )
@@ -51,7 +56,8 @@ type hostPosition struct {
 	URL    string `json:"h,omitempty"`
 	Cursor string `json:"c,omitempty"`
 	// IsProbed means that Cursor is one of listRepos.
-	IsProbed bool `json:"p,omitempty"`
+	IsProbed  bool  `json:"p,omitempty"`
+	PageCount int64 `json:"k,omitempty"` // Of the pages before Cursor.
 }
 
 // collectionCursor is what remains of a listing: Next, the hosts whose URLs follow that, and then Deferred.
@@ -220,6 +226,7 @@ type hostPage struct {
 
 // collectRepos continues until the page is full, or for collectionPageTime.
 func (p *collectionPage) collectRepos(ctx context.Context) error {
+	hostStartTime := time.Now()
 	for width, deadline := 1, time.Now().Add(collectionPageTime); len(p.pending) > 0 && len(p.repos) < p.limit && time.Now().Before(deadline); width = min(2*width, maxListedHosts) {
 		answers := make([]hostPage, max(1, min(width, len(p.pending)-p.deferredCount)))
 		var requests sync.WaitGroup
@@ -249,10 +256,16 @@ func (p *collectionPage) collectRepos(ctx context.Context) error {
 			} else if answer.err != nil {
 				continue
 			}
-			if p.addAnswer(answer, active); answer.Cursor != "" { // The other answers must wait for the rest of this host.
-				width = 1
-				break
+			if !p.addAnswer(answer, active) {
+				hostStartTime = time.Now()
+				continue
 			}
+			if time.Since(hostStartTime) >= collectionHostTime {
+				hostStartTime = time.Now()
+				p.deferFirstHost()
+			}
+			width = 1 // The other answers must wait for the rest of this host.
+			break
 		}
 	}
 	return ctx.Err()
@@ -266,9 +279,16 @@ func (p *collectionPage) skipHost() bool {
 	case len(p.pending) == p.deferredCount || p.deferredCount == maxDeferredHosts:
 		return false
 	default:
-		p.pending, p.deferredCount = append(p.pending[1:], failed), p.deferredCount+1
+		p.deferFirstHost()
 	}
 	return true
+}
+
+// deferFirstHost moves the first pending host to the end, unless the cursor has no room for it.
+func (p *collectionPage) deferFirstHost() {
+	if deferredCount := min(p.deferredCount+1, len(p.pending)); deferredCount <= maxDeferredHosts {
+		p.pending, p.deferredCount = append(p.pending[1:], p.pending[0]), deferredCount
+	}
 }
 
 func (p *collectionPage) removeFirstHost() {
@@ -291,13 +311,19 @@ func (p *collectionPage) selectActive(repos []hostapi.CollectionRepo) (active []
 	return active, true, nil
 }
 
-// addAnswer advances the first pending host.
-func (p *collectionPage) addAnswer(answer hostPage, active []hostapi.CollectionRepo) {
+// addAnswer advances the first pending host, and reports whether that has more pages.
+func (p *collectionPage) addAnswer(answer hostPage, active []hostapi.CollectionRepo) (hasMore bool) {
 	position := &p.pending[0]
 	p.repos = append(p.repos, active...)
-	if position.Cursor, position.IsProbed = answer.Cursor, answer.isProbed; answer.Cursor == "" {
+	position.Cursor, position.IsProbed, position.PageCount = answer.Cursor, answer.isProbed, position.PageCount+1
+	// The relay's count of accounts bounds the host's only if it has admitted all of a complete listing.
+	source := p.sources[position.URL]
+	isEndless := source.IsListed && !source.Throttled && position.PageCount > basePageCount+pagesPerAccount*source.AccountCount
+	if answer.Cursor == "" || isEndless {
 		p.removeFirstHost()
+		return false
 	}
+	return true
 }
 
 // fetchHostPage returns at most limit valid DIDs, and a cursor only if it advances.

@@ -54,3 +54,45 @@ func TestSearchWithoutAResultFailsAndContinuesOnTheNextRequest(t *testing.T) {
 		}
 	})
 }
+
+// endlessHosts answers with one account for the host honest.test, and for any other with an empty page and a new cursor after pageTime.
+type endlessHosts struct{ pageTime time.Duration }
+
+func (h endlessHosts) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := httptest.NewRecorder()
+	if request.URL.Host == "honest.test" {
+		fmt.Fprint(response, `{"repos": [{"did": "did:web:alice.test"}]}`)
+	} else {
+		time.Sleep(h.pageTime)
+		index, _ := strconv.Atoi(request.URL.Query().Get("cursor"))
+		fmt.Fprintf(response, `{"repos": [], "cursor": "%d"}`, index+1)
+	}
+	return response.Result(), nil
+}
+
+func TestHostWithEndlessPagesNeitherHidesOtherHostsNorKeepsTheListingOpen(t *testing.T) {
+	for _, pageTime := range []time.Duration{time.Millisecond, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const honestURL = "https://honest.test"
+			lister := newCollectionLister(&http.Client{Transport: endlessHosts{pageTime}})
+			sources := []reposync.SourceStatus{{URL: "https://endless.test", IsListed: true, AccountCount: 5}, {URL: honestURL, IsListed: true, AccountCount: 1}}
+			loadHead := func(ids.DID) (repostate.Head, error) {
+				return repostate.Head{Epoch: cid.SumRaw(nil), Host: repostate.NewHostID(honestURL), Status: repostate.StatusActive}, nil
+			}
+			request := pageRequest{collection: "com.example.item"}
+			for requestCount := range 200 {
+				page := &collectionPage{collectionLister: lister, collection: request.collection, limit: 10, loadHead: loadHead}
+				err := page.fill(t.Context(), request, sources)
+				if requestCount == 0 && len(page.repos) != 1 {
+					t.Fatalf("pageTime=%s: the first page has %v, error = %v; expected the honest host's account", pageTime, page.repos, err)
+				}
+				if err == nil {
+					if request.cursor = page.formatCursor(); request.cursor == "" {
+						return
+					}
+				}
+			}
+			t.Errorf("pageTime=%s: the listing has not ended after 200 requests", pageTime)
+		})
+	}
+}
