@@ -104,9 +104,10 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	committer.WaitsForArchive = !config.ArchivesCommitsAsync
 	b := &backend.Backend{
 		Node: node, Store: store, Committer: committer, HandleDomain: handleDomain, RelayURLs: config.RelayURLs,
-		Auth:      auth.New(store, committer.Clock.Now),
-		Passwords: password.NewHasher(config.UsesWeakPasswordHash),
-		Client:    directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL, config.RelayURLs),
+		Auth:           auth.New(store, committer.Clock.Now),
+		ReferenceHints: backend.NewReferenceHints(),
+		Passwords:      password.NewHasher(config.UsesWeakPasswordHash),
+		Client:         directoryclient.New(node, store, committer.Clock.Now, config.DirectoryURL, config.RelayURLs),
 	}
 	b.Mutator = mutation.New(node.PublicURL, store, committer, b.Auth, b.Client)
 	b.Admin = administration.Register(node, store, committer.Clock)

@@ -12,9 +12,9 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
-	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -26,29 +26,27 @@ type exportServer struct {
 	labels  *labels.Set
 	// catchUp makes the node's reads include the present state of the partition of a DID.
 	catchUp func(context.Context, ids.DID) error
-	// requests divides remote.MaxExports among the clients. One can have half.
-	requests *scheduler.Budget
 }
 
 func registerExportEndpoints(node *daemon.Node, routing *viewstate.Routing, labelSet *labels.Set, catchUp func(context.Context, ids.DID) error) {
-	s := &exportServer{routing: routing, labels: labelSet, catchUp: catchUp, requests: scheduler.NewBudget(remote.MaxExports)}
-	node.Router.Query("com.atproto.sync.getRepo", s.admit(s.serveRepo))
-	node.Router.Procedure(hostapi.MethodGetHeads, s.admit(s.serveHeads))
-}
-
-func (s *exportServer) admit(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		client := ratelimit.GetClientKey(r)
-		if !s.requests.TryAcquire(client, 1) {
-			return xrpc.Unavailable("this node has %d of %d exports in progress, and a client may have no more than remain", s.requests.Used(), remote.MaxExports)
+	s := &exportServer{routing: routing, labels: labelSet, catchUp: catchUp}
+	limitConcurrency := clientlimit.LimitConcurrency("exports", remote.MaxExports/2, clientlimit.ListAddress)
+	admit := func(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+		handler = limitConcurrency(handler)
+		return func(w http.ResponseWriter, r *http.Request) error {
+			// The client chooses how long its body takes, so it holds no slot meanwhile.
+			if err := xrpc.BufferBody(r, hostapi.MaxBatchRequestBytes); err != nil {
+				return err
+			}
+			err := handler(w, r.WithContext(node.Scheduler.WithClient(r.Context(), ratelimit.GetClientKey(r))))
+			if errors.Is(err, viewstate.ErrUnavailable) {
+				return xrpc.Unavailable("%v", err)
+			}
+			return err
 		}
-		defer s.requests.Release(client, 1)
-		err := handler(w, r)
-		if errors.Is(err, viewstate.ErrUnavailable) {
-			return xrpc.Unavailable("%v", err)
-		}
-		return err
 	}
+	node.Router.Query("com.atproto.sync.getRepo", admit(s.serveRepo))
+	node.Router.Procedure(hostapi.MethodGetHeads, admit(s.serveHeads))
 }
 
 // serveRepo answers "since" with the whole repository, which includes every diff.

@@ -20,18 +20,26 @@ const maxPreallocatedBodyBytes = 64 << 10
 
 // ReadBody returns the request body, or a 413 error if it exceeds maxBytes. See also Router.TrackBodies.
 func ReadBody(r *http.Request, maxBytes int64) ([]byte, error) {
-	tracker, isTracked := r.Context().Value(bodyTrackerKey{}).(bodyTracker)
+	if buffered, isBuffered := r.Body.(bufferedBody); isBuffered && buffered.Size() <= maxBytes {
+		return buffered.content, nil
+	}
+	tracker, isTracked := r.Context().Value(bodyTrackerKey{}).(trackedBody)
 	if !isTracked {
 		return ReadReservedBody(r, maxBytes)
 	}
 	var isAborted atomic.Bool
-	transfer := tracker.begin(func() {
+	transfer := tracker.BeginTransfer(func() {
 		isAborted.Store(true)
 		_ = tracker.controller.SetReadDeadline(time.Now()) // If the connection has failed, so does the read.
 	})
 	body, err := readBody(r, maxBytes, transfer.Update)
 	if transfer.End(); isAborted.Load() {
 		return nil, Unavailable("the body arrived too slowly while memory was short; the request had no effect")
+	}
+	if len(body) > maxPreallocatedBodyBytes { // The limit of connections accounts for a smaller one.
+		if err := tracker.Reserve(int64(cap(body))); err != nil {
+			return nil, err
+		}
 	}
 	return body, err
 }

@@ -36,7 +36,8 @@ type Router struct {
 	mux        *http.ServeMux
 	middleware []func(http.Header, *http.Request)
 	guards     []func(*http.Request) error
-	beginBody  func(abort func()) BodyTransfer
+
+	beginTracking BeginTrackingFunc
 
 	frequentPaths []string
 	patterns      []string // Outside /xrpc/.
@@ -156,7 +157,10 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	r = router.addBodyTracker(w, r)
+	router.dispatchWithBodyTracker(w, r)
+}
+
+func (router *Router) dispatch(w http.ResponseWriter, r *http.Request) {
 	nsid, isXRPC := strings.CutPrefix(r.URL.Path, PathPrefix)
 	if !isXRPC {
 		router.mux.ServeHTTP(w, r)
@@ -169,7 +173,7 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == route.httpMethod:
 		router.call(route.handler, w, r)
 	default:
-		header.Set("Allow", route.httpMethod)
+		w.Header().Set("Allow", route.httpMethod)
 		WriteError(w, NewError(http.StatusMethodNotAllowed, "InvalidRequest", "%s takes %s, not %s", nsid, route.httpMethod, r.Method))
 	}
 }

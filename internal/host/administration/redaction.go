@@ -6,12 +6,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"iter"
 	"net/http"
-	"regexp"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/storage/store"
 )
 
 // RoleInviteReader is the lowest role that may read invite codes. A lower one sees their fingerprints.
@@ -22,9 +25,6 @@ const InviteFingerprintPrefix = "invite-"
 
 // inviteCodeLength is that of rand.Text, which generates the codes.
 const inviteCodeLength = 26
-
-// base32RunPattern matches the text that is long enough to contain a code. It also matches JSON escapes, so that no run starts inside one.
-var base32RunPattern = regexp.MustCompile(`\\u....|\\.|[a-zA-Z2-7]{26,}`)
 
 // ComputeInviteFingerprint identifies code without revealing it: a code has 130 random bits. Both have the same length.
 func ComputeInviteFingerprint(code string) string {
@@ -56,7 +56,7 @@ func (s *Service) withInviteRedaction(handler xrpc.HandlerFunc) xrpc.HandlerFunc
 		if err := handler(response, r); err != nil {
 			return err
 		}
-		if err := s.redactInviteCodes(r.Context(), response.body.Bytes()); err != nil {
+		if err := redactInviteCodes(r.Context(), s.store.Group.Reader(), response.body.Bytes()); err != nil {
 			w.Header().Del("Content-Length")
 			return err
 		}
@@ -66,19 +66,80 @@ func (s *Service) withInviteRedaction(handler xrpc.HandlerFunc) xrpc.HandlerFunc
 }
 
 // redactInviteCodes overwrites each code of this host in the JSON body, in any letter case, with its fingerprint.
-func (s *Service) redactInviteCodes(ctx context.Context, body []byte) error {
-	for _, run := range base32RunPattern.FindAllIndex(body, -1) {
-		for start := run[0]; start+inviteCodeLength <= run[1]; start++ {
-			code := string(bytes.ToLower(body[start : start+inviteCodeLength]))
-			remainingUses, usesError := s.store.ReadRow(state.InviteKey(code))
-			details, detailsError := s.store.ReadRow(state.InviteDetailsKey(code))
+// It reads as many rows as the body has candidates or the host has codes, whichever is less, within a constant factor.
+func redactInviteCodes(ctx context.Context, reader pebble.Reader, body []byte) error {
+	var candidateCount int
+	for start, end := range findBase32Runs(body) {
+		candidateCount += end - start - inviteCodeLength + 1
+	}
+	prefixes, err := loadCodePrefixes(reader, candidateCount)
+	if err != nil {
+		return err
+	}
+	for runStart, runEnd := range findBase32Runs(body) {
+		lowerCase := bytes.ToLower(body[runStart:runEnd])
+		for offset := 0; offset+inviteCodeLength <= len(lowerCase); offset++ {
+			if _, mayBeCode := prefixes[codePrefix(lowerCase[offset:])]; prefixes != nil && !mayBeCode {
+				continue
+			}
+			code := string(lowerCase[offset : offset+inviteCodeLength])
+			_, hasUses, usesError := store.Get(reader, state.InviteKey(code))
+			_, hasDetails, detailsError := store.Get(reader, state.InviteDetailsKey(code))
 			if err := cmp.Or(usesError, detailsError, ctx.Err()); err != nil {
 				return err
 			}
-			if remainingUses != nil || details != nil {
-				start += copy(body[start:], ComputeInviteFingerprint(code)) - 1
+			if hasUses || hasDetails {
+				offset += copy(body[runStart+offset:], ComputeInviteFingerprint(code)) - 1
 			}
 		}
 	}
 	return nil
+}
+
+// codePrefix has 40 of the random bits of a code.
+type codePrefix [8]byte
+
+// loadCodePrefixes returns the prefixes of all codes, or nil if a table has over maxRowCount of them.
+func loadCodePrefixes(reader pebble.Reader, maxRowCount int) (map[codePrefix]struct{}, error) {
+	prefixes := make(map[codePrefix]struct{})
+	for _, table := range [][]byte{state.InviteKey(""), state.InviteDetailsKey("")} {
+		rowCount := 0
+		err := store.Scan(reader, store.PrefixBounds(table), func(key, _ []byte) error {
+			if rowCount++; rowCount > maxRowCount {
+				return store.ErrStopScan
+			}
+			if code := key[len(table):]; len(code) == inviteCodeLength {
+				prefixes[codePrefix(code)] = struct{}{}
+			}
+			return nil
+		})
+		if err != nil || rowCount > maxRowCount {
+			return nil, err
+		}
+	}
+	return prefixes, nil
+}
+
+// findBase32Runs yields the start and the end of each text that is long enough to contain a code. None starts inside a JSON escape.
+func findBase32Runs(body []byte) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start, index := 0, 0; index <= len(body); index++ {
+			if index < len(body) && isBase32Character(body[index]) {
+				continue
+			}
+			if index-start >= inviteCodeLength && !yield(start, index) {
+				return
+			}
+			if bytes.HasPrefix(body[index:], []byte(`\u`)) {
+				index += len("u0000")
+			} else if index < len(body) && body[index] == '\\' {
+				index++
+			}
+			start = index + 1
+		}
+	}
+}
+
+func isBase32Character(character byte) bool {
+	return 'a' <= character && character <= 'z' || 'A' <= character && character <= 'Z' || '2' <= character && character <= '7'
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -73,14 +72,4 @@ func (r stallReader) Read(buffer []byte) (int, error) {
 		err = xrpc.InvalidRequest("reading the request body: %v", err)
 	}
 	return count, err
-}
-
-// BufferBody reads the body of r, and replaces it with a copy in memory.
-func BufferBody(r *http.Request, maxBytes int64) error {
-	if r.ContentLength == 0 {
-		return nil
-	}
-	body, err := xrpc.ReadBody(r, maxBytes)
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	return err
 }

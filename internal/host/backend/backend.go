@@ -41,6 +41,7 @@ type Backend struct {
 	MayLackCommits func() bool
 	// MaxBlobBytes bounds one blob, and AccountStorageBytes all blobs of one account.
 	MaxBlobBytes, AccountStorageBytes int64
+	ReferenceHints                    *ReferenceHints
 	// RelayURLs are the relays that the operator has chosen.
 	RelayURLs []string
 	// HandleDomain is the suffix of the handles that this host assigns. It starts with a dot.
@@ -67,7 +68,7 @@ func (b *Backend) Authenticate(handler AccountHandler) xrpc.HandlerFunc {
 // ReadBodyFirst reads a body of up to MaxInputBytes before it calls handler, which may then take a lock.
 func ReadBodyFirst(handler AccountHandler) AccountHandler {
 	return func(w http.ResponseWriter, r *http.Request, account *state.Repo) error {
-		if err := admission.BufferBody(r, MaxInputBytes); err != nil {
+		if err := xrpc.BufferBody(r, MaxInputBytes); err != nil {
 			return err
 		}
 		return handler(w, r, account)

@@ -15,13 +15,18 @@ type ticketKey struct{}
 // and its response is sent afterwards.
 func (b *Backend) ScheduleRead(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return b.Store.ServeRepoRead(BufferResponse(func(w http.ResponseWriter, r *http.Request) error {
-		ticket, err := b.Scheduler.Admit(r.Context(), scheduler.Key{Class: scheduler.Read, Tenant: ratelimit.GetClientKey(r)})
-		if err != nil {
-			return xrpc.Unavailable("%v", err)
-		}
-		defer ticket.Release()
-		return handler(w, r.WithContext(context.WithValue(r.Context(), ticketKey{}, &ticket)))
+		return b.RunInTurn(r.Context(), ratelimit.GetClientKey(r), func(ctx context.Context) error { return handler(w, r.WithContext(ctx)) })
 	}))
+}
+
+// RunInTurn runs a part of a request that reads many rows in the turns of client. read must not wait, except in YieldTurn.
+func (b *Backend) RunInTurn(ctx context.Context, client string, read func(context.Context) error) error {
+	ticket, err := b.Scheduler.Admit(ctx, scheduler.Key{Class: scheduler.Read, Tenant: client})
+	if err != nil {
+		return xrpc.Unavailable("%v", err)
+	}
+	defer ticket.Release()
+	return read(context.WithValue(ctx, ticketKey{}, &ticket))
 }
 
 // YieldTurn lets other work run between the steps of a long handler of ScheduleRead. It fails once ctx has ended.

@@ -25,10 +25,47 @@ func CollectGarbage(ctx context.Context, b *backend.Backend, now time.Time) erro
 	err := s.visitBatches(ctx, func(did ids.DID, blob cid.CID, stored metadata) (bool, error) {
 		return s.isGarbage(b.Store.GetRepo(did), blob, stored, now)
 	}, func(did ids.DID, batch []cid.CID) error { return s.deleteGarbage(did, batch, now) })
+	if err == nil {
+		err = s.visitBatches(ctx, s.hasPrunableRows, func(did ids.DID, batch []cid.CID) error { return s.pruneReferences(ctx, did, batch) })
+	}
 	if err != nil {
 		return err
 	}
 	return s.deleteExpiredObjects(ctx, now)
+}
+
+// maxPrunedRowsPerCommand bounds the time for which pruneReferences delays the account's writes.
+const maxPrunedRowsPerCommand = 1024
+
+func (s service) hasPrunableRows(did ids.DID, blob cid.CID, _ metadata) (bool, error) {
+	repo := s.Store.GetRepo(did)
+	if repo.IsDeleted() {
+		return false, nil
+	}
+	keys, err := s.openReferences(s.Store.Group.Reader(), repo.Storage).listPrunableKeys(blob, minSkippedRowCount)
+	return len(keys) == minSkippedRowCount, err
+}
+
+// pruneReferences deletes stale reference rows. It lists them while the account has no other change in flight, which could
+// make one current again.
+func (s service) pruneReferences(ctx context.Context, did ids.DID, batch []cid.CID) error {
+	for len(batch) > 0 && ctx.Err() == nil {
+		_, err := s.Committer.Update(did, func(change *commit.Change) error {
+			change.Account = nil
+			keys, err := s.openReferences(s.Store.Group.Reader(), change.Current.Storage).listPrunableKeys(batch[0], maxPrunedRowsPerCommand)
+			for _, key := range keys {
+				change.Delete(key)
+			}
+			if len(keys) < maxPrunedRowsPerCommand {
+				batch = batch[1:]
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // visitBatches passes the selected blobs to visit, up to maxBatchCount of one account at a time. No iterator is open during
@@ -70,7 +107,7 @@ func (s service) isGarbage(repo *state.Repo, blob cid.CID, stored metadata, now 
 	if repo.IsDeactivated() || now.Sub(stored.uploadedAt) < GracePeriod {
 		return false, nil
 	}
-	referenced, err := isReferenced(s.Store.Group.Reader(), repo.Storage, blob)
+	referenced, err := s.openReferences(s.Store.Group.Reader(), repo.Storage).contains(context.Background(), blob)
 	return !referenced, err
 }
 

@@ -22,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/archive"
 	"mumble.social/mumble/internal/platform/objectstore"
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -57,7 +58,7 @@ func (d downloader) getBlob(w http.ResponseWriter, r *http.Request) error {
 	var stored metadata
 	var header http.Header
 	err = d.viewRequestedRepo(r, func(snapshot pebble.Reader, repo *state.Repo) error {
-		if stored, err = d.findServedBlob(snapshot, repo, blob, selectsUnreferenced(r)); err != nil {
+		if stored, err = d.findServedBlob(r, snapshot, repo, blob); err != nil {
 			return err
 		}
 		if header = buildHeader(blob, stored.mimeType, repo.CheckReadable() == nil && !selectsUnreferenced(r)); stored.isObject() {
@@ -82,19 +83,21 @@ func (d downloader) getBlob(w http.ResponseWriter, r *http.Request) error {
 	return d.convertArchiveError(err)
 }
 
-func (d downloader) findServedBlob(snapshot pebble.Reader, repo *state.Repo, blob cid.CID, allowsUnreferenced bool) (metadata, error) {
+func (d downloader) findServedBlob(r *http.Request, snapshot pebble.Reader, repo *state.Repo, blob cid.CID) (metadata, error) {
 	if err := d.CheckItemNotTakendown(repo.DID, blob.String(), errorBlobTakendown); err != nil {
 		return metadata{}, err
 	}
 	stored, _, err := readMetadata(snapshot, repo.DID, blob)
-	if err != nil || allowsUnreferenced {
+	if err != nil || selectsUnreferenced(r) {
 		return stored, err
 	}
-	referenced, err := isReferenced(snapshot, repo.Storage, blob)
-	if err == nil && !referenced {
-		err = newBlobNotFound(repo.DID, blob)
-	}
-	return stored, err
+	return stored, d.RunInTurn(r.Context(), ratelimit.GetClientKey(r), func(ctx context.Context) error {
+		isReferenced, err := d.openReferences(snapshot, repo.Storage).contains(ctx, blob)
+		if err == nil && !isReferenced {
+			err = newBlobNotFound(repo.DID, blob)
+		}
+		return err
+	})
 }
 
 func buildHeader(blob cid.CID, mimeType string, isPublic bool) http.Header {

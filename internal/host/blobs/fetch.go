@@ -35,7 +35,7 @@ func mayBeDamaged(err error) bool {
 func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, source xrpc.Client) error {
 	s, reader, storage := newService(b), b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
 	var missing []cid.CID
-	err := scanReferences(ctx, reader, storage, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+	err := references{reader, storage, nil}.scan(ctx, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
 		uploaded, err := isUploaded(reader, did, blob)
 		if !uploaded {
 			missing = append(missing, blob)
@@ -62,7 +62,7 @@ func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, sou
 }
 
 func (s service) fetchBlob(ctx context.Context, did ids.DID, storage state.StorageID, blob cid.CID, source xrpc.Client) error {
-	reference, err := findReference(s.Store.Group.Reader(), storage, blob)
+	reference, err := s.openReferences(s.Store.Group.Reader(), storage).find(ctx, blob)
 	if err != nil {
 		return err
 	}

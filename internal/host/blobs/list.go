@@ -39,7 +39,7 @@ func (s service) readPage(r *http.Request, snapshot pebble.Reader, repo *state.R
 		page, candidates = append(page, missing...), candidates[:0]
 		return err
 	}
-	err = scanReferences(r.Context(), snapshot, repo.Storage, after, func(blob cid.CID, path string) (bool, error) {
+	err = s.openReferences(snapshot, repo.Storage).scan(r.Context(), after, func(blob cid.CID, path string) (bool, error) {
 		uploaded, err := isUploaded(snapshot, repo.DID, blob)
 		if err != nil || uploaded != selectUploaded && !checksArchive {
 			return true, err

@@ -1,6 +1,8 @@
 package blobs
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"net/http"
 
@@ -8,6 +10,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -28,6 +31,21 @@ func (s service) readUsage(did ids.DID) (usedBytes int64, err error) {
 		return err
 	})
 	return usedBytes, err
+}
+
+// findLargestBlob returns the highest size of an account's blobs that isSelected accepts, or -1.
+func (s service) findLargestBlob(ctx context.Context, did ids.DID, isSelected func(size int64) bool) (maxSize int64, err error) {
+	maxSize = -1
+	err = s.RunInTurn(ctx, string(did), func(ctx context.Context) error {
+		return store.Scan(s.Store.Group.Reader(), store.PrefixBounds(state.BlobPrefix(did)), func(_, row []byte) error {
+			stored, err := decodeMetadata(row)
+			if isSelected(stored.size) {
+				maxSize = max(maxSize, stored.size)
+			}
+			return cmp.Or(err, backend.YieldTurn(ctx))
+		})
+	})
+	return maxSize, err
 }
 
 func (s service) checkQuota(usedBytes, addedBytes int64) error {

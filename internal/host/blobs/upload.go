@@ -73,6 +73,7 @@ func (u uploader) uploadBlob(w http.ResponseWriter, r *http.Request, account *st
 	defer transfer.End()
 	blob, uploaded, err := u.storeBlob(ctx, upload{
 		did: account.DID, principal: mutation.ByOwner(r, account), body: body, declaredType: r.Header.Get("Content-Type"), declaredBytes: r.ContentLength,
+		isEncoded:      r.Header.Get("Content-Encoding") != "",
 		reportProgress: func(byteCount int64) { transfer.Update(min(byteCount, maxUploadBufferBytes), byteCount) },
 		accept:         func(_ cid.CID, mimeType string) error { return u.Auth.AuthorizeBlob(r, mimeType) },
 	})
@@ -104,6 +105,7 @@ type upload struct {
 	body           io.Reader
 	declaredType   string
 	declaredBytes  int64                 // Negative if unknown.
+	isEncoded      bool                  // declaredBytes is then not the size of the blob.
 	reportProgress func(byteCount int64) // May be nil.
 	// accept decides whether the blob is kept.
 	accept func(blob cid.CID, mimeType string) error
@@ -112,13 +114,13 @@ type upload struct {
 // storeBlob writes the content first, and then the metadata that refers to it.
 func (s service) storeBlob(ctx context.Context, request upload) (blob cid.CID, uploaded metadata, err error) {
 	usedBytes, err := s.readUsage(request.did)
-	if err = cmp.Or(err, s.checkQuota(usedBytes, request.declaredBytes)); err != nil {
+	meter := &uploadMeter{service: s, upload: request, ctx: ctx, usedBytes: usedBytes, hash: sha256.New()}
+	if err = cmp.Or(err, meter.checkSize(request.declaredBytes)); err != nil {
 		return blob, uploaded, err
 	}
 	if err := s.Store.Group.WaitUntilArchiveIsAvailable(ctx); err != nil { // The metadata would be refused after the whole transfer.
 		return blob, uploaded, err
 	}
-	meter := &uploadMeter{service: s, upload: request, usedBytes: usedBytes, hash: sha256.New()}
 	body := bufio.NewReaderSize(meter, sniffedBytes)
 	start, err := body.Peek(sniffedBytes)
 	if err != nil && err != io.EOF {
@@ -143,7 +145,7 @@ func (s service) storeBlob(ctx context.Context, request upload) (blob cid.CID, u
 func (s service) publishBlob(change *commit.Change, request upload, blob cid.CID, uploaded *metadata, content *stagedContent) error {
 	reader := s.Store.Group.Reader()
 	// An imported record has the type that another host chose.
-	isReferencedType, err := hasReferenceOfType(reader, change.Current.Storage, blob, request.declaredType)
+	isReferencedType, err := s.openReferences(reader, change.Current.Storage).hasType(blob, request.declaredType)
 	if isReferencedType {
 		uploaded.mimeType = request.declaredType
 	}
@@ -173,6 +175,29 @@ type uploadMeter struct {
 	upload
 	hash                               hash.Hash
 	usedBytes, byteCount, chargedBytes int64
+	ctx                                context.Context
+	// maxRepeatedBytes is the size of the largest stored blob that the body can be, once the quota has required it.
+	maxRepeatedBytes *int64
+}
+
+// checkSize fails if a body of at least byteCount bytes exceeds the quota, unless it can be a stored blob, which counts only
+// once. Its CID is not known yet, so publishBlob decides.
+func (m *uploadMeter) checkSize(byteCount int64) error {
+	quotaErr := m.checkQuota(m.usedBytes, byteCount)
+	if quotaErr == nil {
+		return nil
+	}
+	if m.maxRepeatedBytes == nil {
+		size, err := m.findLargestBlob(m.ctx, m.did, func(size int64) bool { return m.declaredBytes < 0 || m.isEncoded || size == m.declaredBytes })
+		if err != nil {
+			return err
+		}
+		m.maxRepeatedBytes = &size
+	}
+	if byteCount > *m.maxRepeatedBytes {
+		return quotaErr
+	}
+	return nil
 }
 
 func (m *uploadMeter) Read(buffer []byte) (int, error) {
@@ -182,7 +207,7 @@ func (m *uploadMeter) Read(buffer []byte) (int, error) {
 	for m.byteCount-m.chargedBytes >= chunkBytes || err == io.EOF && m.byteCount > m.chargedBytes {
 		stepBytes := min(m.byteCount-m.chargedBytes, chunkBytes)
 		// An archive can be on the member's own disk.
-		if err := cmp.Or(m.checkQuota(m.usedBytes, m.byteCount), m.Store.Group.CheckGrowth(), m.Limits.BlobKiB.Take(string(m.did), 1+int(stepBytes>>10))); err != nil {
+		if err := cmp.Or(m.checkSize(m.byteCount), m.Store.Group.CheckGrowth(), m.Limits.BlobKiB.Take(string(m.did), 1+int(stepBytes>>10))); err != nil {
 			return 0, err
 		}
 		if m.chargedBytes += stepBytes; m.reportProgress != nil {

@@ -126,6 +126,7 @@ func (s service) createReport(w http.ResponseWriter, r *http.Request, account *s
 	if err := command.SetExpiring(key, now.Add(ReportRetention), report); err != nil {
 		return err
 	}
+	s.reportIndex.addReport(report)
 	if err := s.Store.Execute(r.Context(), &command); err != nil {
 		return err
 	}

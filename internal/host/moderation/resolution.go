@@ -51,26 +51,25 @@ func (s service) closeReports(r *http.Request, subjects map[string]bool, batch B
 		return 0, err
 	}
 	var commands []*state.Command
-	for after := ""; ; {
-		page, err := state.ListExpiring[Report](s.Store, openReportKind, after, maxListLimit, s.Committer.Clock.Now())
-		if err != nil {
+	reportIDs, err := s.findReportIDs(r.Context(), subjects)
+	if err != nil {
+		return 0, err
+	}
+	for _, id := range reportIDs {
+		var report Report
+		_, isOpen, err := s.Store.ReadExpiring(state.ExpiringKey(openReportKind, formatReportID(id)), s.Committer.Clock.Now(), &report)
+		if err = cmp.Or(err, r.Context().Err()); err != nil {
 			return 0, err
 		}
-		if len(page) == 0 {
-			break
+		if subject := report.FormatSubject(); !isOpen || !subjects[subject] && !subjects[GetAccount(subject)] {
+			continue
 		}
-		for _, report := range page {
-			after = formatReportID(report.ID)
-			if subject := report.FormatSubject(); !subjects[subject] && !subjects[GetAccount(subject)] {
-				continue
-			}
-			if closedCount%maxClosedReportsPerCommand == 0 {
-				commands = append(commands, &state.Command{Durability: state.AppliedFirst})
-			}
-			closedCount++
-			if err := closeReport(r, commands[len(commands)-1], report, batch.Ref); err != nil {
-				return 0, err
-			}
+		if closedCount%maxClosedReportsPerCommand == 0 {
+			commands = append(commands, &state.Command{Durability: state.AppliedFirst})
+		}
+		closedCount++
+		if err := closeReport(r, commands[len(commands)-1], report, batch.Ref); err != nil {
+			return 0, err
 		}
 	}
 	if batch.IsDryRun || closedCount == 0 {

@@ -32,11 +32,14 @@ const (
 	actionReinstate = "reinstate"
 )
 
-type service struct{ *backend.Backend }
+type service struct {
+	*backend.Backend
+	reportIndex *reportIndex
+}
 
 // Register adds the package's routes.
 func Register(b *backend.Backend) {
-	s := service{b}
+	s := service{b, new(reportIndex)}
 	b.Admin.Procedure("com.atproto.admin.updateSubjectStatus", administration.RoleModerator, s.updateSubjectStatus)
 	b.Admin.Query("com.atproto.admin.getSubjectStatus", administration.RoleViewer, s.getSubjectStatus)
 	b.Admin.Query(MethodListAccounts, administration.RoleViewer, s.listAccounts)

@@ -162,7 +162,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request) error {
 		return exchange{proxy: p, w: w, r: r, service: p.view}.forward(ctx, method)
 	}
 	// The session is checked after the body, which can take as long as the client likes.
-	if err := admission.BufferBody(r, MaxRequestBytes); err != nil {
+	if err := xrpc.BufferBody(r, MaxRequestBytes); err != nil {
 		return err
 	}
 	if err := p.Store.WaitUntilCurrent(ctx); err != nil {

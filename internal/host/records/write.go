@@ -69,7 +69,7 @@ func (b *batch) addWrite(action repo.Action, input writeInput) error {
 		}
 	}
 	for _, reference := range schema.FindBlobs(write.Record) {
-		condition, err := blobs.CheckReference(b.Store, b.account, reference)
+		condition, err := blobs.CheckReference(b.Backend, b.account, reference)
 		if err != nil {
 			return err
 		}

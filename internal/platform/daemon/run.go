@@ -133,7 +133,7 @@ func newNode(config Config, address net.Addr, logger *slog.Logger, traffic *traf
 
 		Archive: config.Archive, IsNewService: config.IsNewService,
 	}
-	limitArrivingBodies(node.Router)
+	limitBodies(node.Router, node.Memory.Capacity())
 	node.Metrics.MustRegister(node.Scheduler, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "mumble_buffer_bytes", Help: "The used part of --buffer-bytes."},
 		func() float64 { return float64(node.Memory.Used()) }))

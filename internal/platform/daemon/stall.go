@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
@@ -20,12 +19,6 @@ const (
 	// minPooledWriteBytes is the size of a write that outweighs its connection.
 	minPooledWriteBytes = 32 << 10
 )
-
-// limitArrivingBodies bounds the memory of the bodies that xrpc.ReadBody has partly read.
-func limitArrivingBodies(router *xrpc.Router) {
-	pool := scheduler.NewStallPool(maxArrivingBodyBytes)
-	router.TrackBodies(func(abort func()) xrpc.BodyTransfer { return pool.Begin(abort) })
-}
 
 // responseGuard closes a connection whose client does not read a response. It is armed at the start of each request.
 // Setting a write deadline disarms it, as does a handler that takes over the connection.

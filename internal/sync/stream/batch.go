@@ -12,6 +12,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"mumble.social/mumble/internal/atproto/firehose"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // While a write blocks, a session holds unreservedBytes and what it has reserved of Server.memory. It never waits for
@@ -28,6 +29,10 @@ const (
 	maxMessageOverheadBytes = maxWebSocketHeaderBytes + 8 // A seq can grow by that much.
 )
 
+// deliveryClass is that of the new events of a subscriber that has fallen behind, and of requested frames. Its share is
+// separate from that of the commits, whose many tenants would otherwise leave a saturated relay no time to deliver them.
+const deliveryClass = scheduler.Fill
+
 var errWriteFailed = errors.New("the connection has ended")
 
 // message is a frame to send.
@@ -43,6 +48,12 @@ func (s *session) sendBatch(ctx context.Context) error {
 	s.messages = s.messages[:0]
 	if err := s.waitForWork(ctx); err != nil {
 		return err
+	}
+	defer s.turns.Release()
+	if !s.isCaughtUp { // Otherwise the batch is what has just been published.
+		if err := s.turns.Take(ctx, scheduler.SelectStreamClass(s.cursor.Seq() < s.replayEndSeq, deliveryClass)); err != nil {
+			return err
+		}
 	}
 	memory := s.server.memory
 	limit, reservedBytes := minWriteBytes, 0
@@ -126,6 +137,7 @@ func (s *session) sendMessages(messages []message) error {
 	s.server.sentFrames.Add(float64(len(messages)))
 	s.server.sentBytes.Add(float64(byteCount))
 	clear(messages)
+	s.turns.Release()
 	if marker := s.trySendOnLane(output); marker != nil {
 		return s.flush(marker)
 	}
@@ -135,6 +147,7 @@ func (s *session) sendMessages(messages []message) error {
 // sendFragments sends the frame of frameBytes that ends the cursor's last event. A failure closes the connection,
 // because no other message can follow a part of one.
 func (s *session) sendFragments(frameBytes int) (err error) {
+	s.turns.Release()
 	s.buffer = slices.Grow(s.buffer[:0], unreservedBytes)
 	for opCode, remainingBytes := ws.OpBinary, frameBytes; remainingBytes > 0 && err == nil; opCode = ws.OpContinuation {
 		length := min(remainingBytes, unreservedBytes-maxWebSocketHeaderBytes)

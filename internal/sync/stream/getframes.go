@@ -16,6 +16,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/ratelimit"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -59,9 +60,14 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set(ExpiringSeqHeader, strconv.FormatInt(s.config.Log.GetExpiringSeq(), 10))
 	var encoder compressor
-	output := bufio.NewWriterSize(w, readBufferBytes)
+	turns := s.node.Scheduler.NewTurns(ratelimit.GetClientKey(r))
+	defer turns.Release()
+	output := bufio.NewWriterSize(turns.ReleaseBeforeWrites(w), readBufferBytes)
 	defer output.Flush()
 	for index, seq := range input.Seqs {
+		if turns.Take(r.Context(), deliveryClass) != nil {
+			xrpc.AbortResponse()
+		}
 		var message []byte
 		if event, err := s.config.Log.Read(seq); err == nil {
 			message = input.SelectMessage(index, s.config.ExtractFrame(event.Payload))

@@ -16,6 +16,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -54,13 +55,16 @@ type session struct {
 	cursor      *eventlog.Cursor
 	releasedSeq int64 // The events up to here are due.
 	isCaughtUp  bool
-	timer       *time.Timer
-	messages    []message          // Those of the batch in progress.
-	buffer      []byte             // It has at most unreservedBytes.
-	provisional *provisionalReader // Nil unless acceptsProvisional.
-	commits     []ProvisionalCommit
-	unlogged    unloggedCommits // Only with acceptsEarlyCopies.
-	renumbered  []byte
+	// replayEndSeq is the end of the log when the subscription began.
+	replayEndSeq int64
+	turns        scheduler.Turns // It holds none during a write.
+	timer        *time.Timer
+	messages     []message          // Those of the batch in progress.
+	buffer       []byte             // It has at most unreservedBytes.
+	provisional  *provisionalReader // Nil unless acceptsProvisional.
+	commits      []ProvisionalCommit
+	unlogged     unloggedCommits // Only with acceptsEarlyCopies.
+	renumbered   []byte
 	// unsentProgress is the cursor's last event if that was omitted as a provisional commit, and no message has had its seq.
 	unsentProgress      firehose.Summary
 	unsentProgressBytes int
@@ -121,6 +125,7 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 		return newErrorFrame("InvalidRequest", "the hashes that %s announces did not arrive within %s", accountCountParameter, accountsTimeout)
 	}
 	s.cursor = s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
+	s.replayEndSeq, s.turns = lastSeq, s.server.node.Scheduler.NewTurns(s.client)
 	if s.isCaughtUp = s.cursor.Seq() >= lastSeq; notice != nil {
 		s.messages = append(s.messages, message{frame: notice.Append(nil)})
 	}

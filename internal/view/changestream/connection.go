@@ -3,6 +3,7 @@ package changestream
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/base64"
 	"net"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"mumble.social/mumble/internal/atproto/dagcbor"
+	"mumble.social/mumble/internal/platform/scheduler"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 const (
@@ -32,10 +35,31 @@ type connection struct {
 	mutex   sync.Mutex
 	writer  *bufio.Writer
 	encoder jsonEncoder
+	// turns holds a turn only while mutex is held, and none during a write.
+	turns scheduler.Turns
+	ctx   context.Context // Nil until the subscription runs.
+	// startTime is in microseconds. An earlier change is part of a replay.
+	startTime int64
 }
 
 func newConnection(conn net.Conn) *connection {
-	return &connection{writer: bufio.NewWriterSize(deadlineWriter{conn}, bufferBytes)}
+	c := &connection{startTime: time.Now().UnixMicro()}
+	c.writer = bufio.NewWriterSize(c.turns.ReleaseBeforeWrites(deadlineWriter{conn}), bufferBytes)
+	return c
+}
+
+// takeTurn precedes the encoding of change, which is nil for a page of a backfill. It requires the mutex. It fails only
+// once the connection is closed, which the next write reports.
+func (c *connection) takeTurn(change *viewstate.Change) {
+	if c.ctx != nil {
+		_ = c.turns.Take(c.ctx, scheduler.SelectStreamClass(change == nil || change.Time < c.startTime, scheduler.Live))
+	}
+}
+
+// unlock ends a run of messages.
+func (c *connection) unlock() {
+	c.turns.Release()
+	c.mutex.Unlock()
 }
 
 // deadlineWriter limits each write to stalledWriteTimeout.

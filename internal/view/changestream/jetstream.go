@@ -63,6 +63,7 @@ type jetstream struct {
 	requestedCursor, cursor int64
 	numbering               eventNumbering
 	eventTime               int64 // Of the event that is being sent.
+	isSending               bool  // sendChange holds the mutex.
 }
 
 func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
@@ -104,8 +105,10 @@ func (s *server) serveJetstream(w http.ResponseWriter, r *http.Request) error {
 			return nil
 		}
 		stream.connection = connection
+		defer stream.endRun()
 		pings := rate.Sometimes{Interval: idlePingInterval}
 		return mergeFeeds(ctx, table, positions, math.MaxInt64, s.barrier, stream.sendChange, func() error {
+			stream.endRun()
 			var frame []byte
 			pings.Do(func() { frame = ws.CompiledPing })
 			_, err := connection.Write(frame)
@@ -153,9 +156,20 @@ func (j *jetstream) receiveMessage(data []byte) error {
 	return nil
 }
 
+// endRun follows the last of consecutive calls of sendChange, which share their turns.
+func (j *jetstream) endRun() {
+	if j.isSending {
+		j.isSending = false
+		j.unlock()
+	}
+}
+
 func (j *jetstream) sendChange(change *viewstate.Change) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
+	if !j.isSending {
+		j.mutex.Lock()
+		j.isSending = true
+	}
+	j.takeTurn(change)
 	account, options := &change.Account, j.options.Load()
 	j.visitEvents(change, options, func(kind string, isSelected bool, encodeFields func(*jsonEncoder)) {
 		if j.eventTime = j.numbering.assignTime(change, j.cursor); !isSelected || j.eventTime < j.cursor || !options.filter.matchesDID(account.DID) {

@@ -106,7 +106,8 @@ func (s *server) serveWebSocket(w http.ResponseWriter, r *http.Request, prepare 
 		defer conn.Close()
 	}
 	if err == nil {
-		s.node.Logger.Debug("change subscription ended", "address", conn.RemoteAddr(), "error", runConnection(r.Context(), conn, receive, send))
+		ctx := s.node.Scheduler.WithClient(r.Context(), ratelimit.GetClientKey(r))
+		s.node.Logger.Debug("change subscription ended", "address", conn.RemoteAddr(), "error", runConnection(ctx, conn, receive, send))
 	}
 	return nil // The upgrader has answered a malformed handshake itself.
 }
@@ -118,6 +119,7 @@ func runConnection(ctx context.Context, conn net.Conn, receive func([]byte) erro
 	defer reader.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	connection.ctx, connection.turns = ctx, scheduler.NewContextTurns(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	reader.Go(func() {
 		defer cancel()

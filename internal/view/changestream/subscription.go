@@ -109,7 +109,7 @@ func (s *subscription) readPartition(ctx context.Context, partition viewstate.Pa
 // partition follow a #reset, which therefore waits until the partition can be read.
 func (s *subscription) sendSteps(slots ids.SlotRange, steps []scan.Step) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlock()
 	_, isResumed := s.cursors[slots]
 	needsCursor := !isResumed || time.Since(s.lastCursorTime) >= idleCursorInterval
 	if !isResumed {
@@ -118,6 +118,9 @@ func (s *subscription) sendSteps(slots ids.SlotRange, steps []scan.Step) error {
 		maps.DeleteFunc(s.cursors, func(other ids.SlotRange, _ scan.Cursor) bool { return viewstate.HaveCommonSlot(other, slots) })
 	}
 	for index := range steps {
+		if step := &steps[index]; step.Page != nil || step.Change != nil {
+			s.takeTurn(step.Change)
+		}
 		if message, isRelevant := newAccountMessage(&steps[index], s.filter); isRelevant {
 			s.sendMessage(message.encode)
 			delete(s.pendingRevs, message.account.DID)

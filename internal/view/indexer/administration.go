@@ -12,6 +12,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
@@ -72,6 +73,11 @@ func (x *Indexer) ListTakedowns(ctx context.Context, page remote.TakedownPage) (
 // FindTakedowns returns the current state of subjects.
 func (x *Indexer) FindTakedowns(ctx context.Context, subjects []repostore.Takedown) (found repostore.FoundTakedowns, err error) {
 	if err := x.catchUpWithLeader(ctx); err != nil {
+		return found, err
+	}
+	turns := scheduler.NewContextTurns(ctx)
+	defer turns.Release()
+	if err := turns.Take(ctx, scheduler.Live); err != nil {
 		return found, err
 	}
 	snapshot, _, err := x.openSnapshot()

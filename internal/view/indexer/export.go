@@ -14,6 +14,7 @@ import (
 	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/writeback"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -90,7 +91,10 @@ func checkExportable(head hostapi.SignedHead) error {
 
 // WriteExport implements remote.Exporter.
 func (x *Indexer) WriteExport(ctx context.Context, did ids.DID, output io.Writer) error {
-	if !x.exports.TryAcquire(1) {
+	// An export that another has preempted still has to return its slot.
+	waitCtx, cancel := context.WithTimeout(ctx, scheduler.RequestTimeout)
+	defer cancel()
+	if x.exports.Acquire(waitCtx, 1) != nil {
 		x.metrics.refusals.WithLabelValues("overload").Inc()
 		return x.newUnavailableError(fmt.Sprintf("already has %d exports in progress on this member", remote.MaxExports))
 	}
@@ -165,7 +169,8 @@ func (e *repoExport) buildTree() error {
 }
 
 func (e *repoExport) acquireTicket() (err error) {
-	e.ticket, err = e.scheduler.Acquire(e.ctx, scheduler.Key{Class: scheduler.Bulk, Tenant: "exports"})
+	turns := scheduler.NewContextTurns(e.ctx)
+	e.ticket, err = e.scheduler.Acquire(e.ctx, scheduler.Key{Class: scheduler.Bulk, Tenant: "exports", Account: turns.GetClient()})
 	return err
 }
 
@@ -176,6 +181,17 @@ func (e *repoExport) Write(data []byte) (int, error) {
 		return count, err
 	}
 	return count, e.acquireTicket()
+}
+
+// newExportHandler divides the exports among the clients of all query nodes. A node of an earlier release names none,
+// so its requests count only toward the total.
+func (s *server) newExportHandler() xrpc.HandlerFunc {
+	serveLimited := clientlimit.LimitConcurrency("exports", remote.MaxExports/2, func(r *http.Request) []string {
+		return r.URL.Query()[remote.ClientParam]
+	})(s.serveExport)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		return serveLimited(w, r.WithContext(s.node.Scheduler.WithClient(r.Context(), r.URL.Query().Get(remote.ClientParam))))
+	}
 }
 
 func (s *server) serveExport(w http.ResponseWriter, r *http.Request) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
@@ -37,11 +38,15 @@ func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, appl
 		return err
 	}
 	translator := remote.NewEntryTranslator(reader.storedIDs)
+	reader.turns = scheduler.NewContextTurns(ctx)
 	return reader.deliverBatches(ctx, func(encoded remote.FeedBatch) error {
-		turn := x.acquireLiveTurn("feed")
+		var turn scheduler.Ticket
+		if reader.turns.GetClient() == "" {
+			turn = x.acquireLiveTurn("feed")
+		}
 		batch, err := encoded.Decode(translator)
-		turn.Release() // apply may wait for a subscriber.
-		if err != nil {
+		turn.Release()
+		if reader.turns.Release(); err != nil { // apply may wait for a subscriber.
 			return err
 		}
 		batch.IdentityAge += time.Since(encoded.BuildTime)
@@ -49,11 +54,12 @@ func (x *Indexer) Follow(ctx context.Context, after viewstate.FeedPosition, appl
 	})
 }
 
-// deliverBatches is Follow without decoding. deliver must not retain the slice of events.
+// deliverBatches is Follow without decoding. deliver must not retain the slice of events, and releases r.turns before it waits.
 func (r *feedReader) deliverBatches(ctx context.Context, deliver func(remote.FeedBatch) error) error {
 	x := r.indexer
 	x.metrics.feedReaders.Inc()
 	defer x.metrics.feedReaders.Dec()
+	defer r.turns.Release()
 	for events := []eventlog.Event(nil); ; {
 		batch, err := r.buildBatch(events)
 		if err != nil {
@@ -65,10 +71,25 @@ func (r *feedReader) deliverBatches(ctx context.Context, deliver func(remote.Fee
 		if len(events) > 0 && r.getBatchInterval != nil && !isFullBatch(events) {
 			time.Sleep(time.Until(batch.BuildTime.Add(r.getBatchInterval())))
 		}
-		if events, err = r.waitForEvents(ctx); err != nil {
+		if events, err = r.readEvents(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// readEvents is waitForEvents, and returns with a turn of r.turns unless there are none.
+func (r *feedReader) readEvents(ctx context.Context) ([]eventlog.Event, error) {
+	if r.cursor.Seq() < min(r.replayEndOffset, r.indexer.group.Events().LastSeq()) { // The read does not wait.
+		if err := r.turns.Take(ctx, scheduler.Bulk); err != nil {
+			return nil, err
+		}
+		return r.waitForEvents(ctx)
+	}
+	events, err := r.waitForEvents(ctx)
+	if err == nil && len(events) > 0 {
+		err = r.turns.Take(ctx, scheduler.Live)
+	}
+	return events, err
 }
 
 // isFullBatch reports whether the reader may be behind, so that a pause would limit its throughput.
@@ -85,6 +106,9 @@ type feedReader struct {
 	indexer  *Indexer
 	cursor   *eventlog.Cursor
 	position viewstate.FeedPosition // Of the last batch.
+	// turns are zero for the feed of a cache. The events up to replayEndOffset precede the call.
+	turns           scheduler.Turns
+	replayEndOffset int64
 	// identityTime and watermark hold at position. pending is a later report, whose offset was not reached yet.
 	identityTime time.Time
 	watermark    int64
@@ -139,6 +163,7 @@ func (x *Indexer) openFeed(ctx context.Context, after viewstate.FeedPosition, ma
 	storedIDs := mapIndexes(metadata, after.Offset)
 	return &feedReader{
 		indexer: x, cursor: events.NewCursor(after.Offset), position: after, pending: report, openTime: openTime, advanceTime: time.Now(), storedIDs: storedIDs,
+		replayEndOffset: snapshot.LastSeq,
 		checkIndexes: func(metadata *repostore.Metadata) bool {
 			return slices.Equal(storedIDs, mapIndexes(metadata, after.Offset))
 		},

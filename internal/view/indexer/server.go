@@ -77,7 +77,7 @@ func (x *Indexer) registerRoutes() {
 	router.Procedure(remote.FindTakedownsNSID, s.authenticate(convertErrors(serveProcedure(x.FindTakedowns))))
 	router.Query(remote.ReadFeedHeadsNSID, s.authenticate(convertErrors(s.newFeedHeadsHandler())))
 	router.Query(remote.ReadListFilterNSID, s.authenticate(convertErrors(s.newListFilterHandler())))
-	router.Query(remote.ExportNSID, s.authenticate(s.serveExport))
+	router.Query(remote.ExportNSID, s.authenticate(s.newExportHandler()))
 	router.Procedure(remote.GetHeadsNSID, s.authenticate(convertErrors(serveProcedure(x.GetHeads))))
 	router.Procedure(remote.GetCommitBlocksNSID, s.authenticate(convertErrors(serveProcedure(x.GetCommitBlocks))))
 	router.Query(remote.GetStatusNSID, onLeader(s.serveStatus))
@@ -217,6 +217,9 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		reader.getBatchInterval = func() time.Duration { return computeBriefBatchInterval(s.config.Slots, len(s.feedStreams)) }
 	}
 	reader.ignoresUnconfirmedDigest = r.URL.Query().Get(remote.UnconfirmedDigestParam) != "true"
+	if client := r.URL.Query().Get(remote.ClientParam); client != "" {
+		reader.turns = s.node.Scheduler.NewTurns(client)
+	}
 	var buffer []byte
 	err = reader.deliverBatches(r.Context(), func(batch remote.FeedBatch) error {
 		select {
@@ -226,6 +229,7 @@ func (s *server) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		}
 		batch.IsBrief, batch.Elapsed = isBrief, max(1, batch.BuildTime.Sub(reader.openTime))
 		buffer = batch.AppendFrame(buffer[:0])
+		reader.turns.Release()
 		deadline := time.Now().Add(feedWriteTimeout)
 		// A read deadline that passes would cancel the request, although nothing more is read.
 		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // A failure shows in Write.

@@ -66,7 +66,7 @@ func (p *Partition) writeExport(ctx context.Context, did ids.DID, output io.Writ
 			}
 		})
 		var response *http.Response
-		response, err = member.client.Send(requestCtx, xrpc.Request{NSID: ExportNSID, Params: url.Values{"did": {string(did)}}})
+		response, err = member.client.Send(requestCtx, xrpc.Request{NSID: ExportNSID, Params: addClientParam(ctx, url.Values{"did": {string(did)}})})
 		if hasExpired := !timer.Stop() && !isLast; hasExpired && err == nil {
 			_ = response.Body.Close() // The request is canceled.
 			continue

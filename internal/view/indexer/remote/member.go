@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -153,7 +154,7 @@ func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrie
 	timer := activetime.NewTimer(func() { cancel(errFeedIdle) })
 	timer.Reset(feedOpenTimeout)
 	defer timer.Stop()
-	response, err := m.client.Send(ctx, xrpc.Request{NSID: FollowNSID, Params: formatFollowParams(after, isBrief)})
+	response, err := m.client.Send(ctx, xrpc.Request{NSID: FollowNSID, Params: addClientParam(ctx, formatFollowParams(after, isBrief))})
 	if err != nil {
 		return replaceCancellation(ctx, decodeError(err))
 	}
@@ -163,15 +164,20 @@ func (m Member) follow(ctx context.Context, after viewstate.FeedPosition, isBrie
 		return err
 	}
 	var buffer bytes.Buffer
+	turns, isReplay := scheduler.NewContextTurns(ctx), false
 	for body := (idleTimeoutReader{response.Body, timer}); ; {
 		encoded, err := readFrame(body, &buffer)
 		if err != nil {
 			return replaceCancellation(ctx, err)
 		}
+		if err := turns.Take(ctx, scheduler.SelectStreamClass(isReplay, scheduler.Live)); err != nil {
+			return replaceCancellation(ctx, err)
+		}
 		batch, err := encoded.Decode(translator)
-		if err != nil {
+		if turns.Release(); err != nil {
 			return err
 		}
+		isReplay = len(batch.Changes) > 0 && batch.Changes[len(batch.Changes)-1].Time < meter.origin.UnixMicro() // It predicts the next batch.
 		transit := meter.measureTransit(encoded.Elapsed, time.Now())
 		batch.IdentityAge += transit
 		if err := apply(batch, transit, translator.missing); err != nil {

@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"context"
+	"io"
+)
+
+// subscriberTenant is the tenant of every Turns, so that many addresses get no larger share of a class than one does.
+const subscriberTenant = "subscribers"
+
+// Turns gives turns to the steps of a stream or a download that one client has requested. It is not safe for concurrent
+// use. The zero Turns schedules nothing. See journal/decisions/work-of-clients.md.
+type Turns struct {
+	scheduler *Scheduler
+	client    string
+	ticket    Ticket
+}
+
+// NewTurns returns Turns that are charged to client. s may be nil.
+func (s *Scheduler) NewTurns(client string) Turns { return Turns{scheduler: s, client: client} }
+
+type clientKey struct{}
+
+// WithClient returns a context whose work is charged to client.
+func (s *Scheduler) WithClient(ctx context.Context, client string) context.Context {
+	return context.WithValue(ctx, clientKey{}, s.NewTurns(client))
+}
+
+// NewContextTurns returns new Turns of the client of ctx. They are zero for the node's own work.
+func NewContextTurns(ctx context.Context) Turns {
+	turns, _ := ctx.Value(clientKey{}).(Turns)
+	return turns
+}
+
+// GetClient returns "" for the zero Turns.
+func (t *Turns) GetClient() string { return t.client }
+
+// Take continues the current turn, or waits for a new one if that has lasted a Slice or is of another class. The holder calls
+// Release before it waits for anything else. An error is that of ctx, so the work ends when its client leaves.
+func (t *Turns) Take(ctx context.Context, class Class) (err error) {
+	if err := ctx.Err(); err != nil || t.scheduler == nil {
+		t.Release()
+		return err
+	}
+	if t.ticket.scheduler != nil && t.ticket.grant.key.Class == class {
+		return t.ticket.Yield(ctx)
+	}
+	t.Release()
+	t.ticket, err = t.scheduler.Acquire(ctx, Key{Class: class, Tenant: subscriberTenant, Account: t.client})
+	return err
+}
+
+// Release ends the current turn, if there is one.
+func (t *Turns) Release() { t.ticket.Release() }
+
+// ReleaseBeforeWrites returns a writer that calls Release first, because a write to a client can block.
+func (t *Turns) ReleaseBeforeWrites(output io.Writer) io.Writer { return releasingWriter{t, output} }
+
+type releasingWriter struct {
+	turns  *Turns
+	output io.Writer
+}
+
+func (w releasingWriter) Write(data []byte) (int, error) {
+	w.turns.Release()
+	return w.output.Write(data)
+}
+
+// SelectStreamClass returns the class of a subscriber's next events: Bulk for a replay, which has events from before the
+// subscription, and otherwise liveClass. The client chooses the length of a replay, whereas writers bound the rest.
+func SelectStreamClass(isReplay bool, liveClass Class) Class {
+	if isReplay {
+		return Bulk
+	}
+	return liveClass
+}
