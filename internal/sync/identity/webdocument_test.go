@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -118,5 +119,108 @@ func TestWebDocumentBypassesACacheThatIgnoresNoCache(t *testing.T) {
 		if cache.Close(); err != nil || resolved.Host != test.expectedHost || requestCount.Load() != test.expectedRequestCount {
 			t.Errorf("%+v: host = %q after %d requests, error = %v", test, resolved.Host, requestCount.Load(), err)
 		}
+	}
+}
+
+// cachedWebServer has one response for the document's URL, and one for any query. A body is a host's URL, or "" for an HTML page.
+type cachedWebServer struct {
+	did          ids.DID
+	plain, query atomic.Pointer[cannedResponse]
+}
+
+type cannedResponse struct {
+	statusCode int // 0 closes the connection.
+	hostURL    string
+	header     string // "Name: value", or "".
+}
+
+func startCachedWebServer(t *testing.T) *cachedWebServer {
+	web, key := new(cachedWebServer), signing.GenerateK256().Public()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response := web.plain.Load()
+		if r.URL.RawQuery != "" {
+			response = web.query.Load()
+		}
+		if response.statusCode == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		if name, value, found := strings.Cut(response.header, ": "); found {
+			w.Header().Set(name, value)
+		}
+		if w.WriteHeader(response.statusCode); response.hostURL == "" {
+			fmt.Fprint(w, "<html>")
+			return
+		}
+		fmt.Fprintf(w, `{"id": %q, "verificationMethod": [{"id": "#atproto", "type": "Multikey", "controller": %[1]q, "publicKeyMultibase": %q}],
+			"service": [{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": %q}]}`, web.did, key.Multibase(), response.hostURL)
+	}))
+	web.did = ids.DID(netclient.WebDID(strings.Replace("http://"+server.Listener.Addr().String(), "127.0.0.1", "localhost", 1)))
+	server.Start()
+	t.Cleanup(server.Close)
+	return web
+}
+
+func TestCachedWebResponseCountsOnlyIfTheServerRefusesQueries(t *testing.T) {
+	const former, current, unavailable, absent = "https://former.test", "https://current.test", "unavailable", "absent"
+	hit, document := cannedResponse{200, former, "Age: 30"}, cannedResponse{200, current, ""}
+	web := startCachedWebServer(t)
+	resolve := func(resolver *Resolver, plain, query cannedResponse) string {
+		web.plain.Store(&plain)
+		web.query.Store(&query)
+		switch resolved, err := resolver.Resolve(t.Context(), web.did); {
+		case errors.Is(err, ErrNotFound):
+			return absent
+		case err != nil:
+			return unavailable
+		default:
+			return resolved.Host
+		}
+	}
+	for _, test := range []struct {
+		plain, query cannedResponse
+		// The second result is that of a resolver to which a query has returned the document before.
+		expected, expectedAfterBypass string
+	}{
+		{hit, cannedResponse{statusCode: 502}, unavailable, unavailable},
+		{hit, cannedResponse{statusCode: 429}, unavailable, unavailable},
+		{hit, cannedResponse{statusCode: 0}, unavailable, unavailable},
+		{cannedResponse{200, former, "X-Cache: MISS, HIT"}, cannedResponse{statusCode: 503}, unavailable, unavailable},
+		{hit, cannedResponse{statusCode: 404}, former, unavailable},
+		{hit, cannedResponse{statusCode: 403}, former, unavailable},
+		{hit, cannedResponse{statusCode: 200}, former, unavailable},
+		{cannedResponse{200, former, "X-Proxy-Cache: HIT"}, document, current, current},
+		{cannedResponse{200, current, "Cf-Cache-Status: DYNAMIC"}, cannedResponse{statusCode: 500}, current, current},
+		{cannedResponse{200, current, "Age: 0"}, cannedResponse{statusCode: 404}, current, current},
+		{cannedResponse{200, current, "Cache-Control: no-store"}, cannedResponse{200, former, ""}, current, current},
+		{cannedResponse{404, "", "Age: 30"}, document, current, current},
+		{cannedResponse{410, "", "Age: 0"}, document, current, current},
+		{cannedResponse{502, "", "Age: 3"}, document, current, current},
+		{cannedResponse{200, "", "Age: 30"}, document, current, current},
+		{cannedResponse{404, "", "Age: 30"}, cannedResponse{statusCode: 502}, unavailable, unavailable},
+		{cannedResponse{404, "", "Age: 30"}, cannedResponse{statusCode: 404}, absent, absent},
+	} {
+		resolver := NewResolver(netclient.NewUnguarded(), "")
+		actual := resolve(resolver, test.plain, test.query)
+		resolve(resolver, hit, document)
+		if actualAfterBypass := resolve(resolver, test.plain, test.query); actual != test.expected || actualAfterBypass != test.expectedAfterBypass {
+			t.Errorf("%+v: got %s, and %s after a bypass", test, actual, actualAfterBypass)
+		}
+	}
+
+	resolver, refusal := NewResolver(netclient.NewUnguarded(), ""), cannedResponse{statusCode: 403}
+	resolve(resolver, hit, document)
+	resolve(resolver, cannedResponse{200, former, "Age: 0"}, refusal)
+	if actual := resolve(resolver, hit, refusal); actual != former {
+		t.Errorf("after the server has begun to refuse queries: got %s, expected %s", actual, former)
+	}
+}
+
+func TestCachedAbsenceHasItsAge(t *testing.T) {
+	web := startCachedWebServer(t)
+	web.plain.Store(&cannedResponse{404, "", "Age: 3600"})
+	web.query.Store(web.plain.Load())
+	_, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), web.did)
+	if cached, ok := errors.AsType[*CachedAbsenceError](err); !ok || !errors.Is(err, ErrNotFound) || time.Since(cached.StoredAt) < time.Hour {
+		t.Errorf("error = %#v, expected a CachedAbsenceError that is an hour old", err)
 	}
 }

@@ -35,7 +35,27 @@ const (
 	maxWebChunks = 8
 	// A did:web is deactivated once this many consecutive checks have got 404 or 410. A shorter absence may be a deployment.
 	maxAbsentChecks = 3
+	// maxAgeError bounds the difference between two estimates of the time at which a cache has stored one response.
+	maxAgeError = 5 * time.Second
 )
+
+// absence describes the consecutive checks that have found no document.
+type absence struct {
+	checkCount int
+	observedAt time.Time // When the origin gave the last response that was counted.
+}
+
+// addCheck counts cause, which is an ErrNotFound, unless a cache has repeated a response that is counted already.
+func (a absence) addCheck(cause error, now time.Time) absence {
+	var cached *identity.CachedAbsenceError
+	switch {
+	case !errors.As(cause, &cached):
+		return absence{a.checkCount + 1, now}
+	case cached.StoredAt.Sub(a.observedAt) > maxAgeError:
+		return absence{a.checkCount + 1, cached.StoredAt}
+	}
+	return a
+}
 
 // webIdentityRow is the value of a key with WebPrefix.
 type webIdentityRow struct {
@@ -93,7 +113,7 @@ func (f *Follower) ResolveWebDIDs(ctx context.Context, dids []ids.DID) (failures
 
 // runWebChecks notices the did:web accounts that have moved without any event.
 func (f *Follower) runWebChecks(ctx context.Context) error {
-	absenceCounts := make(map[ids.DID]int)
+	absences := make(map[ids.DID]absence)
 	for {
 		for after := ids.DID(""); ; {
 			page, err := f.env.Identities.ListWebIdentities(after, webChunkSize*maxWebChunks)
@@ -103,7 +123,7 @@ func (f *Follower) runWebChecks(ctx context.Context) error {
 			if len(page) == 0 {
 				break
 			}
-			if err := f.checkWebAccounts(ctx, page, absenceCounts); err != nil {
+			if err := f.checkWebAccounts(ctx, page, absences); err != nil {
 				return err
 			}
 			after = page[len(page)-1].DID
@@ -135,7 +155,7 @@ func (f *Follower) forgetUnlessUsed(id identity.Identity) (isStored bool, err er
 	return isStored, err
 }
 
-func (f *Follower) checkWebAccounts(ctx context.Context, identities []identity.Identity, absenceCounts map[ids.DID]int) error {
+func (f *Follower) checkWebAccounts(ctx context.Context, identities []identity.Identity, absences map[ids.DID]absence) error {
 	var dids []ids.DID
 	hasRow := make(map[ids.DID]bool)
 	for _, id := range identities {
@@ -155,8 +175,8 @@ func (f *Follower) checkWebAccounts(ctx context.Context, identities []identity.I
 	}
 	for _, did := range dids {
 		if !errors.Is(failures[did], identity.ErrNotFound) {
-			delete(absenceCounts, did)
-		} else if absenceCounts[did]++; absenceCounts[did] >= maxAbsentChecks {
+			delete(absences, did)
+		} else if absences[did] = absences[did].addCheck(failures[did], time.Now()); absences[did].checkCount >= maxAbsentChecks {
 			// Like a document without a key and a host, this erases the account until another document starts an epoch.
 			if err := f.env.Identities.StoreWebIdentity(identity.Identity{DID: did, Epoch: cid.SumCBOR(nil), KeyReused: true, Rotated: true}); err != nil {
 				return err
