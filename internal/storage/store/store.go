@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/platform/fatal"
 	"mumble.social/mumble/internal/platform/scheduler"
 )
 
@@ -136,6 +136,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf ends the process. Pebble calls it when its WAL or manifest cannot be written, and requires that it not return.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.logger.Error("unrecoverable storage failure", "error", fmt.Sprintf(format, arguments...))
-	os.Exit(1)
+	fatal.Exit(l.logger, "unrecoverable storage failure", "error", fmt.Sprintf(format, arguments...))
 }
