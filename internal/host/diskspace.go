@@ -22,11 +22,11 @@ func checkDiskSpace(b *backend.Backend, r *http.Request) error {
 	case r.Method != http.MethodPost:
 		return nil
 	case growthMethods[method]:
-		err := cmp.Or(b.Disk.CheckWrite(), b.Store.Group.CheckGrowth())
+		err := cmp.Or(b.Store.Group.CheckWrite(), b.Store.Group.CheckGrowth())
 		if err != nil {
 			admission.DiscardUpload(r)
 		}
 		return err
 	}
-	return b.Disk.CheckWrite()
+	return b.Store.Group.CheckWrite()
 }

@@ -3,17 +3,22 @@ package host_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/diskspace/diskspacetest"
+	"mumble.social/mumble/internal/platform/durable"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
 
@@ -80,20 +85,62 @@ func TestHostSurvivesADiskThatAnotherProcessFills(t *testing.T) {
 	f.waitForPostResult(f.alice, "")
 }
 
-func TestFullDiskOfAFollowerRefusesWrites(t *testing.T) {
+func TestFullDiskOfAFollowerRefusesWritesOnlyIfTheGroupNeedsIt(t *testing.T) {
 	t.Parallel()
 	f := &fixture{TB: t, directory: identitytest.Start(t)}
 	_, members := startReplicatedHost(t, f.directory.URL)
 	disk := mountSmallDisk(members[0])
 	account := members[1].CreateAccount("alice")
-	f.createItems(account, 0, 1)
+	f.createItems(account, 0, 2)
 	if members[0].Service.IsLeader() {
 		t.Fatal("the restarted member leads")
 	}
 	disk.Fill(0)
-	f.waitForPostResult(account, diskspace.ErrorName)
+	daemontest.WaitUntil(t, "the follower has dropped out", func() error {
+		if f.check(f.tryPost(account)); members[0].Service.Ready() == nil {
+			return errors.New("it is ready")
+		}
+		return nil
+	})
+	f.query(redirect(account, members[0]).Client, "com.atproto.repo.describeRepo", url.Values{"repo": {string(account.DID)}})
 	f.checkReadAndDeletion(account, 0)
+
+	other := members[2]
+	if other.Service.IsLeader() {
+		other, account = members[1], redirect(account, members[2])
+	}
+	other.Stop()
+	f.waitForPostResult(account, diskspace.ErrorName)
 	members[0].WaitUntilReady()
-	members[0].Stop()
+	f.checkReadAndDeletion(account, 1)
+	disk.Clear()
 	f.waitForPostResult(account, "")
+}
+
+func TestConcurrentDeletionsStopAtTheirFloor(t *testing.T) {
+	f := newFixture(t)
+	const requestCount, writeCount = 32, 200
+	f.createItems(f.alice, 0, requestCount*writeCount)
+	disk := mountSmallDisk(f.host)
+	disk.Fill(0)
+	guard := f.host.Node.Disk
+	ballast := make([]byte, guard.MeasureAvailableBytes()-diskspace.RequestFloorBytes-256<<10)
+	f.check(durable.WriteFile(f.host.Node.FS, filepath.Join(f.host.Config.DataDir, "ballast"), ballast))
+	var requests errgroup.Group
+	for first := range requestCount {
+		requests.Go(func() error {
+			var writes []object
+			for index := range writeCount { // Scattered keys change many nodes of the tree.
+				writes = append(writes, newBatchWrite("delete", fmt.Sprintf("%07d", first+index*requestCount), nil))
+			}
+			if _, err := f.alice.Write(f.Context(), "applyWrites", object{"writes": writes}); !xrpc.HasErrorName(err, diskspace.ErrorName) {
+				return err
+			}
+			return nil
+		})
+	}
+	f.check(requests.Wait())
+	if availableBytes := guard.MeasureAvailableBytes(); availableBytes < diskspace.RequestFloorBytes-2<<20 {
+		t.Errorf("availableBytes=%d, which is more than one request below the floor", availableBytes)
+	}
 }

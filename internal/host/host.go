@@ -121,6 +121,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	}
 	proxy.Register(b, config.ViewURL, config.ViewNodeURLs)
 	node.Router.AddGuard(func(r *http.Request) error { return checkDiskSpace(b, r) })
+	store.Group.ForwardReadsWhileFull()
 	records.Register(b)
 	blobs.Register(b)
 	recoveryService = recovery.Register(b, config.RelayURLs, config.ViewURL)

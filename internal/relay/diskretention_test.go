@@ -15,7 +15,7 @@ import (
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
-// logDisk has room for capacityBytes of the log above the floor of a disk of 1 GiB.
+// logDisk has room for capacityBytes of the log above the floor of a disk of 1 GiB. Its files are in memory, so it has no reserve.
 type logDisk struct {
 	vfs.FS
 	log           *eventlog.Log
@@ -24,7 +24,7 @@ type logDisk struct {
 
 func (d logDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const floorBytes = 256 << 20
-	return vfs.DiskUsage{AvailBytes: uint64(floorBytes - diskspace.ReserveBytes + d.capacityBytes - d.log.SizeBytes()), TotalBytes: 1 << 30}, nil
+	return vfs.DiskUsage{AvailBytes: uint64(floorBytes + d.capacityBytes - d.log.SizeBytes()), TotalBytes: 1 << 30}, nil
 }
 
 func TestRetentionAboveTheDiskNeverFillsItAndReportsExpiringEvents(t *testing.T) {

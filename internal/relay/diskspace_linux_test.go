@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/diskspace/diskspacetest"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/stream"
 )
 
@@ -87,4 +89,25 @@ func TestMirrorOnAFullDiskBuffersNoMoreThanItCanWrite(t *testing.T) {
 	if len(copied) > len(original) || !reflect.DeepEqual(copied, original[len(original)-len(copied):]) { // It may have trimmed its oldest events.
 		t.Errorf("the mirror's %d events are not the last ones of the relay's %d", len(copied), len(original))
 	}
+}
+
+func TestRelayRestartsOnAFullDiskWithABacklog(t *testing.T) {
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	rev := n.post(alice)
+	n.waitForHead(alice.DID, rev)
+	if err := n.relay.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	lastRev, disk, open := n.post(alice), diskspacetest.NewDisk(n.relay.Config.DataDir, 1<<30), n.relay.Open
+	disk.Fill(100 << 20)
+	n.relay.Open = func(node *daemon.Node) (*relay.Relay, error) {
+		node.FS = disk // Config.FS would disable the witness.
+		return open(node)
+	}
+	n.relay.Start()
+	n.relay.WaitUntilReady()
+	n.waitForHead(alice.DID, rev)
+	disk.Clear()
+	n.waitForHead(alice.DID, lastRev)
 }

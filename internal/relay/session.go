@@ -36,8 +36,10 @@ type session struct {
 	createdAt time.Time // Of the state; zero if an earlier release created it.
 	// isSuccessor says that the session continues the current state of a group, and so its sequence numbers.
 	isSuccessor bool
-	wasCaughtUp bool        // An earlier leader of that group has caught up with the hosts.
-	isStarted   atomic.Bool // The session has selected its sequence numbers.
+	wasCaughtUp bool // An earlier leader of that group has caught up with the hosts.
+	// hasReportedHeads means that the disk was current at the start, and has the heads of a relay that had caught up.
+	hasReportedHeads bool
+	isStarted        atomic.Bool // The session has selected its sequence numbers.
 
 	incarnationMutex sync.Mutex // Held from the comparison with a stored incarnation until its replacement.
 	unknownAccounts  reposync.UnknownAccounts
@@ -79,7 +81,8 @@ func (r *Relay) openSession(ctx context.Context) (*session, error) {
 	s := &session{Relay: r, sink: &sink{storage: r.storage, publisher: publisher}, discovery: hostmembers.NewRelayDiscovery(r.node, r.identities, r.config.DirectoryURL)}
 	isCurrent := r.storage.isCurrent()
 	s.isSuccessor = isCurrent && r.group.CountMembers() > 1
-	s.wasCaughtUp = s.isSuccessor && r.storage.hasCaughtUp()
+	s.hasReportedHeads = isCurrent && r.storage.hasCaughtUp()
+	s.wasCaughtUp = s.isSuccessor && s.hasReportedHeads
 	if err := s.loadCreationTime(); err != nil {
 		return nil, err
 	}
@@ -160,7 +163,7 @@ func (s *session) confirmWhenCaughtUp(ctx context.Context) error {
 
 // checkCaughtUp fails while the stored heads may be older than some that the relay has reported.
 func (s *session) checkCaughtUp() error {
-	if s.wasCaughtUp {
+	if s.wasCaughtUp || s.hasReportedHeads && s.group.CheckGrowth() != nil { // On a full disk the engine cannot catch up.
 		return nil
 	}
 	if err := s.engine.Ready(); err != nil || s.group.Continuity() == replication.StateCurrent {

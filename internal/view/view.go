@@ -86,6 +86,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	if (config.DirectoryURL == "") == (len(config.IndexerURLs) == 0) {
 		return nil, errors.New("a view needs either a directory URL or indexer URLs, and not both")
 	}
+	node.GuardDiskSpace()
 	config.Web.DirectoryURL = cmp.Or(config.Web.DirectoryURL, config.DirectoryURL)
 	config.Web.MediaURL = cmp.Or(config.MediaURL, node.PublicURL)
 	config.Web.Labelers, config.Web.DefaultLabelers = config.Labels.Labelers, config.Labels.DefaultLabelers

@@ -37,7 +37,8 @@ type Router struct {
 	middleware []func(http.Header, *http.Request)
 	guards     []func(*http.Request) error
 
-	beginTracking BeginTrackingFunc
+	beginTracking  BeginTrackingFunc
+	recoverRequest func(http.ResponseWriter, *http.Request, error) error
 
 	frequentPaths []string
 	patterns      []string // Outside /xrpc/.
@@ -127,6 +128,11 @@ func (router *Router) AddGuard(check func(*http.Request) error) {
 	router.guards = append(router.guards, check)
 }
 
+// SetRecovery registers a function that receives the error of each handler, and either answers in its place or returns an error.
+func (router *Router) SetRecovery(recoverRequest func(w http.ResponseWriter, r *http.Request, err error) error) {
+	router.recoverRequest = recoverRequest
+}
+
 var anyValue = []string{"*"}
 
 // AllowAnyOrigin sets the CORS headers, which a Router sends only to a request with an Origin header. A handler must call it
@@ -180,6 +186,9 @@ func (router *Router) dispatch(w http.ResponseWriter, r *http.Request) {
 
 func (router *Router) call(handler HandlerFunc, w http.ResponseWriter, r *http.Request) {
 	err := handler(w, r)
+	if err != nil && router.recoverRequest != nil {
+		err = router.recoverRequest(w, r, err)
+	}
 	if err == nil {
 		return
 	}

@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/diskspace"
 )
 
 // batch is the commit that one request asks for.
@@ -135,6 +136,11 @@ func (b *batch) commitWrites(r *http.Request) (commit.Result, error) {
 	if b.request.Origin.Authorize, err = b.GuardCommit(r, b.account); err != nil {
 		return commit.Result{}, err
 	}
+	reservation, err := b.reserveSpace(ctx)
+	if err != nil {
+		return commit.Result{}, err
+	}
+	defer reservation.Release()
 	const maxRotationWaits, rotationTimeout = 8, 20 * time.Second
 	deadline := time.Now().Add(rotationTimeout)
 	for range maxRotationWaits {
@@ -156,6 +162,16 @@ func (b *batch) commitWrites(r *http.Request) (commit.Result, error) {
 		}
 	}
 	return b.Committer.Commit(ctx, did, b.request)
+}
+
+// reserveSpace counts each record in the Raft log, the event log and the store, and pathBytes for the tree nodes of each write.
+func (b *batch) reserveSpace(ctx context.Context) (diskspace.Reservation, error) {
+	const copyCount, pathBytes = 3, 8 << 10
+	recordBytes := 0
+	for index := range b.request.Writes {
+		recordBytes += len(b.request.Writes[index].Record)
+	}
+	return b.Store.Group.ReserveSpace(ctx, int64(copyCount*recordBytes+pathBytes*len(b.request.Writes)), recordBytes > 0)
 }
 
 func (s service) createRecord(w http.ResponseWriter, r *http.Request, account *state.Repo) error {

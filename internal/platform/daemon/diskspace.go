@@ -7,12 +7,16 @@ import (
 )
 
 // GuardDiskSpace sets Disk and replaces FS by its guarded file system. A role calls it before it opens any file, and then
-// admits each request that writes with Disk.CheckGrowth or Disk.CheckWrite.
+// admits each request that writes with Disk.CheckGrowth or Disk.CheckWrite. A second call does nothing.
 func (n *Node) GuardDiskSpace() {
+	if n.Disk != nil {
+		return
+	}
 	if n.Disk = diskspace.NewGuard(n.FS, n.DataDir, n.Logger); n.Disk == nil {
 		return
 	}
-	n.FS = n.Disk.FS()
+	n.Disk.SetStarting(true)
+	n.FS = n.Disk.FS(n.terminating)
 	addGauge := func(name, help string, read func() int64) {
 		n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) }))
 	}

@@ -100,6 +100,8 @@ type Node struct {
 	// Stopping is closed when shutdown begins. Long polls should return then,
 	// because shutdown waits for requests in progress.
 	Stopping <-chan struct{}
+	// terminating is also closed while the service is still being opened.
+	terminating <-chan struct{}
 	// LongRequests may be set while the service is opened.
 	LongRequests LongRequests
 

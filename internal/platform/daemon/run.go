@@ -64,12 +64,13 @@ func Run(ctx context.Context, config Config, open OpenFunc) (err error) {
 		return err
 	}
 	stopping := make(chan struct{})
-	node.Stopping = stopping
+	node.Stopping, node.terminating = stopping, ctx.Done()
 
 	service, err := open(node)
 	if err != nil {
 		return err
 	}
+	node.Disk.SetStarting(false)
 	if err := node.checkFormatParts(); err != nil {
 		return errors.Join(err, service.Close())
 	}

@@ -1,16 +1,16 @@
 // Package diskspace keeps a node running on a full disk. Each kind of write has a floor of available space, and stops
-// there, so the kinds that the node cannot survive without are the last to fail. From the highest floor to the lowest:
-// requests that add data, compactions, flushes, other requests, and the logs.
+// there, so the kinds that the node cannot survive without are the last to stop. From the highest floor to the lowest:
+// requests that add data, copies of other nodes' data, compactions, flushes, other requests, a leader's entries, and the
+// logs. A log's write never fails for lack of space: it waits.
 //
 // Available space is the file system's free space plus a reserve, which is allocated in advance so that no other
 // process can take it. See journal/decisions/full-disks.md.
 package diskspace
 
 import (
-	"errors"
+	"context"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,23 +18,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/platform/syncutil"
 )
 
 const (
-	// The reserve consists of files without content whose blocks are allocated.
-	reserveDirectoryName = "reserved-space"
-	reserveFileBytes     = 4 << 20
-	reserveFileCount     = 8
-	// ReserveBytes is the space that a Guard allocates.
-	ReserveBytes = reserveFileCount * reserveFileBytes
+	// ReserveBytes is the least space that a Guard allocates.
+	ReserveBytes = 32 << 20
+	// maxRecoveredBytes is how much of the space that the node frees on a full disk it adds to its reserve.
+	maxRecoveredBytes = 96 << 20
 
+	copyFloorBytes       = 2 * ReserveBytes
 	compactionFloorBytes = ReserveBytes
 	flushFloorBytes      = ReserveBytes / 2
-	requestFloorBytes    = ReserveBytes / 4
+	// RequestFloorBytes is the available space that CheckWrite requires.
+	RequestFloorBytes = ReserveBytes / 4
+	// EntryFloorBytes is what a follower keeps when it stores entries without which its group cannot commit.
+	EntryFloorBytes = ReserveBytes / 8
+	startFloorBytes = ReserveBytes / 32
 
 	// measurementInterval is how long a measurement of free space is used.
 	measurementInterval = 10 * time.Millisecond
+	// allocationInterval paces the attempts to complete the reserve, which all fail on some file systems.
+	allocationInterval = time.Second
+	// pollInterval paces a writer that waits for the operator.
+	pollInterval = 100 * time.Millisecond
 )
 
 // ErrorName is the name of the XRPC errors of this package, which have status 507.
@@ -44,7 +51,8 @@ var (
 	// ErrFull refuses a request that adds data.
 	ErrFull = xrpc.NewError(http.StatusInsufficientStorage, ErrorName,
 		"the server's disk is full, so it accepts only reads and deletions until its operator adds space; the request had no effect")
-	errExhausted = xrpc.NewError(http.StatusInsufficientStorage, ErrorName,
+	// ErrExhausted refuses any request that writes.
+	ErrExhausted = xrpc.NewError(http.StatusInsufficientStorage, ErrorName,
 		"the server's disk and its reserve are full, so it accepts only reads until its operator adds space; the request had no effect")
 )
 
@@ -55,16 +63,20 @@ func getGrowthFloor(totalBytes int64) int64 {
 
 // Guard watches the file system of one data directory. It is safe for concurrent use. A nil Guard allows everything.
 type Guard struct {
-	fs                          vfs.FS
-	directory, reserveDirectory string
-	logger                      *slog.Logger
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
 
 	availableBytes, totalBytes atomic.Int64
+	promisedBytes              atomic.Int64 // The sum of the reservations.
 	measuredAt, tableRefusedAt atomic.Pointer[time.Time]
+	isStarting                 atomic.Bool
 
-	mutex         sync.Mutex
-	reservedCount int // The files with lower numbers exist.
-	wasFull       bool
+	mutex       sync.Mutex
+	reserve     reserve
+	flushBytes  int64 // See CoverFlush.
+	allocatedAt time.Time
+	wasFull     bool
 }
 
 // NewGuard allocates the reserve in directory, as far as there is room. It returns nil if fs does not report its usage.
@@ -72,62 +84,24 @@ func NewGuard(fs vfs.FS, directory string, logger *slog.Logger) *Guard {
 	if _, err := fs.GetDiskUsage(directory); err != nil {
 		return nil
 	}
-	g := &Guard{fs: fs, directory: directory, reserveDirectory: fs.PathJoin(directory, reserveDirectoryName), logger: logger}
+	g := &Guard{fs: fs, directory: directory, logger: logger, reserve: reserve{fs: fs, directory: fs.PathJoin(directory, reserveDirectoryName)}}
 	g.tableRefusedAt.Store(new(time.Time))
-	// The files are allocated again, because a copy of the directory has them without their blocks.
-	for names, _ := fs.List(g.reserveDirectory); g.reservedCount < min(len(names), reserveFileCount) && g.extendReserve(); {
-	}
+	g.reserve.measure()
 	g.measure()
 	return g
 }
 
-func (g *Guard) getReservePath(index int) string {
-	return g.fs.PathJoin(g.reserveDirectory, strconv.Itoa(index))
-}
-
-// extendReserve reports whether it has allocated another file. It requires mutex, as does measure.
-func (g *Guard) extendReserve() bool {
-	path := g.getReservePath(g.reservedCount)
-	if g.fs.MkdirAll(g.reserveDirectory, 0o700) != nil {
-		return false
-	}
-	file, err := durable.CreateFile(g.fs, path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return false
-	}
-	if errors.Join(file.Preallocate(0, reserveFileBytes), file.Close()) != nil {
-		_ = g.fs.Remove(path) // The next attempt reuses a file that remains.
-		return false
-	}
-	g.reservedCount++
-	return true
-}
-
-// releaseReserve frees a part of the reserve, and reports whether there was one.
-func (g *Guard) releaseReserve() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.reservedCount == 0 {
-		return false
-	}
-	g.reservedCount--
-	// Some file systems reuse freed blocks only after their journal's next commit.
-	_ = errors.Join(g.fs.Remove(g.getReservePath(g.reservedCount)), durable.SyncDirectory(g.fs, g.reserveDirectory)) // The repeated write reports a failure.
-	return true
-}
-
-// measure keeps the previous result if the file system fails to report one.
+// measure keeps the previous result if the file system fails to report one. It requires mutex, as does adjustReserve.
 func (g *Guard) measure() {
 	g.measuredAt.Store(new(time.Now()))
 	usage, err := g.fs.GetDiskUsage(g.directory)
 	if err != nil {
 		return
 	}
-	availableBytes, floorBytes := int64(usage.AvailBytes)+int64(g.reservedCount)*reserveFileBytes, getGrowthFloor(int64(usage.TotalBytes))
+	availableBytes, floorBytes := int64(usage.AvailBytes)+g.reserve.sizeBytes, getGrowthFloor(int64(usage.TotalBytes))
 	g.availableBytes.Store(availableBytes)
 	g.totalBytes.Store(int64(usage.TotalBytes))
-	for g.reservedCount < reserveFileCount && availableBytes >= 2*ReserveBytes && g.extendReserve() {
-	}
+	g.adjustReserve(int64(usage.AvailBytes), floorBytes)
 	if isFull := availableBytes < floorBytes; isFull && !g.wasFull {
 		g.logger.Error("the disk is full, so requests that add data are refused", "directory", g.directory, "availableBytes", availableBytes, "requiredBytes", floorBytes)
 	} else if !isFull && g.wasFull {
@@ -136,12 +110,90 @@ func (g *Guard) measure() {
 	g.wasFull = availableBytes < floorBytes
 }
 
+// adjustReserve leaves ReserveBytes free for other processes, and gives up recovered space once the disk is far from full.
+func (g *Guard) adjustReserve(freeBytes, floorBytes int64) {
+	missingBytes := ReserveBytes + g.flushBytes - g.reserve.sizeBytes
+	isDue := missingBytes > 0 && freeBytes > ReserveBytes || missingBytes < -ReserveBytes/2 && freeBytes > floorBytes
+	if !isDue || time.Since(g.allocatedAt) < allocationInterval {
+		return
+	}
+	if g.allocatedAt = time.Now(); missingBytes > 0 {
+		g.reserve.grow(min(missingBytes, freeBytes-ReserveBytes))
+	} else {
+		g.reserve.shrink(-missingBytes, nil)
+	}
+}
+
+// SetStarting lowers the floor of flushes while the node opens its stores, because a store that replays its log must flush.
+func (g *Guard) SetStarting(isStarting bool) {
+	if g != nil {
+		g.isStarting.Store(isStarting)
+	}
+}
+
+// CoverFlush enlarges the reserve for a store whose memtables have byteCount bytes. Its log can be trimmed only after a flush, so
+// it could otherwise free nothing on a disk that another process has filled.
+func (g *Guard) CoverFlush(byteCount int64) {
+	if g == nil {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// A flush can use the upper half of ReserveBytes. Whole steps of that half keep the allocations rare.
+	const stepBytes = ReserveBytes - flushFloorBytes
+	if byteCount = min(byteCount, g.GetGrowthFloor()/2) / stepBytes * stepBytes; byteCount > g.flushBytes {
+		g.flushBytes, g.allocatedAt = byteCount, time.Time{}
+		g.measure()
+	}
+}
+
+// ReleaseAfterFailure frees a part of the reserve if err is for lack of space. It serves a write that does not use FS, that
+// requests wait for, and that may be on the same file system, as that of a log to a file:// archive is.
+func (g *Guard) ReleaseAfterFailure(err error) {
+	if !isNoSpace(err) || g.CheckGrowth() == nil {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.reserve.sizeBytes > (ReserveBytes+g.flushBytes)/4*3 { // Another process may take all of it before the next attempt.
+		g.reserve.shrink(maxReleaseBytes/4, nil)
+	}
+}
+
+// release is reserve.shrink, and reports whether there was a reserve. No other release precedes the end of use.
+func (g *Guard) release(byteCount int64, use func()) (hadReserve bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	hadReserve = g.reserve.sizeBytes > 0
+	g.reserve.shrink(byteCount, use)
+	return hadReserve
+}
+
+// recoverSpace moves byteCount bytes that the node has just freed to the reserve, before another process takes them.
+func (g *Guard) recoverSpace(byteCount int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The reserve alone stays below the floor of growth, which therefore leaves free space for files that are not guarded.
+	baseBytes := ReserveBytes + g.flushBytes
+	limitBytes := max(baseBytes, min(baseBytes+maxRecoveredBytes, g.GetGrowthFloor()/4*3))
+	g.reserve.grow(min(byteCount, limitBytes-g.reserve.sizeBytes))
+	g.measure()
+}
+
 // GetAvailableBytes returns the free space plus the reserve. g must not be nil.
 func (g *Guard) GetAvailableBytes() int64 {
 	if time.Since(*g.measuredAt.Load()) >= measurementInterval && g.mutex.TryLock() {
 		defer g.mutex.Unlock()
 		g.measure()
 	}
+	return max(g.availableBytes.Load(), 0)
+}
+
+// MeasureAvailableBytes is GetAvailableBytes for a caller that has just removed files.
+func (g *Guard) MeasureAvailableBytes() int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.measure()
 	return g.availableBytes.Load()
 }
 
@@ -159,20 +211,83 @@ func (g *Guard) CheckGrowth() error {
 	return nil
 }
 
-// CheckWrite returns an error unless a request may write at all, as a deletion or a sign-in does. The space that this
-// leaves lets the node restart and serve reads.
-func (g *Guard) CheckWrite() error {
-	if g != nil && g.GetAvailableBytes() < requestFloorBytes {
-		return errExhausted
+// GetCacheShortfall returns how many bytes a cache or a log for other nodes must give up, so that it is not what makes the
+// disk full. It is negative while such data may grow. g must not be nil.
+func (g *Guard) GetCacheShortfall() int64 {
+	return g.GetGrowthFloor()/4*5 - g.GetAvailableBytes()
+}
+
+// GetCopyFloor returns the available bytes that CheckCopy requires. g must not be nil.
+func (g *Guard) GetCopyFloor() int64 { return min(copyFloorBytes, g.GetGrowthFloor()) }
+
+// CheckCopy returns ErrFull unless the node may store more data that another node keeps for it. Its floor is
+// below that of CheckGrowth, because a node that falls behind serves less.
+func (g *Guard) CheckCopy() error {
+	if g != nil && g.GetAvailableBytes() < g.GetCopyFloor() {
+		return ErrFull
 	}
 	return nil
 }
 
+// CheckWrite returns an error unless a request may write at all, as a deletion or a sign-in does. The space that this
+// leaves lets the node restart and serve reads.
+func (g *Guard) CheckWrite() error { return g.checkFloor(RequestFloorBytes) }
+
 // CheckBuffer is CheckWrite for a caller that would then have bufferedBytes in memory, and must write them later. Its floor is
 // higher, because the measurement can precede the write of an earlier buffer.
 func (g *Guard) CheckBuffer(bufferedBytes int64) error {
-	if g != nil && g.GetAvailableBytes()-bufferedBytes < flushFloorBytes {
-		return errExhausted
+	return g.checkFloor(flushFloorBytes + bufferedBytes)
+}
+
+func (g *Guard) checkFloor(floorBytes int64) error {
+	if g != nil && g.GetAvailableBytes() < floorBytes {
+		return ErrExhausted
 	}
 	return nil
+}
+
+// WaitForSpace returns once check, such as Guard.CheckGrowth, returns nil, or ctx ends.
+func WaitForSpace(ctx context.Context, check func() error) error {
+	for check() != nil {
+		if err := syncutil.Sleep(ctx, pollInterval, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reservation is space that a request may still use. The zero value is empty.
+type Reservation struct {
+	guard     *Guard
+	byteCount int64
+}
+
+// Reserve admits a request that writes up to byteCount bytes. measureHeadroom returns the bytes above the request's floor, or the
+// error that refuses it. While other reservations cover that headroom, Reserve waits for them, because they are upper bounds.
+// However many requests are concurrent, they thus exceed their floor by the size of one at most.
+func (g *Guard) Reserve(ctx context.Context, byteCount int64, measureHeadroom func() (int64, error)) (Reservation, error) {
+	for g != nil {
+		promisedBytes := g.promisedBytes.Load() // Before the measurement, which then includes the writes of the released ones.
+		headroomBytes, err := measureHeadroom()
+		if err != nil {
+			return Reservation{}, err
+		}
+		if promisedBytes <= headroomBytes {
+			if g.promisedBytes.Add(byteCount)-byteCount <= headroomBytes {
+				return Reservation{g, byteCount}, nil
+			}
+			g.promisedBytes.Add(-byteCount)
+		}
+		if err := syncutil.Sleep(ctx, measurementInterval, nil); err != nil {
+			return Reservation{}, err
+		}
+	}
+	return Reservation{}, nil
+}
+
+// Release must be called once, after the request's writes.
+func (r Reservation) Release() {
+	if r.guard != nil {
+		r.guard.promisedBytes.Add(-r.byteCount)
+	}
 }

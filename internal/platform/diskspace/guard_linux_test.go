@@ -19,8 +19,10 @@ func TestWritesStopInTheOrderOfTheirFloors(t *testing.T) {
 		directory := t.TempDir()
 		disk := diskspacetest.NewDisk(directory, 400<<20)
 		guard := NewGuard(disk, directory, slog.New(slog.DiscardHandler))
+		stopping := make(chan struct{})
+		close(stopping) // The log's write fails where it would otherwise wait.
 		openWriter := func(category vfs.DiskWriteCategory, byteCount int) func() error {
-			file, err := guard.FS().Create(filepath.Join(directory, string(category)), category)
+			file, err := guard.FS(stopping).Create(filepath.Join(directory, string(category)), category)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -52,9 +54,9 @@ func TestWritesStopInTheOrderOfTheirFloors(t *testing.T) {
 		}
 
 		disk.Clear()
-		time.Sleep(measurementInterval)
-		if err := errors.Join(guard.CheckGrowth(), guard.CheckWrite()); err != nil || guard.reservedCount != reserveFileCount {
-			t.Errorf("with free space, the error is %v and the reserve has %d files, expected %d", err, guard.reservedCount, reserveFileCount)
+		time.Sleep(allocationInterval)
+		if err := errors.Join(guard.CheckGrowth(), guard.CheckWrite()); err != nil || guard.reserve.sizeBytes < ReserveBytes {
+			t.Errorf("with free space, the error is %v and the reserve has %d bytes, expected %d", err, guard.reserve.sizeBytes, ReserveBytes)
 		}
 	})
 }

@@ -28,8 +28,8 @@ type announcement struct {
 	WallClockMs     int64    `json:"wallClockMs,omitempty"`
 	HasArchive      bool     `json:"hasArchive,omitempty"`
 	ArchivedIndex   uint64   `json:"archivedIndex,omitempty"`
-	IsDiskFull      bool     `json:"diskFull,omitempty"`
 	IsSpare         bool     `json:"spare,omitempty"`
+	diskAnnouncement
 
 	receivedAt time.Time
 }
@@ -41,7 +41,7 @@ func (g *Group) buildAnnouncement() announcement {
 		SupportedMigrations: int64(len(g.config.Migrations)), Rollbacks: g.rollbacks.record, ReplicatedIndex: g.peers.replicatedIndex, SupportsQuiescence: true,
 		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
-	built.IsDiskFull, built.IsSpare = g.diskSpace.isFull.Load(), g.config.IsSpare
+	built.diskAnnouncement, built.IsSpare = g.diskSpace.announced, g.config.IsSpare
 	built.HasArchive, built.ArchivedIndex = g.archiver.log != nil, g.archiver.progress.GetArchivedIndex()
 	if g.quiescence.isActive.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term

@@ -213,7 +213,9 @@ func (g *Group) isAwaitingArchive() bool {
 }
 
 func (g *Group) newUploader() *logarchive.Uploader {
-	return g.archiver.log.NewUploader(archiveSource{g}, g.archiver.progress, g.logger)
+	uploader := g.archiver.log.NewUploader(archiveSource{g}, g.archiver.progress, g.logger)
+	uploader.OnLogFailure = g.node.Disk.ReleaseAfterFailure
+	return uploader
 }
 
 // runArchiver uploads the log, and releases prepared commands, while this member leads.

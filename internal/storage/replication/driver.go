@@ -173,6 +173,9 @@ func (g *Group) advanceLockedRaft(change func()) {
 	for g.raft.HasReady() {
 		ready := g.raft.Ready()
 		g.reads.RecordIndexes(ready.ReadStates)
+		for _, state := range ready.ReadStates {
+			g.diskSpace.readIndex = state.Index
+		}
 		for _, message := range deferVoteRequests(ready.Messages) {
 			g.dispatchMessage(message)
 		}
@@ -250,7 +253,7 @@ func (g *Group) refreshStatus() {
 		}
 	}
 	g.updateLeadership()
-	if g.reads.IsStalled() {
+	if g.reads.IsStalled() || g.hasDroppedOut() {
 		g.handleStall() // The sync may have ended.
 	}
 	g.updateBatchInFlight()

@@ -60,6 +60,8 @@ func (g *Group) admitsMessage(message *raftpb.Message) bool {
 	case raftpb.MsgVoteResp:
 		// A candidate that was paused may hold the vote of a member that has since restarted and forgotten it.
 		return time.Since(g.election.campaignAt) < g.getVoteLifetime()
+	case raftpb.MsgApp:
+		return g.admitsEntries(message)
 	case raftpb.MsgTimeoutNow:
 		return g.canCampaign()
 	case raftpb.MsgReadIndex:
@@ -118,7 +120,7 @@ func (g *Group) transferLeadership() bool {
 	var successor, successorIndex uint64
 	var askedAt time.Time
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == g.id || progress.IsLearner || progress.State != tracker.StateReplicate || !g.isResponsive(id) {
+		if id == g.id || progress.IsLearner || progress.State != tracker.StateReplicate || !g.isResponsive(id) || g.lacksSpaceToLead(id) {
 			return
 		}
 		handoverAt := g.peers.byID[id].handoverAt

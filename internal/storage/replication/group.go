@@ -95,11 +95,11 @@ type Group struct {
 
 // taskSignals wake the tasks of Run.
 type taskSignals struct {
-	driver, maintenance, eventWriter, drainer, rollbackWriter syncutil.Signal
+	driver, maintenance, eventWriter, drainer, rollbackWriter, spaceRecovery syncutil.Signal
 }
 
 func newTaskSignals() taskSignals {
-	return taskSignals{syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal()}
+	return taskSignals{syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal(), syncutil.NewSignal()}
 }
 
 // Open loads the member's state from node.DataDir, calls machine.Reload and registers the group's routes.
@@ -119,6 +119,7 @@ func Open(node *daemon.Node, config Config, machine StateMachine) (*Group, error
 		peers:   peerTable{byID: make(map[uint64]*peer), announcements: make(map[uint64]announcement), spareOffers: make(map[string]time.Time)},
 		startup: startupState{err: errors.New("this member is starting"), callerURLs: make(map[string]bool)},
 	}
+	g.diskSpace.entryRoomBytes = unlimitedBytes
 	g.lifetime, g.stop = context.WithCancelCause(context.Background())
 	var err error
 	if g.replica, err = openReplica(node.FS, node.FS.PathJoin(node.DataDir, DirectoryName), config, node.Logger, g.stop); err != nil {
@@ -221,6 +222,7 @@ func (g *Group) Run(ctx context.Context) error {
 	g.startTask(g.runMigrations)
 	g.startTask(g.runErasure)
 	g.startTask(g.runDiskWatch)
+	g.startTask(g.runSpaceRecovery)
 	if g.recent != nil {
 		g.startTask(g.runDrainer)
 	}
@@ -273,7 +275,7 @@ func (g *Group) Close() error {
 	g.stop(errStopped)
 	var err error
 	isClean := errors.Is(context.Cause(g.lifetime), errStopped)
-	if isClean {
+	if isClean && g.node.Disk.CheckBuffer(0) == nil { // The flush would otherwise wait for space.
 		ctx, cancel := activetime.WithTimeout(context.Background(), stallTimeout)
 		defer cancel()
 		if err = g.flushStore(ctx); errors.Is(err, context.DeadlineExceeded) {

@@ -60,6 +60,7 @@ func (g *Group) runMaintenance(ctx context.Context) error {
 		if syncutil.Sleep(ctx, maintenanceInterval, nil) != nil {
 			return nil
 		}
+		g.maintainReserve()
 		if err := g.log.SyncMark(); err != nil {
 			return err
 		}
@@ -98,29 +99,30 @@ func (g *Group) trimRaftLog(ctx context.Context) error {
 // findDispensableIndex returns the highest index that need not be kept for Raft or, if isKeptForOthers, for another member
 // or the archive.
 func (g *Group) findDispensableIndex(isKeptForOthers bool) (index uint64) {
+	capacityBytes := g.measureLogCapacity()
 	g.updateRaft(func() {
 		index = g.status.Applied
 		if isKeptForOthers {
-			index = min(index, g.getArchiveTrimLimit(g.config.CatchUpBytes*catchUpFactor))
+			index = min(index, g.getArchiveTrimLimit(min(g.config.CatchUpBytes*catchUpFactor, max(capacityBytes, minKeptLogBytes))))
 		}
 		switch {
 		case !isKeptForOthers:
 		case g.status.RaftState != raft.StateLeader:
-			index = min(index, max(g.peers.replicatedIndex, g.log.FindTrimIndex(g.config.CatchUpBytes/catchUpFactor)))
+			index = min(index, max(g.peers.replicatedIndex, g.log.FindTrimIndex(min(g.config.CatchUpBytes/catchUpFactor, capacityBytes))))
 		default:
-			index = min(index, g.findIndexUnneededByFollowers())
+			index = min(index, g.findIndexUnneededByFollowers(capacityBytes))
 		}
 	})
 	return index
 }
 
 // findIndexUnneededByFollowers also announces the indexes that all members and the archive have. It requires mutex, on the leader.
-func (g *Group) findIndexUnneededByFollowers() uint64 {
+func (g *Group) findIndexUnneededByFollowers(capacityBytes int64) uint64 {
 	index, replicatedIndex := g.status.Applied, g.status.Applied
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		keptBytes := g.config.CatchUpBytes
-		if g.isResponsive(id) {
-			keptBytes *= catchUpFactor
+		keptBytes := min(g.config.CatchUpBytes, capacityBytes)
+		if g.isResponsive(id) && !g.peers.announcements[id].IsRefusingEntries {
+			keptBytes = min(g.config.CatchUpBytes*catchUpFactor, max(capacityBytes, minKeptLogBytes))
 		}
 		index, replicatedIndex = min(index, max(progress.Match, g.log.FindTrimIndex(keptBytes))), min(replicatedIndex, progress.Match)
 	})

@@ -171,7 +171,7 @@ func (g *Group) substituteHeartbeat(sender *peer, streamNumber uint64) {
 // sendMessage requires mutex.
 func (g *Group) sendMessage(message *raftpb.Message) {
 	target := g.peers.byID[message.GetTo()]
-	if target == nil || isVoteRequest(message) && !g.canCampaign() || target.outbound.length() >= maxQueuedMessages {
+	if target == nil || isVoteRequest(message) && !g.canCampaign() || target.outbound.length() >= maxQueuedMessages || g.isRefusedByRecipient(message) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap {

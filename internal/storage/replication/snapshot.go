@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication/statefile"
 	"mumble.social/mumble/internal/storage/replication/transport"
@@ -24,13 +25,21 @@ import (
 // snapshotRetryDelay is how long a leader waits for a download to start, or for its result, before it offers again.
 const snapshotRetryDelay = 500 * time.Millisecond
 
+// A member whose disk had no room for a snapshot tries again after refusedSnapshotDelay, or with refusedSnapshotBytes more space.
+const (
+	refusedSnapshotDelay = 5 * time.Minute
+	refusedSnapshotBytes = 16 << 20
+)
+
 // snapshotState is that of the transfers to and from this member.
 type snapshotState struct {
 	hasDamagedEvents atomic.Bool // A snapshot has failed for that reason.
 
 	// Protected by Group.mutex.
-	isDownloading bool   // An offer is queued or in progress.
-	restoredIndex uint64 // Raft's own configuration includes the changes up to this index, from a snapshot.
+	isDownloading bool      // An offer is queued or in progress.
+	refusedAt     time.Time // When a download last found the disk full.
+	requiredBytes int64     // The available space that clears refusedAt.
+	restoredIndex uint64    // Raft's own configuration includes the changes up to this index, from a snapshot.
 }
 
 type snapshotRequest struct {
@@ -41,10 +50,31 @@ type snapshotRequest struct {
 
 // requestSnapshot requires mutex.
 func (g *Group) requestSnapshot(sourceURL string, offer *raftpb.Message) {
-	if !g.snapshots.isDownloading && offer.GetTerm() >= g.status.GetTerm() {
+	if !g.snapshots.isDownloading && !g.isSnapshotRefused() && offer.GetTerm() >= g.status.GetTerm() {
 		g.snapshots.isDownloading = true
 		g.pipeline.AddApply(applyTask{message: offer, snapshotURL: sourceURL})
 	}
+}
+
+// isSnapshotRefused reports whether the disk has gained no space since it had no room for a snapshot. The snapshot may have shrunk
+// instead, so that expires. It requires mutex.
+func (g *Group) isSnapshotRefused() bool {
+	return time.Since(g.snapshots.refusedAt) < refusedSnapshotDelay
+}
+
+// spaceCheckingReader fails with diskspace.ErrFull once the disk has no room for a copy of what it reads.
+type spaceCheckingReader struct {
+	net.Conn
+	disk      *diskspace.Guard
+	isRefused bool
+}
+
+func (r *spaceCheckingReader) Read(buffer []byte) (int, error) {
+	if err := r.disk.CheckCopy(); err != nil {
+		r.isRefused = true
+		return 0, err
+	}
+	return r.Conn.Read(buffer)
 }
 
 // installSnapshot runs in the applier. It fails only if local storage does; the leader repeats a failed offer.
@@ -89,7 +119,13 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 	if err != nil {
 		return storedState{}, errors.Join(statefile.ErrInvalid, err)
 	}
-	reader, writer := transport.BufferConn(conn)
+	checked := &spaceCheckingReader{Conn: conn, disk: g.node.Disk}
+	defer func() {
+		if checked.isRefused { // The staged tables are removed.
+			g.refuseSnapshot()
+		}
+	}()
+	reader, writer := transport.BufferConn(checked)
 	request := snapshotRequest{URL: g.config.MemberURL, AfterSeq: g.events.AppendedSeq(), SupportedMigrations: len(g.config.Migrations)}
 	if err := transport.SendJSON(writer, request); err != nil {
 		return storedState{}, errors.Join(statefile.ErrInvalid, err)
@@ -113,6 +149,14 @@ func (g *Group) downloadSnapshot(ctx context.Context, sourceURL string) (storedS
 		return storedState{}, err
 	}
 	return state, g.installStateFile(ctx, source)
+}
+
+func (g *Group) refuseSnapshot() {
+	availableBytes := g.node.Disk.MeasureAvailableBytes()
+	g.updateRaft(func() {
+		g.snapshots.refusedAt, g.snapshots.requiredBytes = time.Now(), max(availableBytes, g.node.Disk.GetCopyFloor())+refusedSnapshotBytes
+		g.refuseEntries()
+	})
 }
 
 func (g *Group) serveSnapshot(ctx context.Context, conn net.Conn) error {

@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"errors"
+	"net/http"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/storage/replication/forward"
 )
 
 // A member whose disk blocks can apply nothing, while its heartbeats continue. It is stalled once a majority has committed
@@ -14,7 +17,7 @@ import (
 // stalledError is an ErrNoLeader.
 type stalledError struct{}
 
-var errDiskStalled = xrpc.Unavailable("this member's disk is stalled, so try another; the request had no effect")
+var errDiskStalled = xrpc.Unavailable("this member's disk is stalled or full, so try another; the request had no effect")
 
 func (stalledError) Error() string   { return errDiskStalled.Error() }
 func (stalledError) Unwrap() []error { return []error{errDiskStalled, ErrNoLeader} }
@@ -36,7 +39,7 @@ func (g *Group) handleStall() {
 	if isLeader && g.status.LeadTransferee == raft.None && duration > min(timeout, minPauseDuration+g.config.ElectionTimeout) && g.transferLeadership() {
 		g.logger.Warn("handing over leadership, because the disk is stalled", "duration", duration)
 	}
-	isRefusing := duration > timeout && !isLeader && g.status.Lead != raft.None
+	isRefusing := (duration > timeout || g.hasDroppedOut()) && !isLeader && g.status.Lead != raft.None
 	if isRefusing {
 		g.failProposals(ErrOutcomeUnknown)
 	}
@@ -48,4 +51,22 @@ func (g *Group) IsStalled() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.reads.IsStalled()
+}
+
+// ForwardReadsWhileFull makes the leader answer the GET requests that this member fails because it has no room for the
+// group's entries. It must precede Run.
+func (g *Group) ForwardReadsWhileFull() {
+	forwardRead := g.ForwardToLeader(func(http.ResponseWriter, *http.Request) error { return stalledError{} })
+	g.node.Router.SetRecovery(func(w http.ResponseWriter, r *http.Request, err error) error {
+		if !errors.Is(err, errDiskStalled) || r.Method != http.MethodGet || r.Header.Get("Upgrade") != "" || forward.IsForwarded(r) {
+			return err
+		}
+		g.mutex.Lock()
+		hasDroppedOut := g.hasDroppedOut()
+		g.mutex.Unlock()
+		if !hasDroppedOut {
+			return err
+		}
+		return forwardRead(w, r)
+	})
 }

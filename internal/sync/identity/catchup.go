@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -37,6 +38,10 @@ func (m *Replica) selectSlots() *ids.SlotRange {
 
 // readToHead merges every entry that the directory's export had when the call began.
 func (m *Replica) readToHead(ctx context.Context) (isLinearizable bool, err error) {
+	// Each attempt would download the same backlog.
+	if err := m.barrier.getStatus().lastError; errors.Is(err, errDiskFull) && m.disk.CheckCopy() != nil {
+		return false, err
+	}
 	from, request := m.database.getAnchor(), plc.ExportRequest{Count: plc.MaxExportCount}
 	// Overlapping reads must not be filtered, because each is compared with what the others merged.
 	if m.isBusy() && m.barrier.getStatus().isLinearizable {
@@ -50,7 +55,7 @@ func (m *Replica) readToHead(ctx context.Context) (isLinearizable bool, err erro
 	if err != nil {
 		return false, err
 	}
-	if err = m.mergePage(ctx, page); err != nil && page.source == m.upstream.relay {
+	if err = m.mergePage(ctx, page); err != nil && !errors.Is(err, errDiskFull) && page.source == m.upstream.relay {
 		page.source.recordResult(0, 0, plc.Checkpoint{}, err)
 		return false, fmt.Errorf("a relay sent an invalid page: %v", err) // Not %w: it is no contradiction by the directory.
 	}

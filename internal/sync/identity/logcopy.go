@@ -156,6 +156,9 @@ func (m *Replica) completeCopy(ctx context.Context) {
 }
 
 func (m *Replica) copyOldPage(ctx context.Context, frontier plc.Frontier) (plc.Frontier, error) {
+	if m.disk.CheckGrowth() != nil {
+		return frontier, errDiskFull
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxBacklogTimeout)
 	defer cancel()
 	page, err := m.fetchWholePage(ctx, frontier.Size, min(m.database.getTree().UnsignedCount-frontier.Size, plc.MaxSlotExportCount))

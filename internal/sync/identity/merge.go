@@ -20,6 +20,9 @@ const verificationChunkSize = 128
 
 var errPageOvertaken = errors.New("a concurrent read merged an entry that this filtered page omits")
 
+// errDiskFull fails a read as an outage of the directory does, so that inputs wait and the staleness is reported.
+var errDiskFull = errors.New("the disk has no room for the directory's new operations")
+
 // candidate is an entry of the replica's slots, with the results of the work
 // that does not depend on the other entries of its page.
 type candidate struct {
@@ -52,6 +55,9 @@ func (m *Replica) mergePage(ctx context.Context, page logPage) error {
 		return newDivergenceError(current)
 	default:
 		firstNew++
+	}
+	if firstNew < len(page.entries) && m.disk.CheckCopy() != nil {
+		return errDiskFull
 	}
 	tree, err := m.extendTree(ctx, current.Seq, page)
 	if err != nil {

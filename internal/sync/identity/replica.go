@@ -21,6 +21,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -73,6 +74,7 @@ type Replica struct {
 	publicURL string
 	bootstrap string
 	network   *netclient.Client
+	disk      *diskspace.Guard // May be nil.
 	logger    *slog.Logger
 	metrics   *replicaMetrics
 	database  *database
@@ -111,6 +113,7 @@ func OpenReplica(node *daemon.Node, config Config) (*Replica, error) {
 		publicURL:   node.PublicURL,
 		bootstrap:   config.Bootstrap,
 		network:     node.Network,
+		disk:        node.Disk,
 		recoveries:  make(chan int64),
 		logger:      node.Logger,
 		resolver:    NewResolver(node.Network, config.DirectoryURL),

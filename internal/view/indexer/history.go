@@ -122,6 +122,9 @@ func (c *historyCopier) copyBatch(ctx context.Context, batch viewstate.ChangeBat
 	if history.Progress, err = json.Marshal(next); err != nil {
 		return err
 	}
+	if err := c.waitForSpace(ctx); err != nil {
+		return err
+	}
 	if _, err := c.propose(&repostore.Command{History: history})(ctx); err != nil {
 		return err
 	}

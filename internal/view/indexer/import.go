@@ -74,6 +74,9 @@ func (s *session) describeImport() *remote.ImportStatus {
 	if err := directoryReplica.GetBarrierError(); err != nil {
 		status.LastError = "the directory cannot be read: " + err.Error()
 	}
+	if s.indexer.group.CheckGrowth() != nil {
+		status.LastError = "the disk of the new partition is full; its copy continues when there is space"
+	}
 	return &status
 }
 
@@ -176,6 +179,9 @@ func (i *importer) applySteps(ctx context.Context, steps []scan.Step, signatures
 		if cost >= maxInlineCost || index == len(steps)-1 && (updates != nil || step.Cursor != i.cursor) {
 			progress, err := json.Marshal(step.Cursor)
 			if err != nil {
+				return err
+			}
+			if err := i.waitForSpace(ctx); err != nil {
 				return err
 			}
 			if _, err := i.proposeBatch(&repostore.Batch{Updates: updates, ImportProgress: progress})(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
@@ -112,6 +113,9 @@ func (x *Indexer) runInBackground(ctx context.Context, work func(repostore.Backg
 		Apply: func(change func(repostore.Transaction) error) error {
 			turn.Release()
 			hasTurn = false
+			if err := diskspace.WaitForSpace(ctx, x.node.Disk.CheckGrowth); err != nil {
+				return err
+			}
 			return x.group.ApplyLocally(ctx, func(tx *replication.Transaction) error { return change(tx.Branched()) })
 		},
 		Yield: func() (err error) {
@@ -127,6 +131,9 @@ func (x *Indexer) runInBackground(ctx context.Context, work func(repostore.Backg
 
 // runIndexStep is background work: it waits for the scheduler, and for the commands that are committed.
 func (x *Indexer) runIndexStep(ctx context.Context, step func(repostore.Transaction) error) error {
+	if err := diskspace.WaitForSpace(ctx, x.node.Disk.CheckGrowth); err != nil {
+		return err
+	}
 	ticket, err := x.node.Scheduler.Acquire(ctx, scheduler.Key{Class: scheduler.Repair, Tenant: "indexes"})
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -217,7 +218,9 @@ func (s *session) publishWhenCaughtUp(ctx context.Context, engine *reposync.Engi
 		}
 		// Without the directory nothing can be applied, so a disk that is known to be current has all that can be served.
 		lacksDirectory := x.directoryReplica.GetBarrierError() != nil && engine.GetStaleness().Cause == reposync.CauseDirectory
-		if x.isCaughtUp() || engine.Ready() == nil || lacksDirectory && metadata.IsPublished && s.diskAge == diskCurrent {
+		// The same holds without space.
+		cannotApply := lacksDirectory || x.group.CheckGrowth() != nil
+		if x.isCaughtUp() || engine.Ready() == nil || cannotApply && metadata.IsPublished && s.diskAge == diskCurrent {
 			if !metadata.IsPublished && metadata.Source != nil || s.diskAge != diskCurrent {
 				err = s.withholdUnconfirmed(ctx)
 			}
@@ -288,6 +291,9 @@ func (s *session) buildLists(ctx context.Context) error {
 		if err != nil || metadata.DeferredBuckets == 0 {
 			return err
 		}
+		if err := s.waitForSpace(ctx); err != nil {
+			return err
+		}
 		if err := execute(ctx, repostore.Control{BuildLists: true}); err != nil {
 			return err
 		}
@@ -298,6 +304,9 @@ func (s *session) buildLists(ctx context.Context) error {
 func (s *session) runJobs(ctx context.Context) error {
 	var cursor ids.DID
 	for {
+		if err := s.waitForSpace(ctx); err != nil {
+			return err
+		}
 		outcome, err := s.propose(&repostore.Command{Advance: &repostore.Advance{After: cursor}})(ctx)
 		if err != nil {
 			return err
@@ -312,6 +321,11 @@ func (s *session) runJobs(ctx context.Context) error {
 		case <-s.jobSignal:
 		}
 	}
+}
+
+// waitForSpace precedes each command that adds rows in bulk, except those of the engine, which checks the disks itself.
+func (s *session) waitForSpace(ctx context.Context) error {
+	return diskspace.WaitForSpace(ctx, s.indexer.group.CheckGrowth)
 }
 
 // waitFunc waits until a command is applied. A rejection is returned as the error.

@@ -65,6 +65,9 @@ func (s *session) fetchMissingSignatures(ctx context.Context) (isComplete bool, 
 				if err != nil {
 					isHostSkipped[hostURL], isComplete = true, isComplete && hostapi.IsUnsupported(err)
 				} else if len(blocks) > 0 {
+					if err := s.waitForSpace(ctx); err != nil {
+						return false, err
+					}
 					if err := s.executeControl(ctx, repostore.Control{CommitBlocks: blocks}); err != nil {
 						return false, err
 					}

@@ -238,6 +238,9 @@ func (s *sink) stageWrites(ctx context.Context, did ids.DID, snapshot *preparedS
 		return err
 	}
 	defer s.stagingChunks.Release(1)
+	if err := s.waitForSpace(ctx); err != nil {
+		return err
+	}
 	s.indexer.metrics.stagedRecords.Add(float64(len(stage.Writes)))
 	_, err := s.propose(&repostore.Command{Stage: stage})(ctx)
 	return err

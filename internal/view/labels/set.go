@@ -68,6 +68,7 @@ func Open(node *daemon.Node, resolver *identity.Resolver, config Config) (*Set, 
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
+		table.disk = node.Disk
 		l := &labeler{
 			table: table, did: did, node: node, logger: node.Logger.With("labeler", did),
 			resolver: resolver, resolutions: rate.NewLimiter(rate.Every(minResolveInterval), 1), openedAt: time.Now(), isDefault: slices.Contains(config.DefaultLabelers, did),
@@ -121,6 +122,8 @@ func (s *Set) Ready() error {
 	for _, chosen := range s.defaults {
 		if chosen.isFull.Load() {
 			return fmt.Errorf("the labels of the default labeler %s have reached --labeler-bytes; raise that limit", chosen.did)
+		} else if chosen.lacksSpace.Load() {
+			return fmt.Errorf("the disk has no room for the new labels of the default labeler %s", chosen.did)
 		} else if !chosen.isComplete() {
 			return fmt.Errorf("this node has not received all labels of the default labeler %s", chosen.did)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/platform/bloom"
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -71,6 +72,9 @@ type table struct {
 	// cacheMu is read-locked from reading a subject until it is cached, so that no invalidation falls in between.
 	cacheMu sync.RWMutex
 	cache   *otter.Cache[string, []renderedLabel]
+	disk    *diskspace.Guard // May be nil.
+	// lacksSpace is true from a refusal of labels by disk until the next commit.
+	lacksSpace atomic.Bool
 	// onStored, if set, receives the takedowns that the table has just stored.
 	onStored func([]viewstate.LabelTakedown)
 	// commitMu is held from before a read can see a label until onStored has it.
@@ -150,6 +154,12 @@ func (t *table) applyLabels(labels []label, state streamState) (limitErr error) 
 		filter.Add(xxhash.Sum64String(getSubject(received.getURI())))
 	}
 	encoded, _ := json.Marshal(next) // It has only integers, booleans and a string.
+	// A label can hide content, so it has a low floor. The labeler's stream is read again from the stored cursor.
+	if err := t.disk.CheckBuffer(int64(batch.Len())); err != nil {
+		t.lacksSpace.CompareAndSwap(false, len(labels) > 0)
+		return err
+	}
+	t.lacksSpace.Store(false)
 	t.commitMu.Lock()
 	defer t.commitMu.Unlock()
 	if err := errors.Join(batch.Set([]byte(progressKey), encoded, nil), batch.Commit(pebble.Sync)); err != nil {

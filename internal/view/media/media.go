@@ -32,6 +32,8 @@ import (
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
 	DefaultCacheBytes = 2 << 30
+
+	maintenanceInterval = 10 * time.Second
 	// DefaultCheckInterval is the default of Config.CheckInterval.
 	DefaultCheckInterval = 30 * time.Second
 
@@ -149,11 +151,19 @@ func Open(node *daemon.Node, config Config, authorize AuthorizeFunc, isBanned Ba
 func (s *Server) Run(ctx context.Context) error {
 	for {
 		s.files.removeIdleFiles(time.Now().Add(-maxIdleTime))
+		s.yieldDiskSpace()
 		select {
-		case <-time.After(time.Hour):
+		case <-s.node.AfterTick(maintenanceInterval):
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// yieldDiskSpace shrinks the cache before the disk is full, which would stop a view's commits and every conversion.
+func (s *Server) yieldDiskSpace() {
+	if disk := s.node.Disk; disk != nil && s.files.freeSpace(disk.GetCacheShortfall()) {
+		disk.MeasureAvailableBytes()
 	}
 }
 
@@ -326,6 +336,7 @@ func (s *Server) runJob(blob hostedBlob, source recipe) (err error) {
 			err = newContentError("InvalidMedia", "the blob %s cannot be converted", blob.CID)
 		}
 	}()
+	s.yieldDiskSpace()
 	if err := s.node.Disk.CheckGrowth(); err != nil {
 		return err
 	}

@@ -20,7 +20,9 @@ const (
 	// maxIdleTime bounds how long the store keeps the media of a deleted record, because only a permitted request uses a file.
 	maxIdleTime = 24 * time.Hour
 	// blockBytes is what a file is assumed to be rounded up to. It also bounds the number of entries in memory.
-	blockBytes        = 4096
+	blockBytes = 4096
+	// minCapacityBytes stays cached on a full disk, where no file could be produced again.
+	minCapacityBytes  = 16 << 20
 	temporaryPrefix   = "temporary-"
 	checksumSeparator = "~"
 )
@@ -180,6 +182,20 @@ func (s *fileStore) removeIdleFiles(limit time.Time) {
 		}
 		s.mutex.Unlock()
 	}
+}
+
+// freeSpace drops the least recently used files until byteCount bytes are free, and reports whether it has dropped one.
+func (s *fileStore) freeSpace(byteCount int64) (hasDropped bool) {
+	targetBytes := max(s.getUsedBytes()-byteCount, minCapacityBytes)
+	for isOver := byteCount > 0; isOver; {
+		s.mutex.Lock()
+		if isOver = s.usedBytes > targetBytes && s.order.Len() > 1; isOver {
+			s.remove(s.order.Back().Value.(*storedFile).name)
+			hasDropped = true
+		}
+		s.mutex.Unlock()
+	}
+	return hasDropped
 }
 
 // openFile returns nil if the store lacks the file, or finds it damaged; it is then produced again. needsCheck is true for one

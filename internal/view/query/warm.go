@@ -82,6 +82,9 @@ func (s *Server) waitForFeedIndex(ctx context.Context) {
 func (s *Server) getHotKeysPath() string { return s.node.FS.PathJoin(s.node.DataDir, hotKeysFileName) }
 
 func (s *Server) saveHotKeys() error {
+	if err := s.node.Disk.CheckCopy(); err != nil {
+		return err
+	}
 	var content bytes.Buffer
 	compressor := s2.NewWriter(&content, s2.WriterConcurrency(1))
 	if err := errors.Join(gob.NewEncoder(compressor).Encode(hotKeysFile{s.indexNames, s.cache.ListHotKeys(maxHotKeys)}), compressor.Close()); err != nil {

@@ -29,12 +29,16 @@ func (d *Disk) Fill(freeBytes int64) { d.foreignBytes.Add(d.measureFreeBytes() -
 // Clear frees what Fill has taken.
 func (d *Disk) Clear() { d.foreignBytes.Store(0) }
 
-func (d *Disk) measureFreeBytes() int64 {
+func getAllocatedBytes(info fs.FileInfo) int64 {
 	const statBlockBytes = 512
+	return info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+}
+
+func (d *Disk) measureFreeBytes() int64 {
 	freeBytes := d.capacityBytes - d.foreignBytes.Load()
 	_ = filepath.Walk(d.directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil { // Files are deleted during the walk.
-			freeBytes -= info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+			freeBytes -= getAllocatedBytes(info)
 		}
 		return nil
 	})
@@ -66,21 +70,41 @@ func (d *Disk) wrapFile(opened vfs.File, err error) (vfs.File, error) {
 	return file{opened, d}, nil
 }
 
-// file needs free space for every write, as on a copy-on-write file system.
+// file needs free space for every write, except into preallocated blocks, as on a copy-on-write file system.
 type file struct {
 	vfs.File
 	disk *Disk
 }
 
+func (f file) hasRoom(byteCount int) bool {
+	var preallocatedBytes int64
+	if info, err := f.Stat(); err == nil {
+		preallocatedBytes = max(getAllocatedBytes(info)-info.Size(), 0)
+	}
+	return int64(byteCount) <= preallocatedBytes+f.disk.measureFreeBytes()
+}
+
 func (f file) Write(data []byte) (int, error) {
-	if int64(len(data)) > f.disk.measureFreeBytes() {
+	if !f.hasRoom(len(data)) {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.Write(data)
 }
 
+// Preallocate allocates all or nothing.
+func (f file) Preallocate(offset, length int64) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if offset+length-getAllocatedBytes(info) > f.disk.measureFreeBytes() {
+		return syscall.ENOSPC
+	}
+	return f.File.Preallocate(offset, length)
+}
+
 func (f file) WriteAt(data []byte, offset int64) (int, error) {
-	if int64(len(data)) > f.disk.measureFreeBytes() {
+	if !f.hasRoom(len(data)) {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.WriteAt(data, offset)

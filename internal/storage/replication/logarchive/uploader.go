@@ -46,6 +46,9 @@ type Source interface {
 // Uploader archives the log during one leadership.
 type Uploader struct {
 	*Log
+	// OnLogFailure, if set before Run, receives each error that interrupts the upload of the log.
+	OnLogFailure func(error)
+
 	source     Source
 	progress   *Progress
 	logger     *slog.Logger
@@ -71,7 +74,15 @@ func (l *Log) NewUploader(source Source, progress *Progress, logger *slog.Logger
 // Run uploads the log and snapshots until ctx ends. It returns only errors that no repetition can end.
 func (u *Uploader) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return u.Repeat(ctx, u.uploadLog) })
+	tasks.Go(func() error {
+		return u.Repeat(ctx, func(ctx context.Context) error {
+			err := u.uploadLog(ctx)
+			if err != nil && u.OnLogFailure != nil {
+				u.OnLogFailure(err)
+			}
+			return err
+		})
+	})
 	tasks.Go(func() error { return u.maintainSnapshots(ctx) })
 	tasks.Go(func() error { return u.recordEnds(ctx) })
 	defer u.endUnrecordedAt.Store(nil)

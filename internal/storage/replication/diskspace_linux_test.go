@@ -1,0 +1,198 @@
+package replication_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/platform/diskspace"
+	"mumble.social/mumble/internal/platform/diskspace/diskspacetest"
+	"mumble.social/mumble/internal/platform/durable"
+	"mumble.social/mumble/internal/storage/replication"
+	"mumble.social/mumble/internal/storage/replication/replicationtest"
+)
+
+// smallDiskBytes has a floor of 64 MiB, for growth and for copies.
+const smallDiskBytes, smallDiskFloorBytes = 128 << 20, 64 << 20
+
+type memberDisks map[*listInstance]*diskspacetest.Disk
+
+func startOnDisks(t *testing.T, memberCount int, capacityBytes int64, configure func(*replication.Config)) (*replicationtest.Cluster[*listService], memberDisks) {
+	cluster := replicationtest.New(t, "test", memberCount, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		if node.GuardDiskSpace(); configure != nil {
+			configure(&config)
+		}
+		return openListService(node, config)
+	})
+	disks := make(memberDisks)
+	for _, member := range cluster.Members {
+		disks[member] = diskspacetest.NewDisk(member.Config.DataDir, capacityBytes)
+		member.Config.FS = disks[member]
+	}
+	cluster.Start()
+	return cluster, disks
+}
+
+// writeRandomValue stores an incompressible value under key, without checking the disk.
+func writeRandomValue(t *testing.T, leader *listInstance, key any, byteCount int) {
+	t.Helper()
+	value := make([]byte, byteCount)
+	_, _ = rand.Read(value) // It never fails.
+	_, err := leader.Service.Propose(append(fmt.Appendf(nil, "%v=", key), value...), nil).Wait(t.Context())
+	requireNoError(t, err)
+}
+
+func waitForDropOut(t *testing.T, leader, member *listInstance) {
+	t.Helper()
+	daemontest.WaitUntil(t, "the member has dropped out", func() error {
+		requireNoError(t, leader.Service.CheckGrowth())
+		if appendValue(t, leader, "probe=x"); !member.Service.IsStalled() {
+			return fmt.Errorf("ReadBarrier() = %v", member.Service.ReadBarrier(t.Context()))
+		}
+		return nil
+	})
+}
+
+func TestFollowerWithAFullDiskDropsOutAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startOnDisks(t, 3, 1<<30, nil)
+	leader, followers := cluster.WaitForLeader()
+	disks[followers[0]].Fill(0)
+	waitForDropOut(t, leader, followers[0])
+	for index := range 20 { // With their events, they exceed the reserve.
+		writeRandomValue(t, leader, index, 1<<20)
+	}
+	if availableBytes := followers[0].Node.Disk.GetAvailableBytes(); availableBytes < diskspace.ReserveBytes/2 {
+		t.Errorf("the follower has used its reserve: availableBytes=%d", availableBytes)
+	}
+	disks[followers[0]].Clear()
+	requireSameEvents(t, cluster.Members)
+}
+
+func TestLeaderWithAFullDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startOnDisks(t, 3, 1<<30, nil)
+	leader, followers := cluster.WaitForLeader()
+	disks[leader].Fill(0)
+	daemontest.WaitUntil(t, "a member with space leads", func() error {
+		for _, follower := range followers {
+			if follower.Service.IsLeader() {
+				return follower.Service.CheckGrowth()
+			}
+		}
+		return errors.New("none does")
+	})
+}
+
+func TestWritesStopAtTheFloorOfTheFollowerThatTheLeaderNeeds(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startOnDisks(t, 3, 1<<30, nil)
+	leader, followers := cluster.WaitForLeader()
+	for _, follower := range followers {
+		disks[follower].Fill(0)
+		// A file of the node's own takes most of the reserve.
+		requireNoError(t, durable.WriteFile(follower.Node.FS, filepath.Join(follower.Config.DataDir, "ballast"), make([]byte, 21<<20)))
+	}
+	daemontest.WaitUntil(t, "the leader refuses growth", func() error {
+		if leader.Service.CheckGrowth() == nil {
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	const valueBytes = 256 << 10
+	writeCount := 0
+	for ; ; writeCount++ {
+		reservation, err := leader.Service.ReserveSpace(t.Context(), 2*valueBytes, false)
+		if errors.Is(err, diskspace.ErrExhausted) {
+			break
+		}
+		requireNoError(t, err)
+		writeRandomValue(t, leader, writeCount, valueBytes)
+		reservation.Release()
+	}
+	if writeCount == 0 {
+		t.Error("no write was admitted")
+	}
+	requireNoError(t, leader.Service.ReadBarrier(t.Context()))
+	stopMembers(t, followers...) // It fails for a member that has exited.
+}
+
+func TestSnapshotThatExceedsTheDiskWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startOnDisks(t, 3, 1<<30, nil)
+	leader, followers := cluster.WaitForLeader()
+	member := followers[0]
+	stopMembers(t, member)
+	for index := range 20 { // With their events, they exceed the reserve.
+		writeRandomValue(t, leader, index, 1<<20)
+	}
+	requireNoError(t, errors.Join(os.RemoveAll(member.Config.DataDir), os.Mkdir(member.Config.DataDir, 0o700)))
+	disk := diskspacetest.NewDisk(member.Config.DataDir, 1<<30)
+	disk.Fill(smallDiskFloorBytes + 6<<20)
+	member.Config.FS = disk
+	member.Start()
+	daemontest.WaitUntil(t, "the member has refused the snapshot", func() error {
+		if member.Service.Events().LastSeq() > 0 {
+			t.Fatal("the member has installed the snapshot")
+		}
+		return member.Service.CheckRefusesEntries()
+	})
+	disk.Clear()
+	requireSameEvents(t, cluster.Members)
+}
+
+func TestLogForAnAbsentMemberDoesNotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startOnDisks(t, 3, smallDiskBytes, func(config *replication.Config) {
+		config.MaxReplayBytes, config.RetentionBytes, config.CacheBytes = 4<<20, 1<<20, 4<<20
+	})
+	leader, followers := cluster.WaitForLeader()
+	stopMembers(t, followers[0])
+	for range (smallDiskBytes-smallDiskFloorBytes)>>20 + 4 {
+		daemontest.WaitUntil(t, "the group accepts growth", leader.Service.CheckGrowth)
+		_, err := leader.Service.Propose(append([]byte("skip="), make([]byte, 1<<20)...), nil).Wait(t.Context())
+		requireNoError(t, err)
+	}
+	appendValue(t, leader, "a=1")
+	followers[0].Start()
+	requireList(t, followers[0], "a", "1")
+}
+
+func TestErasureFreesADiskThatAnotherProcessHasFilled(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startOnDisks(t, 1, 1<<30, func(config *replication.Config) {
+		config.RetentionBytes, config.CacheBytes, config.ErasureInterval = 1<<20, 256<<20, 50*time.Millisecond
+		config.MaxReplayTime = time.Hour
+	})
+	member, disk := cluster.Members[0], disks[cluster.Members[0]]
+	const valueCount = 40 // A flush of them exceeds the least reserve.
+	for index := range valueCount {
+		writeRandomValue(t, member, fmt.Sprint("k", index), 1<<20)
+	}
+	daemontest.WaitUntil(t, "the reserve covers the flush", func() error {
+		disk.Clear()
+		if disk.Fill(0); member.Node.Disk.MeasureAvailableBytes() < diskspace.ReserveBytes/2+valueCount<<20 {
+			disk.Clear()
+			member.Node.Disk.MeasureAvailableBytes()
+			appendValue(t, member, "probe=x")
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	initialBytes := member.Node.Disk.MeasureAvailableBytes()
+	for index := range valueCount {
+		appendValue(t, member, fmt.Sprint("erase=k", index))
+	}
+	daemontest.WaitUntil(t, "the values are freed", func() error {
+		if availableBytes := member.Node.Disk.MeasureAvailableBytes(); availableBytes < initialBytes+(valueCount-4)<<20 {
+			return fmt.Errorf("availableBytes=%d, and was %d", availableBytes, initialBytes)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mumble.social/mumble/internal/platform/syncutil"
+)
+
+const (
+	// minSealedBytes keeps the flushes of a full disk from making many small tables, which it may be unable to compact.
+	minSealedBytes = 4 << 20
+	// recoveryFlushTimeout lets the trimming continue while a flush finds no room.
+	recoveryFlushTimeout = 2 * time.Second
+	// minKeptLogBytes is kept for the archive and for a responsive follower on any disk, because a snapshot costs more.
+	minKeptLogBytes = 64 << 20
+)
+
+// runSpaceRecovery gives up the Raft log and the spare files while the disk is full. They are the only space that a member can
+// free by itself, and the compactions that erase deleted data need it. It is not part of runMaintenance, which waits for flushes.
+func (g *Group) runSpaceRecovery(ctx context.Context) error {
+	for g.node.Disk != nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-g.signals.spaceRecovery:
+		}
+		for sealedBytes := int64(0); g.node.Disk.CheckGrowth() != nil; {
+			if err := g.trimFlushedLog(); err != nil {
+				return err
+			}
+			sizeBytes := g.log.Files.SizeBytes()
+			if sealedBytes = min(sealedBytes, sizeBytes); sizeBytes-sealedBytes >= max(minSealedBytes, g.node.Disk.GetAvailableBytes()/4) {
+				if err := g.sealAndFlushLog(ctx); err != nil {
+					return err
+				}
+				sealedBytes = sizeBytes
+			} else if syncutil.Sleep(ctx, maintenanceInterval, nil) != nil {
+				return nil
+			}
+		}
+		_ = syncutil.Sleep(ctx, maintenanceInterval, nil)
+	}
+	return nil
+}
+
+func (g *Group) trimFlushedLog() error {
+	index := g.findDispensableIndex(true)
+	flushed, err := readFlushedPosition(g.db)
+	if err != nil {
+		return err
+	}
+	return errors.Join(g.log.TrimThrough(min(flushed.Index, index)), g.log.Files.RemoveSpares(), g.events.RemoveSpares())
+}
+
+// sealAndFlushLog lets trimFlushedLog remove the last file of the Raft log too.
+func (g *Group) sealAndFlushLog(ctx context.Context) error {
+	if g.waitUntil(ctx, func() bool { return g.raft != nil }) != nil {
+		return nil
+	}
+	g.logWriteMutex.Lock()
+	g.log.Files.SealSegment()
+	err := g.commitLog()
+	g.logWriteMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryFlushTimeout)
+	defer cancel()
+	if err := g.flushStore(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// maintainReserve requests runSpaceRecovery on a full disk, and otherwise reserves the space of its flush.
+func (g *Group) maintainReserve() {
+	if disk := g.node.Disk; disk.CheckGrowth() != nil {
+		g.signals.spaceRecovery.Notify()
+	} else if disk != nil {
+		disk.CoverFlush(int64(g.db.Metrics().MemTable.Size))
+	}
+}
+
+// measureLogCapacity returns the size to which the Raft log can grow for the sake of other members and the archive, which can
+// do with a snapshot, without making the disk refuse writes. The caller must not hold mutex.
+func (g *Group) measureLogCapacity() int64 {
+	if g.node.Disk == nil {
+		return unlimitedBytes
+	}
+	return max(g.log.Files.SizeBytes()-g.node.Disk.GetCacheShortfall(), 0)
+}
