@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -112,11 +111,7 @@ func fetchExport(ctx context.Context, host xrpc.Client, target Target) (*indepen
 		return nil, err
 	}
 	defer response.Body.Close()
-	archive, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxExportBytes))
-	if err != nil {
-		return nil, err
-	}
-	return independent.VerifyExport(ctx, archive, target.DID, target.SigningKey)
+	return independent.ReadExport(ctx, http.MaxBytesReader(nil, response.Body, MaxExportBytes), target.DID, target.SigningKey)
 }
 
 func (a *auditor) addDifference(format string, args ...any) {
@@ -125,11 +120,11 @@ func (a *auditor) addDifference(format string, args ...any) {
 	}
 }
 
-// listAll returns the elements of the named array from every page, all of
-// which must report the export's revision.
-func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Values, arrayName string) (elements []T, err error) {
+// visitAll calls visit with the elements of the named array from every page, all of
+// which must report the export's revision. It holds one page at a time.
+func visitAll[T any](ctx context.Context, a *auditor, nsid string, params url.Values, arrayName string, visit func(T)) (elementCount int, _ error) {
 	// A faithful view lists no more than the repository holds, which ends a cycle of cursors.
-	for pageCount := 0; pageCount <= len(a.export.Records) && len(elements) <= len(a.export.Records); pageCount++ {
+	for pageCount := 0; pageCount <= len(a.export.Records) && elementCount <= len(a.export.Records); pageCount++ {
 		pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
 		var page map[string]json.RawMessage
 		response, err := a.view.Send(pageCtx, xrpc.Request{NSID: nsid, Params: params})
@@ -137,18 +132,21 @@ func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Val
 			err = xrpc.DecodeResponse(response, &page)
 		}
 		if cancel(); err != nil {
-			return nil, err
+			return 0, err
 		}
 		if reported := response.Header.Get("Mumble-Repo-Rev"); !strings.Contains(reported, a.result.DID+"="+a.result.Rev) {
-			return nil, fmt.Errorf("%w (%q, not %s)", errRevisionChanged, reported, a.result.Rev)
+			return 0, fmt.Errorf("%w (%q, not %s)", errRevisionChanged, reported, a.result.Rev)
 		}
 		var pageElements []T
 		if err := json.Unmarshal(page[arrayName], &pageElements); err != nil {
-			return nil, fmt.Errorf("%q in the response of %s: %w", arrayName, nsid, err)
+			return 0, fmt.Errorf("%q in the response of %s: %w", arrayName, nsid, err)
 		}
-		elements = append(elements, pageElements...)
+		for _, element := range pageElements {
+			visit(element)
+		}
+		elementCount += len(pageElements)
 		if stored := page["collections"]; stored != nil && arrayName == "records" && json.Unmarshal(stored, &a.result.Collections) != nil {
-			return nil, fmt.Errorf(`"collections" in the response of %s is not a list of NSIDs`, nsid)
+			return 0, fmt.Errorf(`"collections" in the response of %s is not a list of NSIDs`, nsid)
 		}
 		var cursor string
 		if json.Unmarshal(page["cursor"], &cursor) != nil || cursor == "" {
@@ -156,7 +154,7 @@ func listAll[T any](ctx context.Context, a *auditor, nsid string, params url.Val
 		}
 		params.Set("cursor", cursor)
 	}
-	return elements, nil
+	return elementCount, nil
 }
 
 func (a *auditor) compareRecords(ctx context.Context) error {
@@ -164,18 +162,17 @@ func (a *auditor) compareRecords(ctx context.Context) error {
 		Path, CID string
 		Takendown bool
 	}
-	records, err := listAll[listedRecord](ctx, a, "social.mumble.view.listRecords", url.Values{"did": {a.result.DID}, "limit": {"1000"}}, "records")
-	if err != nil {
-		return err
-	}
-	listed := make(map[string]string, len(records))
-	for _, record := range records {
+	listed := make(map[string]string, len(a.export.Records))
+	recordCount, err := visitAll(ctx, a, "social.mumble.view.listRecords", url.Values{"did": {a.result.DID}, "limit": {"1000"}}, "records", func(record listedRecord) {
 		if listed[record.Path] = record.CID; record.Takendown {
 			a.result.TakenDown = append(a.result.TakenDown, record.Path)
 		}
 		if signed := a.export.Records[record.Path]; signed != record.CID {
 			a.addDifference("the view lists %q with CID %q; the repository has %q", record.Path, record.CID, signed)
 		}
+	})
+	if err != nil {
+		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(a.export.Records)) {
 		collection, _, _ := strings.Cut(path, "/")
@@ -183,7 +180,7 @@ func (a *auditor) compareRecords(ctx context.Context) error {
 			a.addDifference("the view lacks %q", path)
 		}
 	}
-	if a.result.RecordCount = len(records); a.result.Collections == nil {
+	if a.result.RecordCount = recordCount; a.result.Collections == nil {
 		a.result.ComputedRoot, err = independent.ComputeRoot(listed)
 	}
 	return err

@@ -45,13 +45,8 @@ type feedItem struct {
 
 // compareAuthorFeed does not require every repost, because a view rightly hides those of deleted posts.
 func (a *auditor) compareAuthorFeed(ctx context.Context) error {
-	items, err := listAll[feedItem](ctx, a, "app.bsky.feed.getAuthorFeed", url.Values{"actor": {a.result.DID}, "limit": {"100"}}, "feed")
-	if err != nil {
-		return err
-	}
-	a.result.FeedItemCount = len(items)
 	uriPrefix, shown := "at://"+a.result.DID+"/", make(map[string]bool)
-	for _, item := range items {
+	itemCount, err := visitAll(ctx, a, "app.bsky.feed.getAuthorFeed", url.Values{"actor": {a.result.DID}, "limit": {"100"}}, "feed", func(item feedItem) {
 		if !matchesCID(item.Post.Record, item.Post.CID) {
 			a.addDifference("the feed shows %q with a record that does not hash to its CID", item.Post.URI)
 		}
@@ -76,7 +71,11 @@ func (a *auditor) compareAuthorFeed(ctx context.Context) error {
 			a.addDifference("the feed repeats %q", path)
 		}
 		shown[path] = true
+	})
+	if err != nil {
+		return err
 	}
+	a.result.FeedItemCount = itemCount
 	for path, post := range a.listCollection(ctx, "app.bsky.feed.post") {
 		_, hasText := post["text"].(string)
 		createdAt, _ := post["createdAt"].(string)
@@ -88,10 +87,6 @@ func (a *auditor) compareAuthorFeed(ctx context.Context) error {
 }
 
 func (a *auditor) compareFollows(ctx context.Context) error {
-	profiles, err := listAll[struct{ DID string }](ctx, a, "app.bsky.graph.getFollows", url.Values{"actor": {a.result.DID}, "limit": {"100"}}, "follows")
-	if err != nil {
-		return err
-	}
 	unlisted := make(map[string]bool)
 	for _, follow := range a.listCollection(ctx, "app.bsky.graph.follow") {
 		subject, _ := follow["subject"].(string)
@@ -99,11 +94,14 @@ func (a *auditor) compareFollows(ctx context.Context) error {
 			unlisted[subject] = true
 		}
 	}
-	for _, profile := range profiles {
+	_, err := visitAll(ctx, a, "app.bsky.graph.getFollows", url.Values{"actor": {a.result.DID}, "limit": {"100"}}, "follows", func(profile struct{ DID string }) {
 		if !unlisted[profile.DID] {
 			a.addDifference("the view lists a follow of %q that the repository lacks, or lists it twice", profile.DID)
 		}
 		delete(unlisted, profile.DID)
+	})
+	if err != nil {
+		return err
 	}
 	for _, did := range slices.Sorted(maps.Keys(unlisted)) {
 		a.addDifference("the view lacks the follow of %s", did)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
 	"github.com/bluesky-social/indigo/atproto/repo"
@@ -85,7 +86,12 @@ type Export struct {
 
 // VerifyExport checks that a CAR is a complete repository of did, signed with didKey.
 func VerifyExport(ctx context.Context, archive []byte, did, didKey string) (*Export, error) {
-	commit, loaded, err := repo.LoadRepoFromCAR(ctx, bytes.NewReader(archive))
+	return ReadExport(ctx, bytes.NewReader(archive), did, didKey)
+}
+
+// ReadExport is VerifyExport for a stream, of which it keeps only the blocks.
+func ReadExport(ctx context.Context, archive io.Reader, did, didKey string) (*Export, error) {
+	commit, loaded, err := repo.LoadRepoFromCAR(ctx, archive)
 	switch {
 	case err != nil:
 		return nil, err
