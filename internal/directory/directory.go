@@ -22,8 +22,10 @@ import (
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/hostmembers"
 )
@@ -59,7 +61,8 @@ type Directory struct {
 	exportByTime xrpc.HandlerFunc
 	signers      signerFinder
 	submissions  *prometheus.CounterVec
-	subscribers  atomic.Int64
+	// channelMemory has the large pages that export channels are sending.
+	channelMemory *scheduler.Budget
 	// submissionLimiter is nil if rate limits are disabled.
 	submissionLimiter *ratelimit.Limiter
 
@@ -115,22 +118,24 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 
 	d.exportByTime = d.ForwardToLeader(d.serveExportByTime)
 	router := node.Router
+	d.channelMemory = node.Memory.NewShare()
+	withTurns := func(handler xrpc.HandlerFunc) xrpc.HandlerFunc { return clientlimit.WithTurns(node.Scheduler, handler) }
 	router.HandleFunc("POST /{did}", d.ForwardToLeader(d.serveSubmission))
 	router.HandleFunc("GET /{did}", d.serveDocument)
 	router.HandleFunc("GET /{did}/data", d.serveData)
-	router.HandleFunc("GET /{did}/log", d.serveLog)
+	router.HandleFunc("GET /{did}/log", withTurns(d.serveLog))
 	router.HandleFunc("GET /{did}/log/last", d.serveLastOperation)
-	router.HandleFunc("GET /{did}/log/audit", d.serveAuditLog)
-	router.HandleFunc("GET /export", d.serveExport)
-	router.HandleFunc("GET /export/updates", d.serveUpdates)
-	router.HandleFunc("GET /export/stream", d.serveStream)
+	router.HandleFunc("GET /{did}/log/audit", withTurns(d.serveAuditLog))
+	router.HandleFunc("GET /export", withTurns(d.serveExport))
+	router.HandleFunc("GET /export/updates", withTurns(d.serveUpdates))
+	router.HandleFunc("GET /export/stream", clientlimit.LimitConcurrency("subscriptions", maxSubscribers, clientlimit.ListAddress)(withTurns(d.serveStream)))
 	d.registerIncarnations(router)
 	hostmembers.ServeOnDirectory(router, node.Now, d.ForwardToLeader)
 	router.HandleFunc("GET /checkpoint", d.serveCheckpoint)
 	router.HandleFunc("GET /checkpoint/frontier", d.serveFrontier)
 	router.HandleFunc("GET /checkpoint/proof", d.servePrefixProof)
 	router.HandleFunc("POST /copies", d.ForwardToLeader(d.serveRegistration))
-	router.HandleFunc("POST /copies/entries", d.ForwardToLeader(d.serveReturnedEntries))
+	router.HandleFunc("POST /copies/entries", d.ForwardToLeader(withTurns(d.serveReturnedEntries)))
 	router.Query(ListCopiesNSID, d.ServeAdminOnLeader(d.serveCopyList))
 	router.Procedure(RemoveCopyNSID, d.ServeAdminOnLeader(d.serveCopyRemoval))
 	return d, nil

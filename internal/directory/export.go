@@ -17,14 +17,49 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
+)
+
+const (
+	// maxUnreservedPageBytes is about the memory of a connection.
+	maxUnreservedPageBytes = 32 << 10
+	// A read of up to maxUnscheduledEntries takes no turn, so barriers pay nothing. One that starts over minReplayEntries
+	// before the head is bulk work.
+	maxUnscheduledEntries, minReplayEntries = 16, 10_000
 )
 
 func (d *Directory) serveExport(w http.ResponseWriter, r *http.Request) error {
 	if after := r.URL.Query().Get("after"); (after == "" || strings.Trim(after, "0123456789") != "") && !plc.IsChannelRequest(r) {
 		return d.exportByTime(w, r)
 	}
-	return plc.ServeExport(w, r, d.readExport)
+	if !plc.IsChannelRequest(r) {
+		return plc.ServeExport(w, r, d.readExport)
+	}
+	// A channel writes to its own connection, which nothing else accounts for. After an error, its client uses HTTP.
+	client, reservedBytes := ratelimit.GetClientKey(r), int64(0)
+	defer func() { d.channelMemory.Release(client, reservedBytes) }()
+	return plc.ServeExport(w, r, func(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
+		if reservedBytes > 0 {
+			d.channelMemory.Release(client, reservedBytes)
+			reservedBytes = 0
+		}
+		page, err := d.readExport(ctx, request)
+		clientlimit.ReleaseTurn(ctx)
+		var sizeBytes int64
+		for _, line := range page.Lines {
+			sizeBytes += int64(len(line))
+		}
+		if sizeBytes > maxUnreservedPageBytes {
+			if !d.channelMemory.TryAcquire(client, sizeBytes) {
+				return plc.ExportPage{}, xrpc.Unavailable("the export channels of this client hold its share of --buffer-bytes")
+			}
+			reservedBytes = sizeBytes
+		}
+		return page, err
+	})
 }
 
 func (d *Directory) readExport(ctx context.Context, request plc.ExportRequest) (plc.ExportPage, error) {
@@ -39,7 +74,7 @@ func (d *Directory) readExport(ctx context.Context, request plc.ExportRequest) (
 	if err := d.waitUntilLatest(ctx); err != nil {
 		return plc.ExportPage{}, err
 	}
-	local, err := d.readLocalPage(request)
+	local, err := d.readLocalPage(ctx, request)
 	return local.page, err
 }
 
@@ -52,7 +87,8 @@ type localPage struct {
 }
 
 // readLocalPage answers from memory while nothing has been applied since an equal request, as most barriers find.
-func (d *Directory) readLocalPage(request plc.ExportRequest) (localPage, error) {
+// It returns with a turn if the page can be long.
+func (d *Directory) readLocalPage(ctx context.Context, request plc.ExportRequest) (localPage, error) {
 	isApplying := d.machine.isApplying.Load()
 	local := localPage{request: request, applied: d.machine.getAppliedChannel()}
 	if cached := d.lastPage.Load(); !isApplying && cached != nil && cached.applied == local.applied && cached.request == request {
@@ -60,7 +96,7 @@ func (d *Directory) readLocalPage(request plc.ExportRequest) (localPage, error) 
 	}
 	err := d.readLocal(func(current state) (err error) {
 		if local.witnessed, err = current.getWitnessState(); err == nil {
-			local.page, err = d.readExportPage(current, request)
+			local.page, err = d.readExportPage(ctx, current, request)
 		}
 		return err
 	})
@@ -70,8 +106,11 @@ func (d *Directory) readLocalPage(request plc.ExportRequest) (localPage, error) 
 	return local, err
 }
 
-func (d *Directory) readExportPage(current state, request plc.ExportRequest) (plc.ExportPage, error) {
+func (d *Directory) readExportPage(ctx context.Context, current state, request plc.ExportRequest) (plc.ExportPage, error) {
 	head, err := current.getHead()
+	if remainingCount := head.Seq - request.After; err == nil && remainingCount > maxUnscheduledEntries {
+		err = clientlimit.TakeTurn(ctx, scheduler.SelectStreamClass(remainingCount > minReplayEntries, scheduler.Delivery))
+	}
 	if err == nil && request.Signed {
 		_, request.Signed, err = store.Get(current.reader, keySeedKey)
 	}
@@ -102,6 +141,9 @@ func (d *Directory) serveExportByTime(w http.ResponseWriter, r *http.Request) er
 	}
 	closedMs, err := d.closeMillisecond(r.Context())
 	if err != nil {
+		return err
+	}
+	if err := clientlimit.TakeTurn(r.Context(), scheduler.Bulk); err != nil {
 		return err
 	}
 	var page plc.ExportPage
@@ -184,7 +226,11 @@ func (d *Directory) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		page.Seq = head.Seq
+		if page.Seq = head.Seq; head.Seq-afterSeq > maxUnscheduledEntries {
+			if err := clientlimit.TakeTurn(r.Context(), scheduler.Delivery); err != nil {
+				return err
+			}
+		}
 		err = store.Scan(current.reader, makeBoundsAfter(prefixUpdate, afterSeq), func(key, value []byte) error {
 			var hash plc.DIDHash
 			copy(hash[:], value)

@@ -10,6 +10,8 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 func parsePathDID(r *http.Request) (plc.DIDHash, error) {
@@ -42,7 +44,12 @@ func (d *Directory) visitHistory(r *http.Request, visit func(seq int64, entry pl
 		if err != nil {
 			return err
 		}
-		for seq := lastSeq; seq != 0 && r.Context().Err() == nil; {
+		for seq, count := lastSeq, 0; seq != 0 && r.Context().Err() == nil; count++ {
+			if count >= maxUnscheduledEntries {
+				if err := clientlimit.TakeTurn(r.Context(), scheduler.Read); err != nil {
+					return err
+				}
+			}
 			stored, err := current.getEntry(seq)
 			if err != nil {
 				return err
@@ -148,6 +155,9 @@ func (d *Directory) streamHistory(w http.ResponseWriter, r *http.Request, includ
 	w.Header().Set("Content-Type", "application/json; charset=utf-8")
 	separator := byte('[')
 	for _, reference := range slices.Backward(references) {
+		if len(references) > maxUnscheduledEntries && clientlimit.TakeTurn(r.Context(), scheduler.Read) != nil {
+			xrpc.AbortResponse()
+		}
 		var element []byte
 		err := d.readLocal(func(current state) error {
 			stored, err := current.getEntry(reference.seq)

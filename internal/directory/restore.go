@@ -13,7 +13,9 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -116,11 +118,15 @@ func (d *Directory) serveReturnedEntries(_ http.ResponseWriter, r *http.Request)
 	if err != nil {
 		return err
 	}
+	if err := clientlimit.TakeTurn(r.Context(), scheduler.Bulk); err != nil {
+		return err
+	}
 	var entries plc.SignedEntries
 	// Each decoded line takes memory, even an empty one.
 	if bytes.Count(body, []byte(",")) > 2*plc.MaxSlotExportCount || json.Unmarshal(body, &entries) != nil {
 		return xrpc.InvalidRequest("the body is not a checkpoint with at most %d lines", plc.MaxSlotExportCount)
 	}
+	clientlimit.ReleaseTurn(r.Context())
 	return d.restoreEntries(r.Context(), entries)
 }
 

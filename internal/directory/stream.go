@@ -16,11 +16,15 @@ import (
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 const (
-	maxSubscribers     = 1024
-	streamPageCount    = 100
+	// maxSubscribers is the share of one client. A node has twice as many.
+	maxSubscribers = 1024
+	// streamPageCount bounds what a subscriber that does not read holds, to about 128 KiB.
+	streamPageCount    = 16
 	streamWriteTimeout = 30 * time.Second
 	streamPingInterval = 10 * time.Second
 	noCursor           = -1
@@ -38,10 +42,6 @@ func (d *Directory) serveStream(w http.ResponseWriter, r *http.Request) error {
 	cursor, err := xrpc.ParseInteger("cursor", r.URL.Query().Get("cursor"), noCursor, 0, math.MaxInt64)
 	if err != nil {
 		return err
-	}
-	defer d.subscribers.Add(-1)
-	if d.subscribers.Add(1) > maxSubscribers {
-		return xrpc.Unavailable("this node already has %d subscribers", maxSubscribers)
 	}
 	var head logHead
 	err = d.readLatest(r.Context(), func(current state) (err error) {
@@ -80,16 +80,23 @@ func (d *Directory) runSubscription(ctx context.Context, conn net.Conn, cursor i
 func (d *Directory) sendEntries(ctx context.Context, conn net.Conn, cursor int64, replies <-chan ws.Frame) error {
 	pings := time.NewTicker(streamPingInterval)
 	defer pings.Stop()
-	for {
+	defer clientlimit.ReleaseTurn(ctx)
+	for isBehind := false; ; {
+		if isBehind {
+			if err := clientlimit.TakeTurn(ctx, scheduler.Bulk); err != nil {
+				return err
+			}
+		}
 		applied := d.machine.getAppliedChannel()
 		var page plc.ExportPage
 		err := d.readLocal(func(current state) (err error) {
 			page, cursor, err = current.readPage(plc.ExportRequest{After: cursor, Count: streamPageCount}, logHead{})
 			return err
 		})
-		if err != nil {
+		if clientlimit.ReleaseTurn(ctx); err != nil {
 			return err
 		}
+		isBehind = len(page.Lines) == streamPageCount
 		var frames []ws.Frame
 		for _, line := range page.Lines {
 			frames = append(frames, ws.NewTextFrame(line))

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
@@ -12,7 +13,8 @@ func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (pl
 	if err := d.CheckNotReplaced(ctx); err != nil {
 		return plc.ExportPage{}, err
 	}
-	if local, err := d.readLocalPage(request); err == nil && local.witnessed.getMode() == witnessesOn {
+	local, err := d.readLocalPage(ctx, request)
+	if err == nil && local.witnessed.getMode() == witnessesOn {
 		if page, err := d.readVoteAfter(ctx, d.WaitForElectorate, request); err != nil || page.Vote.IsSufficient {
 			return page, err
 		}
@@ -21,6 +23,7 @@ func (d *Directory) readVote(ctx context.Context, request plc.ExportRequest) (pl
 }
 
 func (d *Directory) readVoteAfter(ctx context.Context, wait func(context.Context) (replication.Electorate, error), request plc.ExportRequest) (page plc.ExportPage, err error) {
+	clientlimit.ReleaseTurn(ctx)
 	wasCurrent := d.isCurrent()
 	electorate, err := wait(ctx)
 	if err == nil && !wasCurrent && d.isCurrent() { // The recovery may have committed entries during the wait.
@@ -32,7 +35,7 @@ func (d *Directory) readVoteAfter(ctx context.Context, wait func(context.Context
 	if !d.isCurrent() {
 		return page, d.newRecoveringError()
 	}
-	local, err := d.readLocalPage(request)
+	local, err := d.readLocalPage(ctx, request)
 	page, witnessed := local.page, local.witnessed
 	page.Linearizable = false
 	page.Vote = &plc.Vote{

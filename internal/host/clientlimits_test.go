@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +23,7 @@ import (
 	"mumble.social/mumble/internal/host/proxy"
 	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/storage/store"
 )
@@ -169,4 +172,30 @@ func TestTakedownReadsOnlyTheReportsOfItsSubject(t *testing.T) {
 		t.Fatal("the damaged report was closed")
 	}
 	f.check(f.call(moderator, moderation.MethodResolveReport, moderation.Resolution{Subject: "did:web:n2.test"}))
+}
+
+func TestEveryPublicRouteTakesTurnsOrCostsLittle(t *testing.T) {
+	f := newFixture(t)
+	did, params := string(f.alice.DID), f.referenceBlob(f.alice, "key", "text/plain", generateContent(100))
+	record := f.query(f.alice.Client, "com.atproto.repo.getRecord", url.Values{"repo": {did}, "collection": {testCollection}, "rkey": {"key"}})
+	maps.Copy(params, url.Values{"repo": {did}, "collection": {testCollection}, "rkey": {"key"}, "cids": {fmt.Sprint(record["cid"])}})
+	f.host.CheckRoutesTakeTurns(t, daemontest.AnonymousRequest{
+		Params: params, Body: object{"dids": []string{did}, "repos": []object{{"did": did}}, "handles": []string{"alice.test"}},
+	},
+		// Each of these reads a few rows.
+		"GET /.well-known/atproto-did", "GET /.well-known/oauth-authorization-server", "GET /.well-known/oauth-protected-resource", "GET /account", "GET /tls-check",
+		"com.atproto.identity.resolveHandle", "com.atproto.server.describeServer", "com.atproto.sync.getLatestCommit", "com.atproto.sync.getRepoStatus",
+		"social.mumble.sync.getHostMembers", "social.mumble.sync.getIncarnation",
+		// These have a small input, and a rate limit, the queue of password hashes or a proof before any further work.
+		"GET /oauth/authorize", "POST /oauth/authorize", "POST /oauth/par", "POST /oauth/revoke", "POST /oauth/token", "com.atproto.identity.refreshIdentity",
+		"com.atproto.server.createAccount", "com.atproto.server.deleteAccount", "com.atproto.server.requestPasswordReset", "com.atproto.server.resetPassword",
+		"social.mumble.server.fenceAccount",
+		// Members of the group call these, which return no rows.
+		"GET /_host/copy-check", "GET /_host/directory-catch-up", "GET /_host/lost-cursor", "GET /oauth/_record-proof",
+		// These are proxied, or require a session.
+		"app.bsky.bookmark.createBookmark", "app.bsky.bookmark.deleteBookmark", "app.bsky.draft.createDraft", "app.bsky.draft.deleteDraft", "app.bsky.draft.updateDraft",
+		"app.bsky.graph.muteActor", "app.bsky.graph.muteActorList", "app.bsky.graph.muteThread", "app.bsky.graph.unmuteActor", "app.bsky.graph.unmuteActorList",
+		"app.bsky.graph.unmuteThread", "app.bsky.notification.putPreferencesV2",
+		"com.atproto.sync.subscribeRepos", // Package stream tests its turns.
+	)
 }

@@ -117,7 +117,7 @@ func (l *collectionLister) serveListing(s *session, w http.ResponseWriter, r *ht
 		return err
 	}
 	page := &collectionPage{collectionLister: l, collection: collection, limit: limit, loadHead: s.sink.LoadHead, repos: []hostapi.CollectionRepo{}}
-	unconfirmed, sources := s.engine.GetUnconfirmed(), s.engine.ListSources()
+	unconfirmed, sources := s.engine.GetUnconfirmed(), slices.Clone(s.sourceLister.listSources(s.engine.ListSources))
 	page.isUnconfirmed = func(did ids.DID, head repostate.Head, hostURL string) bool {
 		account, isKnown := s.identities.Lookup(did)
 		return (!isKnown || account.Host == hostURL) && s.isUnconfirmed(unconfirmed, did, head)

@@ -8,12 +8,17 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
-// maxCollectedCommits bounds the memory of one getCommits request.
-const maxCollectedCommits = 1_000_000
+const (
+	// maxCollectedCommits bounds the memory of one getCommits request, of which maxLogScans read the log at once.
+	maxCollectedCommits = 1_000_000
+	maxLogScans         = 16
+)
 
 // commitRun collects the retained commits of one repository, from a requested
 // revision to the relay's head.
@@ -25,7 +30,7 @@ type commitRun struct {
 
 // handleGetCommits lets a host that lost its disk recover its own commits.
 // That is rare, so the log has no index by repository, which would cost every
-// commit a write: one request at a time scans it.
+// commit a write: a request scans it, as bulk work of its client.
 func (s *session) handleGetCommits(w http.ResponseWriter, request *http.Request) error {
 	var batch hostapi.CommitBatch
 	if err := xrpc.ReadJSON(request, hostapi.MaxBatchRequestBytes, &batch); err != nil {
@@ -36,6 +41,9 @@ func (s *session) handleGetCommits(w http.ResponseWriter, request *http.Request)
 	}
 	runs, incomplete := make([]*commitRun, len(batch.Repos)), make(map[ids.DID]*commitRun)
 	for index, requested := range batch.Repos {
+		if err := clientlimit.TakeTurn(request.Context(), scheduler.Delivery); err != nil {
+			return err
+		}
 		run, err := s.startRun(requested)
 		if err != nil {
 			return err
@@ -43,6 +51,11 @@ func (s *session) handleGetCommits(w http.ResponseWriter, request *http.Request)
 		if runs[index] = run; !run.isComplete() {
 			incomplete[requested.DID] = run
 		}
+	}
+	scan := s.logScans.Begin(w, request)
+	defer scan.End()
+	if w, request = scan.Response, scan.Request; len(incomplete) > 0 && !scan.TryAcquire(1, clientlimit.ListAddress(request)...) {
+		return xrpc.Unavailable("this client has its share of the %d getCommits requests that read the log", maxLogScans)
 	}
 	if err := s.collectRuns(request.Context(), incomplete); err != nil {
 		return err
@@ -52,7 +65,7 @@ func (s *session) handleGetCommits(w http.ResponseWriter, request *http.Request)
 		maxCommits = min(maxCommits, batch.MaxCommits)
 	}
 	w.Header().Set("Content-Type", hostapi.SectionsContentType)
-	if s.writeRuns(hostapi.NewSectionWriter(w), runs, maxCommits) != nil {
+	if s.writeRuns(request.Context(), hostapi.NewSectionWriter(w), runs, maxCommits) != nil {
 		xrpc.AbortResponse()
 	}
 	return nil
@@ -83,14 +96,11 @@ func (s *session) collectRuns(ctx context.Context, runs map[ids.DID]*commitRun) 
 	if len(runs) == 0 {
 		return nil
 	}
-	select {
-	case s.scanSlot <- struct{}{}:
-		defer func() { <-s.scanSlot }()
-	default:
-		return xrpc.Unavailable("another getCommits request is reading the log")
-	}
 	collectedCount := 0
 	return s.storage.scanLog(ctx, s.storage.log.TrimmedSeq(), func(event eventlog.Event) error {
+		if err := clientlimit.TakeTurn(ctx, scheduler.Bulk); err != nil {
+			return err
+		}
 		frame := replication.ExtractContent(event.Payload)
 		summary, err := firehose.Peek(frame)
 		run := runs[summary.DID]
@@ -110,7 +120,7 @@ func (s *session) collectRuns(ctx context.Context, runs map[ids.DID]*commitRun) 
 	})
 }
 
-func (s *session) writeRuns(output *hostapi.SectionWriter, runs []*commitRun, maxCommits int) error {
+func (s *session) writeRuns(ctx context.Context, output *hostapi.SectionWriter, runs []*commitRun, maxCommits int) error {
 	for _, run := range runs {
 		switch {
 		case !run.isComplete():
@@ -120,6 +130,9 @@ func (s *session) writeRuns(output *hostapi.SectionWriter, runs []*commitRun, ma
 		}
 		_ = output.BeginSection(run.header) // A SectionWriter repeats its first error.
 		for _, seq := range run.seqs {
+			if err := clientlimit.TakeTurn(ctx, scheduler.Bulk); err != nil {
+				return err
+			}
 			event, err := s.storage.log.Read(seq)
 			if err != nil {
 				return err

@@ -6,13 +6,16 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/reposync"
 )
@@ -185,7 +188,11 @@ func (s *session) handleListHosts(w http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	cursor := request.URL.Query().Get("cursor")
-	sources := slices.DeleteFunc(s.engine.ListSources(), func(source reposync.SourceStatus) bool { return source.URL <= cursor })
+	sources := s.sourceLister.listSources(s.engine.ListSources)
+	if err := clientlimit.TakeTurn(request.Context(), scheduler.Read); err != nil {
+		return err
+	}
+	sources = sources[sort.Search(len(sources), func(index int) bool { return sources[index].URL > cursor }):]
 	page := HostList{Hosts: []HostStatus{}}
 	if !s.createdAt.IsZero() {
 		page.StateAgeSeconds = new(int64(s.node.Now().Sub(s.createdAt).Seconds()))

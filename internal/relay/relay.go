@@ -22,6 +22,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/storage/replication"
 	"mumble.social/mumble/internal/sync/hostmembers"
@@ -55,7 +56,8 @@ type Relay struct {
 	stream        *stream.Server
 	session       atomic.Pointer[session] // Nil unless this member leads.
 
-	scanSlot     chan struct{} // Held by the one getCommits request that is scanning the log.
+	logScans     *clientlimit.Pool // Of the getCommits requests that scan the log.
+	sourceLister sourceLister
 	heldListings *rate.Limiter
 }
 
@@ -66,7 +68,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	node.Network.Trust(config.HostURLs...)
 	r := &Relay{
 		node: node, config: config, engineMetrics: reposync.NewMetrics(node),
-		scanSlot: make(chan struct{}, 1), heldListings: rate.NewLimiter(heldListingsPerSecond, heldListingsPerSecond),
+		logScans: clientlimit.NewPool(maxLogScans), heldListings: rate.NewLimiter(heldListingsPerSecond, heldListingsPerSecond),
 	}
 	if r.storage, err = openStorage(node, config); err != nil {
 		return nil, err
@@ -174,6 +176,13 @@ func (r *Relay) serveLargeRequest(handler sessionHandler) xrpc.HandlerFunc {
 	}
 }
 
+// withTurns is clientlimit.WithTurns for a sessionHandler.
+func withTurns(handler sessionHandler) sessionHandler {
+	return func(s *session, w http.ResponseWriter, request *http.Request) error {
+		return clientlimit.WithTurns(s.node.Scheduler, func(w http.ResponseWriter, request *http.Request) error { return handler(s, w, request) })(w, request)
+	}
+}
+
 // serveAdminOnLeader is serveOnLeader for a handler that requires the administration token.
 func (r *Relay) serveAdminOnLeader(handler sessionHandler) xrpc.HandlerFunc {
 	return r.group.ServeAdminOnLeader(r.bindToSession(handler))
@@ -183,18 +192,19 @@ func (r *Relay) registerEndpoints() {
 	router := r.node.Router
 	router.Query(stream.NSID, r.stream.Serve)
 	router.Procedure("com.atproto.sync.requestCrawl", r.serveOnLeader(requirePolicies((*session).handleRequestCrawl)))
-	router.Query("com.atproto.sync.listHosts", r.serveOnLeader(requirePolicies((*session).handleListHosts)))
+	router.Query("com.atproto.sync.listHosts", r.serveOnLeader(requirePolicies(withTurns((*session).handleListHosts))))
 	router.Query("com.atproto.sync.getHostStatus", r.serveOnLeader(requirePolicies((*session).handleGetHostStatus)))
-	router.Query("com.atproto.sync.listRepos", r.serveOnLeader(requireReady((*session).handleListRepos)))
+	router.Query("com.atproto.sync.listRepos", r.serveOnLeader(requireReady(withTurns((*session).handleListRepos))))
 	collections := newCollectionLister(r.node.Network.HTTP())
 	collections.network = r.node.Network
 	router.Query(hostapi.MethodListReposByCollection, r.serveOnLeader(requireReady(collections.serveListing)))
 	router.Query("com.atproto.sync.getRepoStatus", r.serveOnLeader(requireReady((*session).handleGetRepoStatus)))
 	router.Query("com.atproto.sync.getLatestCommit", r.serveOnLeader(requireReady((*session).handleGetLatestCommit)))
 	router.Query("com.atproto.sync.getRepo", r.serveOnLeader((*session).redirectToHost))
-	router.Procedure("social.mumble.sync.getCommits", r.serveLargeRequest((*session).handleGetCommits))
+	router.Procedure("social.mumble.sync.getCommits", r.serveLargeRequest(withTurns((*session).handleGetCommits)))
 	router.Query(hostapi.MethodListHeldCommits, r.serveOnLeader((*session).handleListHeldCommits))
-	router.Query(hostapi.MethodListSeals, r.serveOnLeader((*session).handleListSeals))
+	limitSealListings := clientlimit.LimitConcurrency("listings of seals", maxSealListings, clientlimit.ListAddress)
+	router.Query(hostapi.MethodListSeals, limitSealListings(r.serveOnLeader((*session).handleListSeals)))
 	router.Procedure(MethodUpdateHost, r.serveAdminOnLeader(requirePolicies((*session).handleUpdateHost)))
 	router.Procedure(MethodUpdateDomain, r.serveAdminOnLeader(requirePolicies((*session).handleUpdateDomain)))
 	router.Query(MethodListBannedDomains, r.serveAdminOnLeader(requirePolicies((*session).handleListBannedDomains)))

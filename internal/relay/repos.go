@@ -10,6 +10,8 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 	"mumble.social/mumble/internal/sync/inspection"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -134,6 +136,9 @@ func (s *session) handleListRepos(w http.ResponseWriter, request *http.Request) 
 			return xrpc.InvalidRequest("cursor=%.100q is not from this method", cursor)
 		}
 		bounds.LowerBound = []byte(headPrefix + cursor + "\x00")
+	}
+	if err := clientlimit.TakeTurn(request.Context(), scheduler.Read); err != nil {
+		return err
 	}
 	page, unconfirmed := hostapi.RepoList{Repos: []hostapi.ListedRepo{}}, s.engine.GetUnconfirmed()
 	err = s.storage.scanRows(bounds, func(key, value []byte) error {

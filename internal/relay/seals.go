@@ -28,6 +28,8 @@ const (
 	sealsKeptSinceKey = "U"
 	// maxSealPageBytes is the size of the seals at which a page of listSeals ends.
 	maxSealPageBytes = 1 << 20
+	// maxSealListings bounds the pages of one client, each of which is held while its host is asked for its key.
+	maxSealListings = 32
 )
 
 // obsoletePrefixes are those of the work queues that those releases kept beside the seals, and of their other rows.

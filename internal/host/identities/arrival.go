@@ -326,7 +326,11 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		return err
 	}
 	return s.ViewReadableRepo(r, string(account.DID), func(snapshot pebble.Reader, repo *state.Repo) error {
-		referencedCount, uploadedCount, err := blobs.CountBlobs(r.Context(), snapshot, repo)
+		var referencedCount, uploadedCount int
+		err := s.RunInTurn(r.Context(), string(repo.DID), func(ctx context.Context) (err error) {
+			referencedCount, uploadedCount, err = blobs.CountBlobs(ctx, snapshot, repo)
+			return err
+		})
 		if err != nil {
 			return err
 		}

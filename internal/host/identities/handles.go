@@ -20,6 +20,8 @@ import (
 	"mumble.social/mumble/internal/host/directoryclient"
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -62,6 +64,9 @@ func (s *Service) resolveHandles(w http.ResponseWriter, r *http.Request) error {
 	}
 	output := identity.ResolveHandlesOutput{DIDs: make([]ids.DID, len(input.Handles))}
 	for index, handle := range input.Handles {
+		if err := clientlimit.TakeTurn(r.Context(), scheduler.Delivery); err != nil {
+			return err
+		}
 		var err error
 		if output.DIDs[index], err = s.findHandle(handle); err != nil {
 			return err

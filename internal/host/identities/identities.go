@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/host/mutation"
 	"mumble.social/mumble/internal/host/ownership"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
@@ -39,7 +40,7 @@ func Register(b *backend.Backend, viewURL string) *Service {
 	b.Router.HandleFunc("GET /.well-known/atproto-did", read(s.serveHandleDID))
 	b.Router.HandleFunc("GET /tls-check", read(s.checkCertificateName))
 	b.Router.Query("com.atproto.identity.resolveHandle", read(s.resolveHandle))
-	b.Router.Procedure(identity.ResolveHandlesNSID, read(s.resolveHandles))
+	b.Router.Procedure(identity.ResolveHandlesNSID, read(clientlimit.WithTurns(b.Scheduler, s.resolveHandles)))
 	b.Router.Procedure("com.atproto.identity.updateHandle", s.serveLocked(s.updateHandle))
 	b.Admin.Procedure("com.atproto.admin.updateAccountHandle", administration.RoleAdmin, s.updateHandleAsAdministrator)
 	b.Router.Procedure(hostapi.MethodRotateSigningKey, s.serveLocked(s.rotateSigningKey))

@@ -5,6 +5,7 @@ package records
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -20,6 +21,8 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -55,9 +58,9 @@ func Register(b *backend.Backend) {
 		}
 		b.Router.FrequentProcedure(nsid, serveWrite)
 	}
-	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRepoRead(b.ProxyIfHostedElsewhere(backend.BufferResponse(s.getRecord))))
+	b.Router.Query("com.atproto.repo.getRecord", b.Store.ServeRepoRead(b.ProxyIfHostedElsewhere(backend.BufferResponse(clientlimit.InTurn(b.Scheduler, scheduler.Read, s.getRecord)))))
 	b.Router.Query("com.atproto.repo.listRecords", b.ScheduleRead(s.listRecords))
-	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRepoRead(s.describeRepo))
+	b.Router.Query("com.atproto.repo.describeRepo", b.Store.ServeRepoRead(clientlimit.WithTurns(b.Scheduler, s.describeRepo)))
 }
 
 // JoinPath returns the path of a record, or an InvalidRequest error. It admits the path of any imported record;
@@ -189,9 +192,22 @@ func (s service) describeRepo(w http.ResponseWriter, r *http.Request) error {
 		Collections     []string        `json:"collections"`
 		HandleIsCorrect bool            `json:"handleIsCorrect"`
 	}
-	err := s.ViewReadableRepo(r, r.URL.Query().Get("repo"), func(snapshot pebble.Reader, repo *state.Repo) (err error) {
+	err := s.ViewReadableRepo(r, r.URL.Query().Get("repo"), func(_ pebble.Reader, repo *state.Repo) error {
 		output.DID, output.Handle = repo.DID, cmp.Or(repo.Handle, syntax.HandleInvalid.String())
-		output.Collections, err = listCollections(snapshot, repo.Storage)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The document comes first, because its server decides how long that takes, and the collections can have megabytes.
+	if output.Document, err = s.FetchDocument(r.Context(), output.DID); err != nil {
+		return err
+	}
+	if err := clientlimit.TakeTurn(r.Context(), scheduler.Read); err != nil {
+		return err
+	}
+	err = s.ViewReadableRepo(r, string(output.DID), func(snapshot pebble.Reader, repo *state.Repo) (err error) {
+		output.Collections, err = listCollections(r.Context(), snapshot, repo.Storage)
 		return err
 	})
 	if err != nil {
@@ -201,9 +217,6 @@ func (s service) describeRepo(w http.ResponseWriter, r *http.Request) error {
 		output.Collections = output.Collections[:maxDescribedCollections]
 		w.Header().Set("Mumble-Incomplete", "records")
 	}
-	if output.Document, err = s.FetchDocument(r.Context(), output.DID); err != nil {
-		return err
-	}
 	var document struct{ AlsoKnownAs []string }
 	output.HandleIsCorrect = json.Unmarshal(output.Document, &document) == nil &&
 		len(document.AlsoKnownAs) > 0 && strings.EqualFold(document.AlsoKnownAs[0], "at://"+output.Handle)
@@ -211,7 +224,7 @@ func (s service) describeRepo(w http.ResponseWriter, r *http.Request) error {
 }
 
 // listCollections seeks once for each collection, and stops at one more than maxDescribedCollections.
-func listCollections(snapshot pebble.Reader, storage state.StorageID) ([]string, error) {
+func listCollections(ctx context.Context, snapshot pebble.Reader, storage state.StorageID) ([]string, error) {
 	prefix := storage.RecordKey("")
 	iterator, err := snapshot.NewIter(store.PrefixBounds(prefix))
 	if err != nil {
@@ -220,6 +233,9 @@ func listCollections(snapshot pebble.Reader, storage state.StorageID) ([]string,
 	defer iterator.Close()
 	collections := []string{}
 	for iterator.First(); iterator.Valid() && len(collections) <= maxDescribedCollections; {
+		if err := clientlimit.TakeTurn(ctx, scheduler.Read); err != nil {
+			return nil, err
+		}
 		collection, _, _ := strings.Cut(string(iterator.Key()[len(prefix):]), "/")
 		collections = append(collections, collection)
 		iterator.SeekGE(store.PrefixEnd(storage.RecordKey(collection + "/")))

@@ -32,7 +32,8 @@ func (l commitLink) encode(dst []byte) []byte {
 }
 
 // FindCommits returns the seqs of the #commit events after revision since up to head, oldest first.
-func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, error) {
+// It calls yield before each row, and returns its error.
+func (s *Store) FindCommits(head Head, since ids.TID, maxCount int, yield func() error) ([]int64, error) {
 	var seqs []int64
 	link := commitLink{previousSeq: head.CommitSeq, previousRev: head.Rev}
 	for link.previousRev > since {
@@ -43,7 +44,10 @@ func (s *Store) FindCommits(head Head, since ids.TID, maxCount int) ([]int64, er
 			return nil, ErrTooManyCommits
 		}
 		seqs = append(seqs, link.previousSeq)
-		var err error
+		err := yield()
+		if err != nil {
+			return nil, err
+		}
 		if link, err = s.readCommitLink(link.previousSeq); err != nil {
 			return nil, err
 		}

@@ -19,6 +19,8 @@ import (
 	"mumble.social/mumble/internal/host/admission"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error {
@@ -41,12 +43,14 @@ func (s service) listChangedRepos(w http.ResponseWriter, r *http.Request) error 
 	}
 	page, err := s.waitForChanges(r.Context(), query.Get("cursor"), limit, slots, time.Duration(waitMs)*time.Millisecond)
 	if err == nil && len(collections) > 0 {
+		clientlimit.ReleaseTurn(r.Context()) // The filter takes its own.
 		err = s.filterChanges(r, &page, collections)
 	}
 	if err != nil {
 		return err
 	}
 	if cursorID, seq, _ := state.ParseCursor(query.Get("cursor")); page.Reset && !s.Store.HasCursorTerm(cursorID, seq) { // The listing has checked its syntax.
+		clientlimit.ReleaseTurn(r.Context())
 		s.losses.CheckCursor(r.Context(), seq)
 	}
 	return xrpc.WriteJSON(w, page)
@@ -67,12 +71,16 @@ func (s service) waitForChanges(ctx context.Context, cursor string, limit int, s
 		}
 	}()
 	for events := s.Store.Group.Events(); ; {
+		if err := clientlimit.TakeTurn(ctx, scheduler.Delivery); err != nil {
+			return hostapi.ChangedRepos{}, err
+		}
 		lastSeq := events.LastSeq()
 		page, err := s.Store.ListChanges(cursor, limit, slots)
 		if err != nil || len(page.Repos) > 0 || page.More || page.Reset || waitContext.Err() != nil {
 			return page, err
 		}
 		cursor = page.Cursor
+		clientlimit.ReleaseTurn(ctx)
 		if err := events.WaitForEvent(waitContext, lastSeq); err != nil && waitContext.Err() == nil {
 			return page, err
 		}
@@ -116,6 +124,9 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := clientlimit.TakeTurn(r.Context(), scheduler.Delivery); err != nil {
+		return err
+	}
 	if err := json.Unmarshal(body, &input); err != nil {
 		return xrpc.InvalidRequest("request body is not the expected JSON: %v", err)
 	}
@@ -130,25 +141,29 @@ func (s service) getHeads(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if len(claims) == 0 {
-		return s.writeHeads(w, input)
+		return s.writeHeads(r.Context(), w, input)
 	}
 	// The consumer asks only once, so the response follows the leader's record of the claims.
+	clientlimit.ReleaseTurn(r.Context())
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return s.Store.ServeWrite(func(w http.ResponseWriter, r *http.Request) error {
 		if err := s.losses.RecordClaims(r.Context(), claims); err != nil {
 			return err
 		}
-		return s.writeHeads(w, input)
+		return s.writeHeads(r.Context(), w, input)
 	})(w, r)
 }
 
-func (s service) writeHeads(w http.ResponseWriter, input hostapi.DIDBatch) error {
+func (s service) writeHeads(ctx context.Context, w http.ResponseWriter, input hostapi.DIDBatch) error {
 	knownRevs := make(map[ids.DID]ids.TID, len(input.KnownRevs))
 	for _, known := range input.KnownRevs {
 		knownRevs[known.DID] = known.Rev
 	}
 	output := hostapi.SignedHeads{Heads: make([]hostapi.SignedHead, len(input.DIDs))}
 	for index, did := range input.DIDs {
+		if err := clientlimit.TakeTurn(ctx, scheduler.Delivery); err != nil {
+			return err
+		}
 		head, repo := &output.Heads[index], s.Store.GetRepo(did)
 		if *head = describeRepo(did, repo).SignedHead; !head.Active && head.Status != hostapi.StatusNotFound {
 			head.HasArrived = !repo.IsFenced()
@@ -223,6 +238,15 @@ func (s service) getCommits(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s service) writeCommits(r *http.Request, output *hostapi.SectionWriter, commitRange hostapi.CommitRange, maxCommits int) error {
+	takeTurn := func() error {
+		if clientlimit.TakeTurn(r.Context(), scheduler.Delivery) != nil {
+			return r.Context().Err() // StreamResponse does not log it.
+		}
+		return nil
+	}
+	if err := takeTurn(); err != nil {
+		return err
+	}
 	repo := s.Store.GetRepo(commitRange.DID)
 	header := describeRepo(commitRange.DID, repo)
 	if s.IsSuccessor(r, repo) {
@@ -231,7 +255,7 @@ func (s service) writeCommits(r *http.Request, output *hostapi.SectionWriter, co
 	if header.Error != "" || commitRange.HeadOnly {
 		return output.BeginSection(header)
 	}
-	seqs, err := s.Store.FindCommits(repo.Head, commitRange.Since, maxCommits)
+	seqs, err := s.Store.FindCommits(repo.Head, commitRange.Since, maxCommits, takeTurn)
 	switch {
 	case errors.Is(err, state.ErrNotRetained):
 		header.Error = hostapi.ErrorNotRetained
@@ -244,6 +268,11 @@ func (s service) writeCommits(r *http.Request, output *hostapi.SectionWriter, co
 		return err
 	}
 	for _, seq := range seqs {
+		if seq > s.Store.Group.Events().LastSeq() { // ReadEvent waits.
+			clientlimit.ReleaseTurn(r.Context())
+		} else if err := takeTurn(); err != nil {
+			return err
+		}
 		event, err := s.Store.ReadEvent(r.Context(), seq)
 		if err != nil {
 			return err

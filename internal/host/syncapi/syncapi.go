@@ -20,6 +20,7 @@ import (
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/records"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/ratelimit"
 )
 
@@ -72,9 +73,9 @@ func Register(b *backend.Backend, disableRateLimits bool, losses LossRecorder) {
 	b.Router.Query("com.atproto.sync.getRecord", b.ScheduleRead(s.getRecord))
 	b.Router.Query("com.atproto.sync.getRepo", read(limit(s.getRepo)))
 	b.Router.Query("com.atproto.sync.getBlocks", read(admission.LimitConcurrency("block searches", MaxConcurrentBlockSearches)(backend.BufferResponse(s.getBlocks))))
-	b.Router.Query(hostapi.MethodListChangedRepos, read(s.listChangedRepos))
-	b.Router.Procedure(hostapi.MethodGetHeads, b.Store.ServeRepair(s.getHeads))
-	b.Router.Procedure(hostapi.MethodGetCommits, b.Store.ServeRepair(limit(s.getCommits)))
+	b.Router.Query(hostapi.MethodListChangedRepos, read(clientlimit.WithTurns(b.Scheduler, s.listChangedRepos)))
+	b.Router.Procedure(hostapi.MethodGetHeads, b.Store.ServeRepair(clientlimit.WithTurns(b.Scheduler, s.getHeads)))
+	b.Router.Procedure(hostapi.MethodGetCommits, b.Store.ServeRepair(limit(clientlimit.WithTurns(b.Scheduler, s.getCommits))))
 	b.Router.Procedure(hostapi.MethodGetRepos, b.Store.ServeRepair(limit(s.getRepos)))
 }
 

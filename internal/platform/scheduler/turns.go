@@ -5,8 +5,12 @@ import (
 	"io"
 )
 
-// subscriberTenant is the tenant of every Turns, so that many addresses get no larger share of a class than one does.
-const subscriberTenant = "subscribers"
+// clientsTenant is the tenant of every Turns, so that many addresses get no larger share of a class than one does.
+const clientsTenant = "clients"
+
+// Delivery is the class in which a host, a relay or a directory sends what its consumers wait for. Its share is separate from
+// that of the commits, whose many tenants would otherwise leave a saturated node no time to deliver them. Only views have fills.
+const Delivery = Fill
 
 // Turns gives turns to the steps of a stream or a download that one client has requested. It is not safe for concurrent
 // use. The zero Turns schedules nothing. See journal/decisions/work-of-clients.md.
@@ -46,7 +50,7 @@ func (t *Turns) Take(ctx context.Context, class Class) (err error) {
 		return t.ticket.Yield(ctx)
 	}
 	t.Release()
-	t.ticket, err = t.scheduler.Acquire(ctx, Key{Class: class, Tenant: subscriberTenant, Account: t.client})
+	t.ticket, err = t.scheduler.Acquire(ctx, Key{Class: class, Tenant: clientsTenant, Account: t.client})
 	return err
 }
 

@@ -29,10 +29,6 @@ const (
 	maxMessageOverheadBytes = maxWebSocketHeaderBytes + 8 // A seq can grow by that much.
 )
 
-// deliveryClass is that of the new events of a subscriber that has fallen behind, and of requested frames. Its share is
-// separate from that of the commits, whose many tenants would otherwise leave a saturated relay no time to deliver them.
-const deliveryClass = scheduler.Fill
-
 var errWriteFailed = errors.New("the connection has ended")
 
 // message is a frame to send.
@@ -51,7 +47,7 @@ func (s *session) sendBatch(ctx context.Context) error {
 	}
 	defer s.turns.Release()
 	if !s.isCaughtUp { // Otherwise the batch is what has just been published.
-		if err := s.turns.Take(ctx, scheduler.SelectStreamClass(s.cursor.Seq() < s.replayEndSeq, deliveryClass)); err != nil {
+		if err := s.turns.Take(ctx, scheduler.SelectStreamClass(s.cursor.Seq() < s.replayEndSeq, scheduler.Delivery)); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/platform/ratelimit"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/eventlog"
 )
 
@@ -65,7 +66,7 @@ func (s *Server) serveFrames(w http.ResponseWriter, r *http.Request) error {
 	output := bufio.NewWriterSize(turns.ReleaseBeforeWrites(w), readBufferBytes)
 	defer output.Flush()
 	for index, seq := range input.Seqs {
-		if turns.Take(r.Context(), deliveryClass) != nil {
+		if turns.Take(r.Context(), scheduler.Delivery) != nil {
 			xrpc.AbortResponse()
 		}
 		var message []byte
