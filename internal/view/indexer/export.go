@@ -32,8 +32,12 @@ func (x *Indexer) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.Signe
 	defer snapshot.Close()
 	unconfirmed, err := repostore.LoadUnconfirmed(snapshot)
 	heads := make([]hostapi.SignedHead, len(dids))
+	turns := scheduler.NewContextTurns(ctx)
+	defer turns.Release()
 	for index := 0; index < len(dids) && err == nil; index++ {
-		heads[index], err = x.loadExportedHead(snapshot, unconfirmed, dids[index])
+		if err = turns.Take(ctx, scheduler.Bulk); err == nil {
+			heads[index], err = x.loadExportedHead(snapshot, unconfirmed, dids[index])
+		}
 	}
 	return heads, err
 }
