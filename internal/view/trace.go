@@ -17,7 +17,7 @@ func (v *View) TraceRepo(ctx context.Context, did ids.DID) (inspection.RepoState
 	account := status.Account
 	return inspection.RepoState{
 		Found: status.Found, Rev: account.Rev, Active: account.Active, Status: account.Status, SyncState: account.SyncState.String(),
-		IdentityAgeMs: status.IdentityAge.Milliseconds(), Ingestion: status.Ingestion,
+		IdentityAgeMs: status.IdentityAge.Milliseconds(), Ingestion: status.Ingestion, SelectedCollections: v.collections.Selected,
 	}, err
 }
 

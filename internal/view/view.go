@@ -72,11 +72,12 @@ type Config struct {
 
 // View is a node that answers reads. It implements daemon.Service.
 type View struct {
-	routing *viewstate.Routing
-	handles *handleReconciler
-	labels  *labels.Set
-	reads   *query.Server
-	media   *media.Server
+	routing     *viewstate.Routing
+	handles     *handleReconciler
+	labels      *labels.Set
+	reads       *query.Server
+	media       *media.Server
+	collections viewstate.Collections
 	// services are in dependency order, so the first that is not ready names the cause.
 	services []daemon.Service
 }
@@ -93,7 +94,7 @@ func Open(node *daemon.Node, config Config) (*View, error) {
 	if err := web.Register(node.Router, node.DID, config.Web); err != nil {
 		return nil, err
 	}
-	view := new(View)
+	view := &View{collections: config.Collections}
 	queryConfig := query.Config{
 		Apps: config.Apps.ContainPanics(node.Logger, node.Metrics), Collections: config.Collections, MediaURL: config.MediaURL, Compression: config.Compression,
 		CacheBytes: cmp.Or(config.CacheBytes, DefaultCacheBytes),

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -39,7 +40,7 @@ type Hop struct {
 	Rev  ids.TID `json:"rev,omitzero"`
 	// Problem says why the hop does not show the host's state; empty if it does.
 	Problem string `json:"problem,omitempty"`
-	// Note holds a recent rejection or equivocation, which may have had no lasting effect.
+	// Note holds a recent rejection or equivocation, which may have had no lasting effect, or why the hop rightly lacks the account.
 	Note string `json:"note,omitempty"`
 }
 
@@ -130,13 +131,15 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 	var ingestion reposync.RepoStatus
 	_ = json.Unmarshal(state.Ingestion, &ingestion) // A standard relay sends none.
 	hop.Rev, hop.Note = state.Rev, describeFindings(ingestion)
-	if symptom := describeSymptom(state, host); symptom != "" {
+	if !state.Found && len(state.SelectedCollections) > 0 && lacksCollections(ctx, hostapi.NewClient(client, hostURL).XRPC, host, state.SelectedCollections) {
+		hop.Note = "it does not track the account, which has no visible record of " + strings.Join(state.SelectedCollections, ", ")
+	} else if symptom := describeSymptom(state, host); symptom != "" {
 		cause := describeCause(state, ingestion)
 		if node.Role == cluster.RoleRelay {
 			cause = cmp.Or(fetchHostRestriction(ctx, consumer.XRPC, hostURL, state.Found), cause)
 		}
 		hop.Problem = symptom + ": " + cause
-	} else if node.Role == cluster.RoleView && host.Active {
+	} else if node.Role == cluster.RoleView && host.Active && len(state.SelectedCollections) == 0 { // A partial view serves no profile.
 		hop.inspectRead(ctx, consumer.XRPC, host, path)
 	} else {
 		hop.Problem = describeRefusal(ctx, consumer.XRPC, node.Role, host.DID)
@@ -145,6 +148,16 @@ func inspectConsumer(ctx context.Context, client *http.Client, node cluster.Node
 		hop.Problem = "it may be behind: the host has reported no revision to compare with"
 	}
 	return hop
+}
+
+// lacksCollections reports whether the host shows that the account has no public record of any of collections.
+func lacksCollections(ctx context.Context, host xrpc.Client, status hostapi.RepoStatus, collections []string) bool {
+	if !status.Active {
+		return status.Status != ""
+	}
+	var description struct{ Collections []string }
+	err := host.Query(ctx, "com.atproto.repo.describeRepo", url.Values{"repo": {string(status.DID)}}, &description)
+	return err == nil && !slices.ContainsFunc(collections, func(collection string) bool { return slices.Contains(description.Collections, collection) })
 }
 
 // describeRefusal says why a node does not answer for an account that it has stored, such as an unconfirmed one, or returns "".

@@ -85,3 +85,25 @@ func TestQueryNodeBehindItsPartitionIsNotUpToDate(t *testing.T) {
 		t.Errorf("hop = %+v, expected revision 1 and a lagging feed", hop)
 	}
 }
+
+func TestPartialViewIsBehindOnlyForAnAccountThatItMustTrack(t *testing.T) {
+	const selected = "social.mumble.event.event"
+	for _, testCase := range []struct {
+		hostCollection          string
+		isFound, expectsProblem bool
+	}{{"app.bsky.feed.post", false, false}, {selected, false, true}, {selected, true, false}} {
+		router := xrpc.NewRouter(slog.New(slog.DiscardHandler))
+		router.Query(inspection.MethodTraceRepo, func(w http.ResponseWriter, _ *http.Request) error {
+			return xrpc.WriteJSON(w, inspection.RepoState{Found: testCase.isFound, Rev: 1, Active: testCase.isFound, SelectedCollections: []string{selected}})
+		})
+		router.Query("com.atproto.repo.describeRepo", func(w http.ResponseWriter, _ *http.Request) error {
+			return xrpc.WriteJSON(w, map[string]any{"collections": []string{testCase.hostCollection}})
+		})
+		server := httptest.NewServer(router)
+		defer server.Close()
+		host := hostapi.RepoStatus{DID: "did:web:alice.test", Rev: 1, Active: true}
+		if hop := inspectConsumer(t.Context(), server.Client(), cluster.Node{Role: cluster.RoleView, URL: server.URL}, server.URL, host, ""); (hop.Problem != "") != testCase.expectsProblem {
+			t.Errorf("hop = %+v, expected %+v", hop, testCase)
+		}
+	}
+}

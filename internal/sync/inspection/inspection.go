@@ -34,6 +34,8 @@ type RepoState struct {
 	SyncState string  `json:"syncState,omitempty"`
 	// IdentityAgeMs is the time since the start of the last completed identity barrier.
 	IdentityAgeMs int64 `json:"identityAgeMs"`
+	// SelectedCollections is set by a view that tracks only the accounts with records of those.
+	SelectedCollections []string `json:"selectedCollections,omitempty"`
 	// Ingestion is a reposync.RepoStatus.
 	Ingestion json.RawMessage `json:"ingestion,omitempty"`
 }

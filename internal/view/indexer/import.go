@@ -25,7 +25,9 @@ import (
 
 const (
 	importRetryDelay = 50 * time.Millisecond
-	describeTimeout  = 2 * time.Second
+	// maxImportRetryDelay is short, because the slots are unavailable from the source's retirement to the next attempt.
+	maxImportRetryDelay = time.Second
+	describeTimeout     = 2 * time.Second
 	// maxImportBarrierAge is how recently a successor must have read the directory.
 	maxImportBarrierAge = 2 * time.Second
 )
@@ -84,8 +86,11 @@ func (s *session) describeImport() *remote.ImportStatus {
 type localError struct{ error }
 
 func (i *importer) run(ctx context.Context) error {
-	for {
+	for retryDelay := importRetryDelay; ; retryDelay = min(2*retryDelay, maxImportRetryDelay) {
 		err := i.followSource(ctx)
+		if i.status.LastError == "" { // The attempt was the first, or has made progress.
+			retryDelay = importRetryDelay
+		}
 		if local, ok := errors.AsType[localError](err); ok {
 			return local.error
 		}
@@ -94,7 +99,7 @@ func (i *importer) run(ctx context.Context) error {
 		}
 		i.status.LastError = err.Error()
 		i.importStatus.Store(new(i.status))
-		if err := syncutil.Sleep(ctx, importRetryDelay, nil); err != nil {
+		if err := syncutil.Sleep(ctx, retryDelay, nil); err != nil {
 			return err
 		}
 	}

@@ -226,3 +226,24 @@ func TestStandbyNamesTheWayToARebuild(t *testing.T) {
 		t.Errorf("error = %v, expected the remedy", err)
 	}
 }
+
+func TestHandoverRefusesASuccessorWithOtherCollections(t *testing.T) {
+	view := newTestView(t)
+	source, collections := view.startGroup(ids.AllSlots, 1, false), viewstate.NewCollections([]string{"app.bsky.feed.post"}, nil)
+	target := replicationtest.New(t, "indexer", 1, func(node *daemon.Node, members replication.Config) (*Indexer, error) {
+		config := view.newConfig(ids.AllSlots)
+		config.Replication, config.Standby, config.Collections = members, true, collections
+		return Open(node, config)
+	}).Members[0]
+	target.Start()
+	waitForSession(t, target)
+	err := source.Members[0].Service.newConnector().HandOver(t.Context(), source.URL, []string{target.URL}, func(string) {})
+	if err == nil || !strings.Contains(err.Error(), "has --collection app.bsky.feed.post, and "+source.URL+" has all collections") {
+		t.Fatalf("error = %v, expected the flags of both partitions", err)
+	}
+	collections = viewstate.Collections{} // The refusal has left the data directory usable.
+	requireNoError(t, target.Stop())
+	target.Start()
+	waitForSession(t, target)
+	movePartition(t, source, target.URL)
+}

@@ -145,6 +145,7 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 	description := remote.Description{
 		ID: metadata.ID, Slots: s.config.Slots, Phase: metadata.Phase, BuildingIndexes: s.listBuildingIndexes(metadata),
 		Successors: metadata.Successors, FinalOffset: metadata.FinalOffset, IsLeader: s.IsLeader(), Offset: s.group.Events().LastSeq(),
+		Collections: new(s.config.Collections.String()),
 	}
 	if _, err := s.checkServing(); err != nil {
 		description.NotReady = strings.TrimPrefix(err.Error(), viewstate.ErrUnavailable.Error()+": ")

@@ -19,6 +19,8 @@ const (
 	handoverCallTimeout = 10 * time.Second
 	// maxHandoverSilence is how long a handover retries a step that fails.
 	maxHandoverSilence = time.Minute
+	// handoverErrorInterval is how long a step fails before that is reported, and between such reports.
+	handoverErrorInterval = 5 * time.Second
 )
 
 // DescribeAny returns the description of the first of a group's members that answers.
@@ -61,12 +63,12 @@ func (c Connector) HandOver(ctx context.Context, sourceURL string, targetURLs []
 	}
 	if h.source.Phase != repostore.PhaseRetired {
 		for _, step := range []func(context.Context) (bool, error){h.startImports, h.checkCaughtUp, h.retireSource} {
-			if err := pollUntilDone(ctx, step); err != nil {
+			if err := h.pollUntilDone(ctx, step); err != nil {
 				return err
 			}
 		}
 	}
-	return pollUntilDone(ctx, h.checkServing)
+	return h.pollUntilDone(ctx, h.checkServing)
 }
 
 type handover struct {
@@ -98,6 +100,9 @@ func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetU
 			return fmt.Errorf("indexer %s has already retired in favor of %v", sourceURL, h.source.Successors)
 		case !isSuccessor && target.Phase != repostore.PhaseStandby && target.Phase != repostore.PhaseImporting:
 			return fmt.Errorf("indexer %s is %s; start it with --standby and an empty data directory", targetURL, cmp.Or(target.Phase, "starting"))
+		case !isSuccessor && target.Collections != nil && h.source.Collections != nil && *target.Collections != *h.source.Collections:
+			return fmt.Errorf("indexer %s has %s, and %s has %s; restart it with the same --collection and --with-collection flags",
+				targetURL, cmp.Or(*target.Collections, "all collections"), sourceURL, cmp.Or(*h.source.Collections, "all collections"))
 		}
 		h.successors = append(h.successors, repostore.Successor{Slots: target.Slots, ID: target.ID, Members: target.Members})
 	}
@@ -105,7 +110,8 @@ func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetU
 }
 
 // pollUntilDone repeats step until it is done, or until it has failed for maxHandoverSilence.
-func pollUntilDone(ctx context.Context, step func(context.Context) (isDone bool, err error)) error {
+func (h *handover) pollUntilDone(ctx context.Context, step func(context.Context) (isDone bool, err error)) error {
+	var errorReportedAt time.Time
 	for lastSuccess := time.Now(); ; {
 		stepCtx, cancel := context.WithTimeout(ctx, handoverCallTimeout)
 		isDone, err := step(stepCtx)
@@ -117,6 +123,9 @@ func pollUntilDone(ctx context.Context, step func(context.Context) (isDone bool,
 			lastSuccess = time.Now()
 		case time.Since(lastSuccess) > maxHandoverSilence:
 			return err
+		case min(time.Since(lastSuccess), time.Since(errorReportedAt)) > handoverErrorInterval:
+			errorReportedAt = time.Now()
+			h.report("retrying: " + err.Error())
 		}
 		select {
 		case <-ctx.Done():

@@ -77,6 +77,8 @@ type Description struct {
 	Phase    repostore.Phase `json:"phase"`
 	Offset   int64           `json:"offset"`
 	IsLeader bool            `json:"leader"`
+	// Collections is viewstate.Collections.String. It is nil from an earlier release.
+	Collections *string `json:"collections,omitempty"`
 	// NotReady is the reason for which the member answers no reads, or empty.
 	NotReady string `json:"notReady,omitempty"`
 	// BuildingIndexes names the indexes that the member cannot read yet.
