@@ -189,7 +189,7 @@ func newDiscovery(node *daemon.Node, secret string, seedURLs []string, indexes [
 	if err != nil {
 		return nil, err
 	}
-	return remote.NewDiscovery(remote.NewConnector(node.Network, secret, schema).ExpectCollections(collections), seedURLs, node.Logger), nil
+	return remote.NewDiscovery(remote.NewConnector(node.Network, secret, schema).ExpectCollections(collections).IdentifyView(node.PublicURL), seedURLs, node.Logger), nil
 }
 
 // Routing returns the view's partitions.

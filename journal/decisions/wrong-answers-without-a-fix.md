@@ -28,4 +28,4 @@ A Mumble host could report whether such an account has any gate. That would disc
 ## Two views with one secret and one archive
 
 An empty partition starts at a new URL while another one with its secret serves the same slots. It is either a part of a second view, or the replacement of that partition, which must inherit its takedowns. Its flags, the archive and its peers are the same.
-A flag that names the view would be as easy to copy as the secret. A needless takedown can be reversed, and a lost one cannot be noticed, so the partition inherits.
+A flag that names the view would be as easy to copy as the secret. A needless takedown can be reversed, and a lost one cannot be noticed, so the partition inherits. This was later [fixed with the query nodes' URLs](inheritance-of-policies.md).

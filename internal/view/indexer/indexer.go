@@ -96,7 +96,9 @@ type Indexer struct {
 	retained         retainedStates
 	auditGateway     *auditgateway.Gateway
 	archive          *archive.Archive // Nil without one.
-	viewArchive      *archive.Archive // Has the policies of all partitions. Nil without an archive or a secret.
+	viewArchive      *archive.Archive // Has the registry of all partitions. Nil without an archive or a secret.
+	archiveName      partitionName
+	callers          callerSet
 	finalDigests     atomic.Pointer[finalDigests]
 	archiveStatus    archiveStatus
 	exports          *semaphore.Weighted
@@ -141,6 +143,7 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 		if config.Replication.Secret != "" && !config.IsInView {
 			part = config.Slots.String()
 		}
+		indexer.archiveName = partitionName{node.Role, node.PublicURL, part}
 		indexer.archive = node.Archive.OpenService(node.Role, node.PublicURL, part)
 		promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "mumble_archive_lag_seconds", Help: "How long the leader has tried to write the partition's position and policies to the archive.",
@@ -207,6 +210,9 @@ func Open(node *daemon.Node, config Config) (*Indexer, error) {
 	}
 	indexer.fillCache = fillcache.New(indexer.group.Events(), fillCacheBytes, extraFillCacheBytes)
 	indexer.newSnapshot = indexer.group.NewBranchedSnapshot
+	if config.IsInView {
+		indexer.callers.isAdmitted.Store(node.PublicURL, false)
+	}
 	indexer.registerRoutes()
 	return indexer, nil
 }

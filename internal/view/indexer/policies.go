@@ -3,8 +3,6 @@ package indexer
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,15 +22,12 @@ import (
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync"
-	"mumble.social/mumble/internal/view/indexer/remote"
 	"mumble.social/mumble/internal/view/indexer/repostore"
 )
 
 // The operator's takedowns and host policies are in the store and in the archive. Either copy can be behind: the disk may be
 // old or empty, and the archive may have been unreachable. So each decision has a version, and the higher one wins. A reversed
 // decision keeps its version. See journal/decisions/view-record-in-the-archive.md.
-//
-// A partition also writes its policies to a set of the whole view, which a partition at another URL or with other slots inherits.
 
 const (
 	// A policy's key is the resume state key of its value. Its version is under policyVersionPrefix and that key.
@@ -38,12 +35,6 @@ const (
 	// policyBatchSize is the number of policies that are applied without waiting for the disk.
 	policyBatchSize = 1000
 )
-
-// openViewArchive names a view by the secret of its nodes, since an indexer does not know the view's URL.
-func openViewArchive(location *archive.Location, secret string) *archive.Archive {
-	digest := sha256.Sum256([]byte(remote.DeriveToken(secret)))
-	return location.OpenService("partitions", hex.EncodeToString(digest[:16]), "")
-}
 
 // policy is one decision. Its value is empty if it was reversed, and its version is zero if an earlier release stored it.
 type policy struct {
@@ -99,9 +90,11 @@ func mergePolicies(stored, archived, recent policySet) (toStore, toArchive polic
 // policyKeeper makes a session's changes of policies, and keeps the store and the archive equal.
 type policyKeeper struct {
 	*session
-	// archiveTurn is held during requests to the archive, and guards isMerged.
-	archiveTurn *semaphore.Weighted
-	isMerged    bool
+	// archiveTurn is held during requests to the archive, and guards the fields of the last registration.
+	archiveTurn           *semaphore.Weighted
+	registeredAt          time.Time
+	registeredCallerCount int64
+	isMerged              atomic.Bool
 	// mutex is held while stored policies change, and guards unarchived.
 	mutex      sync.Mutex
 	unarchived policySet
@@ -153,11 +146,11 @@ func (k *policyKeeper) archivePolicies(ctx context.Context) error {
 		return err
 	}
 	defer k.archiveTurn.Release(1)
-	if !k.isMerged {
+	if k.isMerged.CompareAndSwap(false, true) {
 		if err := k.mergeWithArchive(ctx); err != nil {
+			k.isMerged.Store(false)
 			return err
 		}
-		k.isMerged = true
 	}
 	k.mutex.Lock()
 	sent := maps.Clone(k.unarchived)
@@ -165,25 +158,13 @@ func (k *policyKeeper) archivePolicies(ctx context.Context) error {
 	if err := k.indexer.archive.RaisePolicies(ctx, sent.encode()); err != nil {
 		return err
 	}
-	if viewArchive := k.indexer.viewArchive; viewArchive != nil {
-		if err := viewArchive.RaisePolicies(ctx, sent.encode()); err != nil {
-			return err
-		}
+	if err := k.renewRegistration(ctx, len(sent) > 0); err != nil {
+		return err
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	maps.DeleteFunc(k.unarchived, func(key string, current policy) bool { return current == sent[key] })
 	return nil
-}
-
-// inheritPolicies copies the view's policies for this partition's slots to its own archive. It precedes archivePolicies.
-func (k *policyKeeper) inheritPolicies(ctx context.Context) error {
-	inherited, err := k.indexer.viewArchive.MergePolicies(ctx, nil)
-	if err != nil {
-		return err
-	}
-	maps.DeleteFunc(inherited, func(key, _ string) bool { return !k.ownsPolicy(key) })
-	return k.indexer.archive.RaisePolicies(ctx, inherited)
 }
 
 func (k *policyKeeper) mergeWithArchive(ctx context.Context) error {
@@ -206,9 +187,6 @@ func (k *policyKeeper) mergeWithArchive(ctx context.Context) error {
 	}
 	maps.DeleteFunc(archived, func(key string, _ policy) bool { return !k.ownsPolicy(key) })
 	toStore, toArchive := mergePolicies(stored, archived, k.unarchived)
-	if k.indexer.viewArchive != nil { // It may lack any of them.
-		maps.Copy(k.unarchived, archived)
-	}
 	maps.Copy(k.unarchived, toArchive)
 	return k.storePolicies(ctx, toStore)
 }

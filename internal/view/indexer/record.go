@@ -186,7 +186,10 @@ func (s *session) updateArchive(ctx context.Context, written *recordedPosition) 
 	if err := s.updateRecord(ctx, written); err != nil {
 		return err
 	}
-	return s.policies.archivePolicies(ctx)
+	if err := s.policies.archivePolicies(ctx); err != nil {
+		return err
+	}
+	return s.policies.inheritForCallers(ctx)
 }
 
 func (s *session) updateRecord(ctx context.Context, written *recordedPosition) (err error) {

@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"fmt"
@@ -60,7 +61,7 @@ func (x *Indexer) registerRoutes() {
 	onLeader := func(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 		return s.authenticate(x.group.ForwardToLeader(convertErrors(handler)))
 	}
-	router.Query(remote.DescribeNSID, s.authenticate(s.serveDescription))
+	router.Query(remote.DescribeNSID, s.checkToken(s.serveDescription))
 	router.Procedure(remote.FillNSID, s.authenticate(convertErrors(s.serveFills)))
 	router.Query(remote.FollowNSID, s.authenticate(convertErrors(s.serveFeed)))
 	router.Query(remote.GetProgressNSID, onLeader(x.serveProgress))
@@ -93,7 +94,17 @@ func (x *Indexer) registerRoutes() {
 	}
 }
 
+// authenticate also refuses a query node whose view's policies the partition has yet to inherit.
 func (s *server) authenticate(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
+	return s.checkToken(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.admitView(r.Header.Get(remote.ViewHeader)); err != nil {
+			return remote.EncodeError(err)
+		}
+		return handler(w, r)
+	})
+}
+
+func (s *server) checkToken(handler xrpc.HandlerFunc) xrpc.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), s.authorization) != 1 {
 			s.metrics.refusals.WithLabelValues("authentication").Inc()
@@ -137,7 +148,7 @@ func (s *server) admit(admitted chan struct{}) (release func(), err error) {
 	}
 }
 
-func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error {
+func (s *server) serveDescription(w http.ResponseWriter, r *http.Request) error {
 	metadata, err := s.loadMetadata(s.group.Store())
 	if err != nil {
 		return err
@@ -147,7 +158,8 @@ func (s *server) serveDescription(w http.ResponseWriter, _ *http.Request) error 
 		Successors: metadata.Successors, FinalOffset: metadata.FinalOffset, IsLeader: s.IsLeader(), Offset: s.group.Events().LastSeq(),
 		Collections: new(s.config.Collections.String()),
 	}
-	if _, err := s.checkServing(); err != nil {
+	_, servingErr := s.checkServing()
+	if err := cmp.Or(servingErr, s.admitView(r.Header.Get(remote.ViewHeader))); err != nil {
 		description.NotReady = strings.TrimPrefix(err.Error(), viewstate.ErrUnavailable.Error()+": ")
 	}
 	if engine := s.getEngine(); engine != nil {
@@ -164,8 +176,12 @@ func (s *server) serveFills(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	viewURL := r.Header.Get(remote.ViewHeader)
 	defer s.fillRequestCount.Add(-1)
 	return remote.ServeFills(w, r, s.fillRequestCount.Add(1) <= maxFillStreams, func(ctx context.Context, request []byte) ([]byte, error) {
+		if err := s.admitView(viewURL); err != nil { // A stream can be older than the partition's first session.
+			return nil, remote.EncodeError(err)
+		}
 		response, err := s.answerFill(ctx, request, fingerprints)
 		return response, remote.EncodeError(err)
 	})

@@ -41,6 +41,7 @@ type Connector struct {
 	token             string
 	schema            *repostore.Schema
 	collectionsDigest string
+	viewURL           string
 }
 
 // NewConnector returns a connector for a view's secret. schema has the caller's indexes, and is nil
@@ -55,11 +56,17 @@ func (c Connector) ExpectCollections(collections viewstate.Collections) Connecto
 	return c
 }
 
+// IdentifyView returns a connector for a query node with the public URL viewURL.
+func (c Connector) IdentifyView(viewURL string) Connector {
+	c.viewURL = viewURL
+	return c
+}
+
 // Connect returns a client of the indexer at a normalized URL, which the operator or another
 // indexer of the view named. It opens no connection yet.
 func (c Connector) Connect(memberURL string) Member {
 	c.network.Trust(memberURL)
-	header := http.Header{SchemaHeader: {FormatSchema(c.schema)}, CollectionsHeader: {c.collectionsDigest}}
+	header := http.Header{SchemaHeader: {FormatSchema(c.schema)}, CollectionsHeader: {c.collectionsDigest}, ViewHeader: {c.viewURL}}
 	return Member{xrpc.Client{HTTP: c.network.DirectHTTP(), BaseURL: memberURL, Token: c.token, Header: header}, c.schema, new(fillStreamPool)}
 }
 

@@ -56,6 +56,9 @@ const (
 	CollectionsHeader = "Mumble-Indexer-Collections"
 )
 
+// ViewHeader, in every request of a query node, has its public URL.
+const ViewHeader = "Mumble-Indexer-View"
+
 // StoredIDsHeader, in the response of a feed, has the number in its entries of each index in SchemaHeader.
 const StoredIDsHeader = "Mumble-Indexer-Stored-Ids"
 
