@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,4 +56,19 @@ func TestViewerSeesOnlyFingerprintsOfInviteCodes(t *testing.T) {
 	f.expectError(f.call(f.host.API.XRPC, createAccount, object{"handle": f.host.FormatHandle("dave"), "inviteCode": fingerprint}), "InvalidInviteCode")
 	f.check(f.call(moderator, "com.atproto.admin.disableInviteCodes", object{"codes": []string{fingerprint}}))
 	f.expectError(f.call(f.host.API.XRPC, createAccount, object{"handle": f.host.FormatHandle("dave"), "inviteCode": code}), "InvalidInviteCode")
+}
+
+func TestAuditLogNamesAnInviteCodeByItsFingerprint(t *testing.T) {
+	f := newFixture(t)
+	admin := f.newAdminClient(f.host)
+	var invite struct{ Code string }
+	f.check(admin.Procedure(t.Context(), "com.atproto.server.createInviteCode", object{"useCount": 1}, &invite))
+	f.callAsAdministrator("disableInviteCodes", object{"codes": []string{invite.Code}})
+	var page administration.AuditPage
+	f.check(admin.Query(t.Context(), administration.MethodListAuditLog, nil, &page))
+	if len(page.Entries) != 2 || slices.ContainsFunc(page.Entries, func(entry administration.Entry) bool {
+		return !strings.Contains(entry.Detail, administration.ComputeInviteFingerprint(invite.Code)) || strings.Contains(entry.Detail, invite.Code)
+	}) {
+		t.Errorf("entries = %+v, expected two with only the fingerprint", page.Entries)
+	}
 }

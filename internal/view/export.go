@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -69,6 +70,7 @@ func (s *exportServer) serveRepo(w http.ResponseWriter, r *http.Request) error {
 	if err := s.labels.WaitUntilForwarded(ctx, partition.Slots()); err != nil {
 		return err
 	}
+	r = r.WithContext(remote.WithOwnerToken(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")))
 	return remote.ServeExport(w, r, monotonicExporter{partition.(remote.Exporter), s.catchUp}, did)
 }
 

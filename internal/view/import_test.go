@@ -211,3 +211,53 @@ func TestDeletionAtOneNamedViewCountsAndItsOwnTakedownDoesNot(t *testing.T) {
 	}
 	fresh.waitForExportError(current.Accounts[2].DID, "RepoNotFound")
 }
+
+func TestOmissionsStayMarkedWhileTheNamedViewCannotSupplyAnAccount(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(2)
+	current.WriteCommits(10)
+	unaware := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var input hostapi.DIDBatch
+		var output hostapi.SignedHeads
+		_ = json.NewDecoder(r.Body).Decode(&input)
+		for _, did := range input.DIDs {
+			output.Heads = append(output.Heads, hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusDesynchronized}})
+		}
+		_ = xrpc.WriteJSON(w, output)
+	}))
+	t.Cleanup(unaware.Close)
+	old := current.startOtherView(unaware.URL)
+	current.waitForHostExports(old)
+	current.stopNodes(old, current.Host)
+	old.SimulateReboot()
+	old.Start()
+	for name, view := range map[string]*testView{"old disk": old, "empty disk": current.startOtherView(unaware.URL)} {
+		view.WaitUntilReady()
+		params := url.Values{"q": {"post"}}
+		response, err := view.Client().Send(t.Context(), xrpc.Request{NSID: "app.bsky.feed.searchPosts", Params: params})
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if xrpc.DiscardBody(response); response.Header.Get("Mumble-Incomplete") == "" {
+			t.Errorf("%s: the search has no Mumble-Incomplete", name)
+		}
+	}
+}
+
+func TestAccountIsImportedOnceTheNamedViewHasReversedItsOwnTakedown(t *testing.T) {
+	current := startTestView(t)
+	current.CreateAccounts(1)
+	current.WriteCommits(3)
+	exports, did := current.waitForHostExports(current), current.Accounts[0].DID
+	current.stopNodes(current.Host)
+	setTakedown := func(isApplied bool) {
+		if err := current.updateTakedown(hostapi.Subject{Type: hostapi.RepoSubjectType, DID: string(did)}, isApplied); err != nil {
+			t.Fatal(err)
+		}
+	}
+	setTakedown(true)
+	fresh := current.startOtherView(current.URL)
+	fresh.waitForExportError(did, "ServiceUnavailable")
+	setTakedown(false)
+	fresh.waitForExport(did, exports[0])
+}

@@ -1,4 +1,4 @@
-# A survivor's uncommitted entries reuse sequence numbers (open for hosts and the directory)
+# A survivor's uncommitted entries reuse sequence numbers (open for the directory, and for copies of all disks)
 
 ## Found by
 
@@ -40,7 +40,13 @@ The tail's events lie between that number and the new leader's first. A relay an
 
 A subscriber that has read the tail itself, and reconnects there, gets a needless notice. The same rule for every suspected rollback would also cover copies of all disks. It was rejected on paper: after an ordinary power loss, every live cursor is in that range.
 
+## Hosts
+
+After a lost majority, a host keeps the tail, [repeats the writes that it has displaced](../decisions/writes-that-a-deposed-leader-displaces.md), and announces the tail's accounts under new numbers.
+
 ## Tests
+
+`TestWritesThatADeposedLeaderDisplacesAreRecovered`, `TestCommitUnderAReusedSeqIsAnnouncedAgain`.
 
 `TestCursorThatADeposedLeaderHasReusedIsOutdated`, `TestFeedPositionThatADeposedLeaderHasReusedIsReset`.
 `TestKnownIssueLostMajorityReusesASequenceNumber`. `TestSurvivorKeepsAnEntryThatTheLostMajorityMayHaveCommitted` fails with the reverted change.

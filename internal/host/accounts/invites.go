@@ -26,6 +26,7 @@ const (
 	MaxInviteUses = 1_000_000
 
 	maxCreatedInviteCodes = 10_000
+	maxAuditedInviteCodes = 100
 	maxListedInviteUses   = 1000
 	defaultInvitePageSize = 100
 	maxInvitePageSize     = 500
@@ -86,8 +87,16 @@ func (s *Service) storeNewInviteCodes(r *http.Request, codeCount, useCount int) 
 			return nil, err
 		}
 	}
-	administration.Record(r, &command, administration.Entry{Action: "create-invites", Detail: fmt.Sprintf("codeCount=%d useCount=%d", codeCount, useCount)})
+	administration.Record(r, &command, administration.Entry{Action: "create-invites", Detail: fmt.Sprintf("codeCount=%d useCount=%d%s", codeCount, useCount, formatFingerprints(codes))})
 	return codes, s.Store.Execute(r.Context(), &command)
+}
+
+// formatFingerprints names the first maxAuditedInviteCodes of codes for the audit log, which must not reveal one.
+func formatFingerprints(codes []string) (text string) {
+	for _, code := range codes[:min(len(codes), maxAuditedInviteCodes)] {
+		text += " " + administration.ComputeInviteFingerprint(code)
+	}
+	return text
 }
 
 func (s *Service) createInviteCode(w http.ResponseWriter, r *http.Request) error {
@@ -143,7 +152,7 @@ func (s *Service) disableInviteCodes(_ http.ResponseWriter, r *http.Request) err
 		}
 		command.Delete(state.InviteKey(invite.Code))
 	}
-	administration.Record(r, &command, administration.Entry{Action: "disable-invites", Detail: fmt.Sprintf("codeCount=%d", len(input.Codes))})
+	administration.Record(r, &command, administration.Entry{Action: "disable-invites", Detail: fmt.Sprintf("codeCount=%d%s", len(input.Codes), formatFingerprints(codes))})
 	return s.Store.Execute(r.Context(), &command)
 }
 

@@ -32,7 +32,11 @@ func (s service) readPage(r *http.Request, snapshot pebble.Reader, repo *state.R
 		return nil, cursor, err
 	}
 	page = []blobReference{}
-	checksArchive := !selectUploaded && s.Store.Group.HasReplacedArchive()
+	movedRow, err := s.Store.ReadRow(state.MovedArchiveKey)
+	if err != nil {
+		return nil, cursor, err
+	}
+	checksArchive := !selectUploaded && (s.Store.Group.HasReplacedArchive() || movedRow != nil && s.getArchive() != nil)
 	var candidates []candidate
 	addMissing := func() error {
 		missing, err := s.selectMissing(r.Context(), candidates)

@@ -33,9 +33,11 @@ var (
 	possibleCopyKey = state.MetadataKey("possible copy")
 )
 
-// noteStoreIdentity adds both rows to the command that starts a term.
+const noStoreIdentity = "none"
+
+// noteStoreIdentity adds its rows to the command that starts a term.
 func (s *Service) noteStoreIdentity(term *state.Command) error {
-	identity := "none"
+	identity := noStoreIdentity
 	if s.Archive != nil {
 		identity = s.Archive.GetStoreIdentity()
 	}
@@ -43,8 +45,11 @@ func (s *Service) noteStoreIdentity(term *state.Command) error {
 	if err != nil || identity == "" || identity == string(stored) {
 		return err
 	}
-	if stored != nil && s.Store.Group.Continuity() == replication.StateRestored {
+	if s.Store.Group.Continuity() == replication.StateRestored && s.Store.HasSecrets() { // The state of 2ed7ce04 can come from any store.
 		term.Set(possibleCopyKey, []byte{1})
+	}
+	if stored != nil && string(stored) != noStoreIdentity {
+		term.Set(state.MovedArchiveKey, []byte{1})
 	}
 	term.Set(storeIdentityKey, []byte(identity))
 	return nil

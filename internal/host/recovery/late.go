@@ -202,6 +202,9 @@ func (c *comparison) mayBeSkipped(account *state.Repo, rev ids.TID) bool {
 
 // noteSkipped takes a peer's commit whose revision the account's history has skipped.
 func (c *comparison) noteSkipped(ctx context.Context, account *state.Repo, signed repo.Head) error {
+	if isRepeated, err := c.isRepeated(account.DID, signed.Commit.Rev); isRepeated || err != nil {
+		return err
+	}
 	isOwn, err := c.isOwnCommit(ctx, account, &signed.Commit)
 	if isOwn {
 		c.skippedRevs[account.DID] = max(c.skippedRevs[account.DID], signed.Commit.Rev)

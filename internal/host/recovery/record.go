@@ -83,6 +83,8 @@ type record struct {
 	// recovery, unless an earlier one without it has left a peer uncompared.
 	WaitsForArchive bool `json:"waitsForArchive,omitempty"`
 	HasAcknowledged bool `json:"hasAcknowledged,omitempty"`
+	// WaitingTermID is the term that has stored WaitsForArchive. A leader of 2ed7ce04 changes neither.
+	WaitingTermID int64 `json:"waitingTermId,omitempty"`
 	// SkippedSeq is termStart.skipped.After of the last term.
 	SkippedSeq int64 `json:"skippedSeq,omitempty"`
 	// RevokedCause is the Cause for which sessions and credentials have been revoked.
@@ -112,6 +114,7 @@ type termStart struct {
 	skipped seqRange
 	// isMergePending is the result of seals.IsMergePending.
 	isMergePending bool
+	lastTermID     int64
 }
 
 func (t termStart) getCause() Cause {
@@ -131,6 +134,7 @@ func (t termStart) getCause() Cause {
 // beginTerm returns r in PhaseRecovering if the state may be old, or if an earlier leader has not finished a recovery.
 func (r record) beginTerm(start termStart) record {
 	cause, mergesSeals := start.getCause(), r.isAbsent || start.isMergePending
+	r.WaitsForArchive = r.WaitsForArchive && r.WaitingTermID == start.lastTermID
 	// Until every head is signed again, a commit that a point-in-time restore has given up still extends its head.
 	hasSkipped := start.skipped.After != r.SkippedSeq && !(r.IsPointInTime && r.Unreturned.IsSeen)
 	r.SkippedSeq = start.skipped.After

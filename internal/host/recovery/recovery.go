@@ -114,7 +114,7 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 	if !s.Store.HasSecrets() {
 		return s.createService(ctx)
 	}
-	start := termStart{now: s.Committer.Clock.Now(), lastSeq: group.Events().LastSeq(), continuity: group.Continuity(), restoration: group.GetRestoration()}
+	start := termStart{now: s.Committer.Clock.Now(), lastSeq: group.Events().LastSeq(), continuity: group.Continuity(), restoration: group.GetRestoration(), lastTermID: s.Store.GetTermID()}
 	if first, end := group.GetSkippedSeqs(); first < end {
 		start.skipped = seqRange{After: first - 1, Before: end}
 	}
@@ -156,7 +156,9 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 		return err
 	}
 	if _, err = s.updateRecord(ctx, nil, func(r record) record {
-		r.Phase, r.RelayURLs, r.WaitsForArchive = PhaseServing, s.relayURLs, s.waitsForArchive()
+		r.Phase, r.RelayURLs = PhaseServing, s.relayURLs
+		// The start of a later term can be lost together with its commits, so no possible leader may be asynchronous.
+		r.WaitsForArchive, r.WaitingTermID = s.waitsForArchive() && group.DoAllMembersWaitForArchive(), s.Store.GetTermID()
 		return r
 	}); err != nil || !isRecovering {
 		return err
@@ -289,6 +291,13 @@ func (r *recoveryRun) recoverCommits(ctx context.Context, stored record, statuse
 	for did, rev := range r.sealedRevs {
 		c.noteMissing(r.Store.GetRepo(did), rev, true)
 	}
+	disputed, err := c.readDisputedEvents()
+	if err == nil {
+		err = c.repeatDisplacedWrites(ctx, statuses, disputed)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if err := c.readRelays(ctx, statuses); err != nil {
 		return nil, err
 	}
@@ -303,7 +312,10 @@ func (r *recoveryRun) recoverCommits(ctx context.Context, stored record, statuse
 			return nil, err
 		}
 	}
-	return viewURLs, c.fenceIncompleteRepos(ctx)
+	if err := c.fenceIncompleteRepos(ctx); err != nil {
+		return nil, err
+	}
+	return viewURLs, c.announceDisputedEvents(disputed)
 }
 
 func (r *recoveryRun) mergeSeals(ctx context.Context, stored record) (record, error) {

@@ -11,6 +11,7 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
 	"mumble.social/mumble/internal/host/state"
@@ -66,6 +67,13 @@ func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, acco
 	}
 	if isOwn, err := c.isOwnCommit(ctx, account, &signed.Commit); !isOwn || err != nil {
 		return err
+	}
+	if !head.Active && account.SigningKey().Defined() { // The view waits for this host's confirmation, and exports only to the account itself.
+		now := c.Committer.Clock.Now()
+		claims := servicetoken.Claims{Issuer: account.DID, Audience: string(account.DID), Method: "com.atproto.sync.getRepo", IssuedAt: now.Unix(), ExpiresAt: now.Add(time.Minute).Unix()}
+		if view.XRPC.Token, err = servicetoken.Sign(claims, account.SigningKey()); err != nil {
+			return err
+		}
 	}
 	err = c.importExport(ctx, view, account)
 	if errors.Is(err, commit.ErrNotReplayable) || err != nil && xrpc.ToError(err).Status == http.StatusBadRequest {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +31,7 @@ type announcement struct {
 	ArchivedIndex   uint64   `json:"archivedIndex,omitempty"`
 	IsSpare         bool     `json:"spare,omitempty"`
 	diskAnnouncement
+	WaitsForArchive bool `json:"waitsForArchive,omitempty"` // As in Config. 2ed7ce04 never announces it.
 
 	receivedAt time.Time
 }
@@ -42,6 +44,7 @@ func (g *Group) buildAnnouncement() announcement {
 		Boundaries: committed.Boundaries, Members: committed.Members, MembershipIndex: committed.Index, WallClockMs: g.node.Now().UnixMilli(),
 	}
 	built.diskAnnouncement, built.IsSpare = g.diskSpace.announced, g.config.IsSpare
+	built.WaitsForArchive = g.config.WaitsForArchive
 	built.HasArchive, built.ArchivedIndex = g.archiver.log != nil, g.archiver.progress.GetArchivedIndex()
 	if g.quiescence.isActive.Load() && g.leadership != nil {
 		built.QuiescentTerm = g.leadership.term
@@ -95,4 +98,13 @@ func (g *Group) isRemoved() bool {
 	}
 	_, isMember := newest.findMember(g.id)
 	return !isMember && g.id != standaloneID
+}
+
+// DoAllMembersWaitForArchive reports whether every member is known to have Config.WaitsForArchive. It takes the mutex.
+func (g *Group) DoAllMembersWaitForArchive() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.config.WaitsForArchive && !slices.ContainsFunc(g.membership.Members, func(member Member) bool {
+		return member.URL != g.config.MemberURL && !g.peers.announcements[deriveMemberID(member.URL)].WaitsForArchive
+	})
 }

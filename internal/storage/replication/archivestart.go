@@ -23,6 +23,9 @@ type runFile struct {
 	// IDs are those of the processes that have used it, from the last one that the record is known to name.
 	IDs       []string `json:"ids,omitempty"`
 	IsStopped bool     `json:"stopped,omitempty"` // The last one shut down cleanly, with everything that it had acknowledged.
+	// With IsStopped, the archive was known to have the log up to ArchivedIndex in this Incarnation.
+	ArchivedIndex uint64 `json:"archivedIndex,omitempty"`
+	Incarnation   uint64 `json:"incarnation,omitempty"`
 	// IsBackup and Origin are set from Restore until the first start.
 	IsBackup bool   `json:"backup,omitempty"`
 	Origin   string `json:"origin,omitempty"`
@@ -130,6 +133,11 @@ func (g *Group) checkRecordedRun(state *startup.Archive) error {
 	run := &g.archiver.run
 	if state == nil || state.Err != nil || run.isBegun {
 		return nil
+	}
+	isSameHistory := run.file.IsStopped && state.Manifest.ServiceID == g.archiver.service.Load().ID && state.Manifest.Incarnation == run.file.Incarnation
+	if isSameHistory && state.End.ID.Index < run.file.ArchivedIndex && !g.config.TrustDisk && !g.node.IsNewService {
+		return fmt.Errorf("the archive ends at entry %d, and had entry %d when this node stopped, so it is an old copy and can lack blobs; "+
+			"copy it again while the service is stopped, or correct --archive; if the rest is lost, start once with --trust-disk", state.End.ID.Index, run.file.ArchivedIndex)
 	}
 	isCleanStop := false
 	for _, recorded := range state.Manifest.Runs {
@@ -321,7 +329,7 @@ func (g *Group) leaveArchive(isClean bool) error {
 			g.logger.Warn("the archive does not have this shutdown, and may lack the last commits", "error", errors.Join(err, updateErr))
 		}
 		if updateErr == nil { // So only a disk whose mark can count has to withdraw it.
-			return g.saveRunFile(runFile{IDs: run.file.IDs, IsStopped: true})
+			return g.saveRunFile(runFile{IDs: run.file.IDs, IsStopped: true, ArchivedIndex: g.archiver.progress.GetArchivedIndex(), Incarnation: g.Incarnation()})
 		}
 	}
 	return nil

@@ -48,6 +48,9 @@ func (s *session) updateTakedown(ctx context.Context, takedown repostore.Takedow
 	if stored, err := s.policies.loadPolicy(key); err != nil {
 		return err
 	} else if !head.Exists() && stored == (policy{}) {
+		if unconfirmed, err := repostore.LoadUnconfirmed(x.group.Store()); err != nil || !takedown.IsApplied && x.isUnfetched(unconfirmed, takedown.DID) {
+			return err // The account is not taken down, and may still arrive.
+		}
 		return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "this view has no repository for %s", takedown.DID)
 	}
 	err = s.policies.updatePolicies(ctx, func(ctx context.Context) ([]string, error) {

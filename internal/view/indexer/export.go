@@ -13,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/mst"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/clientlimit"
 	"mumble.social/mumble/internal/platform/scheduler"
@@ -42,7 +43,8 @@ func (x *Indexer) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.Signe
 	return heads, err
 }
 
-// loadExportedHead returns a head that is Active only if the account is confirmed and visible, and has a Block only then.
+// loadExportedHead returns a head that is Active only if the account is confirmed and visible. One that only lacks
+// the confirmation has a Block too, which proves to a restored host that it has signed that revision.
 func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostate.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
 	head := hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}
 	account, err := repostore.LoadSignedAccount(reader, did)
@@ -61,7 +63,11 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 	switch {
 	case account.Status == hostapi.StatusTakendown:
 		head.Status, head.IsActiveOnHost = account.Status, account.IsActiveOnHost
-	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
+	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true):
+		if head.Status = hostapi.StatusDesynchronized; account.Active && account.Commit.Defined() && account.SyncState != viewstate.AwaitingHost {
+			head.Block = account.Block
+		}
+	case account.Active && (account.Withheld || !account.Commit.Defined()):
 		head.Status = hostapi.StatusDesynchronized
 	case !account.Active:
 		head.Status = account.Status
@@ -69,6 +75,17 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 		head.Active, head.Status, head.Block = true, "", account.Block
 	}
 	return head, nil
+}
+
+// isOwnersRequest reports whether the account's stored key has signed the token in ctx. A host that has lost commits cannot
+// confirm the account, so it could otherwise never take them from the view that has their last copy.
+func (x *Indexer) isOwnersRequest(ctx context.Context, reader writeback.Reader, did ids.DID) bool {
+	token, tokenErr := servicetoken.Parse(remote.GetOwnerToken(ctx))
+	account, _ := repostore.LoadSignedAccount(reader, did) // The caller has just read it.
+	if tokenErr != nil || account == nil || token.Issuer != did || token.Check(x.node.Now(), "com.atproto.sync.getRepo", string(did)) != nil {
+		return false
+	}
+	return account.SigningKey.Defined() && token.VerifySignature(account.SigningKey) == nil
 }
 
 // checkExportable returns the error of com.atproto.sync.getRepo for a result of loadExportedHead, if it has one.
@@ -113,6 +130,9 @@ func (x *Indexer) WriteExport(ctx context.Context, did ids.DID, output io.Writer
 		return err
 	}
 	exported, err := x.loadExportedHead(snapshot, unconfirmed, did)
+	if !exported.Active && exported.Block != nil && x.isOwnersRequest(ctx, snapshot, did) {
+		exported.Active, exported.Status = true, ""
+	}
 	if err := cmp.Or(err, checkExportable(exported)); err != nil {
 		return err
 	}
@@ -203,5 +223,6 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return xrpc.InvalidRequest("did: %v", err)
 	}
+	r = r.WithContext(remote.WithOwnerToken(r.Context(), r.Header.Get(remote.OwnerTokenHeader)))
 	return remote.ServeExport(w, r, s, did)
 }

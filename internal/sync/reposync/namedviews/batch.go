@@ -61,6 +61,12 @@ func (r *round) importBatch(ctx context.Context, dids []ids.DID) error {
 			r.Repos.Unconfirmed[entry.DID] = struct{}{}
 			entry.RequestCheck(now, true)
 		}
+		if imported != nil && len(offers[index].views) == 0 {
+			_, isUnconfirmed := r.Repos.Unconfirmed[entry.DID]
+			isLacking := isUnconfirmed || !entry.Head.Exists()
+			imported.hasUnknownAccounts = imported.hasUnknownAccounts || isLacking && offers[index].isUnknown
+			imported.isIncomplete = imported.isIncomplete || isUnconfirmed && offers[index].isUnknown || isLacking && offers[index].hasUnconfirmedCopy
+		}
 	})
 }
 

@@ -74,7 +74,9 @@ type importedHost struct {
 	isScanned      bool // Otherwise the host lists its accounts, and only those in round.failedDIDs are requested.
 	candidateCount int
 	hasAccounts    bool // A view has one.
-	isIncomplete   bool // One that a view has is still not stored.
+	isIncomplete   bool // One that a view or an old disk has is still not stored, or not confirmed.
+	// hasUnknownAccounts says that a view has fetched nothing of one. Beside hasAccounts, that is a sign-up during the outage.
+	hasUnknownAccounts bool
 }
 
 // round is one pass over the unconfirmed accounts of some hosts.
@@ -151,7 +153,7 @@ func (r *round) addHostIfDue(hostURL string, isScanned bool, now time.Time) (isD
 func (r *round) finishHosts(now time.Time) {
 	for hostURL, h := range r.hosts {
 		if h.isFirstImport {
-			r.Confirmations.FinishImport(hostURL, h.hasAccounts, h.isIncomplete)
+			r.Confirmations.FinishImport(hostURL, h.hasAccounts, h.isIncomplete || h.hasUnknownAccounts && !h.hasAccounts)
 		} else if h.hasAccounts && !h.isIncomplete && h.isScanned && (h.isUnlisted || r.Env.Selection == nil) {
 			r.Confirmations.RecordLateImport(hostURL)
 		}

@@ -31,24 +31,23 @@ type offer struct {
 	views       []*peer.Host // Those that have given it. It is empty if none has the account.
 	// isImported says that the stored head was not ahead of it. An export can be later than the answer.
 	isImported bool
+	// Without views, isUnknown says that a view cannot tell whether the account has records, and hasUnconfirmedCopy that it had some.
+	isUnknown, hasUnconfirmedCopy bool
 }
 
 // statusRank orders the answers about one revision.
 type statusRank uint8
 
 const (
-	rankTakenDownByView statusRank = iota // It is another operator's decision, and the host's status is active.
-	rankActive
-	rankInactive // It can be the later status.
-	rankDeleted  // It has no revision, and is taken to follow all of them.
+	rankActive   statusRank = iota
+	rankInactive            // It can be the later status.
+	rankDeleted             // It has no revision, and is taken to follow all of them.
 )
 
 func getStatusRank(head hostapi.SignedHead) statusRank {
 	switch {
 	case head.Active:
 		return rankActive
-	case head.IsActiveOnHost:
-		return rankTakenDownByView
 	case head.Status == hostapi.StatusDeleted:
 		return rankDeleted
 	}
@@ -64,6 +63,8 @@ func (o *offer) addAnswer(view *peer.Host, head hostapi.SignedHead) {
 	}
 	switch {
 	case !IsUsable(head):
+		o.isUnknown = o.isUnknown || head.Status == hostapi.StatusDesynchronized
+		o.hasUnconfirmedCopy = o.hasUnconfirmedCopy || head.Status == hostapi.StatusDesynchronized && head.Rev != 0
 	case len(o.views) == 0 || order > 0:
 		*o = offer{Head: head.Head, statusRank: rank, views: []*peer.Host{view}, hasLostRevs: len(head.LostRevs) > 0}
 	case order == 0:
@@ -140,10 +141,11 @@ func (r *round) fetchHeads(ctx context.Context, view *peer.Host, dids []ids.DID)
 	}
 }
 
-// IsUsable reports whether a view's answer says what the account's host last said.
+// IsUsable reports whether a view's answer says what the account's host last said. The view's own takedown does not, and
+// no operator here could reverse it.
 func IsUsable(head hostapi.SignedHead) bool {
 	if head.Active {
 		return head.Block != nil
 	}
-	return head.Status != hostapi.StatusNotFound && head.Status != hostapi.StatusDesynchronized
+	return !head.IsActiveOnHost && head.Status != hostapi.StatusNotFound && head.Status != hostapi.StatusDesynchronized
 }

@@ -57,6 +57,9 @@ func (r *Tracker) FinishImport(hostURL string, hasAccounts, isIncomplete bool) {
 	}
 	if h := r.Peers.ByURL[hostURL]; h != nil && h.Confirmation.AwaitsImport {
 		state := &h.Confirmation
+		if state.IsStale && isIncomplete { // An old disk can lack any record of those accounts.
+			state.IsInitial, state.IsListed = true, false
+		}
 		state.AwaitsImport, state.IsStale, state.IsListed, state.BehindAt = false, false, state.IsListed || isListed, time.Now()
 		state.IsInitial = state.IsInitial && (h.Audit.HasAnswered || isIncomplete)
 		state.IsOffered = hasAccounts

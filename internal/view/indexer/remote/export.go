@@ -27,10 +27,27 @@ const (
 
 // Exporter serves the repositories that a partition has verified. Partition and the indexer implement it.
 type Exporter interface {
-	// GetHeads returns the head of each DID, in order. Only that of an active, confirmed account has a Block.
+	// GetHeads returns the head of each DID, in order. Only that of an active account has a Block.
 	GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.SignedHead, error)
 	// WriteExport writes the repository as a CAR file. A refusal precedes the first write.
 	WriteExport(ctx context.Context, did ids.DID, output io.Writer) error
+}
+
+// OwnerTokenHeader has the result of GetOwnerToken in the request for an export.
+const OwnerTokenHeader = "Mumble-Indexer-Owner-Token"
+
+type ownerTokenKey struct{}
+
+// WithOwnerToken passes an unverified service token to Exporter.WriteExport. One that an account has issued to itself
+// also gets the account's unconfirmed copy.
+func WithOwnerToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, ownerTokenKey{}, token)
+}
+
+// GetOwnerToken returns the argument of WithOwnerToken, or "".
+func GetOwnerToken(ctx context.Context) string {
+	token, _ := ctx.Value(ownerTokenKey{}).(string)
+	return token
 }
 
 // GetHeads implements Exporter.
@@ -66,7 +83,10 @@ func (p *Partition) writeExport(ctx context.Context, did ids.DID, output io.Writ
 			}
 		})
 		var response *http.Response
-		response, err = member.client.Send(requestCtx, xrpc.Request{NSID: ExportNSID, Params: addClientParam(ctx, url.Values{"did": {string(did)}})})
+		client := member.client
+		client.Header = client.Header.Clone()
+		client.Header.Set(OwnerTokenHeader, GetOwnerToken(ctx))
+		response, err = client.Send(requestCtx, xrpc.Request{NSID: ExportNSID, Params: addClientParam(ctx, url.Values{"did": {string(did)}})})
 		if hasExpired := !timer.Stop() && !isLast; hasExpired && err == nil {
 			_ = response.Body.Close() // The request is canceled.
 			continue
