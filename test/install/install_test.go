@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,6 +31,18 @@ func TestReleaseArchive(t *testing.T) {
 	directory := t.TempDir()
 	archive := run(t, "../..", nil, "scripts/release", directory)
 	run(t, directory, nil, "tar", "-xzf", archive, "--strip-components=1")
+	pages, _ := filepath.Glob(filepath.Join(directory, "docs", "*.md")) // The pattern is valid.
+	for _, page := range append(pages, filepath.Join(directory, "README.md")) {
+		content, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, link := range regexp.MustCompile(`\]\(([\w./@-]+)[#)]`).FindAllSubmatch(content, -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(page), string(link[1]))); err != nil {
+				t.Errorf("%s has a broken link: %v", filepath.Base(page), err)
+			}
+		}
+	}
 	runMainJob(t, filepath.Join(directory, "mumble"))
 }
 

@@ -17,7 +17,7 @@ import (
 
 // An unmounted volume looks like the location of a new archive, which a first start creates. Only the state of this
 // machine can tell them apart: its mount table, and notes of the directories that have held an archive. One note is
-// beside the key, which outlives the data directory. A new machine has no note, so a public service creates an archive
+// beside the key, which outlives the data directory. A new machine has no note, so a service with a URL off loopback creates an archive
 // only where the mount table proves that a volume is mounted. A trial network often has its archive on the local disk.
 
 const usedLocationsName = "archive-locations"
@@ -31,7 +31,7 @@ func guardArchiveVolume(store objectstore.Store, command *cli.Command) {
 	notePaths := []string{filepath.Join(command.String("data-dir"), usedLocationsName), command.String("archive-key-file") + "." + usedLocationsName}
 	isRestore, isNewService := command.Name == "restore", command.Bool("new-service")
 	publicURL := getURL(command, "public-url")
-	isPublic := publicURL != "" && !netclient.IsLoopbackURL(publicURL) && !command.Bool("allow-private-network") && !command.Bool("loopback-only")
+	isPublic := publicURL != "" && !netclient.IsLoopbackURL(publicURL) && !command.Bool("loopback-only")
 	directory.CheckCreation = func(root string) error {
 		mountLines := readLines("/proc/self/mounts")
 		if mountPoint := findUnmountedVolume(root, readLines("/etc/fstab"), mountLines); mountPoint != "" {

@@ -17,7 +17,8 @@ import (
 // readRelayRecord sends the first request of a relay whose archive is in root.
 func readRelayRecord(t *testing.T, root, dataDir, keyPath string, flags ...string) error {
 	command := &cli.Command{
-		Name: "relay", Flags: append(newArchiveFlags(), &cli.StringFlag{Name: "data-dir"}, &cli.BoolFlag{Name: "new-service"}, &cli.StringFlag{Name: "public-url"}),
+		Name: "relay", Flags: append(newArchiveFlags(), &cli.StringFlag{Name: "data-dir"}, &cli.BoolFlag{Name: "new-service"}, &cli.StringFlag{Name: "public-url"},
+			&cli.BoolFlag{Name: "allow-private-network"}),
 		Action: func(ctx context.Context, command *cli.Command) error {
 			location, err := openArchive(ctx, command)
 			requireNoError(t, err)
@@ -112,6 +113,15 @@ func TestPublicServiceOnANewMachineCreatesNoArchiveUnderAMountPoint(t *testing.T
 	requireNoError(t, os.MkdirAll(mountPoint+"/archive/new", 0o700))
 	if err := readRecord(mountPoint + "/archive"); !errors.Is(err, archive.ErrNotFound) {
 		t.Errorf("after the advised command: got %v, expected %v", err, archive.ErrNotFound)
+	}
+}
+
+func TestServiceOnAPrivateNetworkCreatesNoArchiveUnderAMountPoint(t *testing.T) {
+	keyPath := filepath.Join(t.TempDir(), "key")
+	requireNoError(t, createKeyFile(keyPath))
+	err := readRelayRecord(t, t.TempDir()+"/archive", t.TempDir(), keyPath, "--public-url", "http://10.0.0.1:4200", "--allow-private-network")
+	if !errors.Is(err, archive.ErrUnavailable) || !strings.Contains(err.Error(), "mount its volume") {
+		t.Errorf("got %v, expected %v", err, archive.ErrUnavailable)
 	}
 }
 

@@ -92,9 +92,12 @@ func restoreArchive(ctx context.Context, command *cli.Command) error {
 	case report.IsPointInTime:
 		fmt.Fprintf(output, "- every change after %s, which a restore with a later --at can still bring back for a while\n", lastChangeAt)
 	case role == "host":
-		fmt.Fprintf(output, "- commits after %s; the host fetches those that its relays and views have, and logs the accounts that stay behind\n", lastChangeAt)
+		fmt.Fprintf(output, "- commits after %s, which were acknowledged only with --archive-commits async; the host fetches those that its relays and views have, and logs the accounts that stay behind\n", lastChangeAt)
 	default:
 		fmt.Fprintln(output, "- nothing that the directory has acknowledged")
+	}
+	if role == "directory" && report.IsPointInTime {
+		fmt.Fprintln(output, "  (at its start, the directory takes back the later operations that a relay has)")
 	}
 	if role == "host" {
 		fmt.Fprintln(output, "- sessions, so everyone signs in again")
