@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 
@@ -58,7 +57,7 @@ func TestViewerSeesOnlyFingerprintsOfInviteCodes(t *testing.T) {
 	f.expectError(f.call(f.host.API.XRPC, createAccount, object{"handle": f.host.FormatHandle("dave"), "inviteCode": code}), "InvalidInviteCode")
 }
 
-func TestAuditLogNamesAnInviteCodeByItsFingerprint(t *testing.T) {
+func TestAuditLogNamesADisabledInviteCodeByItsFingerprint(t *testing.T) {
 	f := newFixture(t)
 	admin := f.newAdminClient(f.host)
 	var invite struct{ Code string }
@@ -66,9 +65,7 @@ func TestAuditLogNamesAnInviteCodeByItsFingerprint(t *testing.T) {
 	f.callAsAdministrator("disableInviteCodes", object{"codes": []string{invite.Code}})
 	var page administration.AuditPage
 	f.check(admin.Query(t.Context(), administration.MethodListAuditLog, nil, &page))
-	if len(page.Entries) != 2 || slices.ContainsFunc(page.Entries, func(entry administration.Entry) bool {
-		return !strings.Contains(entry.Detail, administration.ComputeInviteFingerprint(invite.Code)) || strings.Contains(entry.Detail, invite.Code)
-	}) {
-		t.Errorf("entries = %+v, expected two with only the fingerprint", page.Entries)
+	if detail := page.Entries[len(page.Entries)-1].Detail; !strings.Contains(detail, administration.ComputeInviteFingerprint(invite.Code)) || strings.Contains(detail, invite.Code) {
+		t.Errorf("Detail = %q, expected only the code's fingerprint", detail)
 	}
 }

@@ -1,4 +1,4 @@
-# The audit log did not say which invite code was created or disabled
+# The audit log did not say which invite code was disabled
 
 **Found by** an independent, model-run test of moderation.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A code is a secret, and was left out.
 
-**Fix.** An entry has the fingerprints of its first 100 codes.
+**Fix.** The entry has the fingerprints of its first 100 codes. `getInviteCodes` already says who has created each code, and when.
 
 **Cost.** None.
 
-**Tests.** `TestAuditLogNamesAnInviteCodeByItsFingerprint`.
+**Tests.** `TestAuditLogNamesADisabledInviteCodeByItsFingerprint`.

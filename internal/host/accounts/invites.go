@@ -87,7 +87,7 @@ func (s *Service) storeNewInviteCodes(r *http.Request, codeCount, useCount int) 
 			return nil, err
 		}
 	}
-	administration.Record(r, &command, administration.Entry{Action: "create-invites", Detail: fmt.Sprintf("codeCount=%d useCount=%d%s", codeCount, useCount, formatFingerprints(codes))})
+	administration.Record(r, &command, administration.Entry{Action: "create-invites", Detail: fmt.Sprintf("codeCount=%d useCount=%d", codeCount, useCount)})
 	return codes, s.Store.Execute(r.Context(), &command)
 }
 
