@@ -112,6 +112,7 @@ func openMember(node *daemon.Node, config Config) (*Directory, error) {
 		return nil, err
 	}
 	d.SetDiskCheck(d.hasLongerCopy)
+	d.ForwardReadsWhileFull()
 	d.submissions = promauto.With(node.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "mumble_directory_submissions_total", Help: "Operations submitted to this member as leader.",
 	}, []string{"result"})

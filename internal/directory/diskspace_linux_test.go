@@ -1,9 +1,12 @@
 package directory_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/diskspace/diskspacetest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
 )
@@ -21,6 +24,31 @@ func TestFullDiskRefusesOperationsAndServesReads(t *testing.T) {
 		t.Errorf("an operation has status %d, expected 507", status)
 	}
 	if status, body := sendRequest(t, server, http.MethodGet, "/"+string(account.DID), ""); status != http.StatusOK {
+		t.Errorf("a read has status %d and %s, expected 200", status, body)
+	}
+}
+
+func TestMemberWithAFullDiskPassesReadsToTheLeader(t *testing.T) {
+	t.Parallel()
+	group := startGroup(t, 3)
+	full := group.members[2]
+	requireNoError(t, full.Stop())
+	disk := diskspacetest.NewDisk(full.Config.DataDir, 1<<30)
+	full.Config.FS = disk
+	full.Start()
+	full.WaitUntilReady()
+	disk.Fill(0)
+	daemontest.WaitUntil(t, "the member has dropped out", func() error {
+		if full.Service.IsLeader() {
+			return errors.New("it leads")
+		}
+		if group.CreateAccount("alice.test", "http://localhost:1"); !full.Service.IsStalled() {
+			return fmt.Errorf("ReadBarrier() = %v", full.Service.ReadBarrier(t.Context()))
+		}
+		return nil
+	})
+	later := group.CreateAccount("bob.test", "http://localhost:1")
+	if status, body := sendRequest(t, identitytest.Attach(t, full), http.MethodGet, "/"+string(later.DID), ""); status != http.StatusOK {
 		t.Errorf("a read has status %d and %s, expected 200", status, body)
 	}
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Going on would have ended that member, because it could not refuse an entry.
 
-**Fix.** It now drops such entries, as a network could. It is not ready while it is behind, and a host or directory passes its reads to the leader. A full leader hands over. See [the decision](../decisions/full-disks.md).
+**Fix.** It now drops such entries, as a network could. It is not ready while it is behind, and a host or directory passes its reads to the leader. A full leader hands over, and a spare replaces a member that stays out. See [the decision](../decisions/full-disks.md).
 
 **Cost.** The group has no redundancy until that member has space and has caught up.
 
-**Tests.** `TestFollowerWithAFullDiskDropsOutAndCatchesUp`, `TestLeaderWithAFullDiskHandsOver`, `TestFullDiskOfAFollowerRefusesWritesOnlyIfTheGroupNeedsIt`.
+**Tests.** `TestFollowerWithAFullDiskDropsOutAndCatchesUp`, `TestLeaderWithAFullDiskHandsOver`, `TestFullDiskOfAFollowerRefusesWritesOnlyIfTheGroupNeedsIt`, `TestMemberWithAFullDiskPassesReadsToTheLeader`, `TestSpareReplacesAMemberWithAFullDisk`.

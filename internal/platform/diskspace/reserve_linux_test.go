@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -150,4 +151,18 @@ func TestConcurrentReservationsExceedTheHeadroomByOneAtMost(t *testing.T) {
 			t.Errorf("%d requests were refused, expected %d", refusalCount.Load(), expected)
 		}
 	})
+}
+
+func TestUnguardedWriterGetsAQuarterOfTheReserve(t *testing.T) {
+	guard, disk := newTestGuard(t)
+	disk.Fill(0)
+	guard.MeasureAvailableBytes()
+	if guard.ReleaseAfterFailure(&os.PathError{Op: "write", Err: syscall.ENOSPC}); !guard.hasFreeBytes(minReleaseBytes) {
+		t.Error("the failure has freed nothing")
+	}
+	for range 100 {
+		disk.Fill(0)
+		guard.ReleaseAfterFailure(syscall.ENOSPC)
+	}
+	requireAvailableBytes(t, guard, ReserveBytes/4*3-maxReleaseBytes)
 }

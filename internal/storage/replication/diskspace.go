@@ -46,10 +46,11 @@ type diskSpace struct {
 
 	// Protected by Group.mutex.
 	announced         diskAnnouncement
-	hasSpaciousQuorum bool   // A majority of the voters is responsive and has space, as far as a leader knows.
-	entryRoomBytes    int64  // For the entries that arrive before the next tick.
-	refusedBytes      int64  // The room that the last refused message needed.
-	readIndex         uint64 // The last index that a leader confirmed for a read.
+	hasSpaciousQuorum bool      // A majority of the voters is responsive and has space, as far as a leader knows.
+	entryRoomBytes    int64     // For the entries that arrive before the next tick.
+	refusedBytes      int64     // The room that the last refused message needed.
+	refusingSince     time.Time // When announced.IsRefusingEntries was last set.
+	readIndex         uint64    // The last index that a leader confirmed for a read.
 }
 
 // quorumSpace describes the fullest follower that the leader needs.
@@ -243,7 +244,7 @@ func (g *Group) admitsEntries(message *raftpb.Message) bool {
 // refuseEntries asks the leader to send none until runDiskWatch finds room.
 func (g *Group) refuseEntries() {
 	if !g.diskSpace.announced.IsRefusingEntries {
-		g.diskSpace.announced.IsRefusingEntries = true
+		g.diskSpace.announced.IsRefusingEntries, g.diskSpace.refusingSince = true, time.Now()
 		g.logger.Warn("this member stores no further entries until its disk has space", "lastIndex", g.lastID.Index)
 		g.broadcastAnnouncement()
 	}
@@ -258,4 +259,12 @@ func (g *Group) isRefusedByRecipient(message *raftpb.Message) bool {
 // hasDroppedOut reports whether the group has committed entries that this member has no room for.
 func (g *Group) hasDroppedOut() bool {
 	return g.diskSpace.announced.IsRefusingEntries && g.diskSpace.readIndex > g.lastID.Index
+}
+
+// getDropOutDuration returns zero unless a majority with space continues without this member.
+func (g *Group) getDropOutDuration() time.Duration {
+	if !g.hasDroppedOut() || !g.peers.announcements[g.status.Lead].ExcusesFullMembers {
+		return 0
+	}
+	return time.Since(g.diskSpace.refusingSince)
 }

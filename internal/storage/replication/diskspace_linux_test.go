@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -195,4 +196,33 @@ func TestErasureFreesADiskThatAnotherProcessHasFilled(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestSpareReplacesAMemberWithAFullDisk(t *testing.T) {
+	t.Parallel()
+	var cluster *listCluster
+	cluster = replicationtest.New(t, "test", 4, func(node *daemon.Node, config replication.Config) (*listService, error) {
+		node.GuardDiskSpace()
+		configureSpares(&config, cluster.Members)
+		return openListService(node, config)
+	})
+	full := cluster.Members[2]
+	disk := diskspacetest.NewDisk(full.Config.DataDir, 1<<30)
+	full.Config.FS = disk
+	for _, member := range cluster.Members {
+		member.Start()
+	}
+	appendValue(t, cluster.Members[0], "a=1")
+	requireList(t, full, "a", "1")
+	disk.Fill(0)
+	daemontest.WaitUntil(t, "the full member is removed", func() error {
+		for _, member := range cluster.Members[:3] { // Any member may lead.
+			member.Service.Propose([]byte("b=1"), nil)
+		}
+		if slices.Contains(cluster.Members[0].Service.ListMemberURLs(), full.URL) {
+			return errors.New("it is still a voter")
+		}
+		return nil
+	})
+	requireList(t, waitForReplacement(t, cluster.Members[0], full, cluster.Members[3:]), "a", "1")
 }

@@ -47,7 +47,7 @@ type memberStatus struct {
 	Service               serviceState      `json:"service,omitzero"` // As of its last entry.
 	LeavingTerm           uint64            `json:"leavingTerm,omitempty"`
 	SharedFlags           string            `json:"sharedFlags,omitempty"`
-	StallDuration         time.Duration     `json:"stallNs,omitempty"` // See Group.getStallDuration.
+	StallDuration         time.Duration     `json:"stallNs,omitempty"` // See Group.getStallDuration and Group.getDropOutDuration.
 }
 
 func (g *Group) fetchStatus(ctx context.Context, url string, request statusRequest) (memberStatus, error) {
@@ -101,7 +101,7 @@ func (g *Group) serveStatus(ctx context.Context, conn net.Conn) error {
 		IsRecovered:    g.isRecovered(),
 		LeavingTerm:    g.removal.leavingTerm,
 		SharedFlags:    g.config.SharedFlags,
-		StallDuration:  g.getStallDuration(),
+		StallDuration:  max(g.getStallDuration(), g.getDropOutDuration()),
 	}
 	status.HasUnsavedGenerations = !g.witness.generations.isSaved()
 	if g.committedID.Index > status.LastID.Index { // Followers can commit an entry before their leader has synced it.

@@ -38,8 +38,14 @@ func WaitForOpenSnapshots(ctx context.Context, db *pebble.DB) error {
 // could have such a value.
 func RewriteRanges(ctx context.Context, db *pebble.DB, ranges []pebble.KeyRange) error {
 	ranges = mergeRanges(ranges)
-	if err := db.Flush(); err != nil {
+	flushed, err := db.AsyncFlush()
+	if err != nil {
 		return err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done(): // A flush waits for as long as the disk is full.
+		return ctx.Err()
 	}
 	tables, err := listTables(db)
 	affectedFiles := make(map[uint64]bool)
