@@ -10,3 +10,5 @@ for the periodic barrier's identities. So a slow store made every late commit wa
 **Cost.** More of an outage's commits can earn live credit again, which delays reads in [a catch-up](../decisions/catch-up-speed.md).
 
 **Test.** 80 copies of that test at once, with the race detector and 20 s each: 5 passed with the rule, 80 without it, and 79 before this release's speed work.
+The remaining failures probably came from the rule for catch-ups, which also reads a commit's age. That test now freezes the engine's wall clock.
+`TestLateCommitPassesABacklogWhileTheStoreIsSlow` has the late commit in virtual time, and fails with the removed rule.

@@ -58,7 +58,9 @@ type testNetwork struct {
 	hosts       [2]*mockHost
 	relays      [2]*mockRelay
 	sink        *memorySink
-	hasFullDisk bool  // No spool file can be written.
+	hasFullDisk bool // No spool file can be written.
+	// frozenTime, if set, is the engine's wall clock.
+	frozenTime  time.Time
 	bufferBytes int64 // Of the node; 0 for the default.
 	config      Config
 	// The arguments of delivery.NewTiming.
@@ -117,6 +119,10 @@ func (n *testNetwork) open(node *daemon.Node) (*engineService, error) {
 	}
 	if n.bufferBytes > 0 { // It may be below the minimum of daemon.Config.
 		node.Memory = scheduler.NewBudget(n.bufferBytes)
+	}
+	if !n.frozenTime.IsZero() {
+		node = new(*node)
+		node.Now = func() time.Time { return n.frozenTime }
 	}
 	if n.hasFullDisk {
 		node = new(*node)

@@ -5,16 +5,43 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/sync/reposync/delivery"
+	"mumble.social/mumble/internal/sync/reposync/env"
 )
 
 func withMinimumBuffer(n *testNetwork) { n.bufferBytes = daemon.MinBufferBytes }
 
+// withFrozenClock keeps every commit from being late. On a slow machine, the one behind a backlog would count as a catch-up, which is bulk work.
+func withFrozenClock(n *testNetwork) { n.frozenTime = time.Now() }
+
+// A slow store also suspends the periodic barriers. The stream is equally late before and after that, so it is not catching up.
+func TestLateCommitPassesABacklogWhileTheStoreIsSlow(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const streamDelay = 2 * delivery.FreshnessTarget
+		s := newOverloadSimulation(t, 0)
+		s.publishBulk(s.subjects[1:], 8)
+		s.relay = func(events ...firehose.Event) { time.AfterFunc(streamDelay, func() { s.publish(events...) }) }
+		s.write(4 * streamDelay)
+		engine, user := s.engine, s.subjects[0]
+		s.repeat(env.TickInterval, func() { engine.env.WithLock(func() { engine.peers.SuspendedAt = time.Now() }) })
+		s.write(streamDelay)
+		s.relay(user.commit(newPost()))
+		s.write(streamDelay + delivery.FreshnessTarget/2)
+		s.expectStored(user)
+		time.Sleep(streamDelay) // The last timers expire.
+	})
+}
+
 func TestBacklogBeyondTheMemoryBudgetDelaysOnlyItsAccount(t *testing.T) {
 	for name, role := range map[string]networkOption{"relay": asRelay, "view of a standard relay": func(*testNetwork) {}} {
 		t.Run(name, func(t *testing.T) {
-			n, spammer := startWithAccount(t, role, withoutAudit, withMinimumBuffer)
+			n, spammer := startWithAccount(t, role, withoutAudit, withMinimumBuffer, withFrozenClock)
 			e, user := n.engine(), n.createAccount(n.hosts[0])
 			n.publish(user.log[0])
 			n.waitUntilSynchronized(user)
@@ -48,7 +75,7 @@ func TestBacklogBeyondTheMemoryBudgetDelaysOnlyItsAccount(t *testing.T) {
 }
 
 func TestSpooledCopiesOfTwoRelaysAreAppliedOnceAndSurviveARestart(t *testing.T) {
-	n, spammer := startWithAccount(t, withoutAudit, withMinimumBuffer)
+	n, spammer := startWithAccount(t, withoutAudit, withMinimumBuffer, withFrozenClock)
 	user := n.createAccount(n.hosts[0])
 	n.publish(user.log[0])
 	n.waitUntilConsumed()
