@@ -127,6 +127,8 @@ type Machine struct {
 
 	Transitions []Transition
 	Findings    []Finding
+	// Skipped has the buffered commits of a relay that a signed link of the host has passed over.
+	Skipped []*ProvenCommit
 }
 
 // computeIdentityVersion returns a value that changes with every change inside one epoch.
@@ -345,6 +347,7 @@ func (m *Machine) advance(step Transition, commit *SignedCommit) {
 	next, target := m.Head, m.repair.target
 	if commit.Prev.Defined() && commit.Prev == next.Commit {
 		m.childRev = commit.Rev
+		m.collectSkipped(commit.Rev)
 	}
 	step.ChildRev, m.childRev = m.childRev, 0
 	step.LastImport, m.lastImport = m.lastImport, nil
@@ -363,6 +366,15 @@ func (m *Machine) advance(step Transition, commit *SignedCommit) {
 		next.State = Synchronized
 	}
 	m.emit(step, next)
+}
+
+// collectSkipped takes the revision of the head's child. During dropBuffered, it can see a commit twice.
+func (m *Machine) collectSkipped(childRev ids.TID) {
+	for index := 0; !m.storesRecords && index < len(m.buffered) && m.buffered[index].Rev < childRev; index++ {
+		if commit := m.buffered[index]; commit.Rev > m.Head.Rev && !slices.Contains(m.Skipped, commit) {
+			m.Skipped = append(m.Skipped, commit)
+		}
+	}
 }
 
 // emit records the transition to next, completed with the current identity, unless nothing changes.

@@ -23,6 +23,7 @@ func (e *Engine) applyEffects(entry *repotable.Entry, now time.Time) {
 		e.recordFinding(entry, found, now)
 	}
 	entry.Findings = nil
+	e.repairs.TakeSkipped(entry)
 	// A marker is stored no later than the state that needs it, and removed no sooner.
 	if entry.IsRepairRequired() || isSuspended {
 		e.setMarker(entry, repostate.NewHostID(entry.GetHostURL()))

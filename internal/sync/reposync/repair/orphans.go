@@ -37,6 +37,12 @@ func (q *orphanQueue) addOrphan(orphan Orphan) {
 	}
 }
 
+func (q *orphanQueue) addCommit(entry *repotable.Entry, commit *repostate.ProvenCommit) {
+	if commit.Frame != nil {
+		q.addOrphan(Orphan{HostURL: entry.Identity.Host, DID: entry.DID, Rev: commit.Rev, Frame: bytes.Clone(commit.Frame)})
+	}
+}
+
 // ListOrphans returns those of all hosts. The caller must not change them.
 func (p *Repairer) ListOrphans() []Orphan { return p.orphanQueue.orphans }
 
@@ -48,8 +54,16 @@ func (p *Repairer) observeHostHead(entry *repotable.Entry, token repostate.StepT
 	}
 	entry.ObserveHostHead(token, answer, now)
 	for _, commit := range held {
-		if commit.Rev > entry.Head.Rev && commit.Frame != nil && !slices.Contains(entry.ListBuffered(), commit) {
-			p.orphanQueue.addOrphan(Orphan{HostURL: entry.Identity.Host, DID: entry.DID, Rev: commit.Rev, Frame: bytes.Clone(commit.Frame)})
+		if commit.Rev > entry.Head.Rev && !slices.Contains(entry.ListBuffered(), commit) {
+			p.orphanQueue.addCommit(entry, commit)
 		}
 	}
+}
+
+// TakeSkipped makes Orphans of the entry's Skipped commits. The host cannot replay those, but lists them as lost.
+func (p *Repairer) TakeSkipped(entry *repotable.Entry) {
+	for _, commit := range entry.Skipped {
+		p.orphanQueue.addCommit(entry, commit)
+	}
+	entry.Skipped = nil
 }
