@@ -17,21 +17,21 @@ A reply's `root` is only a claim. The true root is at the top of its parents, an
 |---|---|
 | Follow the parents in every read | Exact. Rejected on paper: a cold timeline would need as many rounds as its deepest reply has ancestors, instead of 3. |
 | Unlink a reply whose root differs from its parent's | Rejected on paper. It changes what honest clients with a wrong root get today, and two agreeing replies still pass. |
-| **Follow them in threads, and elsewhere only after a disagreement** | Built. Threads load the ancestors anyway. |
+| Follow them in threads, and elsewhere only after a disagreement | Built first, and [replaced by the exact search](../bugs/chain-of-false-roots.md). Threads load the ancestors anyway. |
 
-Outside threads, a refused reply is therefore missed if it, its parent and its grandparent all name the same false root. That needs an allowed account's help, and the gated post is not shown beside it.
-`TestKnownIssueChainOfFalseRootsLiftsAThreadgateOutsideThreads` shows it. The first version stopped at any two posts that agreed, which let a feed show a refused reply under the true root.
+Outside threads, a refused reply was therefore missed if it, its parent and its grandparent all name the same false root. That needs an allowed account's help, and the gated post is not shown beside it.
+The first version stopped at any two posts that agreed, which let a feed show a refused reply under the true root.
 
 The exact search was built later, and measured with a cold, signed-in `getPosts` of one honest reply. Both variants close the gap.
 
 | Fills at a depth of | 1 | 5 | 30 | 200 |
 |---|---|---|---|---|
-| Stop at agreement (kept) | 2 | 2 | 3 | 2 |
+| Stop at agreement | 2 | 2 | 3 | 2 |
 | Follow every parent | 2 | 6 | 12 | 13 |
 | The same, and prefetch from the first ancestor | 3 | 5 | 5 | 6 |
 
 Every reply in every feed would pay that, and one cache lookup for each ancestor when warm. No shortcut exists: two chains that differ only in their top link need different answers, and a partition has only its own accounts' posts.
-It was not kept, because the only account that is notified, or shown as the parent, has itself named the false root.
+It was not kept at first, because the only account that is notified, or shown as the parent, has itself named the false root.
 
 ## The blocks of a hidden author
 

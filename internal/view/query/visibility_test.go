@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 
 	"mumble.social/mumble/app"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/xrpc"
-	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/labels"
 	"mumble.social/mumble/internal/view/labels/labeltest"
@@ -42,28 +42,11 @@ func TestFalseRootsOfAncestorsLiftNoThreadgate(t *testing.T) {
 			expectFields(t, thread.JSON, map[string]string{"thread.post.replyCount": "0", "thread.post.viewer.replyDisabled": "true"})
 			expectEqual(t, "parent of the refused reply", client.Get(getPostThread, "uri", refused).Text("thread.parent"), "")
 			expectFields(t, client.Get(getAuthorFeed, "actor", mallory.Handle).JSON, map[string]string{"feed.1.post.uri": refused, "feed.1.reply": ""})
-			if chainLength == 1 {
-				expectEqual(t, "replyCount in the root's thread", rootThread.Text("thread.replies.0.post.replyCount"), "0")
-				expectEqual(t, "replyCount outside a thread", getPostView(client, anchor).Text("replyCount"), "0")
-				expectAbsent(t, "refused", client.As(bob).Get(notificationsMethod))
-			}
+			expectEqual(t, "replyCount in the root's thread", rootThread.Text("thread"+strings.Repeat(".replies.0", chainLength)+".post.replyCount"), "0")
+			expectEqual(t, "replyCount outside a thread", getPostView(client, anchor).Text("replyCount"), "0")
+			expectAbsent(t, "refused", client.As(bob).Get(notificationsMethod))
 		})
 	}
-}
-
-func TestKnownIssueChainOfFalseRootsLiftsAThreadgateOutsideThreads(t *testing.T) {
-	t.Parallel()
-	network, client := startNode(t, 1, 0)
-	alice, mallory := network.CreateAccount("alice"), network.CreateAccount("mallory")
-	root, falseRoot := createPost(alice, "root"), createPost(alice, "other")
-	putThreadgate(alice, root)
-	second := alice.Create(bsky.PostCollection, newReply(alice.Create(bsky.PostCollection, newReply(root, falseRoot)), falseRoot))
-	mallory.Create(bsky.PostCollection, newRefusedReply(second, falseRoot))
-	var violation error
-	if count := getPostView(client, second).Text("replyCount"); count != "0" {
-		violation = fmt.Errorf("replyCount=%s in getPosts, expected 0 as in the thread", count)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestBlocksOfAHiddenAuthorStillRefuseFollowers(t *testing.T) {

@@ -99,7 +99,7 @@ func getPostThreadOtherV2(c *Call) error {
 	}
 	var last *cache.Item
 	c.Append(`{"thread":[`)
-	if anchor.State == hydrate.PostVisible && c.TraceThreadgate(&anchor) != nil {
+	if anchor.State == hydrate.PostVisible && c.FindThreadgate(&anchor) != nil {
 		t := flatThreadWriter{threadWalker: newThreadWalker(c, &anchor, replyPage)}
 		last, _ = t.visitReplies(&anchor, func(reply hydrate.Post) bool {
 			isListed := t.isHidden(&reply) && t.isShown(&reply)

@@ -45,7 +45,7 @@ type threadWalker struct {
 func newThreadWalker(c *Call, anchor *hydrate.Post, replyPage threadPage) threadWalker {
 	walker := threadWalker{Call: c, anchor: anchor.Content, anchorURI: anchor.URI, replyPage: replyPage, nestedReplyBudget: max(replyPage.limit, minNestedReplies), continuationBudget: maxNestedContinuations}
 	if anchor.State == hydrate.PostVisible {
-		walker.gate = c.TraceThreadgate(anchor)
+		walker.gate = c.FindThreadgate(anchor)
 		anchor.SetThreadgate(walker.gate)
 		c.NoteUnknownThreadgates(anchor)
 	}

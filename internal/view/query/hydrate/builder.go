@@ -42,6 +42,7 @@ type Builder struct {
 	viewer               viewer
 	// lastThreadgate spares parsing one record for each post of a thread.
 	lastThreadgate *Gate
+	lastSearch     rootSearch
 	// listBlocks has the results of findBlockedList in this assembly.
 	listBlocks map[listBlockKey]listBlock
 	// lastBlocks spares finding the blocks of lastBlocker for each of its followers.

@@ -22,21 +22,40 @@ func (b *Builder) FindThreadgate(post *Post) *Gate {
 	if post.hasThreadgate {
 		return post.threadgate
 	}
-	return b.searchThreadgate(post.URI, post.Content, false)
+	return b.searchThreadgate(post.URI, post.Content)
 }
 
-// TraceThreadgate is FindThreadgate for a response that shows a post together with its ancestors. It believes no root that a reply
-// names, unless the parent of that reply is gone.
-func (b *Builder) TraceThreadgate(post *Post) *Gate {
-	return b.searchThreadgate(post.URI, post.Content, true)
-}
-
-// SetThreadgate records the result of TraceThreadgate for another post of the same thread.
+// SetThreadgate records the result of FindThreadgate for another post of the same thread.
 func (p *Post) SetThreadgate(gate *Gate) { p.threadgate, p.hasThreadgate = gate, true }
 
-// searchThreadgate follows the parents of the post at uri, which must be Found. Each can take one fill, so
-// unless the search isExhaustive, it ends at once if the parent names the same root as the post.
-func (b *Builder) searchThreadgate(uri string, post *cache.Post, isExhaustive bool) *Gate {
+// searchThreadgate follows the parents of the post at uri, which must be Found. Each can take one fill.
+// It believes no root that a reply names, unless the parent of that reply is gone.
+func (b *Builder) searchThreadgate(uri string, post *cache.Post) *Gate {
+	if !isReply(post) {
+		return b.findThreadgateOf(uri, b.Reader.Author(post))
+	}
+	// One item asks several times, for itself and for its parent.
+	if last := &b.lastSearch; last.uri != uri && last.parentURI != uri {
+		*last = rootSearch{uri: uri, gate: b.followParents(uri, post)}
+		if link := &post.Links.Parent; b.isFound(link) {
+			last.parentURI = link.URI
+		}
+	}
+	return b.lastSearch.gate
+}
+
+// rootSearch is a result of searchThreadgate, which also holds for the post's parent if that was found.
+type rootSearch struct {
+	uri, parentURI string
+	gate           *Gate
+}
+
+func (b *Builder) isFound(link *cache.Link) bool {
+	post := b.Reader.PartialPost(&link.Ref, link.URI)
+	return post != nil && post.Found
+}
+
+func (b *Builder) followParents(uri string, post *cache.Post) *Gate {
 	for distance := range maxRootDistance {
 		if !isReply(post) {
 			return b.findThreadgateOf(uri, b.Reader.Author(post))
@@ -46,10 +65,10 @@ func (b *Builder) searchThreadgate(uri string, post *cache.Post, isExhaustive bo
 		if parent == nil && distance >= minPrefetchDistance {
 			b.prefetchAncestors(uri, post)
 		}
-		if parent == nil || !parent.Found || !isExhaustive && isReply(parent) && parent.Links.Root.Key == post.Links.Root.Key {
+		if parent == nil || !parent.Found {
 			return b.findRootGate(post.Links)
 		}
-		uri, post, isExhaustive = link.URI, parent, true
+		uri, post = link.URI, parent
 	}
 	if !isReply(post) {
 		return b.findThreadgateOf(uri, b.Reader.Author(post))
@@ -100,7 +119,7 @@ func (b *Builder) findReplyGate(reply *Post) *Gate {
 			return newUnknownGate(link.URI, author)
 		}
 	} else if !reply.hasThreadgate {
-		return b.searchThreadgate(link.URI, parent, isReply(parent) && parent.Links.Root.Key != reply.Content.Links.Root.Key)
+		return b.searchThreadgate(link.URI, parent)
 	}
 	return b.FindThreadgate(reply)
 }
