@@ -29,3 +29,5 @@ gives a wrong status in every ordinary move, where the wait gives a refusal in a
 **Tests.** `TestDeactivationInANewEpochIsNotTakenForAPendingActivation`, `TestAnswerThatAnActivationOvertakesIsNoDeactivation`,
 `TestDeactivationAfterACompleteMoveNeedsNoEvent`, `TestHeadSaysWhetherADeactivatedAccountHasArrived`.
 `TestKnownIssueDeactivationAfterAMoveIsDelayedByARestart` is expected to fail.
+
+The host's own stream does have the activation, so this is not impossible to fix. A view would have to scan that host's retained log for one account, which has no bound below the 23 s that it would save. It was not built.

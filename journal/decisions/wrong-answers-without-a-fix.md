@@ -19,11 +19,13 @@ Refusing it would end every subscription at every reboot. `TestJetstreamReportsT
 
 A view starts after a move to a standard host, and a read asks for an earlier revision. The mover has copied that write, or an older export. The operation names no revision, the host serves only its head, and the write's record may have been deleted since.
 Meeting the revision would be a wrong answer in the second history, so both get `NotYet`.
+The former host cannot help either: it serves no commit of a deactivated account, and equal roots would not exclude a later write and its deletion. `TestKeptRevisionIsRefusedAfterAnotherToolsMove` shows it.
 
 ## Replies under a root whose author was always inactive
 
 No host serves a record of an inactive account, so a new view gets the same inputs whether or not that root has a threadgate. Showing the replies would publish those that the gate refuses. The view omits them, and marks the response.
 A Mumble host could report whether such an account has any gate. That would disclose part of a repository which its owner has withdrawn, and would not help with a standard host.
+`TestRepliesUnderAThreadgateThatTheViewNeverReceivedAreOmitted` shows it.
 
 ## Two views with one secret and one archive
 

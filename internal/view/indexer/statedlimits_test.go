@@ -34,3 +34,12 @@ func TestRevisionThatLeavesNoEvidenceOfItsLossIsComparedByNumber(t *testing.T) {
 		}
 	}
 }
+
+// The input is also that of a move with an older export. See docs/unpreventable.md.
+func TestKeptRevisionIsRefusedAfterAnotherToolsMove(t *testing.T) {
+	const keptRev = 40
+	change := repostate.Change{DID: "did:plc:aaaaaaaaaaaaaaaaaaaaaaaa", Head: repostate.Head{Rev: 90}}
+	if lost := viewstate.NewRevSet(findLossesOfMoves(&change, []identity.Move{{Time: 50}})...); !lost.Contains(keptRev) {
+		t.Errorf("lost = %d, expected it to have rev=%d", lost.ListRanges(), keptRev)
+	}
+}
