@@ -64,6 +64,24 @@ func (r references) contains(ctx context.Context, blob cid.CID) (isReferenced bo
 	return isReferenced, err
 }
 
+// hasRow reports whether blob has a reference row, even a stale one.
+func (r references) hasRow(blob cid.CID) (isFound bool, err error) {
+	err = store.Scan(r.reader, r.getBounds(blob), func(_, _ []byte) error {
+		isFound = true
+		return store.ErrStopScan
+	})
+	return isFound, err
+}
+
+// hasOnlyStaleRows reports whether records have referred to blob, and none does now.
+func (r references) hasOnlyStaleRows(blob cid.CID) (bool, error) {
+	if isFound, err := r.hasRow(blob); !isFound {
+		return false, err
+	}
+	isReferenced, err := r.contains(context.Background(), blob)
+	return err == nil && !isReferenced, err
+}
+
 // scan calls visit for each blob above after that a record refers to, in CID order, with
 // the path of one such record. It stops when visit returns false.
 func (r references) scan(ctx context.Context, after cid.CID, visit func(blob cid.CID, path string) (bool, error)) error {

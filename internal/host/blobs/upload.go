@@ -72,7 +72,7 @@ func (u uploader) uploadBlob(w http.ResponseWriter, r *http.Request, account *st
 	ctx, transfer := beginTransfer(u.transfers, w, r)
 	defer transfer.End()
 	blob, uploaded, err := u.storeBlob(ctx, upload{
-		did: account.DID, principal: mutation.ByOwner(r, account), body: body, declaredType: r.Header.Get("Content-Type"), declaredBytes: r.ContentLength,
+		did: account.DID, principal: mutation.ByOwner(r, account), isByOwner: true, body: body, declaredType: r.Header.Get("Content-Type"), declaredBytes: r.ContentLength,
 		isEncoded:      r.Header.Get("Content-Encoding") != "",
 		reportProgress: func(byteCount int64) { transfer.Update(min(byteCount, maxUploadBufferBytes), byteCount) },
 		accept:         func(_ cid.CID, mimeType string) error { return u.Auth.AuthorizeBlob(r, mimeType) },
@@ -102,6 +102,7 @@ func beginTransfer(pool *scheduler.StallPool, w http.ResponseWriter, r *http.Req
 type upload struct {
 	did            ids.DID
 	principal      mutation.Principal
+	isByOwner      bool // False if this host fetches the blob for a move.
 	body           io.Reader
 	declaredType   string
 	declaredBytes  int64                 // Negative if unknown.
@@ -135,6 +136,10 @@ func (s service) storeBlob(ctx context.Context, request upload) (blob cid.CID, u
 	// Collection uses the earlier of the wall clock and the directory's, so the later one keeps the grace period whole.
 	blob, uploaded.size, uploaded.uploadedAt = cid.FromRawDigest([sha256.Size]byte(meter.hash.Sum(nil))), meter.byteCount, s.Now()
 	_, err = s.Mutate(request.principal, func(change *commit.Change) error {
+		// The last copy of a move follows the fence, so it would lack a later upload.
+		if isArriving, err := s.IsArriving(change.Current); err != nil || request.isByOwner && change.Current.IsLeaving() && !isArriving {
+			return cmp.Or(err, mutation.NewMovingError(change.Current))
+		}
 		change.Account = nil
 		return s.publishBlob(change, request, blob, &uploaded, content)
 	})
@@ -163,6 +168,12 @@ func (s service) publishBlob(change *commit.Change, request upload, blob cid.CID
 		if err := s.addUsage(change.Command, uploaded.size); err != nil {
 			return err
 		}
+	}
+	// This upload awaits a record, so listUnreferenced must list it. No commit that could add a current row is in flight.
+	if isStale, err := s.openReferences(reader, change.Current.Storage).hasOnlyStaleRows(blob); err != nil {
+		return err
+	} else if isStale {
+		change.DeletePrefix(change.Current.Storage.BlobReferenceKey(blob, ""))
 	}
 	uploaded.location = content.publish(change.Command)
 	change.Set(state.BlobKey(request.did, blob), uploaded.encode())

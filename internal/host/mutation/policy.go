@@ -58,8 +58,8 @@ var policies = func() map[string]Guards {
 	add(GuardStillHosted|GuardNotMoving, "app.bsky.notification.updateSeen")
 	// A move sends preferences to its destination. The handler tells that from an app's request.
 	add(GuardStillHosted|GuardNotOvertaken|GuardExpectedVersion, "app.bsky.actor.putPreferences")
-	// An upload is part of a move too, and its body cannot be sent again.
-	add(0, "com.atproto.repo.uploadBlob")
+	// An upload is part of a move too, so the handler refuses only the source. Its body cannot be sent again.
+	add(GuardStillHosted, "com.atproto.repo.uploadBlob")
 	add(GuardExpectedVersion, "com.atproto.repo.importRepo")
 	// Their response cannot say that only an old copy has changed.
 	add(GuardNotOvertaken|GuardNotFormerCopy, "social.mumble.server.changePassword", "com.atproto.server.updateEmail")
