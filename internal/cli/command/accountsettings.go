@@ -3,7 +3,9 @@ package command
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"os"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 	"golang.org/x/term"
@@ -50,9 +52,19 @@ func deleteOwnAccount(ctx context.Context, command *cli.Command, manager *userac
 	if manager.AccountName = useraccount.NormalizeName(command.Args().First()); manager.AccountName == "" {
 		return newUsageError("HANDLE is empty")
 	}
-	hostURL, err := manager.Delete(ctx, getURL(command, "host"), command.String("code"))
+	deletion, err := manager.Delete(ctx, getURL(command, "host"), command.String("code"))
 	if err != nil {
 		return err
 	}
-	return printResult(command, map[string]string{"deletedOn": hostURL}, "Deleted the account's data on %s.", hostURL)
+	lines := []string{fmt.Sprintf("Deleted the account's data on %s.", deletion.HostURL)}
+	if deletion.CurrentHost != "" {
+		lines = append(lines, fmt.Sprintf("That was a copy. The account stays on %s.", deletion.CurrentHost))
+	}
+	for _, hostURL := range deletion.FormerHosts {
+		lines = append(lines, fmt.Sprintf("The former host %s may keep a copy. To erase it, run `mumble account delete %s --host %[1]s`.", hostURL, deletion.DID))
+	}
+	if deletion.AreHostsUnknown {
+		lines = append(lines, "If the account has ever moved, its former hosts may keep a copy. To erase one, name it with --host.")
+	}
+	return printResult(command, deletion, "%s", strings.Join(lines, "\n"))
 }
