@@ -3,13 +3,14 @@ package directory
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/storage/replication"
 )
 
-// waitForFormerHost returns after plc.MoveDelay if the committed operation may have changed the identity's host.
+// waitForFormerHost returns after plc.MoveDelay if the committed operation may have revoked the identity's host.
 func (d *Directory) waitForFormerHost(ctx context.Context, hash plc.DIDHash, operation *plc.Operation) error {
 	if !operation.Prev.Defined() || (state{d.Reader()}).keepsHost(hash, operation) {
 		return nil
@@ -23,7 +24,8 @@ func (d *Directory) waitForFormerHost(ctx context.Context, hash plc.DIDHash, ope
 }
 
 // keepsHost reports whether operation is known to be the identity's last, and to name the same host as the entry before
-// it, which it may have nullified.
+// it, which it may have nullified. It must also keep the signing key, unless it is the host's own rotation: that host has stopped
+// its writes already, signs with the lowest rotation key, and keeps those keys.
 func (s state) keepsHost(hash plc.DIDHash, operation *plc.Operation) bool {
 	seq, _, err := s.getIdentity(hash)
 	if err != nil {
@@ -34,7 +36,12 @@ func (s state) keepsHost(hash plc.DIDHash, operation *plc.Operation) bool {
 		return false
 	}
 	previous, _, err := s.getOperation(previousSeq)
-	return err == nil && previous.Data.Host() == operation.Data.Host()
+	if err != nil || previous.Data.Host() != operation.Data.Host() {
+		return false
+	}
+	keys := operation.Data.RotationKeys
+	return previous.Data.SigningKey() == operation.Data.SigningKey() ||
+		!operation.Data.HasInterimMarker() && len(keys) > 0 && slices.Equal(keys, previous.Data.RotationKeys) && operation.FindSigner(keys[len(keys)-1:]) != ""
 }
 
 func (s state) getOperation(seq int64) (_ *plc.Operation, previousSeq int64, _ error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/plc"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 )
 
@@ -90,4 +91,34 @@ func TestReadsContinueWhileSignUpsAdvanceTheDirectoryInEveryRoundTrip(t *testing
 	defer cancel()
 	_, err := f.host.API.GetLatestCommit(ctx, f.alice.DID)
 	f.check(err)
+}
+
+func revokeSigningKey(data plc.Data) plc.Data {
+	return data.WithSigningKey(signing.GenerateK256().Public()).WithInterimMarker()
+}
+
+func TestOldHostRefusesWritesOnceTheDirectoryHasAcknowledgedARevocationOfItsKey(t *testing.T) {
+	f := newFixture(t)
+	replaceSigningKey := func(data plc.Data) plc.Data { return data.WithSigningKey(signing.GenerateK256().Public()) }
+	for index, revoke := range []func(plc.Data) plc.Data{revokeSigningKey, replaceSigningKey} {
+		account, rotationKey := f.signUpWithKey(fmt.Sprint("bob", index))
+		// The lock keeps the periodic poll from fencing the account.
+		release, err := f.host.Service.GetBackend().Locks.Acquire(t.Context(), string(account.DID))
+		f.check(err)
+		f.post(account)
+		f.publishUpdate(account, rotationKey, revoke)
+		f.expectError(f.tryPost(account), "AccountMigrated")
+		release()
+	}
+}
+
+func TestHostWithoutTheDirectoryLearnsOfAnInterimKeyFromItsRelay(t *testing.T) {
+	p := startPartitionedHost(t, false)
+	mover, rotationKey := p.signUpWithKey("mover")
+	p.lacksDirectory.Store(true)
+	p.post(mover)
+	p.publishUpdate(mover, rotationKey, revokeSigningKey)
+	p.waitForRelayCopy()
+	p.expectError(p.tryPost(mover), "AccountMigrated")
+	p.post(p.alice)
 }

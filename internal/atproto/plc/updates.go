@@ -13,7 +13,7 @@ import (
 	"mumble.social/mumble/internal/atproto/xrpc"
 )
 
-// MoveDelay is how long a Mumble directory waits between committing a change of an identity's host and acknowledging it.
+// MoveDelay is how long a Mumble directory waits between committing a change that revokes an identity's host and acknowledging it.
 // So a complete read of the updates has every move that is acknowledged within MoveDelay of its start.
 const MoveDelay = 500 * time.Millisecond
 

@@ -226,6 +226,11 @@ func uploadFile(path string, upload func(body *io.SectionReader) error) error {
 
 // downloadFile replaces path with body, if verify accepts it. verify need not read to the end.
 func downloadFile(path string, body io.Reader, verify func(io.Reader) error) error {
+	return downloadFileWithSuffix(path, body, http.NoBody, verify)
+}
+
+// downloadFileWithSuffix also appends suffix, which it reads after verify has returned.
+func downloadFileWithSuffix(path string, body, suffix io.Reader, verify func(io.Reader) error) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
@@ -235,7 +240,7 @@ func downloadFile(path string, body io.Reader, verify func(io.Reader) error) err
 	if err := verify(body); err != nil {
 		return err
 	}
-	if _, err := io.Copy(io.Discard, body); err != nil {
+	if _, err := io.Copy(io.Discard, io.MultiReader(body, io.TeeReader(suffix, file))); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()

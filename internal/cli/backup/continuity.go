@@ -94,7 +94,7 @@ func (b Backup) IsLostInMove(stored repo.Head) (isLost bool) {
 	var previousKeptRev ids.TID
 	for _, operation := range b.History.Operations {
 		keptRev := operation.Data.KeptRev()
-		if isAfterSigner && keptRev != 0 && keptRev != previousKeptRev {
+		if isAfterSigner && keptRev != 0 && (keptRev != previousKeptRev || operation.CopyEpoch() != 0) {
 			isLost = keptRev < stored.Commit.Rev || isLost && keptRev != stored.Commit.Rev
 		}
 		previousKeptRev = keptRev

@@ -12,8 +12,8 @@ import (
 )
 
 // StoreExport verifies an export of did, and makes it the backup's repository unless that has a later revision under the same Keys.
-func (b Backup) StoreExport(did ids.DID, export io.Reader) error {
-	return b.storeExport(did, export, "the export", func() ([]hostapi.RevRange, error) { return nil, nil })
+func (b Backup) StoreExport(did ids.DID, export io.Reader, lostRevs []hostapi.RevRange) error {
+	return b.storeExport(did, export, "the export", func() ([]hostapi.RevRange, error) { return lostRevs, nil })
 }
 
 // DownloadExport is StoreExport for the export that a view serves.
@@ -32,7 +32,7 @@ func (b Backup) storeExport(did ids.DID, export io.Reader, sourceName string, fe
 		return err
 	}
 	verified, _ := b.Inspect() // A missing or damaged one is replaced.
-	var isOutdated bool
+	var isOutdated, isLater bool
 	err := downloadFile(b.locateRepository(), export, func(archive io.Reader) error {
 		repository, err := verifyRepository(archive, b.Keys)
 		if err != nil {
@@ -44,6 +44,7 @@ func (b Backup) storeExport(did ids.DID, export io.Reader, sourceName string, fe
 		if isOutdated = repository.Rev < verified.Rev; isOutdated {
 			return os.ErrExist
 		}
+		isLater = repository.Rev > verified.Rev
 		lostRevs, err := fetchLostRevs()
 		if err != nil {
 			return err
@@ -58,6 +59,9 @@ func (b Backup) storeExport(did ids.DID, export io.Reader, sourceName string, fe
 	})
 	if isOutdated {
 		return nil
+	}
+	if err == nil && isLater { // The status was that of the replaced revision.
+		err = b.SetDeactivated(false)
 	}
 	return err
 }

@@ -65,30 +65,29 @@ func (b Backup) DownloadRepository(ctx context.Context, host *client.Client, pat
 		return repository, fmt.Errorf("%s is an export of %s, not of %s; use another name", path, stored.Commit.DID, did)
 	}
 	b.Directory = path // Only errors use it.
-	var suffix []byte
+	var status *ExportStatus
 	if b.IncludesStatus {
-		isDeactivated, err := b.fetchDeactivation(ctx, host, stored != nil && isExportDeactivated(path))
-		if err != nil {
+		status = new(ExportStatus)
+		if status.IsDeactivated, err = b.fetchDeactivation(ctx, host, stored != nil && isExportDeactivated(path)); err != nil {
 			return repository, err
-		} else if isDeactivated {
-			suffix = deactivationSection
 		}
 	}
-	repository, _, err = b.replaceRepository(ctx, host, path, stored, suffix)
+	repository, _, err = b.replaceRepository(ctx, host, path, stored, status)
 	return repository, err
 }
 
 // replaceRepository writes the account's export to path, whose head is stored unless that is nil, once the export is known to
-// be complete and signed by one of Keys. It appends suffix.
-func (b Backup) replaceRepository(ctx context.Context, host *client.Client, path string, stored *repo.Head, suffix []byte) (repository Repository, lostRevs []hostapi.RevRange, err error) {
+// be complete and signed by one of Keys. Unless status is nil, it appends that, with the lost revisions.
+func (b Backup) replaceRepository(ctx context.Context, host *client.Client, path string, stored *repo.Head, status *ExportStatus) (repository Repository, lostRevs []hostapi.RevRange, err error) {
 	session := host.Session()
 	export, err := openExport(ctx, host)
 	if err != nil {
 		return repository, nil, err
 	}
 	defer export.Close()
-	body := io.TeeReader(io.MultiReader(export, bytes.NewReader(suffix)), &progressWriter{report: b.ReportProgress})
-	err = downloadFile(path, body, func(archive io.Reader) (err error) {
+	var suffix bytes.Buffer // It is filled only after the verification.
+	body := io.TeeReader(export, &progressWriter{report: b.ReportProgress})
+	err = downloadFileWithSuffix(path, body, &suffix, func(archive io.Reader) (err error) {
 		if repository, err = verifyRepository(archive, b.Keys); err != nil {
 			return err
 		}
@@ -96,8 +95,15 @@ func (b Backup) replaceRepository(ctx context.Context, host *client.Client, path
 			return fmt.Errorf("it belongs to %s", repository.DID)
 		}
 		// This follows the export, so it has every loss that precedes the export's head.
-		if lostRevs, err = b.FetchLostRevs(ctx, session.Host, repository.DID); err != nil || stored == nil {
+		if lostRevs, err = b.FetchLostRevs(ctx, session.Host, repository.DID); err != nil {
 			return err
+		}
+		if status != nil {
+			status.LostRevs = hostapi.MergeRevRanges(lostRevs)
+			suffix.Write(status.encode())
+		}
+		if stored == nil {
+			return nil
 		}
 		return b.protectStored(*stored, repository.getCommit(), lostRevs, session.Host)
 	})

@@ -124,7 +124,11 @@ func (m *migration) replaceCredentials(ctx context.Context, history plc.History,
 // checkPreconditions runs before anything changes.
 func (m *migration) checkPreconditions(ctx context.Context, history plc.History) error {
 	head := history.Head().Data
-	if isHost(head, m.state.Destination.Host) && head.SigningKey() != m.deriveInterimKey().Public().DIDKey() {
+	if m.isInterim(head) {
+		if m.Source != nil {
+			return errRevokedByRecovery
+		}
+	} else if isHost(head, m.state.Destination.Host) {
 		// A restore can make the account's own host lose it.
 		if isPresent, err := hasAccount(ctx, m.HTTP, m.state.Destination.Host, m.DID); isPresent || err != nil {
 			return cmp.Or(err, ErrAlreadyThere)
@@ -321,7 +325,11 @@ func hasAnySuffix(text string, suffixes []string) bool {
 // deriveInterimKey returns the signing key with which a user whose host is
 // gone proves control of the DID. It is derived so that it needs no storage.
 func (m *migration) deriveInterimKey() signing.PrivateKey {
-	return signing.DerivePrivateKey(signing.K256, fmt.Appendf(m.RotationKey.Bytes(), "interim signing key of %s on %s", m.DID, m.state.Destination.Host))
+	return deriveInterimKey(m.RotationKey, m.DID, m.state.Destination.Host)
+}
+
+func deriveInterimKey(rotationKey signing.PrivateKey, did ids.DID, hostURL string) signing.PrivateKey {
+	return signing.DerivePrivateKey(signing.K256, fmt.Appendf(rotationKey.Bytes(), "interim signing key of %s on %s", did, hostURL))
 }
 
 // revokeOldHost ends the old host's epoch and removes its rotation key. If the
@@ -329,8 +337,9 @@ func (m *migration) deriveInterimKey() signing.PrivateKey {
 // the directory allows for 72 hours.
 func (m *migration) revokeOldHost(ctx context.Context, history plc.History, namesDestination bool) error {
 	interimKey := m.deriveInterimKey().Public()
+	m.state.InterimKey = interimKey.DIDKey() // recordRemovedKeys saves it before the directory has it.
 	if history.Head().Data.SigningKey() == interimKey.DIDKey() {
-		return nil
+		return m.SaveState(m.state)
 	}
 	base := findRecoveryBase(m.observation, m.getOwnerKey())
 	data := base.Data.WithSigningKey(interimKey).WithRotationKeys(m.listUserKeys()...)
@@ -339,12 +348,15 @@ func (m *migration) revokeOldHost(ctx context.Context, history plc.History, name
 	} else if !isHost(data, m.state.Destination.Host) {
 		m.state.SourceHost = data.Host() // A nullified operation may have named another.
 	}
-	m.state.InterimKey = interimKey.DIDKey() // recordRemovedKeys saves it.
-	kept, err := backup.ReadHead(m.BackupDirectory)
-	if err != nil {
-		return err
+	// Views take every change of the host for a move. Without one, only the last operation names a revision, because the copy can still change.
+	if data = data.WithInterimMarker(); data.Host() != history.Head().Data.Host() {
+		kept, err := backup.ReadHead(m.BackupDirectory)
+		if err != nil {
+			return err
+		}
+		data = m.nameKeptRev(data, base, kept.Commit.Rev)
 	}
-	operation, err := plc.NewUpdate(base.CID, data.WithKeptRev(kept.Commit.Rev), m.RotationKey)
+	operation, err := plc.NewUpdate(base.CID, data, m.RotationKey)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/handover"
+	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
+	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/platform/netclient"
 )
 
@@ -61,4 +63,40 @@ func SelectRotationKey(history plc.History, keys []signing.PrivateKey) (selected
 func isHost(data plc.Data, hostURL string) bool {
 	normalized, _ := netclient.NormalizeURL(data.Host()) // A malformed URL equals no host.
 	return normalized == hostURL
+}
+
+// IsInterim reports whether no host holds the signing key of data, because a recovery has only revoked the old host.
+// rotationKey is the user's, and saved is the unfinished migration, or nil.
+func IsInterim(did ids.DID, data plc.Data, rotationKey signing.PrivateKey, saved *State) bool {
+	hostURL, _ := netclient.NormalizeURL(data.Host())
+	return data.HasInterimMarker() || saved != nil && saved.HasRevokedSource(data) ||
+		rotationKey.Defined() && data.SigningKey() == deriveInterimKey(rotationKey, did, hostURL).Public().DIDKey()
+}
+
+// nameKeptRev returns the data of the operation after base, which continues the repository from the revision rev. Views take a
+// revision that an earlier operation has named for a mere repetition, and apply every earlier move to the copy. The operation
+// says so where either would be wrong.
+func (m *migration) nameKeptRev(data plc.Data, base *plc.Operation, rev ids.TID) plc.Data {
+	data = data.WithKeptRev(rev)
+	if base.Data.SigningKey() == m.deriveInterimKey().Public().DIDKey() && base.Data.Host() == data.Host() && base.Data.KeptRev() == rev {
+		return data // The interim operation was the move.
+	}
+	operations := m.observation.History.Operations
+	signerIndex := len(operations) - 1
+	if head, err := backup.ReadHead(m.BackupDirectory); err == nil && head.Commit.Rev == rev {
+		for index, operation := range operations {
+			if key, err := signing.ParseDIDKey(operation.Data.SigningKey()); err == nil && head.Commit.Verify(key) == nil {
+				signerIndex = index
+			}
+		}
+	}
+	signer := operations[signerIndex]
+	isRepeated := slices.ContainsFunc(operations, func(earlier plc.AcceptedOperation) bool { return earlier.Data.KeptRev() == rev })
+	hasMovedSince := slices.ContainsFunc(operations[signerIndex:], func(later plc.AcceptedOperation) bool {
+		return later.Data.Host() != signer.Data.Host() || later.Data.KeptRev() != 0 && later.Data.KeptRev() != signer.Data.KeptRev()
+	})
+	if isRepeated || hasMovedSince {
+		return data.WithCopyEpoch(base.CID, ids.NewTID(signer.CreatedAt, 0))
+	}
+	return data
 }

@@ -16,6 +16,8 @@ import (
 var (
 	ErrSuperseded    = errors.New("the account has moved since this migration began, so its copy is outdated")
 	ErrSourceRevoked = errors.New("the old host no longer speaks for the account, so nothing more can be copied from it")
+
+	errRevokedByRecovery = fmt.Errorf("%w: an unfinished recovery has replaced its signing key", ErrSourceRevoked)
 )
 
 // IsSuperseded reports whether something other than this migration has moved the account.
@@ -41,11 +43,20 @@ func (s State) HasRevokedSource(head plc.Data) bool {
 	return s.InterimKey != "" && head.SigningKey() == s.InterimKey
 }
 
+func (m *migration) isInterim(data plc.Data) bool {
+	return IsInterim(m.DID, data, m.RotationKey, &m.state)
+}
+
 // checkSourceHasAuthority refuses a step that would copy from a host which the directory does not name.
 func (m *migration) checkSourceHasAuthority() error {
 	isCopying := m.state.Step == handover.StepCopy || m.state.Step == handover.StepSwitch
 	head := m.observation.History.Head().Data
-	if m.Source == nil || !isCopying || isHost(head, m.Source.Session().Host) {
+	switch {
+	case m.Source == nil || !isCopying:
+		return nil
+	case m.isInterim(head):
+		return errRevokedByRecovery
+	case isHost(head, m.Source.Session().Host):
 		return nil
 	}
 	if m.observation.IsNamed && m.state.HasPublished() {
@@ -57,7 +68,7 @@ func (m *migration) checkSourceHasAuthority() error {
 // replaceLostAccount creates the account again if the new host has lost it before the move is published.
 func (m *migration) replaceLostAccount(ctx context.Context) error {
 	head := m.observation.History.Head().Data
-	isUnpublished := !isHost(head, m.state.Destination.Host) || head.SigningKey() == m.deriveInterimKey().Public().DIDKey()
+	isUnpublished := !isHost(head, m.state.Destination.Host) || m.isInterim(head)
 	if m.Source != nil {
 		isUnpublished = isHost(head, m.Source.Session().Host)
 	}

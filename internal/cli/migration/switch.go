@@ -15,7 +15,6 @@ import (
 	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
-	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
@@ -67,7 +66,7 @@ func (m *migration) chooseMove(ctx context.Context) error {
 		if err := m.copyHandleChange(ctx); err != nil {
 			return err
 		}
-		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.buildData(base.Data, 0), m.PLCToken, m.ReadSourcePassword)
+		operation, err := RequestSignature(ctx, m.Source, m.HTTP, m.buildData(base.Data), m.PLCToken, m.ReadSourcePassword)
 		if err != nil {
 			return err
 		}
@@ -84,7 +83,7 @@ func (m *migration) signMove(ctx context.Context) (operation, base *plc.Operatio
 	}
 	if m.state.Move.Signer == m.getOwnerKey() {
 		var data plc.Data
-		if data, err = m.addLostRevs(ctx, m.buildData(base.Data, m.state.ImportedRev)); err == nil {
+		if data, err = m.addLostRevs(ctx, m.nameKeptRev(m.buildData(base.Data), base, m.state.ImportedRev)); err == nil {
 			operation, err = plc.NewUpdate(base.CID, data, m.RotationKey)
 		}
 	} else if operation = m.state.Operation; operation == nil {
@@ -159,8 +158,8 @@ func (m *migration) publishMove(ctx context.Context) error {
 }
 
 // buildData returns the identity's state after the move. Entries that belong to neither host are kept.
-// keptRev is zero for an operation that is signed before the last copy.
-func (m *migration) buildData(current plc.Data, keptRev ids.TID) plc.Data {
+// It names no kept revision, which is unknown before the last copy.
+func (m *migration) buildData(current plc.Data) plc.Data {
 	data, recommended := current.WithRotationKeys(m.listUserKeys()...), m.recommended
 	for _, key := range recommended.RotationKeys {
 		if !slices.Contains(data.RotationKeys, key) {
@@ -173,7 +172,7 @@ func (m *migration) buildData(current plc.Data, keptRev ids.TID) plc.Data {
 	if handle := recommended.Handle(); handle != "" {
 		data = data.WithHandle(handle)
 	}
-	return data.WithKeptRev(keptRev)
+	return data.WithKeptRev(0)
 }
 
 // addLostRevs names the revisions that the repository had lost earlier, unless the new host will report them itself.

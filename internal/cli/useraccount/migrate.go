@@ -66,7 +66,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 	if err != nil {
 		return MigrationResult{}, err
 	}
-	saved, namesSource := account.Migration, request.isRecovery()
+	previous, saved, namesSource := *account, account.Migration, request.isRecovery()
 	if saved != nil {
 		request.DestinationURL = cmp.Or(request.DestinationURL, saved.Destination.Host)
 	}
@@ -104,7 +104,7 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		}
 	}
 	if account.Migration == nil && account.Host == request.DestinationURL {
-		if result, err := m.confirmAlreadyMoved(ctx, account); source != nil {
+		if result, err := m.confirmAlreadyMoved(ctx, account, saved); source != nil {
 			return result, err
 		} else if err == nil {
 			result.Warnings = []string{"the account was on that host already, so the backup was not imported"}
@@ -112,9 +112,11 @@ func (m *Manager) Migrate(ctx context.Context, request MigrationRequest) (Migrat
 		}
 	}
 	if request.isRecovery() {
-		if request.BackupDirectory, err = m.prepareRecoverySource(ctx, account, saved, request, namesSource); err != nil {
+		prepared, err := m.prepareRecoverySource(ctx, &previous, request, namesSource)
+		if err != nil {
 			return MigrationResult{}, err
 		}
+		request.BackupDirectory, state.IsDeactivated = prepared.Directory, state.IsDeactivated || prepared.isDeactivated
 	}
 	config, err := m.configureMigration(ctx, account, source, request, state)
 	if err != nil {
@@ -174,13 +176,22 @@ func selectMigrationState(account *credentials.Account, destinationURL string) (
 	return migration.NewState(destinationURL), nil
 }
 
-func (m *Manager) confirmAlreadyMoved(ctx context.Context, account *credentials.Account) (MigrationResult, error) {
+func (m *Manager) confirmAlreadyMoved(ctx context.Context, account *credentials.Account, saved *migration.State) (MigrationResult, error) {
 	hostURL, _, err := m.locateAccount(ctx, account, account.DID)
 	if err != nil {
 		return MigrationResult{}, err
 	}
 	if hostURL != account.Host {
 		return MigrationResult{}, fmt.Errorf("the account has moved to %s; run `mumble account login %s` first", hostURL, account.DID)
+	}
+	if did := ids.DID(account.DID); did.IsPLC() {
+		head, err := m.getDirectory(account).FetchHead(ctx, did)
+		if err != nil {
+			return MigrationResult{}, err
+		}
+		if migration.IsInterim(did, head.Data, signing.PrivateKey{}, saved) {
+			return MigrationResult{}, fmt.Errorf("an unfinished recovery has replaced the signing key of %s; add --from-backup or --from-view", hostURL)
+		}
 	}
 	status, err := hostapi.NewClient(m.Network.HTTP(), hostURL).GetRepoStatus(ctx, ids.DID(account.DID))
 	if err != nil || status.Status == hostapi.StatusDeleted {

@@ -11,10 +11,11 @@ import (
 	"slices"
 	"strings"
 
-	"mumble.social/mumble/internal/atproto/handover"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/repo"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/cli/credentials"
 	"mumble.social/mumble/internal/cli/migration"
@@ -22,7 +23,8 @@ import (
 )
 
 // A recovery gives up whatever its source lacks. So it acts only on the account that the user has named, takes the most that
-// this device and the named views have, and asks again in every run until it has changed the identity.
+// this device and the named views have, and asks again in every run until it has changed the identity. From then on a run
+// trusts an earlier one only for the views that it has read, and reads every other source. See journal/decisions/what-a-resumed-recovery-trusts.md.
 
 // findMigratingAccount also makes request.BackupDirectory the absolute path of a backup directory.
 func (m *Manager) findMigratingAccount(ctx context.Context, request *MigrationRequest) (account *credentials.Account, err error) {
@@ -80,60 +82,96 @@ func (m *Manager) findNamedAccount(ctx context.Context, did ids.DID) (*credentia
 	return account, nil
 }
 
-// prepareRecoverySource returns the directory from which a recovery continues. saved is the unfinished migration, or nil.
-// namesSource is false if the run has taken its source from that.
-func (m *Manager) prepareRecoverySource(ctx context.Context, account *credentials.Account, saved *migration.State, request MigrationRequest, namesSource bool) (string, error) {
-	history, err := m.getDirectory(account).FetchHistory(ctx, ids.DID(account.DID))
+// recoverySource is the copy from which a recovery continues.
+type recoverySource struct {
+	backup.Backup
+	head repo.Head
+	// isDeactivated is set if any source of that revision reports a deactivation. A status has no revision, so nothing
+	// orders two that disagree, and only a publication cannot be undone.
+	isDeactivated bool
+}
+
+// prepareRecoverySource reads the sources of request. previous is the account as the earlier run has left it. namesSource is
+// false if this run has taken its sources from that.
+func (m *Manager) prepareRecoverySource(ctx context.Context, previous *credentials.Account, request MigrationRequest, namesSource bool) (source recoverySource, err error) {
+	history, err := m.getDirectory(previous).FetchHistory(ctx, ids.DID(previous.DID))
 	if err != nil {
-		return "", err
+		return source, err
 	}
-	identityData := history.Head().Data
-	exported, exportErr := backup.ReadHead(m.locateExport(account))
-	// Without SourceHost, the directory named the destination before the recovery began.
-	isPublished := saved != nil && identityData.Host() == saved.Destination.Host &&
-		(saved.SourceHost != "" || saved.Step != handover.StepCreate || identityData.KeptRev() >= exported.Commit.Rev && exportErr == nil) ||
-		saved != nil && saved.HasRevokedSource(identityData)
-	directories := []string{request.BackupDirectory, m.locateMigrationData(account)}
+	keys, hasChangedIdentity, err := m.listSourceKeys(previous, history)
+	if err != nil {
+		return source, err
+	}
+	directories := []string{request.BackupDirectory, m.locateMigrationData(previous)}
 	var refusals []viewRefusal
 	if len(request.ViewURLs) > 0 {
-		// Once the recovery has changed the identity, views withhold the account.
-		if !isPublished || exportErr != nil && request.BackupDirectory == "" {
-			if refusals, err = m.downloadFromViews(ctx, account, history, request); err != nil {
-				return "", err
-			}
+		viewURLs := request.ViewURLs
+		_, exportErr := backup.ReadHead(m.locateExport(previous))
+		hasCopy := exportErr == nil || request.BackupDirectory != ""
+		saved, identityData := previous.Migration, history.Head().Data
+		if hasChangedIdentity && hasCopy && saved != nil && (saved.HasRevokedSource(identityData) || identityData.Host() == saved.Destination.Host) {
+			// These were read before this recovery's change, after which they accept nothing more and can withhold the account. Options
+			// are saved only once their sources have been read.
+			viewURLs = slices.DeleteFunc(slices.Clone(viewURLs), func(viewURL string) bool { return slices.Contains(previous.MigrationOptions.ViewURLs, viewURL) })
 		}
-		directories = append(directories, m.locateExport(account))
+		if refusals, err = m.downloadFromViews(ctx, previous, viewURLs, keys, hasChangedIdentity); err != nil {
+			return source, err
+		}
+		if len(refusals) == len(request.ViewURLs) && request.BackupDirectory == "" {
+			for _, refusal := range refusals {
+				err = errors.Join(err, refusal.err)
+			}
+			return source, err
+		}
+		directories = append(directories, m.locateExport(previous))
 	}
-	source, err := m.combineCopies(account, directories)
-	if err != nil {
-		return "", err
+	if source, err = m.combineCopies(previous, directories); err != nil {
+		return source, err
 	}
-	head, err := backup.ReadHead(source.Directory)
-	if err != nil {
-		return "", err
-	}
+	rev := source.head.Commit.Rev
 	for _, refusal := range refusals {
-		if refusal.head.Rev > head.Commit.Rev {
-			return "", fmt.Errorf("%w\nthat view has revision %s, and the latest that could be downloaded is %s; ask its operator, or omit the view to give up the later writes",
-				refusal.err, refusal.head.Rev, head.Commit.Rev)
+		if refusal.head.Rev > rev {
+			return source, fmt.Errorf("%w\nthat view has revision %s, and the latest that could be downloaded is %s; ask its operator, or omit the view to give up the later writes",
+				refusal.err, refusal.head.Rev, rev)
 		}
-		if refusal.head.Rev == head.Commit.Rev && refusal.head.Status == hostapi.StatusDeactivated && m.isWorkingCopy(account, source.Directory) {
-			if err := source.SetDeactivated(true); err != nil {
-				return "", err
-			}
+		source.isDeactivated = source.isDeactivated || refusal.head.Rev == rev && refusal.head.Status == hostapi.StatusDeactivated
+	}
+	if hostURL := history.Head().Data.Host(); !namesSource && !hasChangedIdentity && hostURL != request.DestinationURL {
+		err = m.checkHostHasNothingMore(ctx, hostURL, source.Backup, source.head)
+	}
+	return source, err
+}
+
+// listSourceKeys returns the keys that can have signed the account's latest commit: the current one, and those that only the
+// operations of an unfinished recovery have replaced. hasChangedIdentity is set if the head is such an operation.
+func (m *Manager) listSourceKeys(account *credentials.Account, history plc.History) (keys []signing.PublicKey, hasChangedIdentity bool, _ error) {
+	rotationKeys, err := m.Store.ReadRotationKeys()
+	if err != nil {
+		return nil, false, err
+	}
+	rotationKey, _ := migration.SelectRotationKey(history, rotationKeys)
+	saved := account.Migration
+	isUnfinished := func(operation plc.AcceptedOperation) bool {
+		// A state of the first release has no Move.
+		isMove := saved != nil && saved.HasPublished() && operation.Data.Host() == saved.Destination.Host &&
+			(operation.Prev == saved.Move.Prev || !saved.Move.Prev.Defined())
+		return isMove || migration.IsInterim(history.DID, operation.Data, rotationKey, saved)
+	}
+	for _, operation := range slices.Backward(history.Operations) {
+		if key, err := signing.ParseDIDKey(operation.Data.SigningKey()); err == nil {
+			keys = append(keys, key)
+		}
+		if !isUnfinished(operation) {
+			break
 		}
 	}
-	if !namesSource && !isPublished && identityData.Host() != request.DestinationURL {
-		err = m.checkHostHasNothingMore(ctx, identityData.Host(), source, head)
-	}
-	return source.Directory, err
+	return keys, isUnfinished(history.Head()), nil
 }
 
 // combineCopies returns the backup of directories with the highest revision. If that is a working copy, it receives
 // the blobs and the later preferences of the others. The first directory, if not empty, must have a backup.
-func (m *Manager) combineCopies(account *credentials.Account, directories []string) (newest backup.Backup, _ error) {
+func (m *Manager) combineCopies(account *credentials.Account, directories []string) (newest recoverySource, _ error) {
 	var copies []backup.Backup
-	var newestRev ids.TID
 	for index, directory := range directories {
 		if directory == "" || slices.Contains(directories[:index], directory) {
 			continue
@@ -145,13 +183,17 @@ func (m *Manager) combineCopies(account *credentials.Account, directories []stri
 			return newest, err
 		}
 		candidate := backup.Backup{Directory: directory}
-		if rev := head.Commit.Rev; len(copies) == 0 || rev > newestRev || rev == newestRev && candidate.HasLaterPreferences(newest) {
-			newest, newestRev = candidate, rev
+		if len(copies) == 0 || head.Commit.Rev > newest.head.Commit.Rev {
+			newest = recoverySource{candidate, head, candidate.IsDeactivated()}
+		} else if head.Commit.Rev == newest.head.Commit.Rev {
+			if newest.isDeactivated = newest.isDeactivated || candidate.IsDeactivated(); candidate.HasLaterPreferences(newest.Backup) {
+				newest.Backup, newest.head = candidate, head
+			}
 		}
 		copies = append(copies, candidate)
 	}
 	if newest.Directory == m.locateMigrationData(account) && len(copies) > 1 {
-		m.ReportProgress("Using the copy that an interrupted move has downloaded, at revision " + newestRev.String())
+		m.ReportProgress("Using the copy that an interrupted move has downloaded, at revision " + newest.head.Commit.Rev.String())
 	}
 	for _, other := range copies {
 		if other.Directory != newest.Directory && m.isWorkingCopy(account, newest.Directory) {

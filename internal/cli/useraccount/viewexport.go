@@ -12,7 +12,6 @@ import (
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
-	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
@@ -37,19 +36,19 @@ func (m *Manager) copyExportFile(ctx context.Context, path string) (directory st
 		return "", err
 	}
 	history, err := m.getDirectory(account).FetchHistory(ctx, head.Commit.DID)
-	repositoryBytes, isDeactivated, statusErr := backup.ReadExportStatus(file)
+	repositoryBytes, status, statusErr := backup.ReadExportStatus(file)
 	if err := cmp.Or(err, statusErr); err != nil {
 		return "", err
 	}
 	export := m.openWorkingCopy(account, m.locateExport(account))
 	export.Keys = migration.ListSigningKeys(history)
-	if err := export.StoreExport(head.Commit.DID, io.NewSectionReader(file, 0, repositoryBytes)); err != nil {
+	if err := export.StoreExport(head.Commit.DID, io.NewSectionReader(file, 0, repositoryBytes), status.LostRevs); err != nil {
 		return "", err
 	}
 	if stored, err := backup.ReadHead(export.Directory); err != nil || stored.CID != head.CID { // A later export stays, with its status.
 		return export.Directory, err
 	}
-	return export.Directory, export.SetDeactivated(isDeactivated)
+	return export.Directory, export.SetDeactivated(status.IsDeactivated)
 }
 
 // viewRefusal is a view's refusal of an export, and the head that this view has.
@@ -58,34 +57,34 @@ type viewRefusal struct {
 	head hostapi.SignedHead
 }
 
-// downloadFromViews keeps the highest revision that is signed with the identity's current key. An old revision is
-// validly signed too, so a view that does not answer fails the command.
-func (m *Manager) downloadFromViews(ctx context.Context, account *credentials.Account, history plc.History, request MigrationRequest) (refusals []viewRefusal, err error) {
+// downloadFromViews keeps the highest revision that is signed with one of keys. An old revision is validly signed too, so a
+// view that does not answer fails the command. Once the recovery has changed the identity, a view that withholds the account
+// counts as refusing, because it waits for that recovery.
+func (m *Manager) downloadFromViews(
+	ctx context.Context, account *credentials.Account, viewURLs []string, keys []signing.PublicKey, hasChangedIdentity bool,
+) (refusals []viewRefusal, err error) {
 	did, export := ids.DID(account.DID), m.openWorkingCopy(account, m.locateExport(account))
-	key, err := signing.ParseDIDKey(history.Head().Data.SigningKey())
-	if err != nil {
-		return nil, fmt.Errorf("the directory has no usable signing key of %s: %w", did, err)
-	}
-	export.Keys = []signing.PublicKey{key}
-	var failures []error
-	for _, viewURL := range request.ViewURLs {
+	export.Keys = keys
+	for _, viewURL := range viewURLs {
 		view := hostapi.NewClient(m.Network.HTTP(), viewURL)
 		err := export.DownloadExport(ctx, view, did)
 		if err == nil {
 			continue
 		}
 		err = fmt.Errorf("download the repository of %s from the view %s: %w", did, viewURL, err)
-		if response, isResponse := errors.AsType[*xrpc.Error](err); !isResponse || response.Status != http.StatusBadRequest {
+		response, isResponse := errors.AsType[*xrpc.Error](err)
+		mayBeWithheld := isResponse && hasChangedIdentity && response.Status == http.StatusServiceUnavailable
+		if !mayBeWithheld && (!isResponse || response.Status != http.StatusBadRequest) {
 			return nil, err
 		}
 		heads, headErr := view.GetHeads(ctx, []ids.DID{did})
-		if headErr != nil {
+		if headErr != nil || mayBeWithheld && heads[0].Status != hostapi.StatusDesynchronized {
 			return nil, errors.Join(err, headErr)
 		}
-		failures, refusals = append(failures, err), append(refusals, viewRefusal{err, heads[0]})
-	}
-	if len(failures) == len(request.ViewURLs) && request.BackupDirectory == "" {
-		return nil, errors.Join(failures...)
+		if mayBeWithheld {
+			err = fmt.Errorf("%w\nan earlier run has replaced the signing key, after which views withhold the account", err)
+		}
+		refusals = append(refusals, viewRefusal{err, heads[0]})
 	}
 	return refusals, nil
 }

@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/host/commit"
+	"mumble.social/mumble/internal/host/state"
 	"mumble.social/mumble/internal/platform/activetime"
 	"mumble.social/mumble/internal/sync/identity"
 )
 
-// CheckStillHosted refuses a write of did if the account has moved and is not fenced yet.
+// CheckStillHosted refuses a write of did if the identity names another host or signing key, and the account is not fenced yet.
 func (c *Client) CheckStillHosted(ctx context.Context, did ids.DID) error {
 	if !did.IsPLC() {
 		return c.checkWebIdentity(ctx, did)
@@ -21,7 +24,8 @@ func (c *Client) CheckStillHosted(ctx context.Context, did ids.DID) error {
 	if isUpdated, err := c.hasUncheckedUpdate(ctx, did); !isUpdated {
 		return cmp.Or(c.checkRelayedDeparture(did), err)
 	}
-	if account := c.store.GetRepo(did); account == nil || account.IsDeleted() || account.IsFenced() {
+	account := c.store.GetRepo(did)
+	if account == nil || account.IsDeleted() || account.IsFenced() {
 		return nil
 	}
 	checkedAt := time.Now()
@@ -33,13 +37,29 @@ func (c *Client) CheckStillHosted(ctx context.Context, did ids.DID) error {
 	if resolved.Host != c.node.PublicURL {
 		return newMigratedError(did, resolved.Host)
 	}
+	// A rotation can begin or end during the request.
+	if !holdsKey(account, resolved.SigningKey) && !holdsKey(c.store.GetRepo(did), resolved.SigningKey) {
+		return newRevokedError(did)
+	}
 	c.ForgetUpdates(did, checkedAt)
 	return nil
 }
 
+func holdsKey(account *state.Repo, key signing.PublicKey) bool {
+	return account != nil && slices.ContainsFunc([]signing.PrivateKey{account.SigningKey(), account.PendingSigningKey()}, func(held signing.PrivateKey) bool {
+		return held.Defined() && held.Public() == key
+	})
+}
+
+func newRevokedError(did ids.DID) error {
+	return xrpc.NewError(http.StatusBadRequest, "AccountMigrated", "the DID document of %s names a signing key that this host lacks; complete the recovery that has published it", did)
+}
+
 func (c *Client) checkRelayedDeparture(did ids.DID) error {
 	departure, isFound, err := c.FindDeparture(did)
-	if isFound {
+	if isFound && departure.Data.HasInterimMarker() {
+		return newRevokedError(did)
+	} else if isFound {
 		return newMigratedError(did, departure.Data.Host())
 	}
 	return err

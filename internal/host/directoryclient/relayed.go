@@ -44,7 +44,7 @@ type logAnchor struct {
 	Frontier plc.Frontier `json:"frontier"`
 }
 
-// Departure is the last operation of an account in a relay's copy, if that names another host.
+// Departure is the last operation of an account in a relay's copy, if that names another host or a recovery's interim key.
 type Departure struct {
 	Data      plc.Data
 	CreatedAt time.Time
@@ -214,7 +214,7 @@ func (c *Client) mergePage(anchor logAnchor, page plc.ExportPage) error {
 			continue
 		}
 		delete(l.candidates, entry.DID)
-		if hostURL, err := netclient.NormalizeURL(operation.Data.Host()); err == nil && hostURL != c.node.PublicURL {
+		if hostURL, err := netclient.NormalizeURL(operation.Data.Host()); err == nil && (hostURL != c.node.PublicURL || operation.Data.HasInterimMarker()) {
 			l.candidates[entry.DID] = Departure{operation.Data, createdAt}
 		}
 	}

@@ -208,7 +208,7 @@ func (c *candidate) applyTo(target *record) error {
 		return err
 	}
 	target.chain, target.Seq = chain, c.entry.Seq
-	target.noteMove(c.state, c.operation.Data.KeptRev(), c.createdAt, c.operation.Data.ListLostRevs()...)
+	target.noteOperation(c.state, c.operation, c.createdAt)
 	target.advance(c.operation.CID, c.state)
 	return nil
 }

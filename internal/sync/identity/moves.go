@@ -39,12 +39,28 @@ func (m *Replica) ListFormerHosts(did ids.DID) (hostURLs []string) {
 	return hostURLs
 }
 
-// noteMove precedes advance. keptRev is that of the operation's data, which may only repeat an earlier move's. Each of
-// lost is stored as the move that would have lost the same revisions.
-func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time, lost ...plc.RevRange) {
-	if slices.ContainsFunc(r.moves, func(move Move) bool { return move.KeptRev == keptRev }) {
+// noteOperation precedes advance. Another tool's operation repeats the revision of the last move, so a known revision counts
+// only if it is bound to the operation.
+func (r *record) noteOperation(next Identity, operation *plc.Operation, createdAt time.Time) {
+	keptRev := operation.Data.KeptRev()
+	if epoch := operation.CopyEpoch(); epoch != 0 && (next.Host != r.Host || next.SigningKey != r.SigningKey) {
+		// The copy was signed before these moves, so it has lost nothing in them. This move loses whatever has followed it.
+		// A move without a revision, and the first of a full list, can stand for earlier ones too.
+		var joined Move
+		if len(r.moves) == maxMoves {
+			joined = r.moves[0]
+		}
+		r.moves = slices.DeleteFunc(slices.Clone(r.moves), func(move Move) bool {
+			return move.Time > epoch && move.Time >= keptRev && move.KeptRev != 0 && move != joined
+		})
+	} else if slices.ContainsFunc(r.moves, func(move Move) bool { return move.KeptRev == keptRev }) {
 		keptRev = 0
 	}
+	r.noteMove(next, keptRev, createdAt, operation.Data.ListLostRevs()...)
+}
+
+// noteMove stores each of lost as the move that would have lost the same revisions.
+func (r *record) noteMove(next Identity, keptRev ids.TID, createdAt time.Time, lost ...plc.RevRange) {
 	if !r.Epoch.Defined() || next.Host == r.Host && (keptRev == 0 || next.SigningKey == r.SigningKey) {
 		return
 	}

@@ -45,8 +45,8 @@ async function isLostInMove(host, rev) {
   if (!history.some(({ keptRev }) => keptRev && keptRev < rev)) return false;
   const block = await fetchCommitBlock(host);
   let [isAfterSigner, isLost] = [false, false];
-  for (const [index, { signingKey = '', keptRev }] of history.entries()) {
-    if (isAfterSigner && keptRev && keptRev !== history[index - 1].keptRev) isLost = keptRev < rev || (isLost && keptRev !== rev);
+  for (const [index, { signingKey = '', keptRev, hasOwnKeptRev }] of history.entries()) {
+    if (isAfterSigner && keptRev && (hasOwnKeptRev || keptRev !== history[index - 1].keptRev)) isLost = keptRev < rev || (isLost && keptRev !== rev);
     const isSigner = await verifyCommit(block, { did, signingKey: signingKey.replace('did:key:', '') }).then(() => true, () => false);
     if (isSigner) [isAfterSigner, isLost] = [true, false];
   }

@@ -12,11 +12,12 @@ export class InvalidLogError extends Error {}
 
 /** Converts the legacy format. A tombstone has no fields. @param {any} operation */
 function readData(operation) {
-  const { type, signingKey, recoveryKey, handle, service, rotationKeys = [], verificationMethods, alsoKnownAs, services } = operation;
-  const keptRev = /^urn:mumble:rev:(\w{13})$/.exec(services?.mumble_move?.endpoint)?.[1];
+  const { type, signingKey, recoveryKey, handle, service, rotationKeys = [], verificationMethods, alsoKnownAs, services, prev } = operation;
+  // A move that names the revision of an earlier one binds it to its own predecessor.
+  const [, keptRev, boundPrev] = /^urn:mumble:rev:(\w{13})(?:\?prev=(\w+)&epoch=\w{13})?$/.exec(services?.mumble_move?.endpoint) ?? [];
   return type === 'create'
     ? { rotationKeys: [recoveryKey, signingKey], signingKey, alsoKnownAs: [`at://${handle.replace(/^(at|https?):\/\//, '')}`], endpoint: service }
-    : { rotationKeys, signingKey: verificationMethods?.atproto, alsoKnownAs, endpoint: services?.atproto_pds?.endpoint, keptRev };
+    : { rotationKeys, signingKey: verificationMethods?.atproto, alsoKnownAs, endpoint: services?.atproto_pds?.endpoint, keptRev, hasOwnKeptRev: boundPrev === prev };
 }
 
 /** @param {any} operation @param {string[]} didKeys */

@@ -1,0 +1,18 @@
+# Views took the revisions that a recovery had kept for lost
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** A new view answered kept revisions with `NotYet` for good: after any recovery to a standard host, after a second recovery from one backup, and after a recovery that continued with a newer backup.
+The test of the second case also showed that `account backup` then replaced the last copy of the writes between the two recoveries.
+
+**Cause.** The interim operation named a revision before the copy was final, and nothing could withdraw it. A revision that was named twice counted as another tool's repetition of the entry.
+
+**Fix.** An interim operation that keeps the host names no revision. Where a revision repeats, or the copy precedes an earlier move, the entry also names the operation's `prev` and the time of the epoch that signed the copy.
+Views then accept the revision, and drop the moves after that epoch. See [the rule](../decisions/what-a-resumed-recovery-trusts.md).
+
+**What remains.** A view that has already served the account after the earlier recovery keeps that range. An earlier release reads no revision from the longer entry, and so refuses more.
+
+**Cost.** 85 more bytes in those operations.
+
+**Tests.** `TestRecoveryToAStandardHostLosesOnlyTheRevisionsAfterItsBackup`, `TestRefusedRecoveryThatContinuesWithANewerBackupKeepsItsRevisions`, `TestSecondRecoveryFromOneBackupLosesOnlyTheRevisionsAfterIt`,
+`TestRecoveryFromANewerBackupWithdrawsTheLossOfAnEarlierOne`, `TestLaterOperationInheritsNeitherACopyEpochNorAnInterimMarker`.
