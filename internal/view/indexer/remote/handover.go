@@ -63,12 +63,28 @@ func (c Connector) HandOver(ctx context.Context, sourceURL string, targetURLs []
 	}
 	if h.source.Phase != repostore.PhaseRetired {
 		for _, step := range []func(context.Context) (bool, error){h.startImports, h.checkCaughtUp, h.retireSource} {
-			if err := h.pollUntilDone(ctx, step); err != nil {
+			if err := h.pollUntilDone(ctx, step); errors.Is(err, errPartitionLost) {
+				return fmt.Errorf("%w; run the command again", err)
+			} else if err != nil {
 				return err
 			}
 		}
 	}
 	return h.pollUntilDone(ctx, h.checkServing)
+}
+
+// errPartitionLost ends a handover at once, because every later step names the partitions by their IDs.
+var errPartitionLost = errors.New("has lost its data since the command started")
+
+// checkPartitionID takes a description from the group that had the partition with expectedID.
+func checkPartitionID(description Description, expectedID uint64) error {
+	switch description.ID {
+	case expectedID:
+		return nil
+	case 0:
+		return fmt.Errorf("the partition at %v is starting", description.Members)
+	}
+	return fmt.Errorf("the partition at %v %w", description.Members, errPartitionLost)
 }
 
 type handover struct {
@@ -97,7 +113,8 @@ func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetU
 		case err != nil:
 			return fmt.Errorf("indexer %s: %w", targetURL, err)
 		case h.source.Phase == repostore.PhaseRetired && !isSuccessor:
-			return fmt.Errorf("indexer %s has already retired in favor of %v", sourceURL, h.source.Successors)
+			return fmt.Errorf("indexer %s has already retired in favor of %v; if one of those has lost its data, start it with an empty data directory "+
+				"and without --standby", sourceURL, h.source.Successors)
 		case !isSuccessor && target.Phase != repostore.PhaseStandby && target.Phase != repostore.PhaseImporting:
 			return fmt.Errorf("indexer %s is %s; start it with --standby and an empty data directory", targetURL, cmp.Or(target.Phase, "starting"))
 		case !isSuccessor && target.Collections != nil && h.source.Collections != nil && *target.Collections != *h.source.Collections:
@@ -121,7 +138,7 @@ func (h *handover) pollUntilDone(ctx context.Context, step func(context.Context)
 			return nil
 		case err == nil:
 			lastSuccess = time.Now()
-		case time.Since(lastSuccess) > maxHandoverSilence:
+		case errors.Is(err, errPartitionLost) || time.Since(lastSuccess) > maxHandoverSilence:
 			return err
 		case min(time.Since(lastSuccess), time.Since(errorReportedAt)) > handoverErrorInterval:
 			errorReportedAt = time.Now()
@@ -135,21 +152,27 @@ func (h *handover) pollUntilDone(ctx context.Context, step func(context.Context)
 	}
 }
 
-// describeLeader returns the description of a group's leader.
-func (h *handover) describeLeader(ctx context.Context, memberURLs []string) (Description, error) {
-	return callMembers(ctx, h.NewPartition(ids.AllSlots, memberURLs), false, func(ctx context.Context, member Member) (Description, error) {
+// describeLeader returns the description of a successor's leader.
+func (h *handover) describeLeader(ctx context.Context, successor repostore.Successor) (Description, error) {
+	description, err := callMembers(ctx, h.NewPartition(ids.AllSlots, successor.Members), false, func(ctx context.Context, member Member) (Description, error) {
 		description, err := member.Describe(ctx)
 		if err == nil && !description.IsLeader {
 			err = fmt.Errorf("indexer %s is not the leader", member.URL())
 		}
 		return description, err
 	})
+	return description, cmp.Or(err, checkPartitionID(description, successor.ID))
+}
+
+func (h *handover) describeSource(ctx context.Context) (Member, Description, error) {
+	member, source, err := h.DescribeAny(ctx, h.source.Members)
+	return member, source, cmp.Or(err, checkPartitionID(source, h.source.ID))
 }
 
 func (h *handover) startImports(ctx context.Context) (bool, error) {
 	for _, successor := range h.successors {
 		member, target, err := h.DescribeAny(ctx, successor.Members)
-		if err == nil && target.Phase == repostore.PhaseStandby {
+		if err = cmp.Or(err, checkPartitionID(target, successor.ID)); err == nil && target.Phase == repostore.PhaseStandby {
 			err = member.Import(ctx, h.source.Members)
 		}
 		if err != nil {
@@ -164,8 +187,12 @@ func (h *handover) startImports(ctx context.Context) (bool, error) {
 func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
 	importedOffset, isReportDue := int64(math.MaxInt64), time.Since(h.lastReport) >= time.Second
 	for _, successor := range h.successors {
-		target, err := h.describeLeader(ctx, successor.Members)
+		target, err := h.describeLeader(ctx, successor)
 		if err != nil {
+			return false, err
+		}
+		if target.Phase == repostore.PhaseStandby { // It has restarted on an older disk.
+			_, err := h.startImports(ctx)
 			return false, err
 		}
 		status := cmp.Or(target.Import, new(ImportStatus))
@@ -183,11 +210,12 @@ func (h *handover) checkCaughtUp(ctx context.Context) (bool, error) {
 	if warning := h.catchUp.describeLag(time.Now()); isReportDue && warning != "" {
 		h.report(warning)
 	}
-	_, source, err := h.DescribeAny(ctx, h.source.Members)
+	_, source, err := h.describeSource(ctx)
 	if err != nil {
 		return false, err
 	}
-	if h.catchUp.observeOffsets(importedOffset, source.Offset, time.Now()) {
+	// Another run of the command may have retired the source, after which no successor reports a copy.
+	if source.Phase == repostore.PhaseRetired || h.catchUp.observeOffsets(importedOffset, source.Offset, time.Now()) {
 		return true, nil
 	}
 	return false, h.progress.checkOffsets(importedOffset, source.Offset, time.Now())
@@ -255,9 +283,16 @@ func (c *catchUp) observeOffsets(importedOffset, sourceOffset int64, now time.Ti
 }
 
 func (h *handover) retireSource(ctx context.Context) (bool, error) {
-	member, source, err := h.DescribeAny(ctx, h.source.Members)
+	member, source, err := h.describeSource(ctx)
 	if err != nil || source.Phase == repostore.PhaseRetired {
 		return true, err
+	}
+	for _, successor := range h.successors { // This step can repeat for long, and a retired source supplies no copy.
+		if target, err := h.describeLeader(ctx, successor); err != nil {
+			return false, err
+		} else if target.Import == nil || !target.Import.IsCopied {
+			return false, fmt.Errorf("slots %s: the new partition no longer reports a complete copy", successor.Slots)
+		}
 	}
 	if err = member.Retire(ctx, h.successors); errors.Is(err, repostore.ErrRejected) {
 		return false, nil // The source is applying a large change.
@@ -267,7 +302,7 @@ func (h *handover) retireSource(ctx context.Context) (bool, error) {
 
 func (h *handover) checkServing(ctx context.Context) (bool, error) {
 	for _, successor := range h.successors {
-		target, err := h.describeLeader(ctx, successor.Members)
+		target, err := h.describeLeader(ctx, successor)
 		if err == nil && target.NotReady != "" {
 			err = errors.New(target.NotReady)
 		}
