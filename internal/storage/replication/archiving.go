@@ -251,6 +251,8 @@ func (g *Group) runArchiver(ctx context.Context) error {
 // watchRecord answers challenges of the lease, and notices a restore elsewhere or the loss of a majority.
 func (g *Group) watchRecord(ctx context.Context) error {
 	warnings, leaderlessCount := rate.Sometimes{Interval: time.Minute}, 0
+	// The start of a registered disk has looked for the record. A later loss of the archive must not end the service's reads.
+	needsFirstRecord, missCount := !g.IsRegistered() && !g.node.IsNewService, 0
 	for ; ctx.Err() == nil; g.sleepUntilTick(ctx, g.config.Archive.PollInterval) {
 		err := g.waitUntil(ctx, func() bool {
 			if leaderlessCount++; g.status.Lead != raft.None || g.isSoleVoter() {
@@ -261,9 +263,15 @@ func (g *Group) watchRecord(ctx context.Context) error {
 		if err == nil {
 			_, err = archiveSource{g}.SyncRecord(ctx)
 		}
+		if needsFirstRecord = needsFirstRecord && err != nil; needsFirstRecord && errors.Is(err, archive.ErrNotFound) {
+			missCount++
+		}
 		switch {
 		case logarchive.IsFatal(err):
 			return g.noteSuperseded(err)
+		case missCount > archiveGracePolls: // As a leader, this member would refuse every change.
+			return errors.New("the archive has no record of this service, which its group has registered in one; " +
+				"give every member the same --archive, which for file:// must be on a shared file system")
 		case err != nil && ctx.Err() == nil:
 			warnings.Do(func() { g.logger.Warn("the service's record in the archive is unavailable", "error", err) })
 		case err == nil && leaderlessCount > 1 && g.isGroupRestoreDue(ctx):
