@@ -56,7 +56,7 @@ type Head struct {
 }
 
 // SignedHead is a Head with the signed commit object, which a host sends only if Active is true.
-// A relay sends it whenever it has it.
+// A relay sends it whenever it has it, and a view unless the host has hidden the account.
 type SignedHead struct {
 	Head
 	Block Bytes `json:"block,omitempty"`

@@ -61,14 +61,14 @@ func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, acco
 	if err := c.compareHead(ctx, account, head); err != nil || head.Rev <= getStoredRev(account) {
 		return err
 	}
-	signed, err := repo.DecodeHead(head.Block)
-	if err != nil || c.isCurrentHistory(account.Rev) { // An import would drop the commits since the recovery.
+	if c.isCurrentHistory(account.Rev) { // An import would drop the commits since the recovery.
 		return nil
 	}
-	if isOwn, err := c.isOwnCommit(ctx, account, &signed.Commit); !isOwn || err != nil {
+	mayBeOwn, err := c.mayBeOwnHead(ctx, account, head)
+	if !mayBeOwn || err != nil {
 		return err
 	}
-	if !head.Active && account.SigningKey().Defined() { // The view waits for this host's confirmation, and exports only to the account itself.
+	if account.SigningKey().Defined() { // Only the account itself gets a copy that is unconfirmed, inactive or taken down.
 		now := c.Committer.Clock.Now()
 		claims := servicetoken.Claims{Issuer: account.DID, Audience: string(account.DID), Method: "com.atproto.sync.getRepo", IssuedAt: now.Unix(), ExpiresAt: now.Add(time.Minute).Unix()}
 		if view.XRPC.Token, err = servicetoken.Sign(claims, account.SigningKey()); err != nil {
@@ -81,6 +81,16 @@ func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, acco
 		return nil
 	}
 	return err
+}
+
+// mayBeOwnHead reports whether the export of a head that compareHead has taken is worth a request. A view omits the Block of an
+// account that this host has hidden. importExport verifies that one too, but notes no proof, so the state must be known to be old.
+func (c *comparison) mayBeOwnHead(ctx context.Context, account *state.Repo, head hostapi.SignedHead) (bool, error) {
+	if signed, err := repo.DecodeHead(head.Block); err == nil {
+		return c.isOwnCommit(ctx, account, &signed.Commit)
+	}
+	isHidden := !head.Active && head.Status != hostapi.StatusDesynchronized
+	return isHidden && c.record.Cause.isKnownOld() && c.missing[account.DID].unsigned >= head.Rev, nil
 }
 
 // importExport replaces the repository if a key that isOwnCommit has tried has signed the export, and the account is still

@@ -43,8 +43,8 @@ func (x *Indexer) GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.Signe
 	return heads, err
 }
 
-// loadExportedHead returns a head that is Active only if the account is confirmed and visible. One that only lacks
-// the confirmation has a Block too, which proves to a restored host that it has signed that revision.
+// loadExportedHead returns a head that is Active only if the account is confirmed and visible. Unless its host has hidden it, it
+// has a Block all the same, which proves to a restored host that it has signed that revision.
 func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostate.Unconfirmed, did ids.DID) (hostapi.SignedHead, error) {
 	head := hostapi.SignedHead{Head: hostapi.Head{DID: did, Status: hostapi.StatusNotFound}}
 	account, err := repostore.LoadSignedAccount(reader, did)
@@ -60,14 +60,13 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 			head.LostRevs = append(head.LostRevs, hostapi.RevRange(lost))
 		}
 	}
+	if account.Active || account.IsActiveOnHost || account.Status == hostapi.StatusDesynchronized {
+		head.Block = getOwnersBlock(account)
+	}
 	switch {
 	case account.Status == hostapi.StatusTakendown:
 		head.Status, head.IsActiveOnHost = account.Status, account.IsActiveOnHost
-	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true):
-		if head.Status = hostapi.StatusDesynchronized; account.Active && account.Commit.Defined() && account.SyncState != viewstate.AwaitingHost {
-			head.Block = account.Block
-		}
-	case account.Active && (account.Withheld || !account.Commit.Defined()):
+	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
 		head.Status = hostapi.StatusDesynchronized
 	case !account.Active:
 		head.Status = account.Status
@@ -77,15 +76,26 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 	return head, nil
 }
 
-// isOwnersRequest reports whether the account's stored key has signed the token in ctx. A host that has lost commits cannot
-// confirm the account, so it could otherwise never take them from the view that has their last copy.
-func (x *Indexer) isOwnersRequest(ctx context.Context, reader writeback.Reader, did ids.DID) bool {
+// getOwnersBlock returns nil if the stored records are gone, or are those of a former host.
+func getOwnersBlock(account *repostore.SignedAccount) []byte {
+	if account.Status == hostapi.StatusDeleted || account.SyncState == viewstate.AwaitingHost {
+		return nil
+	}
+	return account.Block
+}
+
+// loadBlockForOwner returns nil unless the account's stored key has signed the token in ctx. A host that has lost commits
+// needs them from the view that has their last copy, also if that hides them, or waits for this host's confirmation.
+func (x *Indexer) loadBlockForOwner(ctx context.Context, reader writeback.Reader, did ids.DID) []byte {
 	token, tokenErr := servicetoken.Parse(remote.GetOwnerToken(ctx))
 	account, _ := repostore.LoadSignedAccount(reader, did) // The caller has just read it.
 	if tokenErr != nil || account == nil || token.Issuer != did || token.Check(x.node.Now(), "com.atproto.sync.getRepo", string(did)) != nil {
-		return false
+		return nil
 	}
-	return account.SigningKey.Defined() && token.VerifySignature(account.SigningKey) == nil
+	if !account.SigningKey.Defined() || token.VerifySignature(account.SigningKey) != nil {
+		return nil
+	}
+	return getOwnersBlock(account)
 }
 
 // checkExportable returns the error of com.atproto.sync.getRepo for a result of loadExportedHead, if it has one.
@@ -130,8 +140,9 @@ func (x *Indexer) WriteExport(ctx context.Context, did ids.DID, output io.Writer
 		return err
 	}
 	exported, err := x.loadExportedHead(snapshot, unconfirmed, did)
-	if !exported.Active && exported.Block != nil && x.isOwnersRequest(ctx, snapshot, did) {
-		exported.Active, exported.Status = true, ""
+	ownersBlock := x.loadBlockForOwner(ctx, snapshot, did)
+	if ownersBlock != nil {
+		exported.Active, exported.Status, exported.Block = true, "", ownersBlock
 	}
 	if err := cmp.Or(err, checkExportable(exported)); err != nil {
 		return err
@@ -140,7 +151,7 @@ func (x *Indexer) WriteExport(ctx context.Context, did ids.DID, output io.Writer
 	if err != nil {
 		return err
 	}
-	export := &repoExport{ctx: ctx, scheduler: x.node.Scheduler, reader: snapshot, head: head, output: output}
+	export := &repoExport{ctx: ctx, scheduler: x.node.Scheduler, reader: snapshot, head: head, output: output, includesTakenDown: ownersBlock != nil}
 	return errors.Join(export.run(), export.nodes.Close())
 }
 
@@ -154,6 +165,8 @@ type repoExport struct {
 	head      repo.Head
 	nodes     nodeSpool
 	output    io.Writer
+	// includesTakenDown exports the records that the view has taken down, instead of failing.
+	includesTakenDown bool
 }
 
 func (e *repoExport) run() error {
@@ -169,13 +182,13 @@ func (e *repoExport) run() error {
 	})
 }
 
-// buildTree fails unless the stored records give the signed root, and none is taken down.
+// buildTree fails unless the stored records give the signed root.
 func (e *repoExport) buildTree() error {
 	commit := &e.head.Commit
 	var builder mst.Builder
 	builder.EmitNode = func(_ cid.CID, block []byte) error { return e.nodes.addNode(builder.EmittedHeight, block) }
 	if err := repostore.ScanRecords(e.reader, commit.DID, func(record viewstate.Record) error {
-		if record.IsTakenDown {
+		if record.IsTakenDown && !e.includesTakenDown {
 			return xrpc.NewError(http.StatusBadRequest, "RepoTakendown", "this view has taken down a record of %s", commit.DID)
 		}
 		return cmp.Or(e.ticket.Yield(e.ctx), builder.Add(record.Path, record.CID))

@@ -27,7 +27,7 @@ const (
 
 // Exporter serves the repositories that a partition has verified. Partition and the indexer implement it.
 type Exporter interface {
-	// GetHeads returns the head of each DID, in order. Only that of an active account has a Block.
+	// GetHeads returns the head of each DID, in order.
 	GetHeads(ctx context.Context, dids []ids.DID) ([]hostapi.SignedHead, error)
 	// WriteExport writes the repository as a CAR file. A refusal precedes the first write.
 	WriteExport(ctx context.Context, did ids.DID, output io.Writer) error
@@ -39,7 +39,7 @@ const OwnerTokenHeader = "Mumble-Indexer-Owner-Token"
 type ownerTokenKey struct{}
 
 // WithOwnerToken passes an unverified service token to Exporter.WriteExport. One that an account has issued to itself
-// also gets the account's unconfirmed copy.
+// also gets a copy that is unconfirmed or hidden.
 func WithOwnerToken(ctx context.Context, token string) context.Context {
 	return context.WithValue(ctx, ownerTokenKey{}, token)
 }
