@@ -22,6 +22,8 @@ const policyWriteTimeout = 5 * time.Second
 type storedPolicy struct {
 	hostpolicy.Policy
 	Versions policyVersions `json:"versions,omitzero"`
+	// IsArchived, on the disk, means that the archive has had Versions for the host. If it lacks them, 2ed7ce04 has written it since.
+	IsArchived bool `json:"archived,omitempty"`
 }
 
 // policyVersions holds the Unix time in microseconds of the operator's last change of each setting, or 0. Each has its own, so
@@ -98,7 +100,10 @@ func (t *hostTable) changePolicy(ctx context.Context, hostURL string, update Hos
 		t.unarchived[hostURL] = true
 		return xrpc.Unavailable("the policy of %s is not archived, so repeat the request; %s: %v", hostURL, outcome, err)
 	}
-	return t.updateHost(hostURL, func(policy *storedPolicy) { policy.takeLaterSettings(updated) })
+	return t.updateHost(hostURL, func(policy *storedPolicy) {
+		policy.takeLaterSettings(updated)
+		policy.IsArchived = true
+	})
 }
 
 // writeUnarchivedPolicies makes the archive equal to the disk after failed updates, whichever of them it has.
@@ -144,18 +149,15 @@ func (t *hostTable) mergePolicies(ctx context.Context) error {
 	merged, err := t.archive.MergePolicies(ctx, stored)
 	later := archive.Policies{}
 	for hostURL, encoded := range merged {
-		if encoded == "" || encoded == stored[hostURL] {
+		if encoded == "" {
 			continue
 		}
 		var archived storedPolicy
 		if err := json.Unmarshal([]byte(encoded), &archived); err != nil {
 			return fmt.Errorf("the archived policy of host %s: %w", hostURL, err)
 		}
-		t.mutex.Lock()
-		policy := archived
-		policy.takeLaterSettings(t.policies[hostURL])
-		err := t.setPolicy(hostURL, policy)
-		t.mutex.Unlock()
+		archived.IsArchived = archived.Versions != policyVersions{}
+		policy, err := t.adoptArchivedPolicy(hostURL, archived)
 		if err != nil {
 			return err
 		}
@@ -167,4 +169,18 @@ func (t *hostTable) mergePolicies(ctx context.Context) error {
 		err = t.archive.WritePolicies(ctx, later)
 	}
 	return err
+}
+
+// adoptArchivedPolicy stores and returns archived with the disk's later settings.
+func (t *hostTable) adoptArchivedPolicy(hostURL string, archived storedPolicy) (storedPolicy, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	own, isKnown := t.policies[hostURL]
+	if archived.IsArchived || !own.IsArchived {
+		archived.takeLaterSettings(own)
+	}
+	if isKnown && archived == own {
+		return own, nil
+	}
+	return archived, t.setPolicy(hostURL, archived)
 }
