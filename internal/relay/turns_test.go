@@ -22,7 +22,6 @@ func TestEveryPublicRouteTakesTurnsOrCostsLittle(t *testing.T) {
 		"social.mumble.sync.getHostMembers", "social.mumble.sync.traceRepo",
 		// These wait for hosts, and have limits of their rate or concurrency.
 		"com.atproto.sync.listReposByCollection", "com.atproto.sync.requestCrawl", "social.mumble.relay.listHeldCommits", "social.mumble.relay.listSeals",
-		"GET /directory-copy/export", "GET /export", // Two of these run at once.
 		"com.atproto.sync.subscribeRepos", // Package stream tests its turns.
 	)
 }

@@ -8,7 +8,8 @@
 | Host | `getHeads`, `listChangedRepos`, `resolveHandles`, `describeRepo`, `repo.getRecord`, `checkAccountStatus` | Compete with commits by thousands of requests, each of up to 10,000 rows or a megabyte |
 | Relay | `getCommits` | Hold the only scan of the log, which restores and moves need |
 | Relay | `listHosts`, `listReposByCollection` | Keep the engine's mutex busy with listings of all hosts |
-| Relay | `listRepos`, `listSeals` | Run without a turn, or hold a page for each request |
+| Relay | `listRepos`, `listSeals`, the copy of the directory's log | Run without a turn, hold a page for each request, or fill a queue in front of a recovery |
+| View | `getHeads` | Read 1,000 heads without a turn, in each of its slots |
 | Directory | `/export/stream` | Take every subscription, and replay the log on each |
 | Directory | `/export`, its channel, `/export/updates`, an identity's log, `/copies/entries` | Build or parse megabytes for each connection at once |
 

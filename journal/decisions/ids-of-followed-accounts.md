@@ -18,3 +18,5 @@ Two reads need the DID itself: an app's `OfFollowed`, and a timeline while the f
 While the view has lost accounts, a timeline with such a follow is marked incomplete.
 
 One client can use up the budget until the node restarts. That costs other readers one lookup for each later follow of an account that had no ID.
+
+Within the budget, `BenchmarkTimeline/OneReader` took 17.9 and 24.1 µs of CPU time before, and 20.4 and 22.9 after, in alternating runs on a loaded machine. The path beyond the budget was not timed.

@@ -35,7 +35,7 @@ func mayBeDamaged(err error) bool {
 func FetchMissingBlobs(ctx context.Context, b *backend.Backend, did ids.DID, source xrpc.Client) error {
 	s, reader, storage := newService(b), b.Store.Group.Reader(), b.Store.GetRepo(did).Storage
 	var missing []cid.CID
-	err := references{reader, storage, nil}.scan(ctx, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+	err := references{reader: reader, storage: storage}.scan(ctx, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
 		uploaded, err := isUploaded(reader, did, blob)
 		if !uploaded {
 			missing = append(missing, blob)

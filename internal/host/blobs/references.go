@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -12,6 +13,7 @@ import (
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/schema"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/storage/store"
 )
 
@@ -26,13 +28,16 @@ const (
 
 // references reads which blobs the current records of one repository refer to.
 type references struct {
-	reader  pebble.Reader
-	storage state.StorageID
-	hints   *backend.ReferenceHints // May be nil.
+	reader    pebble.Reader
+	storage   state.StorageID
+	hints     *backend.ReferenceHints // May be nil.
+	scheduler *scheduler.Scheduler    // May be nil.
+	// turns is set by hasType, whose callers have no turn. A search takes them once it proves long.
+	turns scheduler.Turns
 }
 
 func (s service) openReferences(reader pebble.Reader, storage state.StorageID) references {
-	return references{reader, storage, s.ReferenceHints}
+	return references{reader: reader, storage: storage, hints: s.ReferenceHints, scheduler: s.Scheduler}
 }
 
 // find returns how a current record describes blob. Its CID is undefined if no record refers to blob.
@@ -51,6 +56,7 @@ func (r references) find(ctx context.Context, blob cid.CID) (found schema.BlobRe
 
 // hasType reports whether mimeType is well formed, and is the type that a current record gives blob.
 func (r references) hasType(blob cid.CID, mimeType string) (bool, error) {
+	r.turns = r.scheduler.NewTurns(fmt.Sprint("storage ", r.storage))
 	reference, err := r.find(context.Background(), blob)
 	return !reference.IsLegacy && reference.MimeType == mimeType && selectMimeType(mimeType, nil) == mimeType, err
 }
@@ -103,6 +109,7 @@ func (r references) scanRange(ctx context.Context, bounds *pebble.IterOptions, v
 	}
 	defer func() { err = cmp.Or(err, iterator.Close()) }()
 	search := referenceSearch{references: r, iterator: iterator, recordCIDs: make(map[string]cid.CID)}
+	defer search.turns.Release()
 	prefixLength := len(r.storage.BlobReferencePrefix())
 	for isValid := iterator.First(); isValid; {
 		prefix := bytes.Clone(iterator.Key()[:prefixLength+cid.Size])
@@ -163,7 +170,11 @@ func (s *referenceSearch) skipStaleRows(ctx context.Context, prefixLength int, e
 		if err = cmp.Or(valueErr, err, backend.YieldTurn(ctx)); err != nil || bytes.Equal(current.Bytes(), recordCID) {
 			return path, skippedCount, err
 		}
-		skippedCount++
+		if skippedCount++; skippedCount >= minSkippedRowCount {
+			if err := s.turns.Take(ctx, scheduler.Bulk); err != nil {
+				return "", skippedCount, err
+			}
+		}
 	}
 	return "", skippedCount, s.iterator.Error()
 }

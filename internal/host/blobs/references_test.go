@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/host/backend"
 	"mumble.social/mumble/internal/host/contents"
 	"mumble.social/mumble/internal/host/state"
+	"mumble.social/mumble/internal/platform/scheduler"
 )
 
 // countingDatabase counts the records that are read.
@@ -59,7 +61,7 @@ func TestDeletedRecordsOfABlobAreSearchedOnce(t *testing.T) {
 	for number := range recordCount {
 		database.putReference(t, blob, number, number == recordCount-1)
 	}
-	search := references{database, testStorage, backend.NewReferenceHints()}
+	search := references{reader: database, storage: testStorage, hints: backend.NewReferenceHints()}
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	if _, err := search.contains(canceled, blob); !errors.Is(err, context.Canceled) || database.readCount > 1 {
@@ -77,7 +79,7 @@ func TestHintsChangeNoResult(t *testing.T) {
 	const recordsPerBlob = 5 * minSkippedRowCount
 	for seed := range uint64(5) {
 		random, database := rand.New(rand.NewPCG(seed, 0)), openDatabase(t)
-		search, blobs := references{database, testStorage, backend.NewReferenceHints()}, []cid.CID{cid.SumRaw([]byte{0}), cid.SumRaw([]byte{1}), cid.SumRaw([]byte{2})}
+		search, blobs := references{reader: database, storage: testStorage, hints: backend.NewReferenceHints()}, []cid.CID{cid.SumRaw([]byte{0}), cid.SumRaw([]byte{1}), cid.SumRaw([]byte{2})}
 		var currentNumbers [3][]int
 		for number := range len(blobs) * recordsPerBlob {
 			database.putReference(t, blobs[number/recordsPerBlob], number, false)
@@ -102,4 +104,28 @@ func TestHintsChangeNoResult(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLongSearchForTheTypeOfABlobWaitsForItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, blob, processors := openDatabase(t), cid.SumRaw(nil), scheduler.New(1)
+		for number := range 10 * minSkippedRowCount {
+			database.putReference(t, blob, number, false)
+		}
+		ticket, err := processors.Acquire(t.Context(), scheduler.Key{Class: scheduler.Live})
+		if err != nil {
+			t.Fatal(err)
+		}
+		result := make(chan error, 1)
+		go func() {
+			_, err := references{reader: database, storage: testStorage, scheduler: processors}.hasType(blob, "text/plain")
+			result <- err
+		}()
+		if synctest.Wait(); len(result) > 0 {
+			t.Errorf("the search has read %d records without a turn", database.readCount)
+		}
+		if ticket.Release(); <-result != nil {
+			t.Error("the search has failed")
+		}
+	})
 }

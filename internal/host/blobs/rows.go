@@ -75,7 +75,7 @@ func CheckReference(b *backend.Backend, account *state.Repo, reference schema.Bl
 	stored, row, err := readMetadata(reader, account.DID, reference.CID)
 	hasType := stored.mimeType == reference.MimeType
 	if err == nil && !hasType {
-		hasType, err = references{reader, account.Storage, b.ReferenceHints}.hasType(reference.CID, reference.MimeType)
+		hasType, err = service{Backend: b}.openReferences(reader, account.Storage).hasType(reference.CID, reference.MimeType)
 	}
 	if err == nil && (stored.size != reference.Size || !hasType) {
 		err = xrpc.InvalidRequest("blob %s has size=%d and mimeType=%q, but the record says %d and %.200q",
@@ -100,7 +100,7 @@ func isUploaded(reader store.Getter, did ids.DID, blob cid.CID) (bool, error) {
 
 // CountBlobs returns how many blobs the repository's records refer to, and how many of those are stored.
 func CountBlobs(ctx context.Context, snapshot pebble.Reader, repo *state.Repo) (referencedCount, uploadedCount int, err error) {
-	err = references{snapshot, repo.Storage, nil}.scan(ctx, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
+	err = references{reader: snapshot, storage: repo.Storage}.scan(ctx, cid.CID{}, func(blob cid.CID, _ string) (bool, error) {
 		uploaded, err := isUploaded(snapshot, repo.DID, blob)
 		if referencedCount++; uploaded {
 			uploadedCount++

@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/semaphore"
 
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/platform/clientlimit"
+	"mumble.social/mumble/internal/platform/daemon"
+	"mumble.social/mumble/internal/platform/scheduler"
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
@@ -25,26 +26,17 @@ const (
 	// copyRetryDelay is well below the time for which a recovering directory waits for replicas that it does not know.
 	copyRetryDelay        = 500 * time.Millisecond
 	returnTimeoutPerEntry = 5 * time.Millisecond
-	// maxCopyReads bounds the processors that readers of the copy use at once. The daemon bounds unsent responses.
-	maxCopyReads = 2
 )
 
 var errEndOfLog = errors.New("the directory has no further entry")
 
 // serveCopy registers the routes of a replica that keeps the log. Those that a recovery reads answer without the directory.
-func (m *Replica) serveCopy(router *xrpc.Router) {
+func (m *Replica) serveCopy(node *daemon.Node) {
+	router := node.Router
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/checkpoint", m.serveChallenge)
 	router.HandleFunc("POST "+plc.CopyPathPrefix+"/checkpoint", m.serveCheckpointExchange)
-	reads := semaphore.NewWeighted(maxCopyReads)
 	serveExport := func(readPage func(plc.ExportRequest) (plc.ExportPage, error)) xrpc.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) error {
-			if err := reads.Acquire(r.Context(), 1); err != nil {
-				return err
-			}
-			response := &releasingResponse{ResponseWriter: w, release: sync.OnceFunc(func() { reads.Release(1) })}
-			defer response.release()
-			return serveCopyPage(response, r, readPage)
-		}
+		return clientlimit.InTurn(node.Scheduler, scheduler.Bulk, func(w http.ResponseWriter, r *http.Request) error { return serveCopyPage(w, r, readPage) })
 	}
 	readSigned := func(request plc.ExportRequest) (plc.ExportPage, error) { return m.database.readBlocks(request.After) }
 	router.HandleFunc("GET "+plc.CopyPathPrefix+"/export", serveExport(readSigned))
@@ -61,17 +53,6 @@ func (m *Replica) serveCopy(router *xrpc.Router) {
 		}
 		return xrpc.WriteJSON(w, list)
 	})
-}
-
-// releasingResponse calls release before it writes, so that a client that does not read excludes no other.
-type releasingResponse struct {
-	http.ResponseWriter
-	release func()
-}
-
-func (w *releasingResponse) Write(body []byte) (int, error) {
-	w.release()
-	return w.ResponseWriter.Write(body)
 }
 
 func serveCopyPage(w http.ResponseWriter, r *http.Request, readPage func(plc.ExportRequest) (plc.ExportPage, error)) error {

@@ -155,7 +155,7 @@ func OpenReplica(node *daemon.Node, config Config) (*Replica, error) {
 		m.standard = newStandardFollower(m, node.Network, *config.Standard)
 	}
 	if m.keepsLog {
-		m.serveCopy(node.Router)
+		m.serveCopy(node)
 	}
 	return m, nil
 }
