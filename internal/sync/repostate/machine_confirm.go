@@ -82,5 +82,13 @@ func (m *Machine) AwaitsTarget() bool {
 	if m.repair.target == nil || len(m.buffered) == 0 || !m.Identity.KeyReused || m.Head.State == AwaitingHost {
 		return false
 	}
-	return m.buffered[0].PrevData == m.Head.Data && m.buffered[len(m.buffered)-1].Rev < m.repair.target.Rev
+	root := m.Head.Data
+	for _, commit := range m.buffered {
+		if commit.PrevData == root {
+			root = commit.Data
+		}
+	}
+	// No later commit fills a gap, or fits into a full buffer.
+	last := m.buffered[len(m.buffered)-1]
+	return root == last.Data && last.Rev < m.repair.target.Rev && len(m.buffered) < maxBufferedCommits
 }

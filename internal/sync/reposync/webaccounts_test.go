@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -114,6 +115,27 @@ func TestQuickCommitsOfAWebAccountNeedNoDownload(t *testing.T) {
 		if !account.host.isStandard {
 			commitCount, _ = account.getFetchCounts() // Commits that are still in transit may be fetched.
 		}
+		n.expectFetches(account, commitCount, exportCount)
+	})
+}
+
+func TestLateCommitOfAWebAccountIsNotFetched(t *testing.T) {
+	runWithBothHostKinds(t, func(t *testing.T, hostKind networkOption) {
+		n, account, _ := startWithWebAccount(t, hostKind, withoutAudit, withDeliveryTimeout(time.Minute))
+		n.waitUntilIdle()
+		commitCount, exportCount := account.getFetchCounts()
+		first, late := account.commit(newPost()), account.commit(newPost())
+		n.publish(first)
+		n.waitUntil("the host has named its head", func() (err error) {
+			n.engine().env.WithLock(func() {
+				if entry := n.engine().repos.Entries[account.DID]; entry == nil || entry.GetTarget() == nil {
+					err = errors.New("the account has no target")
+				}
+			})
+			return err
+		})
+		n.publish(late)
+		n.waitUntilSynchronized(account)
 		n.expectFetches(account, commitCount, exportCount)
 	})
 }

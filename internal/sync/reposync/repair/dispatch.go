@@ -180,7 +180,7 @@ func (p *Repairer) isWaitingForStream(task *repairTask, now time.Time) bool {
 	isHinted, mayWait := !entry.IsKnownDamaged() && len(entry.ListBuffered()) == 0 && entry.Head.State == repostate.Synchronized, false
 	switch step {
 	case repostate.StepCommits:
-		mayWait = isHinted && entry.Head.Commit.Defined() || task.host.IsStandard && entry.AwaitsTarget() || entry.NeedsEpochStart()
+		mayWait = isHinted && entry.Head.Commit.Defined() || entry.AwaitsTarget() || entry.NeedsEpochStart()
 	case repostate.StepSnapshot: // The streams deliver the whole history of a new account, unless they are filtered.
 		mayWait = isHinted && !entry.Head.Exists() && !entry.Identity.Rotated && p.env.Selection == nil
 	}
