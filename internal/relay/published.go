@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,13 +18,14 @@ import (
 // Objects in the archive.
 const (
 	publishedObjectName = "published"
+	pendingObjectName   = "pending-accounts"
 	throttledObjectName = "throttled-hosts"
 )
 
 // maxHostClockLead is the ordinary difference between the clocks of a host and a relay.
 const maxHostClockLead = time.Second
 
-// publishedRevs has the newest revision that the relay has published from each host. A relay that has lost its disk
+// publishedRevs has the revision up to which the relay has published each host (see watermarks.go). A relay that has lost its disk
 // fetches every repository's recent history again, and uses these to publish only what its subscribers have missed.
 type publishedRevs struct {
 	// lossRecord is empty unless the state began with an empty disk. It does not change once the engine runs.
@@ -34,13 +34,14 @@ type publishedRevs struct {
 	savedThrottled map[repostate.HostID]bool
 
 	mutex   sync.Mutex
-	unsaved map[repostate.HostID]ids.TID
+	unsaved map[repostate.HostID]ids.TID // The newest published revisions, until the archive's watermarks have reached them.
 }
 
 // lossRecord is what the archive had when the relay started with an empty disk. The state keeps it, because a host can
 // stay unreachable for several sessions.
 type lossRecord struct {
 	beforeLoss map[repostate.HostID]ids.TID
+	pending    pendingAccounts // The exceptions to beforeLoss.
 	// wasThrottled has the hosts of which an account limit has ever excluded accounts. Any of their accounts may be
 	// unpublished, whatever its revision.
 	wasThrottled map[repostate.HostID]bool
@@ -53,18 +54,27 @@ type lossRecord struct {
 type storedLossRecord struct {
 	Revs         *map[repostate.HostID]ids.TID `json:"revs"`
 	Throttled    *map[repostate.HostID]bool    `json:"throttled"`
+	Pending      *pendingAccounts              `json:"pending"`
 	DirectorySeq **int64                       `json:"directorySeq"`
 }
 
 func (r *lossRecord) bindStored() *storedLossRecord {
-	return &storedLossRecord{&r.beforeLoss, &r.wasThrottled, &r.directorySeq}
+	return &storedLossRecord{&r.beforeLoss, &r.wasThrottled, &r.pending, &r.directorySeq}
+}
+
+// getPublishedRev returns the revision up to which an account was published before the loss.
+func (r *lossRecord) getPublishedRev(hostID repostate.HostID, did ids.DID) ids.TID {
+	if rev, isPending := r.pending[hostID][did]; isPending {
+		return rev
+	}
+	return r.beforeLoss[hostID]
 }
 
 // isRepeated reports whether the commit of change is history that the relay had published before it lost its disk.
 // Subscribers have erased an account that was announced as deleted, so its commit is new to them.
 func (p *publishedRevs) isRepeated(change *repostate.Change) bool {
 	return change.IsHistory && change.Head.Active() && change.Previous.Status != repostate.StatusDeleted &&
-		change.Head.Rev <= p.beforeLoss[change.Head.Host] && change.Head.Rev != 0
+		change.Head.Rev <= p.getPublishedRev(change.Head.Host, change.DID) && change.Head.Rev != 0
 }
 
 // removeRepeated returns batch without the commits that isRepeated selects, and without the events that introduce their
@@ -125,7 +135,7 @@ func (p *publishedRevs) addChanges(changes []repostate.Change, now time.Time) {
 func (p *publishedRevs) readLossRecord(ctx context.Context, source *archive.Archive) ([]byte, error) {
 	readObject := func(name string, value any) error { return readJSONObject(ctx, source, name, value) }
 	if err := cmp.Or(readObject(publishedObjectName, &p.beforeLoss), readObject(throttledObjectName, &p.wasThrottled),
-		readObject(directorySeqObjectName, &p.directorySeq)); err != nil {
+		readObject(pendingObjectName, &p.pending), readObject(directorySeqObjectName, &p.directorySeq)); err != nil {
 		return nil, err
 	}
 	return json.Marshal(p.bindStored())
@@ -150,34 +160,6 @@ func (p *publishedRevs) saveThrottled(ctx context.Context, target *archive.Archi
 	})
 	if err == nil {
 		p.savedThrottled = throttled
-	}
-	return err
-}
-
-// save sends no request if nothing was published since the last one.
-func (p *publishedRevs) save(ctx context.Context, target *archive.Archive) error {
-	p.mutex.Lock()
-	changed := maps.Clone(p.unsaved)
-	p.mutex.Unlock()
-	if len(changed) == 0 {
-		return nil
-	}
-	_, err := target.UpdateObject(ctx, publishedObjectName, func(encoded []byte) ([]byte, error) {
-		revs := make(map[repostate.HostID]ids.TID)
-		if encoded != nil {
-			if err := json.Unmarshal(encoded, &revs); err != nil {
-				return nil, err
-			}
-		}
-		for host, rev := range changed {
-			revs[host] = max(revs[host], rev)
-		}
-		return json.Marshal(revs)
-	})
-	if err == nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		maps.DeleteFunc(p.unsaved, func(host repostate.HostID, rev ids.TID) bool { return changed[host] == rev })
 	}
 	return err
 }

@@ -51,6 +51,7 @@ type recordKeeper struct {
 	// savedCursors and savedMembers are what this session has last written to the archive.
 	savedCursors hostCursors
 	savedMembers map[string]string
+	watermarks   *archivedWatermarks // Nil until this session has read them, and after a failed write.
 }
 
 func openRecordKeeper(node *daemon.Node, sink *sink, hosts *hostTable, identities *identity.Replica, isCurrent bool) (_ *recordKeeper, err error) {
@@ -182,12 +183,12 @@ func (k *recordKeeper) run(ctx context.Context) error {
 		case <-ctx.Done():
 			finalCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), currentDiskTimeout)
 			defer cancel()
-			_ = k.writeChanges(finalCtx) // Without it, an empty disk republishes the last second.
+			_ = k.writeChanges(finalCtx, 0) // Without it, an empty disk republishes the last second.
 			return nil
 		case <-ticker.C:
 		}
 		k.laggingSince.CompareAndSwap(nil, new(time.Now()))
-		switch err := k.writeChanges(ctx); {
+		switch err := k.writeChanges(ctx, hostReorderTime); {
 		case err == nil:
 			k.laggingSince.Store(nil)
 		case !errors.Is(err, archive.ErrUnavailable):
@@ -198,7 +199,7 @@ func (k *recordKeeper) run(ctx context.Context) error {
 	}
 }
 
-func (k *recordKeeper) writeChanges(ctx context.Context) error {
+func (k *recordKeeper) writeChanges(ctx context.Context, reorderTime time.Duration) error {
 	if !k.isReserved {
 		record, err := k.archive.ReadRecord(ctx)
 		if err != nil && !errors.Is(err, archive.ErrNotFound) {
@@ -223,7 +224,7 @@ func (k *recordKeeper) writeChanges(ctx context.Context) error {
 	if err := k.sink.published.saveThrottled(ctx, k.archive, k.listThrottledHosts()); err != nil {
 		return err
 	}
-	if err := k.sink.published.save(ctx, k.archive); err != nil {
+	if err := k.saveWatermarks(ctx, reorderTime); err != nil {
 		return err
 	}
 	if err := k.saveAnnounced(ctx); err != nil {

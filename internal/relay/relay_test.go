@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (n *network) requestCrawl(hostname string) error {
 func (n *network) updateHost(update relay.HostUpdate) {
 	n.t.Helper()
 	client := n.relay.Client()
-	update.Hostname = n.host.URL
+	update.Hostname = cmp.Or(update.Hostname, n.host.URL)
 	if err := client.Procedure(n.t.Context(), relay.MethodUpdateHost, update, nil); !xrpc.HasErrorName(err, "AuthenticationRequired") {
 		n.t.Fatalf("updateHost without a token: error = %v, expected AuthenticationRequired", err)
 	}

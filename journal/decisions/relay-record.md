@@ -37,5 +37,5 @@ for the hosts' clocks, and republishes that margin. The archive has instead the 
 written once a second while it changes. During the first listing of a host, the empty relay stores fetched history up to
 that revision without publishing it. Streamed commits are never withheld.
 
-A commit that the lost relay had deferred, with a revision below that mark, is not published. Its subscribers got
-`OutdatedCursor`, and must compare with the hosts in any case.
+At first, a commit that the lost relay had deferred, with a revision below that mark, was not published. The mark now has
+[a list of exceptions](../bugs/empty-relay-omits-overtaken-commit.md).

@@ -45,6 +45,9 @@ func (w *Watermark) Advance(timing *Timing, rev ids.TID, now, wallTime time.Time
 	}
 }
 
+// GetHighestRev returns the highest revision so far, limited to the wall time of its arrival.
+func (w *Watermark) GetHighestRev() ids.TID { return w.highestRev }
+
 // TakeSample is called once in each Timing.SampleInterval. A pause of the process takes only one sample.
 func (w *Watermark) TakeSample() {
 	w.earlierRevs[copy(w.earlierRevs[:], w.earlierRevs[1:])] = w.highestRev

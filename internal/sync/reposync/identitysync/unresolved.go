@@ -66,6 +66,15 @@ func (t *unresolvedTable) ListUnconfirmed(yield func(ids.DID) bool) {
 	}
 }
 
+// ListAccounts yields every account, with the host that has listed it.
+func (t *unresolvedTable) ListAccounts(yield func(ids.DID, repostate.HostID) bool) {
+	for did, account := range t.accounts {
+		if !yield(did, account.hostID) {
+			return
+		}
+	}
+}
+
 func (t *unresolvedTable) load() error {
 	return t.env.ScanResumeState(resumestate.UnresolvedPrefix, func(name string, value []byte) error {
 		hostID, err := strconv.ParseUint(string(value), 10, 64)

@@ -40,6 +40,7 @@ func (t *Table) Reject(did ids.DID, sourceURL, reason, detail string) *Rejection
 	t.rejections.add(did, rejection)
 	if src := t.Sources[sourceURL]; src != nil {
 		src.Load.rejectedCount++
+		src.RejectedAt = time.Now()
 	}
 	t.env.Metrics.Rejections.WithLabelValues(reason).Inc()
 	t.env.Logger.Debug("input rejected", "did", did, "source", sourceURL, "reason", reason, "detail", detail)

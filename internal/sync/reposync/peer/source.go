@@ -37,6 +37,7 @@ type Source struct {
 	DelayedAt        time.Time         // When this node last kept it from delivering.
 	PrefetchFailedAt time.Time         // When its referenced frames were last discarded.
 	DiscardedAt      time.Time         // When this node last gave up a commit that the source had delivered or announced.
+	RejectedAt       time.Time         // When this node last rejected anything from its URL.
 	IdleDeadline     delivery.Deadline // Of a relay. It stops only while this node keeps the relay from delivering.
 	Progress         delivery.Watermark
 	Watermarks       map[repostate.HostID]*delivery.Watermark
