@@ -85,6 +85,9 @@ func (g *Pipeline) deliver(in *repotable.Input, now time.Time) bool {
 	switch {
 	case in.BarrierError != nil:
 		g.peers.Reject(entry.DID, src.URL, verify.ReasonUnconfirmedIdentity, in.BarrierError.Error())
+		if g.isHeadStale(entry) && g.repos.RefreshIdentity(entry, now) {
+			entry.RequestCheck(now, true)
+		}
 		return true
 	case !isKnown:
 		g.peers.Reject(entry.DID, src.URL, verify.ReasonUnknownDID, "the directory does not have this DID")
@@ -108,11 +111,21 @@ func (g *Pipeline) deliver(in *repotable.Input, now time.Time) bool {
 		return g.deliverCommit(in, now)
 	case *firehose.Account:
 		entry.ObserveStatusHint(repostate.ParseAccountStatus(event.Active, event.Status), now)
+		if entry.IsCheckRequested() && g.isHeadStale(entry) {
+			entry.RequireRepair()
+		}
 	case *firehose.Identity:
 		g.deliverIdentityEvent(in, now)
 	}
 	entry.Settle(now)
 	return true
+}
+
+// isHeadStale reports whether a view's head of the account may come from an old disk. The view may then have applied a
+// replayed event before, so one that it cannot verify now needs the host's answer, however long that takes.
+func (g *Pipeline) isHeadStale(entry *repotable.Entry) bool {
+	h := g.peers.ByID[entry.Head.Host]
+	return entry.StoresRecords() && entry.Head.Exists() && h != nil && h.Confirmation.IsStale
 }
 
 func (g *Pipeline) deliverCommit(in *repotable.Input, now time.Time) bool {

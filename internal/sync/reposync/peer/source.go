@@ -29,6 +29,7 @@ type Source struct {
 	// ResumedSeq is the stored cursor at the start, or nil if there was none or events have been lost since.
 	// InitialEndSeq is the source's last event at the start, once that is known.
 	ResumedSeq, InitialEndSeq *int64
+	estimatedEndSeq           *int64 // Replaces InitialEndSeq for a standard relay.
 
 	Health           Health
 	Load             readerLoad

@@ -151,8 +151,9 @@ func (r *Tracker) Run(ctx context.Context) error {
 // Update confirms the hosts that have caught up, and queues the set if it has changed. The engine's mutex is held.
 func (r *Tracker) Update(now time.Time) {
 	wallTime := r.env.WallClock()
+	r.confirmByReplay(now)
 	for _, h := range r.Peers.ByURL {
-		r.confirmByRecord(h, now)
+		r.confirmByRecord(h)
 		r.confirmHost(h)
 		r.storeStaleness(h)
 		if updateBehindAt(h, now); r.env.Role.StoresRecords() {

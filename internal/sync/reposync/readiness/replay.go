@@ -16,23 +16,37 @@ func (r *Tracker) ExpectReplay(fetchedHosts []repostate.HostID) {
 	r.awaitsReplay, r.fetchedHosts = make(map[string]bool), fetchedHosts
 }
 
-// confirmByRecord ends the staleness of h if the record and the relays account for all of its commits.
-func (r *Tracker) confirmByRecord(h *peer.Host, now time.Time) {
-	if !h.Confirmation.IsStale {
-		return
-	}
-	if h.Audit.LastError != nil && r.restoredHosts[h.ID] || r.awaitsReplay[h.URL] && r.hasReplayedRelay(now) {
+// confirmByRecord ends the staleness of h if it fails, and the caller has evidence for all of its commits.
+func (r *Tracker) confirmByRecord(h *peer.Host) {
+	if h.Audit.LastError != nil && r.restoredHosts[h.ID] {
 		h.Confirmation.IsStale = false
-		delete(r.awaitsReplay, h.URL)
 	}
 }
 
-// hasReplayedRelay reports whether a relay has continued at the sink's cursor, and the backlog has been read.
-func (r *Tracker) hasReplayedRelay(now time.Time) bool {
-	for relay := range r.Peers.ListStreams(nil) {
-		if relay.Health.IsConnected && relay.ResumedSeq != nil {
-			return !r.Peers.IsCatchingUp(now)
+// confirmByReplay ends the staleness of the hosts in awaitsReplay once the relays have replayed their events. An event
+// that only the host can settle, such as a change of status, has left a repair, and that account stays unconfirmed.
+func (r *Tracker) confirmByReplay(now time.Time) {
+	if len(r.awaitsReplay) == 0 || !r.Peers.HasReplayedRelays(now) {
+		return
+	}
+	confirmed := make(map[repostate.HostID]bool)
+	for hostURL := range r.awaitsReplay {
+		switch h := r.Peers.ByURL[hostURL]; {
+		case h == nil || !h.Confirmation.IsStale:
+			delete(r.awaitsReplay, hostURL)
+		case !h.Repairs.HasSuspended && !h.Repairs.IsResuming: // All of its repairs are in memory.
+			h.Confirmation.IsStale, confirmed[h.ID] = false, true
+			delete(r.awaitsReplay, hostURL)
 		}
 	}
-	return false
+	if len(confirmed) == 0 {
+		return
+	}
+	for did, entry := range r.Repos.Entries {
+		if confirmed[entry.Head.Host] && entry.Head.Exists() && (entry.IsRepairRequired() || entry.HasGap()) {
+			entry.RequireRepair() // The removal of its marker confirms it.
+			r.Repos.Unconfirmed[did] = struct{}{}
+			r.Repos.FlushEffects(entry, now)
+		}
+	}
 }
