@@ -189,3 +189,19 @@ func TestSearchForAHandleOrALinkSkipsPostsWithOthersOfItsDomain(t *testing.T) {
 		expectFields(t, client.Get(searchPosts, "q", query).JSON, map[string]string{"posts.0.uri": expected, "posts.1": "", "cursor": ""})
 	}
 }
+
+func TestTopSearchRanksAWholeWindowOfOnePartition(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 8, 0)
+	alice := network.CreateAccount("alice")
+	var posts []string
+	for range 251 {
+		posts = append(posts, createPost(alice, "word"))
+	}
+	// Only posts[0] is outside the window.
+	alice.Create(bsky.LikeCollection, newSubject(posts[0]))
+	alice.Create(bsky.LikeCollection, newSubject(posts[1]))
+	client.Synchronize()
+	page := client.Get(searchPosts, "q", "word", "sort", "top", "limit", "3")
+	expectEqual(t, "the first results", querytest.CollectTexts(page.Items("posts"), "uri"), []string{posts[1], posts[250], posts[249]})
+}

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,28 +26,61 @@ func (c *Cache) Search(ctx context.Context, query viewstate.Query) (candidates C
 	defer cancel()
 	err = c.retryIfSuperseded(func(current *instance) error {
 		start := current.latest.Load()
-		results := make([]viewstate.Result, len(current.feeds))
-		calls, ctx := errgroup.WithContext(ctx)
 		search := planner{instance: current}
 		if search.queryAll(query); search.current.err != nil {
 			return search.current.err
 		}
-		for index, feed := range current.feeds {
-			calls.Go(func() error {
-				filled, err := feed.fillUncached(ctx, slices.Clone(search.current.queries))
-				if err != nil {
-					return err
-				}
-				results[index] = filled[0]
-				return filled[0].Err
-			})
+		share, results := search.current.queries[0], make([]viewstate.Result, len(current.feeds))
+		err := current.extendResults(ctx, results, slices.Repeat([]viewstate.Query{share}, len(results)))
+		if err == nil && share.Limit < query.Limit {
+			err = current.extendResults(ctx, results, planContinuations(results, query, share.Limit))
 		}
-		err := calls.Wait()
 		candidates = mergeCandidates(results, query.Limit)
 		candidates.Changes = ChangeCursor{current, start}
 		return err
 	})
 	return candidates, err
+}
+
+// extendResults appends the answer to each partition's query to its result. It skips a query whose Limit is zero.
+func (i *instance) extendResults(ctx context.Context, results []viewstate.Result, queries []viewstate.Query) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for index, feed := range i.feeds {
+		if queries[index].Limit == 0 {
+			continue
+		}
+		calls.Go(func() error {
+			filled, err := feed.fillUncached(ctx, queries[index:index+1:index+1])
+			if err != nil {
+				return err
+			}
+			results[index].Entries, results[index].More = slices.Concat(results[index].Entries, filled[0].Entries), filled[0].More
+			return filled[0].Err
+		})
+	}
+	return calls.Wait()
+}
+
+// planContinuations returns a query for each partition that may have more of the first query.Limit candidates than its
+// shareLimit. A ranking covers a whole window, so that must not depend on how the candidates are distributed.
+func planContinuations(results []viewstate.Result, query viewstate.Query, shareLimit int) []viewstate.Query {
+	continuations := make([]viewstate.Query, len(results))
+	for index, result := range results {
+		if !result.More || len(result.Entries) < shareLimit { // A shorter result has reached the limit of its reads.
+			continue
+		}
+		continuation := query
+		continuation.After = result.Entries[len(result.Entries)-1].Position
+		for _, other := range results {
+			continuation.Limit -= sort.Search(len(other.Entries), func(entryIndex int) bool {
+				return other.Entries[entryIndex].Position.Compare(continuation.After) > 0
+			})
+		}
+		if continuation.Limit > 0 {
+			continuations[index] = continuation
+		}
+	}
+	return continuations
 }
 
 // ChangeCursor is a position in the changes that the cache applies. It retains the later ones.
