@@ -82,3 +82,17 @@ func extractRecipients(record viewstate.Record, emit emitFunc) {
 		emitAuthor(post.Root, ReasonReply)
 	}
 }
+
+// FindReasonWithoutQuote returns the reason that extractRecipients emits for recipient after ReasonQuote, or "".
+func FindReasonWithoutQuote(record viewstate.Record, recipient ids.DID) string {
+	for _, feature := range ListFeatures(record.Value, mentionFeature) {
+		if did, err := ids.ParseDID(feature.Get("did").Text()); err == nil && did == recipient {
+			return ReasonMention
+		}
+	}
+	post, _ := ParsePost(record)
+	if rootAuthor, _ := SplitURI(post.Root); rootAuthor == recipient {
+		return ReasonReply
+	}
+	return ""
+}

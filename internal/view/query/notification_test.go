@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"maps"
 	"net/http"
 	"strconv"
 	"testing"
@@ -185,4 +186,27 @@ func TestLikesByActorAndByVersion(t *testing.T) {
 		likes := client.Get(getLikes, "uri", first, "cid", querytest.NewReference(uri)["cid"].(string)).Items("likes")
 		expectEqual(t, "likes of one version", len(likes), expectedCount)
 	}
+}
+
+func TestPostWithADetachedQuoteNotifiesForItsNextReason(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 2, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	quoted, root := createPost(alice, "quoted"), createPost(alice, "root")
+	direct := bob.Create(bsky.PostCollection, newReply(root, root))
+	createQuote := func(fields object) string {
+		record := newQuote(quoted)
+		maps.Copy(record, fields)
+		return bob.Create(bsky.PostCollection, record)
+	}
+	mention := createQuote(object{"facets": newFacets("mention", "did", string(alice.DID))})
+	nested := createQuote(newReply(direct, root))
+	otherMention := createQuote(object{"facets": newFacets("mention", "did", string(bob.DID))})
+	expectNotifications(client.As(alice), otherMention, nested, mention, direct)
+	expectFields(t, client.As(alice).Get(listNotifications).At("notifications.2"), map[string]string{"reason": "quote"})
+
+	putGate(alice, bsky.PostgateCollection, quoted, object{"detachedEmbeddingUris": []any{mention, nested, otherMention}})
+	expectNotifications(client.As(alice), nested, mention, direct)
+	expectFields(t, client.As(alice).Get(listNotifications).At("notifications"), map[string]string{"0.reason": "reply", "0.reasonSubject": root, "1.reason": "mention"})
+	expectEqual(t, "the mentions", querytest.CollectTexts(client.As(alice).Get(listNotifications, "reasons", "mention").Items("notifications"), "uri"), []string{mention})
 }

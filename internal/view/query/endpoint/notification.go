@@ -20,7 +20,8 @@ func (c *Call) addNotificationLists(merger *cache.Merger) {
 	merger.AddList(c.Reader.List(bsky.IndexNotifications, string(c.Viewer())))
 }
 
-func getNotificationReason(item *cache.Item) string {
+// getNotificationReason returns "" if item is a detached quote, and has no other reason.
+func (c *Call) getNotificationReason(item *cache.Item) string {
 	switch bsky.GetCollection(item.URI()) {
 	case bsky.LikeCollection:
 		return cmp.Or(item.Value(), bsky.ReasonLike)
@@ -29,7 +30,23 @@ func getNotificationReason(item *cache.Item) string {
 	case bsky.FollowCollection:
 		return bsky.ReasonFollow
 	}
-	return item.Value()
+	if item.Value() != bsky.ReasonQuote || !c.isDetachedQuote(item) {
+		return item.Value()
+	}
+	record := c.Reader.Record(item.URI())
+	if record == nil { // A miss.
+		return bsky.ReasonQuote
+	}
+	return bsky.FindReasonWithoutQuote(record.Record, c.Viewer())
+}
+
+func (c *Call) isDetachedQuote(item *cache.Item) bool {
+	post := c.ResolvePost(item.Post())
+	if post.State != hydrate.PostVisible {
+		return false
+	}
+	quote := &post.Content.Links.Quote
+	return bsky.IsPostURI(quote.URI) && c.IsDetached(&post, &hydrate.Post{URI: quote.URI, Author: c.Reader.LinkAuthor(quote)})
 }
 
 // isNotifying reports whether the viewer is told of item. A miss counts as true.
@@ -38,7 +55,9 @@ func (c *Call) isNotifying(item *cache.Item) bool {
 	if author != nil && (!c.IsShown(author) || c.Labels.IsRedacted(item.URI()) || author.Account.DID == c.Viewer() || c.HasBlock(author)) {
 		return false
 	}
-	switch reason := getNotificationReason(item); reason {
+	switch reason := c.getNotificationReason(item); reason {
+	case "":
+		return false
 	case bsky.ReasonLike, bsky.ReasonLikeViaRepost:
 		return c.isListedReaction(item, bsky.IndexLikes)
 	case bsky.ReasonRepost, bsky.ReasonRepostViaRepost:
@@ -80,20 +99,16 @@ func (c *Call) isRepostOf(repostURI, postURI string) bool {
 	return repost != nil && repost.Found && bsky.ParseSubjectURI(repost.Record) == postURI
 }
 
-// isGated reports whether item is a post that a gate refuses, or that the viewer has hidden.
+// isGated reports whether item is a post that a threadgate refuses, or that the viewer has hidden.
 func (c *Call) isGated(item *cache.Item, reason string) bool {
 	post := c.ResolvePost(item.Post())
 	if post.State != hydrate.PostVisible {
 		return false
 	}
-	if isRefused := c.ViolatesThreadgate(&post); isRefused || reason == bsky.ReasonMention {
+	if isRefused := c.ViolatesThreadgate(&post); isRefused || reason != bsky.ReasonReply {
 		return isRefused
 	}
-	if reason == bsky.ReasonReply {
-		return getAuthor(post.RootURI()) == c.Viewer() && (c.IsHiddenReply(&post) || c.hasExcludedParent(&post))
-	}
-	quote := &post.Content.Links.Quote
-	return bsky.IsPostURI(quote.URI) && c.IsDetached(&post, &hydrate.Post{URI: quote.URI, Author: c.Reader.LinkAuthor(quote)})
+	return getAuthor(post.RootURI()) == c.Viewer() && (c.IsHiddenReply(&post) || c.hasExcludedParent(&post))
 }
 
 // hasExcludedParent reports whether a reply in the viewer's thread answers another account's post that the viewer's
@@ -143,7 +158,7 @@ func listNotifications(c *Call) error {
 	}
 	c.Append(`"notifications":[`)
 	c.FinishPage(merger, limit, func(item *cache.Item) bool {
-		reason := getNotificationReason(item)
+		reason := c.getNotificationReason(item)
 		return (len(reasons) == 0 || reasons[reason]) && c.appendNotification(item, reason, state.isRead(item))
 	})
 	return nil

@@ -33,7 +33,7 @@ type notificationGroup struct {
 
 // classifyNotification returns false if the requested feed does not have the notification.
 func (c *Call) classifyNotification(item *cache.Item, author *cache.Actor, record *cache.Record) (key groupKey, isListed bool) {
-	reason, feed := getNotificationReason(item), c.Params.Get("feed")
+	reason, feed := c.getNotificationReason(item), c.Params.Get("feed")
 	post, isPost := bsky.ParsePost(record.Record)
 	subject := bsky.ParseSubjectURI(record.Record)
 	switch {
