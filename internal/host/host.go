@@ -79,7 +79,7 @@ func open(node *daemon.Node, config Config) (*Host, error) {
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.Replication.CacheBytes = config.CacheBytes / 2
-	config.Replication.TuneStore = state.TuneStore
+	config.Replication.TuneStore, config.Replication.TrimsEventsForSpace = state.TuneStore, true
 	node.GuardDiskSpace()
 	var store *state.Store
 	var recoveryService *recovery.Service

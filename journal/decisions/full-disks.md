@@ -62,5 +62,6 @@ The leader learns a follower's space up to half a second late, so it spends a qu
 They are taken after the body is parsed: before that, slow clients could reserve a whole disk.
 
 **Freeing space.** The Raft log can go only after a flush, so the reserve grows to cover the memtables. A fixed reserve of that size would cost every idle node up to 256 MiB.
+I had expected Pebble to drop the tables of a deleted account without writing, and it did not: with 32 MiB available, none of 282 MiB was freed in 90 s. The reserve therefore covers a compaction too.
 
 **Limits.** A `file://` archive does not write through the guard. It gets up to a quarter of the reserve after a failure, which a process that fills the disk continuously takes first; that is then an outage of the archive.

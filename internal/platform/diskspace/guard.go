@@ -131,8 +131,8 @@ func (g *Guard) SetStarting(isStarting bool) {
 	}
 }
 
-// CoverFlush enlarges the reserve for a store whose memtables have byteCount bytes. Its log can be trimmed only after a flush, so
-// it could otherwise free nothing on a disk that another process has filled.
+// CoverFlush enlarges the reserve for a store that must write byteCount bytes before it can free any: it trims its log after a
+// flush, and removes tables after a compaction. It could otherwise free nothing on a disk that another process has filled.
 func (g *Guard) CoverFlush(byteCount int64) {
 	if g == nil {
 		return

@@ -113,6 +113,8 @@ type Config struct {
 	RetentionBytes int64
 	RetentionAge   time.Duration
 	TailBytes      int64
+	// TrimsEventsForSpace gives up the oldest events within RetentionBytes when a full disk has no room left for deletions.
+	TrimsEventsForSpace bool
 	// CatchUpBytes bounds the Raft log that a leader keeps for an absent member, which otherwise needs a snapshot.
 	// Default: 1 GiB.
 	CatchUpBytes int64

@@ -39,10 +39,12 @@ type diskAnnouncement struct {
 	ExcusesFullMembers bool `json:"excusesFullMembers,omitempty"`
 }
 
-// diskSpace is written by runDiskWatch.
+// diskSpace is what this member knows of its own disk and of those of the others.
 type diskSpace struct {
 	// quorum is nil unless this member leads, and cannot commit without a follower whose disk is full.
 	quorum atomic.Pointer[quorumSpace]
+
+	isErasing atomic.Bool // The erasure is waiting for its flush or its compactions.
 
 	// Protected by Group.mutex.
 	announced         diskAnnouncement

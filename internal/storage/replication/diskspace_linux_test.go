@@ -226,3 +226,59 @@ func TestSpareReplacesAMemberWithAFullDisk(t *testing.T) {
 	})
 	requireList(t, waitForReplacement(t, cluster.Members[0], full, cluster.Members[3:]), "a", "1")
 }
+
+func TestErasureOfFlushedValuesHasReservedRoom(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startOnDisks(t, 1, 1<<30, func(config *replication.Config) {
+		config.RetentionBytes, config.CacheBytes, config.MaxReplayBytes, config.ErasureInterval = 1<<20, 4<<20, 1<<20, 50*time.Millisecond
+	})
+	member, disk := cluster.Members[0], disks[cluster.Members[0]]
+	const valueCount = 36
+	for index := range valueCount {
+		writeRandomValue(t, member, fmt.Sprint("k", index), 1<<20)
+	}
+	daemontest.WaitUntil(t, "the reserve covers a compaction", func() error {
+		if disk.Fill(0); member.Node.Disk.MeasureAvailableBytes() < diskspace.ReserveBytes/2*3 {
+			disk.Clear()
+			member.Node.Disk.MeasureAvailableBytes()
+			appendValue(t, member, "probe=x")
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	initialBytes := member.Node.Disk.MeasureAvailableBytes()
+	for index := 0; index < valueCount; index += 2 { // The others must be rewritten.
+		appendValue(t, member, fmt.Sprint("erase=k", index))
+	}
+	daemontest.WaitUntil(t, "the values are freed", func() error {
+		if availableBytes := member.Node.Disk.MeasureAvailableBytes(); availableBytes < initialBytes+valueCount/3<<20 {
+			return fmt.Errorf("availableBytes=%d, and was %d", availableBytes, initialBytes)
+		}
+		return nil
+	})
+}
+
+func TestOldestEventsMakeRoomForDeletions(t *testing.T) {
+	t.Parallel()
+	cluster, disks := startOnDisks(t, 1, 1<<30, func(config *replication.Config) {
+		config.RetentionBytes, config.CacheBytes, config.TrimsEventsForSpace = 16<<20, 4<<20, true
+	})
+	member, disk := cluster.Members[0], disks[cluster.Members[0]]
+	for index := range 12 {
+		writeRandomValue(t, member, index, 1<<20)
+	}
+	requireNoError(t, member.Service.Events().Sync())
+	disk.Fill(0)
+	daemontest.WaitUntil(t, "the oldest events are trimmed", func() error {
+		if excessBytes := member.Node.Disk.MeasureAvailableBytes() - 20<<20; excessBytes > 0 { // This stands in for deletions.
+			requireNoError(t, durable.WriteFile(member.Node.FS, filepath.Join(member.Config.DataDir, rand.Text()), make([]byte, excessBytes)))
+		}
+		if member.Service.CheckGrowth() == nil || member.Service.Events().TrimmedSeq() == 0 {
+			return errors.New("they are not")
+		}
+		return nil
+	})
+	if events := member.Service.Events(); events.TrimmedSeq() > events.LastSeq()-4 {
+		t.Errorf("the events span (%d, %d], expected at least the last 4", events.TrimmedSeq(), events.LastSeq())
+	}
+}

@@ -102,6 +102,9 @@ func (g *Group) eraseMarkedRanges(ctx context.Context, pending []logErasure) (_ 
 	}
 	// Prepared commands and redo records are copies of the state machine's values.
 	ranges = append(ranges, pebble.KeyRange{Start: preparedPrefix, End: preparedEnd}, pebble.KeyRange{Start: redoPrefix, End: store.PrefixEnd(redoPrefix)})
+	g.diskSpace.isErasing.Store(true)
+	defer g.diskSpace.isErasing.Store(false)
+	g.signals.spaceRecovery.Notify()
 	if err := g.drainStore(ctx); err != nil {
 		return nil, 0, err
 	}

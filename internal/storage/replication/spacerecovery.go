@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"mumble.social/mumble/internal/platform/diskspace"
 	"mumble.social/mumble/internal/platform/syncutil"
 )
 
@@ -15,6 +17,8 @@ const (
 	recoveryFlushTimeout = 2 * time.Second
 	// minKeptLogBytes is kept for the archive and for a responsive follower on any disk, because a snapshot costs more.
 	minKeptLogBytes = 64 << 20
+	// erasureRoomBytes lets a compaction write a few tables before it removes those that they replace.
+	erasureRoomBytes = 80 << 20
 )
 
 // runSpaceRecovery gives up the Raft log and the spare files while the disk is full. They are the only space that a member can
@@ -27,7 +31,7 @@ func (g *Group) runSpaceRecovery(ctx context.Context) error {
 		case <-g.signals.spaceRecovery:
 		}
 		for sealedBytes := int64(0); g.node.Disk.CheckGrowth() != nil; {
-			if err := g.trimFlushedLog(); err != nil {
+			if err := errors.Join(g.trimFlushedLog(), g.trimEventsForDeletions()); err != nil {
 				return err
 			}
 			sizeBytes := g.log.Files.SizeBytes()
@@ -54,6 +58,25 @@ func (g *Group) trimFlushedLog() error {
 	return errors.Join(g.log.TrimThrough(min(flushed.Index, index)), g.log.Files.RemoveSpares(), g.events.RemoveSpares())
 }
 
+// trimEventsForDeletions removes one file of events if deletions, or the erasure that frees their space, are about to stop. Only the
+// operator could end that state. A subscriber treats those events as it does any that retention has removed.
+func (g *Group) trimEventsForDeletions() error {
+	requiredBytes := int64(diskspace.ReserveBytes / 4 * 3) // Less than the reserve, so that another process alone causes no trim.
+	if g.diskSpace.isErasing.Load() {
+		requiredBytes = diskspace.ReserveBytes + erasureRoomBytes/2
+	}
+	// A file has at most half of this, so the newest events stay.
+	minSizeBytes := min(2*minKeptLogBytes, cmp.Or(g.config.RetentionBytes/2, unlimitedBytes))
+	if !g.config.TrimsEventsForSpace || g.node.Disk.GetAvailableBytes() >= requiredBytes || g.events.SizeBytes() < minSizeBytes {
+		return nil
+	}
+	isTrimmed, err := g.events.TrimOldest()
+	if isTrimmed {
+		g.logger.Warn("removed the oldest events, because the disk has no room for deletions", "trimmedSeq", g.events.TrimmedSeq())
+	}
+	return err
+}
+
 // sealAndFlushLog lets trimFlushedLog remove the last file of the Raft log too.
 func (g *Group) sealAndFlushLog(ctx context.Context) error {
 	if g.waitUntil(ctx, func() bool { return g.raft != nil }) != nil {
@@ -74,12 +97,13 @@ func (g *Group) sealAndFlushLog(ctx context.Context) error {
 	return nil
 }
 
-// maintainReserve requests runSpaceRecovery on a full disk, and otherwise reserves the space of its flush.
+// maintainReserve requests runSpaceRecovery on a full disk, and otherwise reserves the space of its flush and of an erasure.
 func (g *Group) maintainReserve() {
 	if disk := g.node.Disk; disk.CheckGrowth() != nil {
 		g.signals.spaceRecovery.Notify()
 	} else if disk != nil {
-		disk.CoverFlush(int64(g.db.Metrics().MemTable.Size))
+		metrics := g.db.Metrics()
+		disk.CoverFlush(max(int64(metrics.MemTable.Size), min(metrics.Total().TablesSize, erasureRoomBytes)))
 	}
 }
 
