@@ -10,7 +10,8 @@ The test of the second case also showed that `account backup` then replaced the 
 **Fix.** An interim operation that keeps the host names no revision. Where a revision repeats, or the copy precedes an earlier move, the entry also names the operation's `prev` and the time of the epoch that signed the copy.
 Views then accept the revision, and drop the moves after that epoch. See [the rule](../decisions/what-a-resumed-recovery-trusts.md).
 
-**What remains.** A view that has already served the account after the earlier recovery keeps that range. An earlier release reads no revision from the longer entry, and so refuses more.
+**What remains.** A view that has already served the account after the earlier recovery keeps that range (`TestKnownIssueViewKeepsALossThatASecondRecoveryHasUndone`). Clearing it up to the kept revision was rejected by reading:
+the view stores the union of its ranges, so that could also clear an earlier loss, and meet a lost revision. An earlier release reads no revision from the longer entry, and so refuses more.
 
 **Cost.** 85 more bytes in those operations.
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mumble.social/mumble/client"
@@ -225,4 +226,46 @@ func TestDeletionNamesTheOtherHostsOfTheAccount(t *testing.T) {
 	if strings.Contains(output, "--host "+u.hosts[2].URL) || strings.Contains(output, "stays on") {
 		t.Errorf("output = %q, expected it to name only the former hosts", output)
 	}
+}
+
+func TestContinuedRecoveryMovesThePreferencesOfANewerBackup(t *testing.T) {
+	u := startMovingUser(t)
+	u.putInterest(0, "birds")
+	older := u.takeBackup()
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	u.createPost("second")
+	u.putInterest(1, "fish")
+	newer := u.takeBackup()
+	u.interruptMigration(beforeImport, "--to", u.hosts[0].URL, "--from-backup", older)
+	u.expect(0, "is now", "account", "migrate", "--from-backup", newer)
+	u.expectPosts(0, "first", "second")
+	u.expectInterest(0, "fish")
+}
+
+func TestMoveWithAnAppPasswordFailsBeforeItChangesAnything(t *testing.T) {
+	u := startMovingUser(t)
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	var created struct{ Password string }
+	requireNoError(t, u.openApp(1).Procedure(t.Context(), "com.atproto.server.createAppPassword", map[string]string{"name": "app"}, &created))
+	u.expect(0, "Signed in", "account", "login", u.did, "--password", created.Password)
+	u.expect(exitFailure, "with the account's own password", "account", "migrate", "--to", u.hosts[0].URL)
+	u.expect(0, "Signed in", "account", "login", u.did)
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[2].URL)
+}
+
+func TestMoveSignsInToAnAccountWhoseSignUpCompletesDuringTheRun(t *testing.T) {
+	u := startMovingUser(t)
+	var isSignUpPending atomic.Bool
+	hostURL := u.hosts[1].URL
+	u.hosts[1].Node.Router.AddGuard(func(r *http.Request) error { // The account appears right after the first sign-in.
+		if strings.HasSuffix(r.URL.Path, ".getRepoStatus") && isSignUpPending.Load() {
+			return xrpc.NewError(http.StatusBadRequest, "RepoNotFound", "the sign-up is pending")
+		} else if strings.HasSuffix(r.URL.Path, ".createSession") && isSignUpPending.Swap(false) {
+			return xrpc.NewError(http.StatusUnauthorized, "AuthenticationRequired", "the sign-up is pending")
+		}
+		return nil
+	})
+	u.copyDevice().interruptMigration(beforeImport, "--to", hostURL)
+	isSignUpPending.Store(true)
+	u.expect(0, "is now", "account", "migrate", "--to", hostURL)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // expectMinRevs checks which minimum revisions a new view refuses.
@@ -62,4 +63,22 @@ func TestRecoveryFromANewerBackupWithdrawsTheLossOfAnEarlierOne(t *testing.T) {
 			u.expectMinRevs(isLostByRev)
 		})
 	}
+}
+
+func TestKnownIssueViewKeepsALossThatASecondRecoveryHasUndone(t *testing.T) {
+	u := startMovingUser(t)
+	older, keptRev := u.takeBackup(), u.createPost("kept")
+	u.createPost("also kept")
+	newer := u.takeBackup()
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", older)
+	rev, viewURL := u.createPost("on the second host"), u.startView().URL
+	u.waitForView(viewURL, rev)
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[2].URL, "--from-backup", newer)
+	u.waitForView(viewURL, u.createPost("last"))
+	view := xrpc.Client{HTTP: u.directory.HTTP, BaseURL: viewURL, Header: http.Header{"Mumble-Min-Rev": {u.did + "=" + keptRev}}}
+	err := view.Query(t.Context(), "app.bsky.actor.getProfile", url.Values{"actor": {u.did}}, nil)
+	if !xrpc.HasErrorName(err, "NotYet") {
+		requireNoError(t, err)
+	}
+	knownissue.ExpectFailure(t, err)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"mumble.social/mumble/client"
 	"mumble.social/mumble/internal/atproto/cid"
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
@@ -63,6 +64,18 @@ func (m *migration) copyUnreferencedBlobs(ctx context.Context) error {
 		return err
 	}
 	return m.openBackup().CopyUnreferencedBlobs(ctx, m.Source, m.destination, copiedBlobs, server.BlobUploadLimit)
+}
+
+// checkSessionMayMove finds, before anything changes, a session from which a Mumble host withholds part of the account.
+func (m *migration) checkSessionMayMove(ctx context.Context) error {
+	if isMumble, err := isMumbleHost(ctx, m.HTTP, m.Source.Session()); !isMumble {
+		return err
+	}
+	_, err := backup.ListUnreferencedBlobs(ctx, m.Source)
+	if client.HasErrorName(err, "ScopeMissingError") {
+		return ErrLimitedSession
+	}
+	return nil // The copy reports any other failure.
 }
 
 // downloadData updates the backup, and returns the blobs in it that are to be left out.
@@ -123,6 +136,9 @@ func (m *migration) uploadData(ctx context.Context, skippedBlobs []cid.CID) erro
 	}
 	// If the old host is lost midway, the user's backup may be older than what was already copied.
 	if head.CID != m.state.ImportedCommit && head.Commit.Rev >= m.state.ImportedRev {
+		if err := m.revisitLaterPreferences(ctx, head); err != nil {
+			return err
+		}
 		if isMumble {
 			err = data.ImportRepository(ctx, m.destination)
 		} else if err = m.recordInitialRev(ctx); err == nil {

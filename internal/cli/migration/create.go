@@ -30,10 +30,11 @@ const (
 
 // Reasons why a migration does not begin.
 var (
-	ErrAlreadyThere  = errors.New("the account is already on that host")
-	ErrHandleTaken   = errors.New("another account on the new host has the handle")
-	ErrHandleRefused = errors.New("the new host would refuse the handle")
-	ErrEmailRequired = errors.New("a standard host can refuse an account without an email address, and would do so only after the signing key has changed")
+	ErrAlreadyThere   = errors.New("the account is already on that host")
+	ErrLimitedSession = errors.New("the session is that of an app password, which cannot read all of the account")
+	ErrHandleTaken    = errors.New("another account on the new host has the handle")
+	ErrHandleRefused  = errors.New("the new host would refuse the handle")
+	ErrEmailRequired  = errors.New("a standard host can refuse an account without an email address, and would do so only after the signing key has changed")
 )
 
 var errOtherPassword = errors.New("the password is not that account's")
@@ -140,7 +141,7 @@ func (m *migration) checkPreconditions(ctx context.Context, history plc.History)
 	if sourceURL := m.Source.Session().Host; !isHost(head, sourceURL) {
 		return fmt.Errorf("the session is with %s, but the directory names the host %q", sourceURL, head.Host())
 	}
-	return nil
+	return m.checkSessionMayMove(ctx)
 }
 
 func hasAccount(ctx context.Context, httpClient *http.Client, hostURL string, did ids.DID) (bool, error) {
@@ -175,15 +176,21 @@ func (m *migration) checkRecovery() error {
 // earlier stay on the new host. It returns nil if there is none.
 func (m *migration) signInToExistingAccount(ctx context.Context) (*client.Client, error) {
 	hostURL := m.state.Destination.Host
+	// The sign-up of a killed run can complete at any time, so a refusal proves another password only if the account preceded it.
+	wasPresent, presenceErr := hasAccount(ctx, m.HTTP, hostURL, m.DID)
 	existing, err := client.Login(ctx, hostURL, string(m.DID), m.Account.Password, m.getDestinationOptions())
 	if failure, ok := errors.AsType[*client.Error](err); ok && (failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnauthorized) {
-		isPresent, err := hasAccount(ctx, m.HTTP, hostURL, m.DID)
-		if isPresent {
+		if wasPresent {
 			return nil, fmt.Errorf("%s already has an account for %s, and %w", hostURL, m.DID, errOtherPassword)
 		}
-		return nil, err
-	}
-	if err != nil {
+		if isPresent, err := hasAccount(ctx, m.HTTP, hostURL, m.DID); !isPresent || presenceErr != nil {
+			return nil, cmp.Or(presenceErr, err)
+		}
+		existing, err = client.Login(ctx, hostURL, string(m.DID), m.Account.Password, m.getDestinationOptions())
+		if err != nil {
+			return nil, err
+		}
+	} else if err != nil {
 		return nil, err
 	}
 	return existing, retireAccount(ctx, existing)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/cli/backup"
 )
 
@@ -28,6 +29,20 @@ func (m *migration) keepLaterPreferences(ctx context.Context, status accountStat
 	}
 	m.state.HasLaterPreferences = true
 	return nil
+}
+
+// revisitLaterPreferences precedes an import of head. State.HasLaterPreferences holds only for the commit that the new host had,
+// and a later run can name a newer backup. saveReplacedPreferences then applies.
+func (m *migration) revisitLaterPreferences(ctx context.Context, head repo.Head) error {
+	if !m.state.HasLaterPreferences {
+		return nil
+	}
+	status, err := fetchStatus(ctx, m.destination)
+	if err != nil || status.RepoCommit == head.CID.String() {
+		return err
+	}
+	m.state.HasLaterPreferences = false
+	return m.SaveState(m.state)
 }
 
 // parsePreferencesTime returns the time of the last putPreferences or importRepo if an earlier release stored the preferences.

@@ -20,6 +20,8 @@ func addMigrationAdvice(err error, state migration.State, config migration.Confi
 		return addTokenAdvice(err)
 	case errors.Is(err, migration.ErrAlreadyThere):
 		return fmt.Errorf("%w; sign in with `mumble account login`", err)
+	case errors.Is(err, migration.ErrLimitedSession):
+		return fmt.Errorf("%w; first run `mumble account login %s` with the account's own password", err, config.DID)
 	case errors.Is(err, migration.ErrOversizedBlob):
 		return fmt.Errorf("%w\nchoose another host, delete those records, or save the blobs with `mumble account backup` and add --skip-oversized-blobs", err)
 	case errors.Is(err, migration.ErrEmailRequired):
