@@ -64,6 +64,8 @@ type SignedHead struct {
 	HasArrived bool `json:"hasArrived,omitempty"`
 	// IsActiveOnHost, which a view sends in getHeads with StatusTakendown, says that the takedown is only the view's own.
 	IsActiveOnHost bool `json:"activeOnHost,omitempty"`
+	// MayBeLost, which a view sends in getHeads for an account that it has not fetched, says that it lacks more than recent sign-ups.
+	MayBeLost bool `json:"mayBeLost,omitempty"`
 	// LastImport is sent by a host in getHeads.
 	LastImport Import `json:"lastImport,omitzero"`
 	// LostRevs, which a host or a view sends in getHeads, holds revisions that a restore or an earlier move has skipped.

@@ -50,7 +50,7 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 	account, err := repostore.LoadSignedAccount(reader, did)
 	if account == nil {
 		if !unconfirmed.IsEmpty() && x.isUnfetched(unconfirmed, did) {
-			head.Status = hostapi.StatusDesynchronized
+			head.Status, head.MayBeLost = hostapi.StatusDesynchronized, unconfirmed.HasLostAccounts()
 		}
 		return head, err
 	}

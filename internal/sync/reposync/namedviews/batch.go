@@ -61,11 +61,9 @@ func (r *round) importBatch(ctx context.Context, dids []ids.DID) error {
 			r.Repos.Unconfirmed[entry.DID] = struct{}{}
 			entry.RequestCheck(now, true)
 		}
-		if imported != nil && len(offers[index].views) == 0 {
-			_, isUnconfirmed := r.Repos.Unconfirmed[entry.DID]
-			isLacking := isUnconfirmed || !entry.Head.Exists()
-			imported.hasUnknownAccounts = imported.hasUnknownAccounts || isLacking && offers[index].isUnknown
-			imported.isIncomplete = imported.isIncomplete || isUnconfirmed && offers[index].isUnknown || isLacking && offers[index].hasUnconfirmedCopy
+		if _, isUnconfirmed := r.Repos.Unconfirmed[entry.DID]; imported != nil && (isUnconfirmed || !entry.Head.Exists()) {
+			imported.hasUnknownAccounts = true
+			imported.isIncomplete = imported.isIncomplete || isUnconfirmed || offers[index].isWithheld
 		}
 	})
 }

@@ -75,7 +75,7 @@ type importedHost struct {
 	candidateCount int
 	hasAccounts    bool // A view has one.
 	isIncomplete   bool // One that a view or an old disk has is still not stored, or not confirmed.
-	// hasUnknownAccounts says that a view has fetched nothing of one. Beside hasAccounts, that is a sign-up during the outage.
+	// hasUnknownAccounts says that one is not stored. Beside hasAccounts, and unless isIncomplete, that is a sign-up during the outage.
 	hasUnknownAccounts bool
 }
 

@@ -31,8 +31,8 @@ type offer struct {
 	views       []*peer.Host // Those that have given it. It is empty if none has the account.
 	// isImported says that the stored head was not ahead of it. An export can be later than the answer.
 	isImported bool
-	// Without views, isUnknown says that a view cannot tell whether the account has records, and hasUnconfirmedCopy that it had some.
-	isUnknown, hasUnconfirmedCopy bool
+	// isWithheld, without views, says that a view has records of the account that it does not supply, or may have lost some.
+	isWithheld bool
 }
 
 // statusRank orders the answers about one revision.
@@ -63,8 +63,7 @@ func (o *offer) addAnswer(view *peer.Host, head hostapi.SignedHead) {
 	}
 	switch {
 	case !IsUsable(head):
-		o.isUnknown = o.isUnknown || head.Status == hostapi.StatusDesynchronized
-		o.hasUnconfirmedCopy = o.hasUnconfirmedCopy || head.Status == hostapi.StatusDesynchronized && head.Rev != 0
+		o.isWithheld = o.isWithheld || head.Rev != 0 || head.MayBeLost
 	case len(o.views) == 0 || order > 0:
 		*o = offer{Head: head.Head, statusRank: rank, views: []*peer.Host{view}, hasLostRevs: len(head.LostRevs) > 0}
 	case order == 0:
