@@ -91,6 +91,7 @@ func (r *recovery) attemptStart(ctx context.Context) error {
 	if err := r.checkRecordedRun(state); err != nil {
 		return conflictError{err}
 	}
+	r.markOldArchive(ctx, state)
 	elapsed, knownURLs := time.Since(r.startedAt), slices.Concat(r.config.Members, r.listLaterVoterURLs(r.newest))
 	var poll pollResult
 	if r.id != standaloneID {

@@ -29,7 +29,8 @@ type Manifest struct {
 	MembershipIndex uint64 `json:"membershipIndex,omitempty"`
 	// Origin identifies the disks and backups from before the registration, which lack ServiceID.
 	Origin string `json:"origin,omitempty"`
-	// IsReplacement means that the operator has allowed the service to register here after the loss of another archive.
+	// IsReplacement means that the operator has allowed the service to register here after the loss of another archive,
+	// or that a member has found this one to be an old copy.
 	IsReplacement bool `json:"replacement,omitempty"`
 	// ReplacedIncarnation is the last one that an operator's restore has ended. Its disks must not start again.
 	ReplacedIncarnation uint64 `json:"replacedIncarnation,omitempty"`
