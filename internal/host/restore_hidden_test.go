@@ -3,15 +3,27 @@ package host_test
 import (
 	"errors"
 	"net/http"
+	"net/url"
+	"path"
 	"path/filepath"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/xrpc"
+	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/view"
 )
+
+// expectRecord replaces expectHead if a view reads the host's stream, whose cursor makes the host sign every head again.
+func (f *fixture) expectRecord(account *hosttest.Account, expected hosttest.WriteResult) {
+	f.Helper()
+	params := url.Values{"repo": {string(account.DID)}, "collection": {path.Base(path.Dir(expected.URI))}, "rkey": {path.Base(expected.URI)}}
+	if record := f.query(f.host.API.XRPC, "com.atproto.repo.getRecord", params); record["cid"] != expected.CID.String() {
+		f.Errorf("record = %v, expected cid=%s", record, expected.CID)
+	}
+}
 
 func TestRestoreTakesACommitThatTheViewHides(t *testing.T) {
 	for _, cause := range []string{"account takedown", "record takedown", "deactivation"} {
@@ -51,7 +63,7 @@ func TestRestoreTakesACommitThatTheViewHides(t *testing.T) {
 			f.replaceDisksAtOnce()
 			f.viewURL = instance.URL
 			f.startRestored()
-			f.expectHead(f.alice, last)
+			f.expectRecord(f.alice, last)
 		})
 	}
 }

@@ -2,12 +2,16 @@ package indexer
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/view/indexer/repostore"
+	"mumble.social/mumble/internal/view/viewstate"
 )
 
 // handOverWithFault calls injectFault once, during the copy.
@@ -55,4 +59,22 @@ func TestHandoverEndsOnceAnotherRunHasCompletedIt(t *testing.T) {
 	view := newTestView(t)
 	source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
 	requireNoError(t, handOverWithFault(t, source, target, func() { movePartition(t, source, target.URL) }))
+}
+
+func TestHandoverReportsTheFinalRecordCount(t *testing.T) {
+	view := newTestView(t)
+	source, target := view.startGroup(ids.AllSlots, 1, false), view.startGroup(ids.AllSlots, 1, true)
+	view.CreateAccounts(1)
+	view.WriteRecords(view.Accounts[0], 3, 16)
+	view.waitUntilMatching(source.Members[0].Service)
+	var recordCount int
+	requireNoError(t, repostore.ScanRecords(source.Members[0].Service.group.Store(), view.Accounts[0].DID, func(viewstate.Record) error {
+		recordCount++
+		return nil
+	}))
+	var lines []string
+	requireNoError(t, source.Members[0].Service.newConnector().HandOver(t.Context(), source.URL, []string{target.URL}, func(line string) { lines = append(lines, line) }))
+	if recordCount == 0 || !slices.Contains(lines, fmt.Sprintf("slots 0-1023: the copy is complete, with %d records", recordCount)) {
+		t.Errorf("lines = %q, expected recordCount=%d", lines, recordCount)
+	}
 }

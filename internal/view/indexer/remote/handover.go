@@ -287,17 +287,25 @@ func (h *handover) retireSource(ctx context.Context) (bool, error) {
 	if err != nil || source.Phase == repostore.PhaseRetired {
 		return true, err
 	}
+	var summaries []string
 	for _, successor := range h.successors { // This step can repeat for long, and a retired source supplies no copy.
-		if target, err := h.describeLeader(ctx, successor); err != nil {
+		target, err := h.describeLeader(ctx, successor)
+		if err != nil {
 			return false, err
 		} else if target.Import == nil || !target.Import.IsCopied {
 			return false, fmt.Errorf("slots %s: the new partition no longer reports a complete copy", successor.Slots)
 		}
+		summaries = append(summaries, fmt.Sprintf("slots %s: the copy is complete, with %d records", successor.Slots, target.Import.RecordCount))
 	}
 	if err = member.Retire(ctx, h.successors); errors.Is(err, repostore.ErrRejected) {
 		return false, nil // The source is applying a large change.
+	} else if err != nil {
+		return false, err
 	}
-	return true, err
+	for _, summary := range summaries {
+		h.report(summary)
+	}
+	return true, nil
 }
 
 func (h *handover) checkServing(ctx context.Context) (bool, error) {
