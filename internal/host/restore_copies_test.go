@@ -91,5 +91,5 @@ func TestRestoreTakesACommitFromAViewThatAwaitsItsConfirmation(t *testing.T) {
 	}
 	f.viewURL = instance.URL
 	f.startRestored()
-	f.expectHead(f.alice, last)
+	f.expectRecord(f.alice, last)
 }
