@@ -213,7 +213,9 @@ func TestSpareReplacesAMemberWithAFullDisk(t *testing.T) {
 		member.Start()
 	}
 	appendValue(t, cluster.Members[0], "a=1")
-	requireList(t, full, "a", "1")
+	for _, voter := range cluster.Members[:3] { // Each then knows the voters.
+		requireList(t, voter, "a", "1")
+	}
 	disk.Fill(0)
 	daemontest.WaitUntil(t, "the full member is removed", func() error {
 		for _, member := range cluster.Members[:3] { // Any member may lead.
