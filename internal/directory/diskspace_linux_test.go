@@ -1,11 +1,11 @@
 package directory_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 
+	"mumble.social/mumble/internal/atproto/plc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/diskspace/diskspacetest"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
@@ -38,17 +38,17 @@ func TestMemberWithAFullDiskPassesReadsToTheLeader(t *testing.T) {
 	full.Start()
 	full.WaitUntilReady()
 	disk.Fill(0)
-	daemontest.WaitUntil(t, "the member has dropped out", func() error {
-		if full.Service.IsLeader() {
-			return errors.New("it leads")
+	daemontest.WaitUntil(t, "the member has dropped out, and passes reads on", func() error {
+		key := group.NewKey()
+		genesis, err := plc.NewGenesis(plc.NewData(key.Public(), "alice.test", "http://localhost:1", key.Public()), key)
+		requireNoError(t, err)
+		if err := group.PLC.Submit(t.Context(), genesis.DID(), genesis); err != nil {
+			return err
 		}
-		if group.CreateAccount("alice.test", "http://localhost:1"); !full.Service.IsStalled() {
-			return fmt.Errorf("ReadBarrier() = %v", full.Service.ReadBarrier(t.Context()))
+		status, body := sendRequest(t, identitytest.Attach(t, full), http.MethodGet, "/"+string(genesis.DID()), "")
+		if isStalled := full.Service.IsStalled(); !isStalled || status != http.StatusOK {
+			return fmt.Errorf("isStalled=%t, and a read has status %d and %s", isStalled, status, body)
 		}
 		return nil
 	})
-	later := group.CreateAccount("bob.test", "http://localhost:1")
-	if status, body := sendRequest(t, identitytest.Attach(t, full), http.MethodGet, "/"+string(later.DID), ""); status != http.StatusOK {
-		t.Errorf("a read has status %d and %s, expected 200", status, body)
-	}
 }

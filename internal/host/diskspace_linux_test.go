@@ -92,17 +92,16 @@ func TestFullDiskOfAFollowerRefusesWritesOnlyIfTheGroupNeedsIt(t *testing.T) {
 	disk := mountSmallDisk(members[0])
 	account := members[1].CreateAccount("alice")
 	f.createItems(account, 0, 2)
-	if members[0].Service.IsLeader() {
-		t.Fatal("the restarted member leads")
-	}
 	disk.Fill(0)
-	daemontest.WaitUntil(t, "the follower has dropped out", func() error {
-		if f.check(f.tryPost(account)); members[0].Service.Ready() == nil {
+	daemontest.WaitUntil(t, "the follower has dropped out, and passes reads on", func() error {
+		if err := f.tryPost(account); err != nil {
+			return err
+		}
+		if members[0].Service.Ready() == nil {
 			return errors.New("it is ready")
 		}
-		return nil
+		return members[0].Client().Query(f.Context(), "com.atproto.repo.describeRepo", url.Values{"repo": {string(account.DID)}}, nil)
 	})
-	f.query(redirect(account, members[0]).Client, "com.atproto.repo.describeRepo", url.Values{"repo": {string(account.DID)}})
 	f.checkReadAndDeletion(account, 0)
 
 	other := members[2]

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ const smallDiskBytes, smallDiskFloorBytes = 128 << 20, 64 << 20
 
 type memberDisks map[*listInstance]*diskspacetest.Disk
 
-func startOnDisks(t *testing.T, memberCount int, capacityBytes int64, configure func(*replication.Config)) (*replicationtest.Cluster[*listService], memberDisks) {
+func startOnDisks(t *testing.T, memberCount int, capacityBytes int64, configure func(*replication.Config)) (*listCluster, memberDisks) {
 	cluster := replicationtest.New(t, "test", memberCount, func(node *daemon.Node, config replication.Config) (*listService, error) {
 		if node.GuardDiskSpace(); configure != nil {
 			configure(&config)
@@ -40,40 +41,66 @@ func startOnDisks(t *testing.T, memberCount int, capacityBytes int64, configure 
 	return cluster, disks
 }
 
-// writeRandomValue stores an incompressible value under key, without checking the disk.
-func writeRandomValue(t *testing.T, leader *listInstance, key any, byteCount int) {
-	t.Helper()
+func newRandomCommand(key any, byteCount int) []byte {
 	value := make([]byte, byteCount)
 	_, _ = rand.Read(value) // It never fails.
-	_, err := leader.Service.Propose(append(fmt.Appendf(nil, "%v=", key), value...), nil).Wait(t.Context())
-	requireNoError(t, err)
+	return append(fmt.Appendf(nil, "%v=", key), value...)
 }
 
-func waitForDropOut(t *testing.T, leader, member *listInstance) {
-	t.Helper()
-	daemontest.WaitUntil(t, "the member has dropped out", func() error {
-		requireNoError(t, leader.Service.CheckGrowth())
-		if appendValue(t, leader, "probe=x"); !member.Service.IsStalled() {
-			return fmt.Errorf("ReadBarrier() = %v", member.Service.ReadBarrier(t.Context()))
+// callLeader calls run for the member that leads now, which a slow machine can change at any time.
+func callLeader(t *testing.T, cluster *listCluster, run func(context.Context, *listService) error) error {
+	for _, member := range cluster.Members {
+		if member.Node != nil && member.Service.IsLeader() {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			return run(ctx, member.Service)
 		}
-		return nil
+	}
+	return replication.ErrNoLeader
+}
+
+// addData commits command at least once, when the group has space for it.
+func addData(t *testing.T, cluster *listCluster, command []byte) {
+	t.Helper()
+	daemontest.WaitUntil(t, "the group accepts a command", func() error {
+		return callLeader(t, cluster, func(ctx context.Context, leader *listService) error {
+			err := leader.CheckGrowth()
+			if err == nil {
+				_, err = leader.Propose(command, nil).Wait(ctx)
+			}
+			return err
+		})
 	})
 }
 
 func TestFollowerWithAFullDiskDropsOutAndCatchesUp(t *testing.T) {
 	t.Parallel()
 	cluster, disks := startOnDisks(t, 3, 1<<30, nil)
-	leader, followers := cluster.WaitForLeader()
-	disks[followers[0]].Fill(0)
-	waitForDropOut(t, leader, followers[0])
-	for index := range 20 { // With their events, they exceed the reserve.
-		writeRandomValue(t, leader, index, 1<<20)
-	}
-	if availableBytes := followers[0].Node.Disk.GetAvailableBytes(); availableBytes < diskspace.ReserveBytes/2 {
+	_, followers := cluster.WaitForLeader()
+	full := followers[0]
+	disks[full].Fill(0)
+	daemontest.WaitUntil(t, "the member has dropped out", func() error {
+		if addData(t, cluster, []byte("probe=x")); !full.Service.IsStalled() {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	if availableBytes := full.Node.Disk.GetAvailableBytes(); availableBytes < diskspace.ReserveBytes/2 {
 		t.Errorf("the follower has used its reserve: availableBytes=%d", availableBytes)
 	}
-	disks[followers[0]].Clear()
-	requireSameEvents(t, cluster.Members)
+	for index := range 20 { // With their events, they exceed the reserve.
+		addData(t, cluster, newRandomCommand(index, 1<<20))
+	}
+	disks[full].Clear()
+	waitForSameEvents(t, cluster)
+}
+
+func waitForSameEvents(t *testing.T, cluster *listCluster) {
+	t.Helper()
+	daemontest.WaitUntil(t, "the members have the same events", func() error {
+		_, err := readSameEvents(t.Context(), cluster.Members)
+		return err
+	})
 }
 
 func TestLeaderWithAFullDiskHandsOver(t *testing.T) {
@@ -101,37 +128,43 @@ func TestWritesStopAtTheFloorOfTheFollowerThatTheLeaderNeeds(t *testing.T) {
 		requireNoError(t, durable.WriteFile(follower.Node.FS, filepath.Join(follower.Config.DataDir, "ballast"), make([]byte, 21<<20)))
 	}
 	daemontest.WaitUntil(t, "the leader refuses growth", func() error {
-		if leader.Service.CheckGrowth() == nil {
-			return errors.New("it does not")
+		if err := callLeader(t, cluster, func(_ context.Context, current *listService) error { return current.CheckGrowth() }); !errors.Is(err, diskspace.ErrFull) {
+			return fmt.Errorf("error = %v", err)
 		}
 		return nil
 	})
 	const valueBytes = 256 << 10
 	writeCount := 0
-	for ; ; writeCount++ {
-		reservation, err := leader.Service.ReserveSpace(t.Context(), 2*valueBytes, false)
-		if errors.Is(err, diskspace.ErrExhausted) {
-			break
+	write := func(ctx context.Context, current *listService) error {
+		reservation, err := current.ReserveSpace(ctx, 2*valueBytes, false)
+		defer reservation.Release()
+		if err == nil {
+			writeCount++
+			_, err = current.Propose(newRandomCommand(writeCount, valueBytes), nil).Wait(ctx)
 		}
-		requireNoError(t, err)
-		writeRandomValue(t, leader, writeCount, valueBytes)
-		reservation.Release()
+		return err
 	}
+	daemontest.WaitUntil(t, "the leader refuses every write", func() error {
+		if err := callLeader(t, cluster, write); !errors.Is(err, diskspace.ErrExhausted) {
+			return fmt.Errorf("the error after %d writes is %v", writeCount, err)
+		}
+		return nil
+	})
 	if writeCount == 0 {
 		t.Error("no write was admitted")
 	}
-	requireNoError(t, leader.Service.ReadBarrier(t.Context()))
+	daemontest.WaitUntil(t, "a read passes", func() error { return leader.Service.ReadBarrier(t.Context()) })
 	stopMembers(t, followers...) // It fails for a member that has exited.
 }
 
 func TestSnapshotThatExceedsTheDiskWaitsForSpace(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startOnDisks(t, 3, 1<<30, nil)
-	leader, followers := cluster.WaitForLeader()
+	_, followers := cluster.WaitForLeader()
 	member := followers[0]
 	stopMembers(t, member)
 	for index := range 20 { // With their events, they exceed the reserve.
-		writeRandomValue(t, leader, index, 1<<20)
+		addData(t, cluster, newRandomCommand(index, 1<<20))
 	}
 	requireNoError(t, errors.Join(os.RemoveAll(member.Config.DataDir), os.Mkdir(member.Config.DataDir, 0o700)))
 	disk := diskspacetest.NewDisk(member.Config.DataDir, 1<<30)
@@ -145,7 +178,7 @@ func TestSnapshotThatExceedsTheDiskWaitsForSpace(t *testing.T) {
 		return member.Service.CheckRefusesEntries()
 	})
 	disk.Clear()
-	requireSameEvents(t, cluster.Members)
+	waitForSameEvents(t, cluster)
 }
 
 func TestLogForAnAbsentMemberDoesNotFillTheDisk(t *testing.T) {
@@ -153,16 +186,14 @@ func TestLogForAnAbsentMemberDoesNotFillTheDisk(t *testing.T) {
 	cluster, _ := startOnDisks(t, 3, smallDiskBytes, func(config *replication.Config) {
 		config.MaxReplayBytes, config.RetentionBytes, config.CacheBytes = 4<<20, 1<<20, 4<<20
 	})
-	leader, followers := cluster.WaitForLeader()
+	_, followers := cluster.WaitForLeader()
 	stopMembers(t, followers[0])
 	for range (smallDiskBytes-smallDiskFloorBytes)>>20 + 4 {
-		daemontest.WaitUntil(t, "the group accepts growth", leader.Service.CheckGrowth)
-		_, err := leader.Service.Propose(append([]byte("skip="), make([]byte, 1<<20)...), nil).Wait(t.Context())
-		requireNoError(t, err)
+		addData(t, cluster, append([]byte("skip="), make([]byte, 1<<20)...))
 	}
-	appendValue(t, leader, "a=1")
+	addData(t, cluster, []byte("a=1"))
 	followers[0].Start()
-	requireList(t, followers[0], "a", "1")
+	waitForSameEvents(t, cluster)
 }
 
 func TestErasureFreesADiskThatAnotherProcessHasFilled(t *testing.T) {
@@ -174,7 +205,7 @@ func TestErasureFreesADiskThatAnotherProcessHasFilled(t *testing.T) {
 	member, disk := cluster.Members[0], disks[cluster.Members[0]]
 	const valueCount = 40 // A flush of them exceeds the least reserve.
 	for index := range valueCount {
-		writeRandomValue(t, member, fmt.Sprint("k", index), 1<<20)
+		addData(t, cluster, newRandomCommand(fmt.Sprint("k", index), 1<<20))
 	}
 	daemontest.WaitUntil(t, "the reserve covers the flush", func() error {
 		disk.Clear()
@@ -237,7 +268,7 @@ func TestErasureOfFlushedValuesHasReservedRoom(t *testing.T) {
 	member, disk := cluster.Members[0], disks[cluster.Members[0]]
 	const valueCount = 36
 	for index := range valueCount {
-		writeRandomValue(t, member, fmt.Sprint("k", index), 1<<20)
+		addData(t, cluster, newRandomCommand(fmt.Sprint("k", index), 1<<20))
 	}
 	daemontest.WaitUntil(t, "the reserve covers a compaction", func() error {
 		if disk.Fill(0); member.Node.Disk.MeasureAvailableBytes() < diskspace.ReserveBytes/2*3 {
@@ -267,7 +298,7 @@ func TestOldestEventsMakeRoomForDeletions(t *testing.T) {
 	})
 	member, disk := cluster.Members[0], disks[cluster.Members[0]]
 	for index := range 12 {
-		writeRandomValue(t, member, index, 1<<20)
+		addData(t, cluster, newRandomCommand(index, 1<<20))
 	}
 	requireNoError(t, member.Service.Events().Sync())
 	disk.Fill(0)

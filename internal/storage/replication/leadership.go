@@ -33,6 +33,7 @@ func (g *Group) updateLeadership() {
 		ctx, cancel := context.WithCancel(context.Background())
 		g.leadership = &leadership{term: g.status.GetTerm(), ctx: ctx, cancel: cancel}
 		g.archiver.hasLed = true
+		g.assessQuorum(g.diskSpace.announced.IsDiskFull) // Requests arrive before the next tick of runDiskWatch.
 		g.proposals.setOpen(true)
 		g.isLeading.Store(true)
 		if g.isSoleVoter() {
