@@ -47,8 +47,8 @@ type preparedCommand struct {
 	addedAt   time.Time
 }
 
-// computeTimeout returns how long the command may still wait for its upload. The time that it has waited behind an earlier
-// upload counts, because its proposer may be delaying other requests.
+// computeTimeout returns how long the command may still wait for its upload. The time that it has waited for the archive's
+// availability or behind an earlier upload counts, because its proposer may be delaying other requests.
 func (c preparedCommand) computeTimeout(now time.Time, pollInterval time.Duration) time.Duration {
 	const minPolls = 2
 	remaining := max(archiveWaitPolls*pollInterval-now.Sub(c.addedAt), minPolls*pollInterval)
@@ -61,6 +61,16 @@ func (q *preparedQueue) load(reader pebble.Reader) error {
 		q.commands = append(q.commands, preparedCommand{binary.BigEndian.Uint64(key[len(preparedPrefix):]), len(command), time.Now()})
 		return nil
 	})
+}
+
+// add appends the command at index. proposal is nil for another member's.
+func (q *preparedQueue) add(index uint64, sizeBytes int, proposal *Proposal) {
+	addedAt := time.Now()
+	if proposal != nil {
+		q.proposals[index] = proposal
+		addedAt = addedAt.Add(-proposal.availabilityWait)
+	}
+	q.commands = append(q.commands, preparedCommand{index, sizeBytes, addedAt})
 }
 
 func (q *preparedQueue) hasCommandThrough(index uint64) bool {
@@ -82,11 +92,13 @@ func (g *Group) ProposeArchived(command []byte, local any) *Proposal {
 		return g.Propose(command, local)
 	}
 	proposal := &Proposal{entryType: entryPrepare, command: command, local: local}
+	startedAt := time.Now()
 	if err := g.WaitUntilArchiveIsAvailable(context.Background()); err != nil {
 		proposal.done = make(chan struct{})
 		proposal.finish(err)
 		return proposal
 	}
+	proposal.availabilityWait = time.Since(startedAt)
 	return g.enqueueProposal(proposal)
 }
 
@@ -94,11 +106,7 @@ func (g *Group) ProposeArchived(command []byte, local any) *Proposal {
 func (g *Group) applyPrepare(tx *Transaction, entry *raftpb.Entry, proposal *Proposal) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	queue := &g.archiver.prepared
-	queue.commands = append(queue.commands, preparedCommand{entry.GetIndex(), len(entry.GetData()), time.Now()})
-	if proposal != nil {
-		queue.proposals[entry.GetIndex()] = proposal
-	}
+	g.archiver.prepared.add(entry.GetIndex(), len(entry.GetData()), proposal)
 	if g.raft == nil {
 		g.failProposals(ErrOutcomeUnknown)
 	}

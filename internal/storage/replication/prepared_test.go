@@ -3,6 +3,8 @@ package replication
 import (
 	"testing"
 	"time"
+
+	"mumble.social/mumble/internal/storage/replication/logarchive"
 )
 
 func TestWaitBehindAnEarlierUploadCountsTowardTheTimeout(t *testing.T) {
@@ -22,4 +24,19 @@ func TestWaitBehindAnEarlierUploadCountsTowardTheTimeout(t *testing.T) {
 			t.Errorf("age=%v and sizeBytes=%d give the timeout %v, expected %v", test.age, test.sizeBytes, timeout, test.expected)
 		}
 	}
+}
+
+func TestWaitForAvailabilityCountsTowardTheTimeout(t *testing.T) {
+	runWithHoldingGroup(t, func(group holdingGroup) {
+		group.config.Archive.PollInterval = time.Second
+		group.leadership = &leadership{ctx: group.t.Context()}
+		group.archiver.progress = logarchive.NewProgress()
+		group.archiver.service.Store(&serviceState{ID: "service", IsRegistered: true})
+		time.AfterFunc(2*time.Second, group.archiver.progress.NoteAvailable)
+		queue := preparedQueue{proposals: map[uint64]*Proposal{}}
+		queue.add(1, 1, group.ProposeArchived([]byte("a"), nil))
+		if timeout := queue.commands[0].computeTimeout(time.Now(), time.Second); timeout != 3*time.Second {
+			group.t.Errorf("the timeout after a wait of 2s is %v, expected 3s", timeout)
+		}
+	})
 }

@@ -31,6 +31,8 @@ type Proposal struct {
 	heldBy     *Group  // Set if ProposeBeforeUpload has held the command.
 	// leadership, if set, is the context of the only leadership that may take the command.
 	leadership context.Context
+	// availabilityWait is how long ProposeArchived has waited for the archive before it proposed the command.
+	availabilityWait time.Duration
 
 	done   chan struct{} // Closed after result and err are set.
 	result any
