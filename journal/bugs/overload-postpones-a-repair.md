@@ -10,7 +10,7 @@
 **A second fix.** The reader did not have to stay busy. One busy tick in 10 s restarted the relay's timeouts, so short bursts beside any backlog still gained 30 minutes. Each relay now has a third deadline, which stops only
 for the ticks in which its reader is busy. So a relay has 2 minutes of the view's idle time in all. It costs 15 kB for each relay. An honest relay that leaves the reader idle for that long in one backlog is now overtaken by fetches, as P5 allows.
 
-**What has no fix** (`TestFloodThatSaturatesTheReaderPostponesARepair`). If every relay keeps the view's reader busy with valid commits that are *older* than the missing one, the view's inputs are those of an honest backlog, up to the moment at which
+**What is still open** (`TestKnownIssueFloodThatSaturatesTheReaderPostponesARepair`). If every relay keeps the view's reader busy with valid commits that are *older* than the missing one, the view's inputs are those of an honest backlog, up to the moment at which
 the commit would arrive. `TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver` is that history with an honest ending. Any rule that fetches after 2 minutes in one case does so in the other, for every
 active account at once. One honest relay ends the wait at the view's real lag, because each relay has its own share of the memory budget.
 

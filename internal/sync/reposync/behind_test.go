@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"mumble.social/mumble/internal/sync/reposync/delivery"
 	"mumble.social/mumble/internal/sync/reposync/env"
 	"mumble.social/mumble/internal/sync/stream"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 // smallDisk reports a constant amount of free space.
@@ -297,17 +299,20 @@ func TestBurstsOfOlderCommitsDoNotPostponeARepair(t *testing.T) {
 }
 
 // The engine's inputs are those of TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver, but the commit never arrives.
-// See docs/unpreventable.md.
-func TestFloodThatSaturatesTheReaderPostponesARepair(t *testing.T) {
+func TestKnownIssueFloodThatSaturatesTheReaderPostponesARepair(t *testing.T) {
 	t.Parallel()
+	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		s, withheld := startFlood(t)
 		s.feignLocalDelay()
 		time.Sleep(maxWaitTime)
-		earlyCount, _ := withheld.getFetchCounts()
+		if commitCount, _ := withheld.getFetchCounts(); commitCount == 0 {
+			violation = fmt.Errorf("the withheld commit was not fetched within %s", maxWaitTime)
+		}
 		time.Sleep((delivery.OverloadSlowdown - 1) * maxWaitTime)
-		if finalCount, _ := withheld.getFetchCounts(); earlyCount != 0 || finalCount != 1 {
-			t.Errorf("the withheld commit was fetched %d times within %s and %d times in all, expected 0 and 1", earlyCount, maxWaitTime, finalCount)
+		if commitCount, _ := withheld.getFetchCounts(); commitCount != 1 {
+			t.Errorf("the withheld commit was fetched %d times within %s, expected once", commitCount, delivery.OverloadSlowdown*maxWaitTime)
 		}
 	})
+	knownissue.ExpectFailure(t, violation)
 }
