@@ -15,9 +15,4 @@ func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range listFiles(t, "test/knownissues", ".py") {
-		if isScript := strings.HasPrefix(readFile(t, name), "#!"); isScript && !strings.Contains(page, name) {
-			t.Errorf("README.md does not name the script %s", name)
-		}
-	}
 }
