@@ -63,6 +63,10 @@ func TestRestoreTakesACommitThatTheViewHides(t *testing.T) {
 			f.replaceDisksAtOnce()
 			f.viewURL = instance.URL
 			f.startRestored()
+			if cause == "deactivation" {
+				f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
+				f.check(f.call(f.alice.Client, activateAccount, nil))
+			}
 			f.expectRecord(f.alice, last)
 		})
 	}

@@ -118,19 +118,24 @@ func (c *comparison) reconcileStatuses(ctx context.Context, reports []statusRepo
 			}
 			continue
 		}
-		isHosted, err := c.isHostedHere(ctx, report.head.DID)
-		if isHosted {
-			c.Logger.Warn("a relay reports a later status, so the account is inactive", "did", report.head.DID, "status", report.head.Status)
-			_, err = c.Committer.Update(report.head.DID, func(change *commit.Change) error {
-				change.IsRecovery = true
-				return applyReportedStatus(change.Account, report.head)
-			})
-		}
-		if err != nil {
+		if err := c.hideAccount(ctx, "relay", report.head); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// hideAccount applies the inactive status that a peer reports, unless that can be another host's.
+func (c *comparison) hideAccount(ctx context.Context, peerRole string, peerHead hostapi.Head) error {
+	if isHosted, err := c.isHostedHere(ctx, peerHead.DID); !isHosted {
+		return err
+	}
+	c.Logger.Warn("a "+peerRole+" reports a later status, so the account is inactive", "did", peerHead.DID, "status", peerHead.Status)
+	_, err := c.Committer.Update(peerHead.DID, func(change *commit.Change) error {
+		change.IsRecovery = true
+		return applyReportedStatus(change.Account, peerHead)
+	})
+	return err
 }
 
 // applyReportedStatus hides account if peerHead is inactive.

@@ -51,10 +51,27 @@ func (c *comparison) readView(ctx context.Context, viewURL string) (lastError er
 			return err
 		}
 		for index, head := range heads {
-			lastError = cmp.Or(c.readViewRepo(ctx, view, accounts[index], head), lastError)
+			lastError = cmp.Or(errors.Join(c.readViewRepo(ctx, view, accounts[index], head), c.readViewStatus(ctx, head)), lastError)
 		}
 	}
 	return lastError
+}
+
+// isHiddenByHost reports whether a view's head has an inactive status that account lacks, and that is not the view's own.
+func isHiddenByHost(head hostapi.SignedHead, account *state.Repo) bool {
+	return isInactive(head.Head) && !head.IsActiveOnHost && hasOtherStatus(head.Head, account) && !account.IsDeleted()
+}
+
+// readViewStatus applies an inactive status that no import has dated. It counts only if the state can lack one, and no relay can tell.
+func (c *comparison) readViewStatus(ctx context.Context, head hostapi.SignedHead) error {
+	if c.hasCurrentRelay || !c.record.acceptsStatus(0) {
+		return nil
+	}
+	account := c.Store.GetRepo(head.DID)
+	if account == nil || !isHiddenByHost(head, account) || head.Rev < account.Rev && head.Status != hostapi.StatusDeleted {
+		return nil
+	}
+	return c.hideAccount(ctx, "view", head.Head)
 }
 
 func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, account *state.Repo, head hostapi.SignedHead) error {
@@ -75,7 +92,7 @@ func (c *comparison) readViewRepo(ctx context.Context, view hostapi.Client, acco
 			return err
 		}
 	}
-	err = c.importExport(ctx, view, account)
+	err = c.importExport(ctx, view, account, head)
 	if errors.Is(err, commit.ErrNotReplayable) || err != nil && xrpc.ToError(err).Status == http.StatusBadRequest {
 		c.Logger.Warn("the view has no usable export of the account", "did", account.DID, "error", err)
 		return nil
@@ -94,8 +111,8 @@ func (c *comparison) mayBeOwnHead(ctx context.Context, account *state.Repo, head
 }
 
 // importExport replaces the repository if a key that isOwnCommit has tried has signed the export, and the account is still
-// at its head.
-func (c *comparison) importExport(ctx context.Context, view hostapi.Client, account *state.Repo) error {
+// at its head. An inactive status of the view's head is later than the state too, unless a still later commit exists.
+func (c *comparison) importExport(ctx context.Context, view hostapi.Client, account *state.Repo, head hostapi.SignedHead) error {
 	var rev ids.TID
 	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
 	defer cancel()
@@ -114,7 +131,11 @@ func (c *comparison) importExport(ctx context.Context, view hostapi.Client, acco
 		}
 		c.markRequestGap(change, rev)
 		change.PublishHead = change.Current.Status() == ""
-		return acceptOwnCommit(change, checked)
+		if err := acceptOwnCommit(change, checked); err != nil || !isHiddenByHost(head, change.Current) || max(rev, c.missing[account.DID].proven) > head.Rev {
+			return err
+		}
+		change.Account, change.PublishHead = cmp.Or(change.Account, change.Current.Clone()), false
+		return applyReportedStatus(change.Account, head.Head)
 	})
 	if err == nil {
 		c.noteRecovered(account.DID, rev)

@@ -1,0 +1,60 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+
+	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
+)
+
+func (f *restoreFixture) waitForViewStatus(viewClient hostapi.Client, did ids.DID, expected string) {
+	f.Helper()
+	daemontest.WaitUntil(f, "the view has the status", func() error {
+		heads, err := viewClient.GetHeads(f.Context(), []ids.DID{did})
+		if err == nil && heads[0].Status != expected {
+			return fmt.Errorf("head = %+v, expected status %q", heads[0].Head, expected)
+		}
+		return err
+	})
+}
+
+func TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive(t *testing.T) {
+	for _, hasLaterCommit := range []bool{true, false} {
+		t.Run(fmt.Sprintf("hasLaterCommit=%t", hasLaterCommit), func(t *testing.T) {
+			f := newRestoreFixture(t, 1)
+			viewClient := f.startView()
+			accounts := map[string]*hosttest.Account{
+				hostapi.StatusDeactivated: f.alice, hostapi.StatusTakendown: f.host.CreateAccount("takendown"), "": f.host.CreateAccount("active"),
+			}
+			lastWrites := make(map[string]hosttest.WriteResult)
+			writeToAll := func() {
+				for status, account := range accounts {
+					lastWrites[status] = f.post(account)
+					f.waitForView(viewClient, account, lastWrites[status])
+				}
+			}
+			writeToAll()
+			if f.saveBackup(); hasLaterCommit {
+				writeToAll()
+			}
+			f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+			f.check(f.call(f.host.NewAdminClient(), "com.atproto.admin.updateSubjectStatus",
+				object{"subject": object{"did": accounts[hostapi.StatusTakendown].DID}, "takedown": object{"applied": true}}))
+			for status, account := range accounts {
+				f.waitForViewStatus(viewClient, account.DID, status)
+			}
+			f.replaceDisksAtOnce()
+			f.check(f.relayInstance.Stop())
+			f.isRelayRemoved = true
+			f.startRestored()
+			for status, account := range accounts {
+				if stored := f.host.Service.GetBackend().Store.GetRepo(account.DID); stored.Status() != status || stored.Rev < lastWrites[status].Commit.Rev {
+					t.Errorf("status = %q at revision %s, expected %q at %s", stored.Status(), stored.Rev, status, lastWrites[status].Commit.Rev)
+				}
+			}
+		})
+	}
+}
