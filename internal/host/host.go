@@ -207,6 +207,7 @@ func (h *Host) lead(ctx context.Context) error {
 		{"checking did:web documents", time.Minute, h.identities.CheckWebIdentities},
 		{"requesting a crawl", time.Second, h.relays.NewCrawlRequester()},
 		{"completing a recovery", time.Second, h.recovery.CompleteRecovery},
+		{"storing the members' archive mode", time.Second, h.recovery.StoreArchiveMode},
 		{"loading the filter of request IDs", time.Hour, store.LoadRequestFilter},
 		{"storing the public URL", time.Minute, h.storePublicURL},
 		{"trimming commit links", 10 * time.Minute, store.TrimCommitLinks},

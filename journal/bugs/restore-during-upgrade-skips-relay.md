@@ -8,6 +8,6 @@
 
 **Fix.** The field counts only for the term that has stored it. Since the start of a later term can be lost too, a leader stores it only if every member announces that it waits for the archive.
 
-**Cost.** After an upgrade, or a term that began without a member, a restore waits for every relay until another term has begun. One small command for each term.
+**Cost.** A restore waits for every relay unless [every member has announced its mode](late-member-makes-a-restore-wait-for-every-relay.md). One small command for each term.
 
 **Tests.** `TestOnlyTheLastTermShowsThatTheArchiveHasEveryAcknowledgedCommit`. The announcement was tested only by the finder's script, with both releases.

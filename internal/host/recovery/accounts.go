@@ -72,7 +72,7 @@ func (s *Service) createService(ctx context.Context) error {
 		return err
 	}
 	if _, err := s.updateRecord(ctx, nil, func(record) record {
-		return record{Phase: PhaseServing, RelayURLs: s.relayURLs, WaitsForArchive: s.waitsForArchive() && s.Store.Group.DoAllMembersWaitForArchive(), WaitingTermID: s.Store.GetTermID()}
+		return s.setArchiveMode(record{Phase: PhaseServing, RelayURLs: s.relayURLs})
 	}); err != nil {
 		return err
 	}

@@ -157,9 +157,7 @@ func (s *Service) StartTerm(ctx context.Context, followDirectory FollowDirectory
 	}
 	if _, err = s.updateRecord(ctx, nil, func(r record) record {
 		r.Phase, r.RelayURLs = PhaseServing, s.relayURLs
-		// The start of a later term can be lost together with its commits, so no possible leader may be asynchronous.
-		r.WaitsForArchive, r.WaitingTermID = s.waitsForArchive() && group.DoAllMembersWaitForArchive(), s.Store.GetTermID()
-		return r
+		return s.setArchiveMode(r)
 	}); err != nil || !isRecovering {
 		return err
 	}

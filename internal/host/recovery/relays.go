@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,6 +68,20 @@ func newBacklogError(status relays.Status) error {
 const silentRelayTimeout = 10 * time.Second
 
 func (s *Service) waitsForArchive() bool { return s.Archive != nil && s.Committer.WaitsForArchive }
+
+// setArchiveMode returns r with the mode of the current term. The start of a later term can be lost together with its commits, so
+// no possible leader may be asynchronous.
+func (s *Service) setArchiveMode(r record) record {
+	r.WaitsForArchive, r.WaitingTermID = s.waitsForArchive() && s.Store.Group.DoAllMembersWaitForArchive(), s.Store.GetTermID()
+	return r
+}
+
+// StoreArchiveMode is the leader's periodic task for members that start, or change their mode, during its term. That is as safe as
+// at the term's start, because an archive with this record also has every earlier commit.
+func (s *Service) StoreArchiveMode(ctx context.Context) error {
+	_, err := s.updateRecord(ctx, nil, s.setArchiveMode)
+	return err
+}
 
 // hasAcknowledgedCommits reports whether the state can lack only commits whose requests got no success. The present mode
 // must agree with the stored one, because a change to async can be lost together with its commits.
