@@ -4,6 +4,7 @@ package diskspacetest
 import (
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -16,6 +17,8 @@ type Disk struct {
 	directory     string
 	capacityBytes int64
 	foreignBytes  atomic.Int64 // Used by other processes.
+	// fillMutex is read-locked from a check of the free space until its use. Fill would otherwise take that space too.
+	fillMutex sync.RWMutex
 }
 
 // NewDisk returns an empty disk that is mounted at directory.
@@ -24,7 +27,11 @@ func NewDisk(directory string, capacityBytes int64) *Disk {
 }
 
 // Fill lets another process take all free space but freeBytes.
-func (d *Disk) Fill(freeBytes int64) { d.foreignBytes.Add(d.measureFreeBytes() - freeBytes) }
+func (d *Disk) Fill(freeBytes int64) {
+	d.fillMutex.Lock()
+	defer d.fillMutex.Unlock()
+	d.foreignBytes.Add(d.measureFreeBytes() - freeBytes)
+}
 
 // Clear frees what Fill has taken.
 func (d *Disk) Clear() { d.foreignBytes.Store(0) }
@@ -85,6 +92,8 @@ func (f file) hasRoom(byteCount int) bool {
 }
 
 func (f file) Write(data []byte) (int, error) {
+	f.disk.fillMutex.RLock()
+	defer f.disk.fillMutex.RUnlock()
 	if !f.hasRoom(len(data)) {
 		return 0, syscall.ENOSPC
 	}
@@ -93,6 +102,8 @@ func (f file) Write(data []byte) (int, error) {
 
 // Preallocate allocates all or nothing.
 func (f file) Preallocate(offset, length int64) error {
+	f.disk.fillMutex.RLock()
+	defer f.disk.fillMutex.RUnlock()
 	info, err := f.Stat()
 	if err != nil {
 		return err
@@ -104,6 +115,8 @@ func (f file) Preallocate(offset, length int64) error {
 }
 
 func (f file) WriteAt(data []byte, offset int64) (int, error) {
+	f.disk.fillMutex.RLock()
+	defer f.disk.fillMutex.RUnlock()
 	if !f.hasRoom(len(data)) {
 		return 0, syscall.ENOSPC
 	}
