@@ -50,7 +50,7 @@ func extractPNGFrame(encoded []byte) (still []byte, offset image.Point) {
 		case "tRNS":
 			transparency = appendPNGChunk(nil, name, content)
 		case "acTL":
-			isAnimated = true
+			isAnimated = len(content) >= 4 && binary.BigEndian.Uint32(content) > 0 // Browsers show the fallback if num_frames is 0.
 		case "IDAT":
 			hasFallback = true
 		case "fcTL":

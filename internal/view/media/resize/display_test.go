@@ -90,6 +90,35 @@ func TestHDRFramesLookAsInChromium(t *testing.T) {
 	}
 }
 
+func TestPNGChunksThatChromiumIgnoresHaveNoEffect(t *testing.T) {
+	encodeGray := func(brightness byte) (header, data []byte) {
+		var encoded bytes.Buffer
+		_ = png.Encode(&encoded, &image.Gray{Pix: []byte{brightness}, Stride: 1, Rect: image.Rect(0, 0, 1, 1)})
+		chunks := make(map[string][]byte)
+		for name, content := range listPNGChunks(encoded.Bytes()) {
+			chunks[string(name)] = content
+		}
+		return appendPNGChunk(encoded.Bytes()[:pngSignatureBytes:pngSignatureBytes], "IHDR", chunks["IHDR"]), chunks["IDAT"]
+	}
+	header, still := encodeGray(140)
+	_, frame := encodeGray(255)
+	for name, chunks := range map[string][]string{
+		"narrow range": {"cICP\x09\x10\x00\x00", "IDAT" + string(still), "IEND"},
+		"no frames": {
+			"acTL\x00\x00\x00\x00\x00\x00\x00\x00", "IDAT" + string(still),
+			"fcTL\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x01\x00\x00", "fdAT\x00\x00\x00\x01" + string(frame), "IEND",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			encoded := bytes.Clone(header)
+			for _, chunk := range chunks {
+				encoded = appendPNGChunk(encoded, chunk[:4], []byte(chunk[4:]))
+			}
+			checkColor(t, convertAndDecode(t, encoded, 1), 0, 0, [3]int{140, 140, 140})
+		})
+	}
+}
+
 func TestFirstFrameKeepsItsOffsetOnTheCanvas(t *testing.T) {
 	for _, name := range []string{"margin.gif", "margin.webp"} {
 		t.Run(name, func(t *testing.T) {

@@ -73,7 +73,9 @@ func readPNGMetadata(encoded []byte, step StepFunc) (metadata Metadata) {
 			}
 		}
 	}
-	if points := chunks["cICP"]; len(points) == 4 {
+	if points := chunks["cICP"]; len(points) == 4 && points[3] == 0 { // Chromium ignores code points without the full range.
+		chunks["cICP"] = nil
+	} else if len(points) == 4 {
 		metadata.codePoints = meta.CodingIndependentCodePoints{ColorPrimaries: points[0], TransferCharacteristics: points[1], MatrixCoefficients: points[2], VideoFullRange: points[3], IsSet: true}
 		if slices.Contains(videoTransfers, points[1]) {
 			metadata.codePoints.TransferCharacteristics, metadata.gamma = srgbTransfer, videoGamma
