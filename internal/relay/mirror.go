@@ -64,7 +64,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	m.lag.registerMetric(node.Metrics)
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
-	streamConfig := stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, GetMaxIssuedSeq: m.maxIssuedSeq.Load, AnnouncesFrames: true}
+	streamConfig := stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, GetMaxIssuedSeq: m.maxIssuedSeq.Load, AnnouncesFrames: true, PrioritizesReplays: true}
 	m.server = stream.NewServer(node, streamConfig)
 	node.Router.Query(stream.NSID, m.server.Serve)
 	identity.ForwardCopyRequests(node, config.RelayURL)

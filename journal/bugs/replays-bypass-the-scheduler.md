@@ -6,6 +6,6 @@
 
 **Fix.** Each of those steps takes a turn of its client. Events from before the subscription are bulk work. [The decision](../decisions/work-of-clients.md) has the mechanism.
 
-**Cost.** A subscriber of `subscribeRepos` that has caught up takes no turn. Any other takes one for each batch. On a saturated node a replay gets only the background's share.
+**Cost.** A subscriber of `subscribeRepos` that has caught up takes no turn. Any other takes one for each batch. On a saturated host or view a replay gets only the background's share. [On a relay that was too little](replays-starve-on-a-saturated-relay.md).
 
 **Tests.** `TestReplayWaitsForItsTurnAndHoldsNoneWhileItsSubscriberStalls`, `TestRequestedFramesWaitForTheirTurn`, `TestReplayThatMatchesNothingRunsAsBulkWork`.

@@ -17,6 +17,7 @@ The options below were rejected by reasoning, without a measurement.
 | Time of the reservation | After the body has arrived | Before. A `Content-Length` alone would reserve memory, and stalled clients would fill the pool. |
 | What is a replay | Events from before the subscription | Any subscriber that is behind. A view that falls behind a saturated relay would get the background's share, and never catch up. A replay has a fixed end, and writers bound the rest. |
 | Class of other backlogs, of `getFrames` and of repairs | `Delivery`, which is `Fill`, which hosts and relays do not use otherwise | `Live`, where delivery would be one tenant among hundreds of hosts |
+| Class of a relay's or mirror's replays | `Delivery`, as a tenant of their own | `Bulk`, the first choice, which [a measurement refuted](../bugs/replays-starve-on-a-saturated-relay.md) |
 | Tenant | One for all subscribers, divided by client | One for each client, so that 64 addresses would get 64 shares |
 | Subscribers that have caught up | No turn | A turn for each batch, which adds the scheduler's mutex to every commit and subscriber |
 | Rate limit for replays | None | It would slow a replay on an idle node. |

@@ -6,7 +6,8 @@ import (
 )
 
 // clientsTenant is the tenant of every Turns, so that many addresses get no larger share of a class than one does.
-const clientsTenant = "clients"
+// replaysTenant is that of TakeForReplay, so that replays leave half of their class to the subscribers that are only behind.
+const clientsTenant, replaysTenant = "clients", "replays"
 
 // Delivery is the class in which a host, a relay or a directory sends what its consumers wait for. Its share is separate from
 // that of the commits, whose many tenants would otherwise leave a saturated node no time to deliver them. Only views have fills.
@@ -41,16 +42,26 @@ func (t *Turns) GetClient() string { return t.client }
 
 // Take continues the current turn, or waits for a new one if that has lasted a Slice or is of another class. The holder calls
 // Release before it waits for anything else. An error is that of ctx, so the work ends when its client leaves.
-func (t *Turns) Take(ctx context.Context, class Class) (err error) {
+func (t *Turns) Take(ctx context.Context, class Class) error {
+	return t.take(ctx, Key{Class: class, Tenant: clientsTenant, Account: t.client})
+}
+
+// TakeForReplay is Take for a replay of a relay's stream. Every later commit of a view waits behind it, and Bulk would give
+// all replays together a seventeenth of a saturated node.
+func (t *Turns) TakeForReplay(ctx context.Context) error {
+	return t.take(ctx, Key{Class: Delivery, Tenant: replaysTenant, Account: t.client})
+}
+
+func (t *Turns) take(ctx context.Context, key Key) (err error) {
 	if err := ctx.Err(); err != nil || t.scheduler == nil {
 		t.Release()
 		return err
 	}
-	if t.ticket.scheduler != nil && t.ticket.grant.key.Class == class {
+	if t.ticket.scheduler != nil && t.ticket.grant.key == key {
 		return t.ticket.Yield(ctx)
 	}
 	t.Release()
-	t.ticket, err = t.scheduler.Acquire(ctx, Key{Class: class, Tenant: clientsTenant, Account: t.client})
+	t.ticket, err = t.scheduler.Acquire(ctx, key)
 	return err
 }
 

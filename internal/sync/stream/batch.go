@@ -46,10 +46,8 @@ func (s *session) sendBatch(ctx context.Context) error {
 		return err
 	}
 	defer s.turns.Release()
-	if !s.isCaughtUp { // Otherwise the batch is what has just been published.
-		if err := s.turns.Take(ctx, scheduler.SelectStreamClass(s.cursor.Seq() < s.replayEndSeq, scheduler.Delivery)); err != nil {
-			return err
-		}
+	if err := s.takeTurn(ctx); err != nil {
+		return err
 	}
 	memory := s.server.memory
 	limit, reservedBytes := minWriteBytes, 0
@@ -76,6 +74,19 @@ func (s *session) sendBatch(ctx context.Context) error {
 		return err
 	}
 	return s.sendFragments(frameBytes)
+}
+
+func (s *session) takeTurn(ctx context.Context) error {
+	switch {
+	case s.isCaughtUp: // The batch is what has just been published.
+		return nil
+	case s.cursor.Seq() >= s.replayEndSeq:
+		return s.turns.Take(ctx, scheduler.Delivery)
+	case s.server.config.PrioritizesReplays:
+		return s.turns.TakeForReplay(ctx)
+	default:
+		return s.turns.Take(ctx, scheduler.Bulk)
+	}
 }
 
 // readMessages adds the next messages, up to the first one that reaches limit.

@@ -55,6 +55,8 @@ type Config struct {
 	IsReusedSeq func(seq int64) bool
 	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
+	// PrioritizesReplays runs replays as deliveries instead of background work. It is for a node that no writer waits for.
+	PrioritizesReplays bool
 	// ExtractFrame returns the frame, with which an event's payload ends. Default: the whole payload.
 	ExtractFrame func(payload []byte) []byte
 }
