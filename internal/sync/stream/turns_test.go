@@ -61,3 +61,27 @@ func TestRequestedFramesWaitForTheirTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayIsBackgroundWorkUnlessItIsPrioritized(t *testing.T) {
+	for _, isPrioritized := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPipeServer(t, 1<<30, 100)
+			p.config.PrioritizesReplays, p.node.Scheduler = isPrioritized, scheduler.New(2) // One processor may run background work.
+			ticket, err := p.node.Scheduler.Acquire(t.Context(), scheduler.Key{Class: scheduler.Repair})
+			if err != nil {
+				t.Fatal(err)
+			}
+			client, received := newSubscription(p.subscribe(), nil, standardIdleTimeout), make(chan []byte, 1)
+			go func() {
+				frame, _ := client.readFrame()
+				received <- frame
+			}()
+			synctest.Wait()
+			if isSent := len(received) > 0; isSent != isPrioritized {
+				t.Errorf("beside background work, isSent=%t with PrioritizesReplays=%t", isSent, isPrioritized)
+			}
+			ticket.Release()
+			<-received
+		})
+	}
+}
