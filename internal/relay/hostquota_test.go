@@ -76,6 +76,44 @@ func TestRepairsStayWithinTheHostsRate(t *testing.T) {
 	n.waitForHostStatus("active")
 }
 
+func TestThrottledRepairDownloadsOnlyWhatItsQuotaAdmits(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 0)
+	alice := n.host.CreateAccount("alice")
+	n.waitForHead(alice.DID, n.post(alice))
+	n.updateHost(relay.HostUpdate{HostQuota: &hostpolicy.ByteQuota{BurstBytes: 1, BytesPerSecond: 1}})
+	n.waitForHead(alice.DID, n.post(alice)) // It uses the quota of over 1,000 s.
+	readMetric := func(name, label, value string) float64 {
+		metrics, err := scrape.Fetch(t.Context(), n.relay.Client().HTTP, n.relay.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return metrics.SumByLabel(name, label)[value]
+	}
+	revs := make([]ids.TID, 40)
+	for index := range revs {
+		revs[index] = n.post(alice)
+	}
+	daemontest.WaitUntil(t, "the relay has refused the commits", func() error {
+		if count := readMetric("sync_rejections_total", "reason", hostpolicy.RestrictionHostQuota); count < float64(len(revs)) {
+			return fmt.Errorf("it has refused %v", count)
+		}
+		return nil
+	})
+	initialBytes := readMetric("sync_fetched_bytes_total", "kind", "commits")
+	// Each new quota empties the bucket, and admits one commit.
+	const stepCount, maxResponseBytes = 2, 8 << 10
+	for index := range stepCount {
+		n.updateHost(relay.HostUpdate{HostQuota: &hostpolicy.ByteQuota{BurstBytes: int64(2 + index), BytesPerSecond: 1}})
+		n.waitForHead(alice.DID, revs[index])
+	}
+	if fetchedBytes := readMetric("sync_fetched_bytes_total", "kind", "commits") - initialBytes; fetchedBytes > stepCount*maxResponseBytes {
+		t.Errorf("the relay has downloaded %v bytes for %d commits, expected at most %d", fetchedBytes, stepCount, stepCount*maxResponseBytes)
+	}
+	n.updateHost(relay.HostUpdate{HostQuota: new(hostpolicy.ByteQuota)})
+	n.waitForHead(alice.DID, revs[len(revs)-1])
+}
+
 func TestDiagnosisOfAHostReportsThatItExceedsItsRate(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, 0)

@@ -6,6 +6,6 @@
 
 **Fix.** A repair applies only the commits that the quota admits when its answer is delivered, and repeats its step for the rest. A throttled host's commits are not buffered behind a gap. The status is `throttled` until 10 s after the bucket has room again, and `doctor` prints its reason. The first version passed the reproduction, but announced the rest by `#sync`, because an answer that does not reach its target escalates. The test found that by comparing every published commit.
 
-**Cost.** The host sends the remaining commits of an account again for each repetition. They are not verified.
+**Cost.** More requests. At first each one [downloaded all remaining commits](throttled-repairs-download-their-backlog-repeatedly.md).
 
 **Tests.** `TestRepairsStayWithinTheHostsRate`, `TestDiagnosisOfAHostReportsThatItExceedsItsRate`.

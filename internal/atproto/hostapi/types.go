@@ -143,6 +143,8 @@ type CommitRange struct {
 	Since ids.TID `json:"since,omitzero"`
 	// HeadOnly selects no commits, so that one request can also read signed heads and statuses.
 	HeadOnly bool `json:"headOnly,omitempty"`
+	// MaxBytes, if positive, lets the server omit the commits after the one that exceeds it.
+	MaxBytes int64 `json:"maxBytes,omitempty"`
 }
 
 // CommitBatch is the input of getCommits.

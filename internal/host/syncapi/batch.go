@@ -267,6 +267,7 @@ func (s service) writeCommits(r *http.Request, output *hostapi.SectionWriter, co
 	if err := output.BeginSection(header); err != nil {
 		return err
 	}
+	var sentBytes int64
 	for _, seq := range seqs {
 		if seq > s.Store.Group.Events().LastSeq() { // ReadEvent waits.
 			clientlimit.ReleaseTurn(r.Context())
@@ -279,6 +280,9 @@ func (s service) writeCommits(r *http.Request, output *hostapi.SectionWriter, co
 		}
 		if _, err := output.Write(event.Payload); err != nil {
 			return err
+		}
+		if sentBytes += int64(len(event.Payload)); commitRange.MaxBytes > 0 && sentBytes > commitRange.MaxBytes {
+			break
 		}
 	}
 	return nil

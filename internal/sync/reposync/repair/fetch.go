@@ -200,6 +200,9 @@ func (r *repairRequest) fetchCommits(ctx context.Context) error {
 	}
 	for i, job := range r.jobs {
 		batch.Repos[i] = hostapi.CommitRange{DID: job.entry.DID, Since: job.token.Head.Rev}
+		if job.allowance < maxFetchedCommitBytes { // Otherwise each repetition of the step would download the whole backlog.
+			batch.Repos[i].MaxBytes = max(1, int64(job.allowance))
+		}
 	}
 	var err error
 	if !r.isStandard {
@@ -232,6 +235,7 @@ func (r *repairRequest) readCommits(data *hostapi.SectionReader, maxCommits int)
 	for len(results) < maxCommits && byteCount < maxFetchedCommitBytes {
 		frame, err := data.NextChunk()
 		if errors.Is(err, io.EOF) {
+			isPrefix = allowance < 0 // That holds if the host has stopped at MaxBytes.
 			break
 		}
 		if err != nil {
