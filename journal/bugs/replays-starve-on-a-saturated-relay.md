@@ -10,6 +10,8 @@
 | `Bulk` | Unfinished after 41 s | Not after 45 s | 31 by commits, 10 by exports |
 | `Delivery` | 9 to 12 s | 16 s | None |
 
+In a later run with only eight plain subscribers, `Bulk` took 23 s and `Delivery` 6 to 10 s.
+
 **Cause.** `Bulk` has a seventeenth of the weight of a node that is saturated with commits, and all replays shared that. A view gets no new commit until its replay has ended.
 
 **Fix.** A relay and a mirror run replays in the class `Delivery`, which has a third. They are a tenant of their own, so they leave half of that to subscribers that are only behind.
