@@ -9,7 +9,7 @@
 **Fix.** The source of a move refuses an upload, as it refuses `putPreferences`, and an upload holds the same lease on the directory as a write. An upload deletes the blob's reference rows if all are stale.
 The command and the web client both rely on these two.
 
-**What remains.** If the record is deleted after the second upload, the blob counts as that of a deleted record, and is not moved.
+The record can also be deleted [after the second upload](move-drops-an-upload-that-precedes-a-deletion.md).
 
 **Cost.** One more seek for each upload. A return to a former host must call `importRepo` before it uploads.
 

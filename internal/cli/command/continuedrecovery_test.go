@@ -198,6 +198,32 @@ func TestRepeatedUploadOfADeletedRecordsBlobMoves(t *testing.T) {
 	requireNoError(t, err)
 }
 
+func TestUploadMovesIfTheRecordWithItsContentIsDeletedLater(t *testing.T) {
+	u := startMovingUser(t)
+	app := u.openApp(0)
+	upload := func(content string) map[string]any {
+		blob, err := app.UploadBlob(t.Context(), "text/plain", backup.NewBody([]byte(content)))
+		requireNoError(t, err)
+		return map[string]any{"$type": "com.example.file", "file": blob}
+	}
+	records := make(map[bool]map[string]any)
+	for isRepeated, content := range map[bool]string{true: "uploaded twice", false: "uploaded once"} {
+		records[isRepeated] = upload(content)
+		created, err := app.CreateRecord(t.Context(), "com.example.file", records[isRepeated])
+		if requireNoError(t, err); isRepeated {
+			upload(content)
+		}
+		_, err = app.DeleteRecord(t.Context(), created.URI)
+		requireNoError(t, err)
+	}
+	u.expect(0, "is now", "account", "migrate", "--to", u.hosts[1].URL)
+	_, err := u.openApp(1).CreateRecord(t.Context(), "com.example.file", records[true])
+	requireNoError(t, err)
+	if _, err := u.openApp(1).CreateRecord(t.Context(), "com.example.file", records[false]); !client.HasErrorName(err, "BlobNotFound") {
+		t.Errorf("the blob of a deleted record has moved: error = %v, expected BlobNotFound", err)
+	}
+}
+
 func TestOldHostRefusesUploadsFromItsFenceOn(t *testing.T) {
 	u := startMovingUser(t)
 	app := u.openApp(0)

@@ -79,12 +79,30 @@ func (r references) hasRow(blob cid.CID) (isFound bool, err error) {
 	return isFound, err
 }
 
-// hasOnlyStaleRows reports whether records have referred to blob, and none does now.
-func (r references) hasOnlyStaleRows(blob cid.CID) (bool, error) {
+// noteUpload makes awaitsRecord true of blob whenever no record refers to it. isRepeated says that an app has uploaded
+// a stored blob again. No commit that could add a current row may be in flight.
+func (r references) noteUpload(command *state.Command, blob cid.CID, isRepeated bool) error {
 	if isFound, err := r.hasRow(blob); !isFound {
-		return false, err
+		return err
 	}
 	isReferenced, err := r.contains(context.Background(), blob)
+	if prefix := r.storage.BlobReferenceKey(blob, ""); !isReferenced {
+		command.DeletePrefix(prefix)
+	} else if isRepeated { // No record has the empty path, so every release reads this row as a stale one.
+		command.Set(prefix, []byte{1})
+	}
+	return err
+}
+
+// awaitsRecord reports whether no record refers to blob, and its last upload may be for one that is still to come.
+func (r references) awaitsRecord(ctx context.Context, blob cid.CID) (bool, error) {
+	if isFound, err := r.hasRow(blob); !isFound {
+		return err == nil, err
+	}
+	if _, isRepeated, err := store.Get(r.reader, r.storage.BlobReferenceKey(blob, "")); !isRepeated {
+		return false, err
+	}
+	isReferenced, err := r.contains(ctx, blob)
 	return err == nil && !isReferenced, err
 }
 

@@ -45,8 +45,8 @@ func (s service) viewRequestedRepo(r *http.Request, view func(pebble.Reader, *st
 	})
 }
 
-// listUnreferenced sends a page of the blobs within GracePeriod that no record has referred to since their upload. A deleted
-// record leaves its reference row until the collection or the next upload, so its blobs are not listed.
+// listUnreferenced sends a page of the blobs within GracePeriod that await a record. A deleted record leaves
+// its reference row until the collection, so its blobs are listed only if they were uploaded again.
 func (s service) listUnreferenced(w http.ResponseWriter, r *http.Request, snapshot pebble.Reader, repo *state.Repo) error {
 	limit, after, err := parsePageParameters(r)
 	if err != nil {
@@ -68,7 +68,7 @@ func (s service) listUnreferenced(w http.ResponseWriter, r *http.Request, snapsh
 		if err := cmp.Or(keyErr, rowErr, backend.YieldTurn(r.Context())); err != nil || now.Sub(stored.uploadedAt) >= GracePeriod {
 			return err
 		}
-		if hasRow, err := s.openReferences(snapshot, repo.Storage).hasRow(blob); err != nil || hasRow {
+		if isAwaiting, err := s.openReferences(snapshot, repo.Storage).awaitsRecord(r.Context(), blob); !isAwaiting {
 			return err
 		}
 		if output.Unreferenced = append(output.Unreferenced, blob); len(output.Unreferenced) < limit {

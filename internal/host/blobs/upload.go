@@ -157,8 +157,10 @@ func (s service) publishBlob(change *commit.Change, request upload, blob cid.CID
 	if err := cmp.Or(err, request.accept(blob, uploaded.mimeType), s.CheckItemNotTakendown(request.did, blob.String(), errorBlobTakendown)); err != nil {
 		return err
 	}
+	isRepeated := false
 	switch previous, _, err := readMetadata(reader, request.did, blob); {
 	case err == nil: // The new content replaces the former, which repairs a lost or damaged object.
+		isRepeated = request.isByOwner && !change.Current.IsDeactivated() // A resumed move repeats uploads too.
 		if s.releaseContent(change.Command, previous.location); !isReferencedType {
 			uploaded.mimeType = previous.mimeType
 		}
@@ -169,11 +171,8 @@ func (s service) publishBlob(change *commit.Change, request upload, blob cid.CID
 			return err
 		}
 	}
-	// This upload awaits a record, so listUnreferenced must list it. No commit that could add a current row is in flight.
-	if isStale, err := s.openReferences(reader, change.Current.Storage).hasOnlyStaleRows(blob); err != nil {
+	if err := s.openReferences(reader, change.Current.Storage).noteUpload(change.Command, blob, isRepeated); err != nil {
 		return err
-	} else if isStale {
-		change.DeletePrefix(change.Current.Storage.BlobReferenceKey(blob, ""))
 	}
 	uploaded.location = content.publish(change.Command)
 	change.Set(state.BlobKey(request.did, blob), uploaded.encode())
