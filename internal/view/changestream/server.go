@@ -123,16 +123,18 @@ func runConnection(ctx context.Context, conn net.Conn, receive func([]byte) erro
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	reader.Go(func() {
 		defer cancel()
+		turns := scheduler.NewContextTurns(ctx)
 		for {
 			// This answers pings, and fails at a close frame.
 			message, _, err := wsutil.ReadClientData(struct {
 				io.Reader
 				io.Writer
 			}{io.LimitReader(conn, maxIncomingBytes), connection})
-			if err != nil {
+			if err != nil || turns.Take(ctx, scheduler.Bulk) != nil { // Options with thousands of DIDs take milliseconds.
 				return
 			}
-			if err := receive(message); err != nil {
+			err = receive(message)
+			if turns.Release(); err != nil {
 				connection.sendClose(err)
 				return
 			}

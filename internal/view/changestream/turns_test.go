@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"testing"
 
+	"github.com/gobwas/ws/wsutil"
+
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/scrape"
@@ -22,6 +24,26 @@ func TestReplayThatMatchesNothingRunsAsBulkWork(t *testing.T) {
 	daemontest.WaitUntil(t, "the replay has taken turns as bulk work", func() error {
 		if count := countBulkTurns(t.Context(), f.node.Client()) - initialCount; count < 2 {
 			return fmt.Errorf("it has taken %v", count)
+		}
+		return nil
+	})
+}
+
+func TestMessagesOfASubscriberAreParsedAsBulkWork(t *testing.T) {
+	const messageCount = 50
+	f := startFixture(t)
+	f.readUntilPost(1, f.createPost())
+	initialCount := countBulkTurns(t.Context(), f.node.Client())
+	c, err := f.dialJetstream(url.Values{"wantedDids": {"did:web:absent.test"}})
+	for index := 0; index < messageCount && err == nil; index++ {
+		err = wsutil.WriteClientText(c.conn, []byte(`{"type":"options_update","payload":{}}`))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	daemontest.WaitUntil(t, "each message has taken a turn", func() error {
+		if count := countBulkTurns(t.Context(), f.node.Client()) - initialCount; count < messageCount {
+			return fmt.Errorf("they have taken %v", count)
 		}
 		return nil
 	})
