@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,4 +56,61 @@ func TestSlowClockOfAParticipantAddsFewFills(t *testing.T) {
 	if fillCount.Load() > maxFillCount {
 		t.Errorf("fillCount = %d for %d ancestors, expected at most %d", fillCount.Load(), chainLength, maxFillCount)
 	}
+}
+
+// Each reply of the feed is in a chain of its own, and other replies fill the thread's list between the chains.
+func TestFeedOfDeepRepliesScansTheirThreadOnce(t *testing.T) {
+	t.Parallel()
+	const chainCount, chainLength, otherReplyCount = 10, 12, 300
+	network, client := startNode(t, 1, 0)
+	alice, bob := network.CreateAccount("alice"), network.CreateAccount("bob")
+	root := createPost(alice, "root")
+	var writes []querytest.Write
+	addReply := func(parent string) string {
+		writes = append(writes, alice.NewWrite(bsky.PostCollection, newReply(parent, root)))
+		return alice.FormatURI(writes[len(writes)-1].Path)
+	}
+	first := addReply(root)
+	for range chainCount {
+		parent := root
+		for range chainLength {
+			parent = addReply(parent)
+		}
+		bob.Create(bsky.PostCollection, newReply(parent, root))
+		for range otherReplyCount {
+			addReply(first)
+		}
+	}
+	alice.Commit(writes...)
+	client.Synchronize()
+	var listCount atomic.Int64
+	alice.Partition.SetHooks(querytest.Hooks{AfterFill: func(queries []viewstate.Query) {
+		for _, query := range queries {
+			if query.Kind == viewstate.QueryList && query.Index == bsky.IndexNestedReplies {
+				listCount.Add(1)
+			}
+		}
+	}})
+	expectFields(t, client.Get(getAuthorFeed, "actor", bob.Handle).JSON, map[string]string{"feed.9.reply.root.uri": root})
+	if listCount.Load() >= chainCount {
+		t.Errorf("listCount = %d, expected less than one for each of %d chains", listCount.Load(), chainCount)
+	}
+}
+
+func TestDeepRepliesInOneFeedHaveTheGatesOfTheirOwnChains(t *testing.T) {
+	t.Parallel()
+	const chainLength = 30
+	network, client := startNode(t, 1, 0)
+	alice, mallory := network.CreateAccount("alice"), network.CreateAccount("mallory")
+	gatedRoot, openRoot := createPost(alice, "gated"), createPost(alice, "open")
+	putThreadgate(alice, gatedRoot)
+	gated, open, expected := gatedRoot, openRoot, make(map[string]string)
+	for index := range chainLength {
+		gated, open = alice.Create(bsky.PostCollection, newReply(gated, openRoot)), alice.Create(bsky.PostCollection, newReply(open, openRoot))
+		mallory.Create(bsky.PostCollection, newReply(open, openRoot))
+		refused, position := mallory.Create(bsky.PostCollection, newRefusedReply(gated, openRoot)), 2*(chainLength-1-index)
+		expected[fmt.Sprintf("feed.%d.post.uri", position)], expected[fmt.Sprintf("feed.%d.reply", position)] = refused, ""
+		expected[fmt.Sprintf("feed.%d.reply.parent.uri", position+1)] = open
+	}
+	expectFields(t, client.Get(getAuthorFeed, "actor", mallory.Handle, "limit", "100").JSON, expected)
 }

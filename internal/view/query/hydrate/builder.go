@@ -43,6 +43,9 @@ type Builder struct {
 	// lastThreadgate spares parsing one record for each post of a thread.
 	lastThreadgate *Gate
 	lastSearch     rootSearch
+	// gateByAncestor has the results of followParents, and scannedThreads those of scanOlderReplies by root, in this assembly.
+	gateByAncestor map[cache.Key]*Gate
+	scannedThreads map[cache.Key]map[string]string
 	// listBlocks has the results of findBlockedList in this assembly.
 	listBlocks map[listBlockKey]listBlock
 	// lastBlocks spares finding the blocks of lastBlocker for each of its followers.

@@ -13,7 +13,9 @@ const (
 	maxRootDistance = 1000
 	// minPrefetchDistance spares an ordinary thread the list that prefetchAncestors reads.
 	minPrefetchDistance = 8
-	// maxScannedReplies bounds the work of prefetchAncestors in one assembly.
+	// checkpointInterval is the distance between the ancestors in Builder.gateByAncestor. An ordinary thread has none there.
+	checkpointInterval = 8
+	// maxScannedReplies bounds the work of prefetchAncestors for one thread in one assembly.
 	maxScannedReplies = 1000
 )
 
@@ -55,36 +57,66 @@ func (b *Builder) isFound(link *cache.Link) bool {
 	return post != nil && post.Found
 }
 
+// followParents shares its result with the other searches of the assembly, so that the replies of one chain cost its length
+// once. A search that ends at maxRootDistance has not found the root of its ancestors, and shares nothing.
 func (b *Builder) followParents(uri string, post *cache.Post) *Gate {
-	for distance := range maxRootDistance {
-		if !isReply(post) {
-			return b.findThreadgateOf(uri, b.Reader.Author(post))
+	var checkpoints []cache.Key
+	share := func(gate *Gate) *Gate {
+		if b.gateByAncestor == nil && len(checkpoints) > 0 {
+			b.gateByAncestor = make(map[cache.Key]*Gate)
+		}
+		for _, key := range checkpoints {
+			b.gateByAncestor[key] = gate
+		}
+		return gate
+	}
+	for distance := 0; isReply(post); distance++ {
+		if distance == maxRootDistance {
+			return b.findRootGate(post.Links)
 		}
 		link := &post.Links.Parent
+		if gate, isKnown := b.gateByAncestor[link.Key]; isKnown {
+			return share(gate)
+		}
 		parent := b.Reader.PartialPost(&link.Ref, link.URI)
 		if parent == nil && distance >= minPrefetchDistance {
 			b.prefetchAncestors(uri, post)
 		}
 		if parent == nil || !parent.Found {
-			return b.findRootGate(post.Links)
+			return share(b.findRootGate(post.Links))
+		}
+		if distance%checkpointInterval == checkpointInterval-1 {
+			checkpoints = append(checkpoints, link.Key)
 		}
 		uri, post = link.URI, parent
 	}
-	if !isReply(post) {
-		return b.findThreadgateOf(uri, b.Reader.Author(post))
-	}
-	return b.findRootGate(post.Links)
+	return share(b.findThreadgateOf(uri, b.Reader.Author(post)))
 }
 
 // prefetchAncestors requests the ancestors of a reply whose parent was missed, so that one fill loads many of them.
 // It takes them from the older nested replies of the root that the reply names. That is only a hint: the assembly
 // is repeated because of the miss, and searchThreadgate believes only the posts themselves.
 func (b *Builder) prefetchAncestors(uri string, reply *cache.Post) {
+	parentByURI := b.scanOlderReplies(uri, reply)
+	for ancestor := reply.Links.Parent; parentByURI[ancestor.URI] != ""; {
+		parentURI := parentByURI[ancestor.URI]
+		delete(parentByURI, ancestor.URI) // This ends a cycle.
+		ancestor = cache.NewLink(parentURI)
+		b.Reader.PartialPost(&ancestor.Ref, ancestor.URI)
+	}
+}
+
+// scanOlderReplies returns the parents of the nested replies before reply. An assembly scans each thread once, for its first such reply.
+func (b *Builder) scanOlderReplies(uri string, reply *cache.Post) (parentByURI map[string]string) {
+	root := &reply.Links.Root
+	if parentByURI = b.scannedThreads[root.Key]; parentByURI != nil {
+		return parentByURI
+	}
 	author, path := bsky.SplitURI(uri)
 	var older cache.Merger
 	older.Reset(b.Reader, viewstate.Position{SortTime: reply.SortTime, Source: author, Path: path})
-	older.AddList(b.Reader.List(bsky.IndexNestedReplies, reply.Links.Root.URI))
-	parentByURI := make(map[string]string) // The authors' clocks differ, so the list is not in the order of the chain.
+	older.AddList(b.Reader.List(bsky.IndexNestedReplies, root.URI))
+	parentByURI = make(map[string]string) // The authors' clocks differ, so the list is not in the order of the chain.
 	for range maxScannedReplies {
 		item := older.Next()
 		if item == nil {
@@ -92,12 +124,11 @@ func (b *Builder) prefetchAncestors(uri string, reply *cache.Post) {
 		}
 		parentByURI[item.URI()] = item.Value()
 	}
-	for ancestor := reply.Links.Parent; parentByURI[ancestor.URI] != ""; {
-		parentURI := parentByURI[ancestor.URI]
-		delete(parentByURI, ancestor.URI) // This ends a cycle.
-		ancestor = cache.NewLink(parentURI)
-		b.Reader.PartialPost(&ancestor.Ref, ancestor.URI)
+	if b.scannedThreads == nil {
+		b.scannedThreads = make(map[cache.Key]map[string]string)
 	}
+	b.scannedThreads[root.Key] = parentByURI
+	return parentByURI
 }
 
 func isReply(post *cache.Post) bool { return post.Links != nil && post.Links.Parent.URI != "" }
