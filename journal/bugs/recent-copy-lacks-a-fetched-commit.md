@@ -12,7 +12,7 @@ Answers that change nothing, and the confirmation of a sign-up, need no mark.
 **Failed attempt.** The first marks had no ID, and lasted for one more second to save writes. `TestDiskAtTheRecordedPositionIsConfirmedOnlyByAReplay` failed: a complete disk could not show that it was complete, so a mere reboot
 soon after any fetch hid the accounts of a dead host. Waiting in the sink was rejected on paper, because live commits would wait too.
 
-**Cost.** Each step of a repair, and each change of status, waits for one conditional write of the record, unless an open mark names its host. Those writes are at least 20 ms apart. Commits from streams do not wait.
+**Cost.** The [first step of a host's repairs](slow-archive-slows-repairs.md), and each change of status, waits for one conditional write of the record, unless an open mark names its host. Those writes are at least 20 ms apart. Commits from streams do not wait.
 An outage of the archive delays repairs once, by up to 2 s. A power loss between the mark and its changes leaves those hosts unconfirmed until they answer.
 
 **What remains** [has no fix](../decisions/wrong-answers-without-a-fix.md#a-recent-copy-of-a-views-disk): a fetch during an outage of the archive, and a commit that a relay delivers only once.

@@ -114,6 +114,7 @@ func (s *overloadSimulation) startEngine(isSinkCurrent bool) {
 	node := s.network.newNode()
 	config := Config{Role: repostate.RoleView, Replica: &identity.Replica{}, Metrics: NewMetrics(node), Slots: ids.AllSlots, CacheBytes: 1 << 20, Relays: []string{s.relays[0].url, s.relays[1].url}, IsSinkCurrent: isSinkCurrent}
 	config.NamedViews, config.KnownHosts, config.Selection = s.config.NamedViews, s.config.KnownHosts, s.config.Selection
+	config.BeginFetch = s.config.BeginFetch
 	node.FS, config.RetainsSpool = failWrites(s.filesystem, s.hasFullDisk.Load), !s.isReplicated
 	node.Disk = diskspace.NewGuard(node.FS, node.DataDir, node.Logger)
 	engine, err := NewEngine(node, config, memoryRecordSink{s.sink})

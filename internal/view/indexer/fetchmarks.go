@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"mumble.social/mumble/internal/platform/syncutil"
 	"mumble.social/mumble/internal/sync/repostate"
@@ -39,7 +40,8 @@ type fetchMarks struct {
 	unqueuedCount  int    // The fetches that keep it open.
 	unstoredCounts map[repostate.HostID]int
 	recorded       []repostate.HostID // Those that the archive has in that mark, and that no write in progress removes.
-	// isOptional says that no fetch waits: the partition does not serve yet, or the archive has failed since its last write.
+	// isOptional says that no fetch waits: the partition does not serve yet, the archive has failed since its last write,
+	// or that write took longer than a fetch would wait.
 	isOptional bool
 	written    chan struct{} // Closed and replaced after each write.
 }
@@ -100,14 +102,14 @@ func (m *fetchMarks) releaseHosts(hostIDs []repostate.HostID) {
 func (m *fetchMarks) beginWrite() (mark fetchMark, endWrite func(error)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	number, hostIDs := m.number, slices.Sorted(maps.Keys(m.unstoredCounts))
+	startedAt, number, hostIDs := time.Now(), m.number, slices.Sorted(maps.Keys(m.unstoredCounts))
 	if m.recorded = slices.DeleteFunc(m.recorded, func(hostID repostate.HostID) bool { return m.unstoredCounts[hostID] == 0 }); len(hostIDs) > 0 {
 		mark = fetchMark{ID: m.formatID(), Hosts: formatHostIDs(hostIDs)}
 	}
 	return mark, func(err error) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		if m.isOptional = err != nil; err == nil && m.number == number {
+		if m.isOptional = err != nil || time.Since(startedAt) > archiveGraceTime; err == nil && m.number == number {
 			m.recorded = hostIDs
 		}
 		close(m.written)

@@ -68,6 +68,9 @@ func (p *Repairer) dispatchRepairs(h *hostQueues, now time.Time) time.Time {
 			}
 		}
 	}
+	if h.requestCount == 0 {
+		p.endHeldFetch(h)
+	}
 	return wakeAt
 }
 

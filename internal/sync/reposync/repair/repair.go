@@ -76,6 +76,7 @@ type hostQueues struct {
 	// failedRepairs holds the entries whose required repair has failed and is being retried.
 	failedRepairs map[*repotable.Entry]struct{}
 	oldestFailure *repotable.Entry // Caches findOldestFailure.
+	heldFetch     *heldFetch
 
 	isNamedView                 bool
 	isBackfillPaced             bool // It is a standard host that has refused a request without naming its rate limit.

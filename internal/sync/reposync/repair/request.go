@@ -2,13 +2,11 @@ package repair
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -72,7 +70,8 @@ type repairRequest struct {
 	jobs                          []*repairJob
 	deliveredCount, answeredCount int
 	undeliveredWeight             int
-	readAheadBytes                int // See finishCommitsJob.
+	readAheadBytes                int  // See finishCommitsJob.
+	isDelivered                   bool // The last of jobs has been delivered. It requires the engine's mutex.
 
 	client       hostapi.Client
 	transport    *hostclient.Transport
@@ -246,7 +245,7 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		endFetch := r.beginFetch(jobs)
 		p.env.Lock()
 		defer p.env.Unlock()
-		defer endFetch()
+		defer r.finishDelivery(endFetch)
 		err = p.env.WaitUntil(r.runCtx, func() bool {
 			return r.priority == priorityUrgent && isLight || r.requestKind.fetchesHeads() || p.Output.HasRepairCapacity()
 		})
@@ -264,23 +263,6 @@ func (r *repairRequest) deliverAnswers() (err error) {
 		}
 	}
 	return err
-}
-
-// beginFetch calls Env.BeginFetch for the hosts whose accounts the answers may change. The result must follow their delivery,
-// with the engine's mutex held.
-func (r *repairRequest) beginFetch(jobs []*repairJob) (end func()) {
-	p := r.owner
-	var hostIDs []repostate.HostID // A named view answers for several.
-	for _, job := range jobs {
-		if hostID := cmp.Or(job.token.Head.Host, r.host.ID); job.failure == nil && job.observe != nil && !job.isReplayable && !slices.Contains(hostIDs, hostID) {
-			hostIDs = append(hostIDs, hostID)
-		}
-	}
-	if p.env.BeginFetch == nil || len(hostIDs) == 0 {
-		return func() {}
-	}
-	endFetch := p.env.BeginFetch(r.runCtx, hostIDs)
-	return func() { p.Output.QueueAfterAll(endFetch()) }
 }
 
 // moveToUnresolvedQueue frees the slot of a request whose document is slow. It is called with the engine's mutex held.
