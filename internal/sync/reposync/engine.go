@@ -211,12 +211,17 @@ func (e *Engine) RequestRepair(ctx context.Context, did ids.DID) error {
 }
 
 // RepeatStatuses makes a relay publish the current status of those dids that are on hostURL, and returns once that is stored.
+// It does not wait for a did:web whose document is missing, which can be for good. That status follows if the document returns.
 func (e *Engine) RepeatStatuses(ctx context.Context, hostURL string, dids []ids.DID) error {
-	if err := e.Barrier(ctx, dids...); err != nil {
+	err := e.Barrier(ctx, dids...)
+	if _, isPartial := errors.AsType[*identity.UnconfirmedError](err); isPartial {
+		err = e.Barrier(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	var entries []*repotable.Entry
-	err := e.repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
+	err = e.repos.Update(dids, func(_ int, entry *repotable.Entry, now time.Time) {
 		if entry.GetHostURL() == hostURL {
 			entry.RepeatStatus(now)
 			entry.IsPrioritized, entries = true, append(entries, entry) // No limit of the host's repairs suspends it.
@@ -225,7 +230,9 @@ func (e *Engine) RepeatStatuses(ctx context.Context, hostURL string, dids []ids.
 	for isPending := true; isPending && err == nil; {
 		err = syncutil.Sleep(ctx, env.TickInterval, nil)
 		e.env.WithLock(func() {
-			entries = slices.DeleteFunc(entries, func(entry *repotable.Entry) bool { return !entry.IsRepeatingStatus() || entry.GetHostURL() != hostURL })
+			entries = slices.DeleteFunc(entries, func(entry *repotable.Entry) bool {
+				return !entry.IsRepeatingStatus() || entry.GetHostURL() != hostURL || entry.IsDocumentMissing
+			})
 			isPending = len(entries) > 0
 		})
 	}

@@ -1,6 +1,7 @@
 package reposync
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/platform/daemon/daemontest"
 	"mumble.social/mumble/internal/platform/netclient"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/identitysync"
@@ -260,5 +262,19 @@ func TestSlowWebDocumentDoesNotPauseItsHostsStream(t *testing.T) {
 	})
 	if count := readCounter(n.engine().env.Metrics.Rejections.WithLabelValues(verify.ReasonUnconfirmedIdentity)); count > 0 {
 		t.Error("the stream waited for the timeout of the document")
+	}
+}
+
+func TestUnresolvableWebAccountDoesNotBlockRepeatedStatuses(t *testing.T) {
+	n := newNetwork(t, asRelay, withoutAudit)
+	webAccount, web := n.createWebAccount(t, n.hosts[0])
+	other := n.createAccount(n.hosts[0])
+	n.start()
+	n.waitUntilSynchronized(webAccount, other)
+	web.isRemoved.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), daemontest.Timeout)
+	defer cancel()
+	if err := n.engine().RepeatStatuses(ctx, n.hosts[0].url, []ids.DID{other.DID, webAccount.DID}); err != nil {
+		t.Errorf("RepeatStatuses() error = %v", err)
 	}
 }
