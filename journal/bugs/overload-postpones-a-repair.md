@@ -19,4 +19,7 @@ A bounded rate of fetches after 2 minutes would fetch undamaged repositories in 
 Making the relay prove the commit by delivering it out of order does defeat a lie, but a standard relay has no such method. It would not help with a Mumble relay either: a view whose reader is over 2 minutes behind lacks
 a commit of nearly every active account, so those proofs are the backlog again, and the withheld one can be the last of them.
 
+A later attempt let a relay's time expire after 2 minutes whatever the backlog, which is what any bounded rate does for one account. The withheld commit was repaired in time, and
+`TestOverloadedEngineFetchesNothingThatItsRelaysHaveYetToDeliver` failed with one fetch of an undamaged repository. It was not kept.
+
 **Tests.** `TestOverloadDoesNotPostponeTheRepairOfACommitThatTheStreamsHaveOvertaken`, `TestBurstsOfOlderCommitsDoNotPostponeARepair`.

@@ -25,6 +25,7 @@ restart would confirm the old disk against itself. A host that answers is still 
 The first version recorded every host's digest each second. A view that fetched a delete from a host, and crashed with that host within the second, then confirmed an old disk
 against the earlier digest and served the deleted post. An independent, model-run test found it. So a running partition records only the hosts that it cannot reach, and a shutdown records all.
 A host and a view that fail together therefore still need that host, or a named view. Clearing a digest before each fetch would cover that case, but make ingestion wait for the archive.
+[Marks before each fetch](../bugs/recent-copy-lacks-a-fetched-commit.md) were built later, and do not close it: a record that ends before the host's failure is also that of a view which lost its archive then, and went on fetching.
 
 ## Cost
 

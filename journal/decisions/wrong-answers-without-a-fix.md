@@ -25,7 +25,7 @@ The former host cannot help either: it serves no commit of a deactivated account
 
 No host serves a record of an inactive account, so a new view gets the same inputs whether or not that root has a threadgate. Showing the replies would publish those that the gate refuses. The view omits them, and marks the response.
 A Mumble host could report whether such an account has any gate. That would disclose part of a repository which its owner has withdrawn, and would not help with a standard host.
-`TestRepliesUnderAThreadgateThatTheViewNeverReceivedAreOmitted` shows it.
+`TestRepliesUnderAThreadgateThatTheViewNeverReceivedAreOmitted` shows it. Since that report is possible, the case of a Mumble host is a known issue.
 
 ## Two views with one secret and one archive
 

@@ -1,8 +1,10 @@
 package query_test
 
 import (
+	"errors"
 	"testing"
 
+	"mumble.social/mumble/internal/testing/knownissue"
 	"mumble.social/mumble/internal/view/bsky"
 	"mumble.social/mumble/internal/view/query/querytest"
 	"mumble.social/mumble/internal/view/viewstate"
@@ -77,6 +79,24 @@ func TestRepliesUnderAThreadgateThatTheViewNeverReceivedAreOmitted(t *testing.T)
 	network.Partitions[0].Apply(viewstate.Account{DID: alice.DID, Status: "deleted"})
 	client.Synchronize()
 	expectEqual(t, "number of replies after the deletion", len(client.Get(getPostThread, "uri", anchor).Items("thread.replies")), 1)
+}
+
+// A Mumble host knows that the account has no gate, but has no method that says so.
+func TestKnownIssueRebuiltViewOmitsRepliesUnderAnInactiveRootWithoutAGate(t *testing.T) {
+	t.Parallel()
+	network, client := startNode(t, 1, 0)
+	alice := querytest.NewNetwork(t, 1, bsky.Indexes()).CreateAccount("alice")
+	bob, carol := network.CreateAccount("bob"), network.CreateAccount("carol")
+	root := createPost(alice, "root")
+	network.Partitions[0].Apply(viewstate.Account{DID: alice.DID, Status: "deactivated"})
+	anchor := carol.Create(bsky.PostCollection, newReply(root, root))
+	bob.Create(bsky.PostCollection, newReply(anchor, root))
+	client.Synchronize()
+	var violation error
+	if len(client.Get(getPostThread, "uri", anchor).Items("thread.replies")) == 0 {
+		violation = errors.New("the thread lacks a reply that no gate refuses")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestReplyToAParentThatTheViewNeverReceivedCannotNameAnotherRoot(t *testing.T) {
