@@ -2,7 +2,6 @@ package host_test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"testing"
@@ -56,8 +55,8 @@ func TestKnownIssueCachedDocumentKeepsAFormerHostWriting(t *testing.T) {
 	knownissue.ExpectFailure(t, invertResult(m.tryPost(m.source.Account), "the former host acknowledged a write after the move"))
 }
 
-// A view compares revisions by number, so it answers the imported one with NotYet.
-func TestKnownIssueNewHostSignsBelowAnImportThatIsAheadOfItsClock(t *testing.T) {
+// A view compares revisions by number, so it would answer the imported one with NotYet.
+func TestNewHostWithASlowClockContinuesAboveTheImport(t *testing.T) {
 	f := newFixture(t)
 	account := f.createWebAccount()
 	keptRev := f.post(account.Account).Commit.Rev
@@ -69,9 +68,8 @@ func TestKnownIssueNewHostSignsBelowAnImportThatIsAheadOfItsClock(t *testing.T) 
 	f.check(f.importArchive(destination, f.export(account.Account)))
 	f.publishWebDocument(account, destination)
 	f.check(f.call(destination.Client, activateAccount, nil))
-	var violation error
-	if rev := newHost.Service.GetBackend().Store.GetRepo(account.DID).Rev; rev < keptRev {
-		violation = fmt.Errorf("the new host has the revision %s, below the kept revision %s", rev, keptRev)
+	activatedRev := newHost.Service.GetBackend().Store.GetRepo(account.DID).Rev
+	if writtenRev := f.post(destination).Commit.Rev; activatedRev <= keptRev || writtenRev <= activatedRev {
+		t.Errorf("activatedRev=%s and writtenRev=%s, expected them to ascend from keptRev=%s", activatedRev, writtenRev, keptRev)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

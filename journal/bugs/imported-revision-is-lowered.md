@@ -8,6 +8,9 @@
 
 **Fix.** Both limits are 5 minutes.
 
-**Left.** A new host whose own clock is behind by more than the remaining margin still signs a lower revision.
+**A new host with a slow clock** still signed a lower revision, because it could not tell which of the two hosts was wrong. It already reads the directory's clock every minute, to notice that its own is ahead.
+It now continues from a revision that is at most 5 minutes ahead of either clock, by adding one for each commit until its own has caught up.
 
-**Test.** `TestImportedRevisionThatViewsAcceptIsContinued`.
+**Cost.** If the directory's clock and the former host's are both far ahead, the new host continues above a revision that consumers reject. A slow host that has not reached the directory since its start has only its own clock.
+
+**Tests.** `TestImportedRevisionThatViewsAcceptIsContinued`, `TestNewHostWithASlowClockContinuesAboveTheImport`.

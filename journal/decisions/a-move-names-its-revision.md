@@ -24,8 +24,8 @@ move without evidence, and a new view refused every earlier revision. It now nam
 **What remains.** After another tool's move to a standard host, kept revisions that the view cannot confirm are refused. The same holds for writes that are copied after the operation.
 The bounds are times, and are as good as the clocks.
 
-**A new host whose clock is over 5 minutes behind** signs below the imported revision, which then gets `NotYet` until a later write. It cannot sign above it, because the old host may be the wrong one, and consumers
-reject a revision from the future. Signing an empty commit once its clock has passed that revision is worse, by reading: views take the range that an empty commit skips for lost, and would refuse the kept revision for good.
+**A new host whose clock is over 5 minutes behind** signed below the imported revision, which then got `NotYet` until a later write. I thought that it could not sign above it, because the old host may be the wrong one, and consumers
+reject a revision from the future. But [the directory's clock decides that](../bugs/imported-revision-is-lowered.md). Signing an empty commit once its clock has passed that revision is worse, by reading: views take the range that an empty commit skips for lost, and would refuse the kept revision for good.
 
 **Moves that an earlier release merged.** Its mirror stored no moves, but it did store the former hosts and the time of the last operation. A record with another former host
 now counts as one move without evidence at that time, which is no earlier than any real one.

@@ -16,7 +16,7 @@ import (
 )
 
 // maxImportedRevisionLead is how far a revision from another host may be ahead of this host's
-// clock and still be continued from. Consumers reject revisions that are further ahead.
+// clock, and of the directory's, and still be continued from. Consumers reject revisions that are further ahead.
 const maxImportedRevisionLead = 5 * time.Minute
 
 // Change is a command under construction that changes one account, with no other in flight for it.
@@ -230,7 +230,7 @@ func (c *Committer) signHead(change *Change) error {
 	}
 	if floor := change.Account.RevisionFloor; floor != 0 {
 		// A migration starts a new epoch, in which a revision below the imported one is valid.
-		if base.Rev < floor || base.Rev.Time().Sub(c.Clock.Now()) > maxImportedRevisionLead {
+		if base.Rev < floor || c.Clock.measureLead(base.Rev) > maxImportedRevisionLead {
 			base.Rev = floor
 		}
 		change.Account.RevisionFloor = 0

@@ -55,6 +55,13 @@ func (c *Clock) readLocked() time.Time {
 	return now
 }
 
+// measureLead returns how far rev is ahead of both the wall clock and the reference. One clock alone can be behind.
+func (c *Clock) measureLead(rev ids.TID) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return min(rev.Time().Sub(c.readLocked()), rev.Time().Sub(c.reference.Add(time.Since(c.referenceAt))))
+}
+
 // NewRecordKey returns a TID above every one that it has returned.
 func (c *Clock) NewRecordKey() ids.TID {
 	c.mutex.Lock()
