@@ -17,3 +17,4 @@ the view stores the union of its ranges, so that could also clear an earlier los
 
 **Tests.** `TestRecoveryToAStandardHostLosesOnlyTheRevisionsAfterItsBackup`, `TestRefusedRecoveryThatContinuesWithANewerBackupKeepsItsRevisions`, `TestSecondRecoveryFromOneBackupLosesOnlyTheRevisionsAfterIt`,
 `TestRecoveryFromANewerBackupWithdrawsTheLossOfAnEarlierOne`, `TestLaterOperationInheritsNeitherACopyEpochNorAnInterimMarker`.
+In Chromium: "a return does not replace writes that a second recovery from one backup left behind".

@@ -516,37 +516,60 @@ test('a move does not replace a later copy on the new host', async (t) => {
   await waitForText(page, 'has a later copy of your account')
 })
 
+// Returns a function that runs mumble with a configuration directory of its own.
+function createCommandRunner(t, password) {
+  const cwd = mkdtempSync(`${tmpdir()}/mumble-recovery-`)
+  t.after(() => rmSync(cwd, { recursive: true }))
+  return (...args) => execFileSync(process.env.MUMBLE_EXECUTABLE, [...args, '--config-dir', cwd], {
+    cwd, input: password, stdio: 'pipe', env: { ...process.env, MUMBLE_DIRECTORY: directoryUrl },
+  })
+}
+
+// Starts a return from the second host to the first, which must keep its only post.
+async function expectRefusedReturn(t, { did, password, reportsLostRevs }) {
+  const signIn = (hostUrl) => callXrpc(hostUrl, 'com.atproto.server.createSession', { input: { identifier: did, password } })
+  const account = { ...(await signIn(hostUrls[1])), hostUrl: hostUrls[1], password }
+  await createPost(account, 'After the recovery')
+
+  const page = await signInAtHost(t, account, { destinationUrl: hostUrls[0] })
+  const routeOfHeads = `${hostUrls[1]}/xrpc/social.mumble.sync.getHeads`
+  if (!reportsLostRevs) await page.route(routeOfHeads, (route) => route.fulfill({ headers: { 'Access-Control-Allow-Origin': '*' }, json: { heads: [{ did }] } }))
+  await openSettings(page, 'Move to another host')
+  await page.getByLabel('Address of the new host').fill(hostUrls[0])
+  await findButton(page, 'Continue').click()
+  await approveAtHost(page, password, 'Create account and allow')
+  await findButton(page, 'Copy my data').click()
+  await waitForText(page, 'lost in a recovery')
+  const { accessJwt: token } = await signIn(hostUrls[0])
+  const { records } = await callXrpc(hostUrls[0], `com.atproto.repo.listRecords?repo=${did}&collection=app.bsky.feed.post`, { token })
+  assert.deepEqual(records.map(({ value }) => value.text), ['Not in the backup'])
+}
+
 // The host of the second account reports no range, as for a write that the former host acknowledged after the activation.
 for (const [name, reportsLostRevs] of [['recovered', true], ['laterecovered', false]]) {
   test(`a return does not replace writes that a recovery left behind, reportsLostRevs=${reportsLostRevs}`, async (t) => {
-    const cwd = mkdtempSync(`${tmpdir()}/mumble-recovery-`)
-    t.after(() => rmSync(cwd, { recursive: true }))
     const password = `${name}-secret-password`
-    const runCommand = (...args) => execFileSync(process.env.MUMBLE_EXECUTABLE, [...args, '--config-dir', cwd], {
-      cwd, input: password, stdio: 'pipe', env: { ...process.env, MUMBLE_DIRECTORY: directoryUrl },
-    })
+    const runCommand = createCommandRunner(t, password)
     const { did } = JSON.parse(runCommand('account', 'create', name, '--host', hostUrls[0], '--json'))
-    const signIn = (hostUrl) => callXrpc(hostUrl, 'com.atproto.server.createSession', { input: { identifier: did, password } })
     runCommand('account', 'backup', 'backup')
     runCommand('post', 'Not in the backup')
     runCommand('account', 'migrate', '--to', hostUrls[1], '--invite-code', await createInviteCode(hostUrls[1]), '--from-backup', 'backup')
-    const account = { ...(await signIn(hostUrls[1])), hostUrl: hostUrls[1], password }
-    await createPost(account, 'After the recovery')
-
-    const page = await signInAtHost(t, account, { destinationUrl: hostUrls[0] })
-    const routeOfHeads = `${hostUrls[1]}/xrpc/social.mumble.sync.getHeads`
-    if (!reportsLostRevs) await page.route(routeOfHeads, (route) => route.fulfill({ headers: { 'Access-Control-Allow-Origin': '*' }, json: { heads: [{ did }] } }))
-    await openSettings(page, 'Move to another host')
-    await page.getByLabel('Address of the new host').fill(hostUrls[0])
-    await findButton(page, 'Continue').click()
-    await approveAtHost(page, password, 'Create account and allow')
-    await findButton(page, 'Copy my data').click()
-    await waitForText(page, 'lost in a recovery')
-    const { accessJwt: token } = await signIn(hostUrls[0])
-    const { records } = await callXrpc(hostUrls[0], `com.atproto.repo.listRecords?repo=${did}&collection=app.bsky.feed.post`, { token })
-    assert.deepEqual(records.map(({ value }) => value.text), ['Not in the backup'])
+    await expectRefusedReturn(t, { did, password, reportsLostRevs })
   })
 }
+
+// The last operation names the same revision as its predecessor, and binds it to itself.
+test('a return does not replace writes that a second recovery from one backup left behind', async (t) => {
+  const password = 'twicerecovered-secret-password'
+  const runCommand = createCommandRunner(t, password)
+  const { did } = JSON.parse(runCommand('account', 'create', 'twicerecovered', '--host', hostUrls[1], '--invite-code', await createInviteCode(hostUrls[1]), '--json'))
+  runCommand('account', 'backup', 'backup')
+  runCommand('account', 'migrate', '--to', hostUrls[0], '--from-backup', 'backup')
+  runCommand('post', 'Not in the backup')
+  runCommand('account', 'migrate', '--to', hostUrls[1], '--from-backup', 'backup')
+  assert.match((await fetchIdentity({ did })).services.mumble_move.endpoint, /\?prev=/)
+  await expectRefusedReturn(t, { did, password, reportsLostRevs: false })
+})
 
 for (const [name, moment] of [['earlyrenamer', 'before'], ['laterenamer', 'after']]) {
   test(`the host's page acts on the account although another one takes its handle ${moment} that page opens`, async (t) => {
