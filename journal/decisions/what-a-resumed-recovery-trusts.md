@@ -19,9 +19,9 @@ than it is: for proof that the views had been read, for a move with a final revi
 | Let views withdraw a range whenever a later kept revision lies in it | A new host with a slow clock signs revisions in that range too, so views would meet lost ones. Only the mover knows which key has signed the copy. |
 | Name the next higher revision instead of repeating one | A host can sign exactly that revision. |
 | Always write the longer entry | Earlier releases would read no revision from any move. |
-| Let views export an account that waits for its new host | They cannot know whether it has been deactivated or deleted there. |
+| Let views export an account that waits for its new host | They cannot know whether it has been deactivated or deleted there. Only [the holder of the current key](../bugs/continued-recovery-cannot-download-from-a-view.md) gets that export. |
 
 **A wrong guess.** The report said that a view still exports the account after the interim operation, so I expected the command to recover the later posts. In my runs of the same script, views of that release and of this one answered 503.
-The command therefore reports that view's revision, and downloads only from a view that has not seen the operation.
+The command therefore first only reported that view's revision. It now asks again with a token of the interim key.
 
 **The web client** has no recovery. By reading, its move asks the directory and both hosts again before each step.

@@ -19,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/cli/backup"
 	"mumble.social/mumble/internal/host/hosttest"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func (u *movingUser) startStandardHost() (hostURL string) {
@@ -60,25 +61,57 @@ func (u *movingUser) startLaggingView() string {
 	return view.URL
 }
 
-func TestContinuedRecoveryFailsOnlyIfAWithholdingViewHasALaterRevision(t *testing.T) {
-	u := startMovingUser(t)
-	older, viewURL, laterRev := u.takeBackup(), u.startView().URL, u.createPost("second")
-	newer := u.takeBackup()
-	u.waitForView(viewURL, laterRev)
-	requireNoError(t, u.hosts[0].Stop())
-	u.failRecoveryAtSignUp(older)
-	daemontest.WaitUntil(t, "the view withholds the account", func() error {
-		heads, err := hostapi.NewClient(u.directory.HTTP, viewURL).GetHeads(t.Context(), []ids.DID{ids.DID(u.did)})
+func (u *movingUser) waitUntilWithheld(viewURL string) {
+	daemontest.WaitUntil(u.t, "the view withholds the account", func() error {
+		heads, err := hostapi.NewClient(u.directory.HTTP, viewURL).GetHeads(u.t.Context(), []ids.DID{ids.DID(u.did)})
 		if err == nil && heads[0].Status != hostapi.StatusDesynchronized {
 			err = fmt.Errorf("status = %q", heads[0].Status)
 		}
 		return err
 	})
+}
+
+// The second device does not know the refused host, so it cannot derive the interim key.
+func TestContinuedRecoveryFailsOnlyIfAWithholdingViewHasALaterRevision(t *testing.T) {
+	u := startMovingUser(t)
+	older, viewURL, laterRev := u.takeBackup(), u.startView().URL, u.createPost("second")
+	newer, device := u.takeBackup(), u.copyDevice()
+	u.waitForView(viewURL, laterRev)
+	requireNoError(t, u.hosts[0].Stop())
+	u.failRecoveryAtSignUp(older)
+	u.waitUntilWithheld(viewURL)
 	arguments := []string{"account", "migrate", "--to", u.hosts[1].URL, "--from-view", viewURL, "--from-backup"}
-	u.expect(exitFailure, "has revision "+laterRev, append(arguments, older)...)
-	u.expect(0, "is now", append(arguments, newer)...)
+	device.expect(exitFailure, "has revision "+laterRev, append(arguments, older)...)
+	device.expect(0, "is now", append(arguments, newer)...)
 	u.expectPosts(1, "first", "second")
 	u.expectActive(1, true)
+}
+
+func TestContinuedRecoveryDownloadsFromAViewThatHasTheInterimKey(t *testing.T) {
+	for _, variant := range []string{"to another host", "on another device"} {
+		t.Run(variant, func(t *testing.T) {
+			u := startMovingUser(t)
+			directory, view, device, refusingURL := u.takeBackup(), u.startView(), u.copyDevice(), u.startStandardHost()
+			u.waitForView(view.URL, u.createPost("second"))
+			requireNoError(t, u.hosts[0].Stop())
+			u.expect(exitFailure, "not an email address", "account", "migrate", "--to", refusingURL, "--from-backup", directory, "--email", "invalid")
+			u.waitUntilWithheld(view.URL)
+			if _, err := hostapi.NewClient(u.directory.HTTP, view.URL).GetRepo(t.Context(), ids.DID(u.did)); err == nil {
+				t.Error("the view exports the account without a token")
+			}
+			hostURL := refusingURL
+			if variant == "to another host" {
+				device, hostURL = u.userShell, u.hosts[1].URL
+			}
+			device.expect(0, "is now", "account", "migrate", "--to", hostURL, "--from-backup", directory, "--from-view", view.URL, "--email", "alice@example.test")
+			var output struct{ Records []any }
+			params := url.Values{"repo": {u.did}, "collection": {"app.bsky.feed.post"}}
+			requireNoError(t, xrpc.Client{HTTP: u.directory.HTTP, BaseURL: hostURL}.Query(t.Context(), "com.atproto.repo.listRecords", params, &output))
+			if len(output.Records) != 2 {
+				t.Errorf("posts = %v, expected the backup's and the view's", output.Records)
+			}
+		})
+	}
 }
 
 func TestContinuedRecoveryReadsANewlyNamedView(t *testing.T) {
@@ -294,4 +327,16 @@ func TestMoveSignsInToAnAccountWhoseSignUpCompletesDuringTheRun(t *testing.T) {
 	u.copyDevice().interruptMigration(beforeImport, "--to", hostURL)
 	isSignUpPending.Store(true)
 	u.expect(0, "is now", "account", "migrate", "--to", hostURL)
+}
+
+func TestKnownIssueOtherDeviceCannotDownloadAfterARefusedRecovery(t *testing.T) {
+	u := startMovingUser(t)
+	directory, viewURL, device := u.takeBackup(), u.startView().URL, u.copyDevice()
+	laterRev := u.createPost("second")
+	u.waitForView(viewURL, laterRev)
+	requireNoError(t, u.hosts[0].Stop())
+	u.failRecoveryAtSignUp(directory)
+	u.waitUntilWithheld(viewURL)
+	device.expect(exitFailure, "has revision "+laterRev, "account", "migrate", "--to", u.hosts[1].URL, "--from-view", viewURL, "--from-backup", directory)
+	knownissue.ExpectFailure(t, fmt.Errorf("the view has rev=%s, which the command cannot download", laterRev))
 }

@@ -73,6 +73,18 @@ func IsInterim(did ids.DID, data plc.Data, rotationKey signing.PrivateKey, saved
 		rotationKey.Defined() && data.SigningKey() == deriveInterimKey(rotationKey, did, hostURL).Public().DIDKey()
 }
 
+// FindInterimKey returns the signing key of data if one of rotationKeys has derived it for a recovery to one of hostURLs. Otherwise the result is undefined.
+func FindInterimKey(did ids.DID, data plc.Data, rotationKeys []signing.PrivateKey, hostURLs []string) signing.PrivateKey {
+	for _, rotationKey := range rotationKeys {
+		for _, hostURL := range hostURLs {
+			if key := deriveInterimKey(rotationKey, did, hostURL); key.Public().DIDKey() == data.SigningKey() {
+				return key
+			}
+		}
+	}
+	return signing.PrivateKey{}
+}
+
 // nameKeptRev returns the data of the operation after base, which continues the repository from the revision rev. Views take a
 // revision that an earlier operation has named for a mere repetition, and apply every earlier move to the copy. The operation
 // says so where either would be wrong.

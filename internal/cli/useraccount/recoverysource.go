@@ -114,7 +114,11 @@ func (m *Manager) prepareRecoverySource(ctx context.Context, previous *credentia
 			// are saved only once their sources have been read.
 			viewURLs = slices.DeleteFunc(slices.Clone(viewURLs), func(viewURL string) bool { return slices.Contains(previous.MigrationOptions.ViewURLs, viewURL) })
 		}
-		if refusals, err = m.downloadFromViews(ctx, previous, viewURLs, keys, hasChangedIdentity); err != nil {
+		interimKey, err := m.findInterimKey(previous, identityData, request.DestinationURL)
+		if err != nil {
+			return source, err
+		}
+		if refusals, err = m.downloadFromViews(ctx, previous, viewURLs, keys, hasChangedIdentity, interimKey); err != nil {
 			return source, err
 		}
 		if len(refusals) == len(request.ViewURLs) && request.BackupDirectory == "" {
@@ -140,6 +144,16 @@ func (m *Manager) prepareRecoverySource(ctx context.Context, previous *credentia
 		err = m.checkHostHasNothingMore(ctx, hostURL, source.Backup, source.head)
 	}
 	return source, err
+}
+
+// findInterimKey returns an undefined key unless the identity has the interim key of a recovery to a host that this run knows.
+func (m *Manager) findInterimKey(account *credentials.Account, identityData plc.Data, destinationURL string) (signing.PrivateKey, error) {
+	hostURLs := []string{destinationURL, identityData.Host()}
+	if account.Migration != nil {
+		hostURLs = append(hostURLs, account.Migration.Destination.Host)
+	}
+	rotationKeys, err := m.Store.ReadRotationKeys()
+	return migration.FindInterimKey(ids.DID(account.DID), identityData, rotationKeys, hostURLs), err
 }
 
 // listSourceKeys returns the keys that can have signed the account's latest commit: the current one, and those that only the

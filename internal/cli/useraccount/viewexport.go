@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
+	"mumble.social/mumble/internal/atproto/servicetoken"
 	"mumble.social/mumble/internal/atproto/signing"
 	"mumble.social/mumble/internal/atproto/xrpc"
 	"mumble.social/mumble/internal/cli/backup"
@@ -59,9 +61,9 @@ type viewRefusal struct {
 
 // downloadFromViews keeps the highest revision that is signed with one of keys. An old revision is validly signed too, so a
 // view that does not answer fails the command. Once the recovery has changed the identity, a view that withholds the account
-// counts as refusing, because it waits for that recovery.
+// counts as refusing, because it waits for that recovery. It makes an exception for a token of interimKey, which may be undefined.
 func (m *Manager) downloadFromViews(
-	ctx context.Context, account *credentials.Account, viewURLs []string, keys []signing.PublicKey, hasChangedIdentity bool,
+	ctx context.Context, account *credentials.Account, viewURLs []string, keys []signing.PublicKey, hasChangedIdentity bool, interimKey signing.PrivateKey,
 ) (refusals []viewRefusal, err error) {
 	did, export := ids.DID(account.DID), m.openWorkingCopy(account, m.locateExport(account))
 	export.Keys = keys
@@ -81,12 +83,29 @@ func (m *Manager) downloadFromViews(
 		if headErr != nil || mayBeWithheld && heads[0].Status != hostapi.StatusDesynchronized {
 			return nil, errors.Join(err, headErr)
 		}
-		if mayBeWithheld {
-			err = fmt.Errorf("%w\nan earlier run has replaced the signing key, after which views withhold the account", err)
+		if mayBeWithheld && interimKey.Defined() {
+			// Only this status gets a token, since the export would hide a deactivation.
+			if view.XRPC.Token, headErr = signExportToken(did, interimKey); headErr != nil {
+				return nil, headErr
+			}
+			tokenErr := export.DownloadExport(ctx, view, did)
+			if tokenErr == nil {
+				continue
+			}
+			err = fmt.Errorf("download the repository of %s from the view %s with the interim key: %w", did, viewURL, tokenErr)
+		} else if mayBeWithheld {
+			err = fmt.Errorf("%w\nan earlier run has replaced the signing key, after which views withhold the account; if that run's host refused the account, name it with --to again", err)
 		}
 		refusals = append(refusals, viewRefusal{err, heads[0]})
 	}
 	return refusals, nil
+}
+
+func signExportToken(did ids.DID, key signing.PrivateKey) (string, error) {
+	now := time.Now()
+	return servicetoken.Sign(servicetoken.Claims{
+		Issuer: did, Audience: string(did), Method: "com.atproto.sync.getRepo", IssuedAt: now.Unix(), ExpiresAt: now.Add(time.Minute).Unix(),
+	}, key)
 }
 
 // findAccountAtView also accepts an account that the credentials file lacks, by its DID or by a handle that the view knows.

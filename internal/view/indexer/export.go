@@ -95,6 +95,11 @@ func (x *Indexer) loadBlockForOwner(ctx context.Context, reader writeback.Reader
 	if !account.SigningKey.Defined() || token.VerifySignature(account.SigningKey) != nil {
 		return nil
 	}
+	// A recovery asks with its interim key, and only it knows that no later host has the account. A restored host does
+	// not ask, because getHeads gives it neither a Block nor an inactive status.
+	if account.Active && account.SyncState == viewstate.AwaitingHost {
+		return account.Block
+	}
 	return getOwnersBlock(account)
 }
 
