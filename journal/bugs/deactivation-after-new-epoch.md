@@ -31,3 +31,9 @@ gives a wrong status in every ordinary move, where the wait gives a refusal in a
 `TestKnownIssueDeactivationAfterAMoveIsDelayedByARestart` is expected to fail.
 
 The host's own stream does have the activation, so this is not impossible to fix. A view would have to scan that host's retained log for one account, which has no bound below the 23 s that it would save. It was not built.
+
+**A node that learns of the move late** waited those 23 s from its own first request, even hours after the move. A node that saw the move at once believes the host by then, so the late one can too.
+It now believes the first answer if it has merged an operation that the directory accepted over 30 s after the move. Its own clock would also cover an idle directory, but one that is ahead would then
+store a deactivation in every ordinary move. The cost is one local read for such an answer. Test: `TestDeactivationAfterAnOldMoveIsBelievedWithoutPolling`.
+
+**Rejected, by reading.** A relayed commit under the new key suggests an activation. But nothing forbids a standard host to publish one during the import, and a relay that is late itself forwards none.

@@ -135,6 +135,7 @@ func (m *Replica) applyEntries(entries []logEntry, advance *logAdvance) error {
 			continue
 		}
 		m.metrics.mergedOperations.Inc()
+		m.lastOperationMs.Store(next.createdAt.UnixMilli())
 		if !isListed {
 			updateByDID[next.entry.DID], updates = target, append(updates, target)
 		}

@@ -29,6 +29,17 @@ func (m *Replica) ListMoves(did ids.DID) []Move {
 	return stored.moves
 }
 
+// MeasureMoveAge returns a lower bound of the time since the last move of did, or zero. It compares only the directory's
+// own timestamps, so no difference between clocks affects it.
+func (m *Replica) MeasureMoveAge(did ids.DID) time.Duration {
+	lastOperationTime := time.UnixMilli(m.lastOperationMs.Load())
+	moves := m.ListMoves(did)
+	if len(moves) == 0 {
+		return 0
+	}
+	return max(0, lastOperationTime.Sub(moves[len(moves)-1].Time.Time()))
+}
+
 // ListFormerHosts returns the URLs of the hosts of the earlier epochs of did. One can be repeated, or be the current host.
 func (m *Replica) ListFormerHosts(did ids.DID) (hostURLs []string) {
 	stored, err := m.database.getRecord(did)

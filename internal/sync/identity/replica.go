@@ -90,6 +90,8 @@ type Replica struct {
 
 	busyAt atomic.Pointer[time.Time] // When a read last was too large or too slow to overlap with others.
 
+	lastOperationMs atomic.Int64 // When the directory accepted the last operation that this process has merged.
+
 	mergeMutex   sync.Mutex // Serializes writers of database and tail.
 	catchUpMutex sync.Mutex // Held while one goroutine pages through a backlog.
 	checks       singleflight.Group

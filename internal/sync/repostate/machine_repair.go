@@ -19,6 +19,8 @@ const (
 	// all, and for minActivationTime if hints hasten the attempts. After that a hint or the head audit resumes the repair.
 	maxActivationAttempts = 9
 	minActivationTime     = 20 * time.Second
+	// maxPolledMoveAge exceeds that time. A node that saw an older move at once has stopped polling too, and believes the host.
+	maxPolledMoveAge = 30 * time.Second
 )
 
 // RequestCheck schedules a comparison with the host.
@@ -219,7 +221,8 @@ func (m *Machine) ObserveHostHead(token StepToken, answer HostHead, now time.Tim
 		return
 	}
 	m.repair.wasOvertaken = false
-	isActivating := m.Head.State == AwaitingHost && (answer.IsNotFound || answer.Status == StatusDeactivated && !token.isActivated && !answer.IsMigrationComplete)
+	mayBeArriving := !token.isActivated && !answer.IsMigrationComplete && answer.MoveAge <= maxPolledMoveAge
+	isActivating := m.Head.State == AwaitingHost && (answer.IsNotFound || answer.Status == StatusDeactivated && mayBeArriving)
 	if isActivating && m.repair.activationDeadline.IsZero() {
 		m.repair.activationDeadline = now.Add(minActivationTime)
 	}

@@ -79,6 +79,7 @@ type HostHead struct {
 	IsNotFound          bool          // With StatusDeleted: the host may also have lost the account, or not have it yet.
 	IsStandard          bool          // With IsNotFound: the host gives the same answer after a deletion.
 	IsMigrationComplete bool          // With StatusDeactivated: the host says that no activation is pending.
+	MoveAge             time.Duration // With StatusDeactivated: the move preceded the request by at least this.
 	Commit              *SignedCommit // Set if the account is active.
 	Rev                 ids.TID       // The head's revision at the time of status; 0 if the host does not say.
 	IsHeadUnconfirmed   bool          // The stored head may come from an old disk.

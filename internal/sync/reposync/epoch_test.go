@@ -13,7 +13,9 @@ import (
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/atproto/repo/repotest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/netclient"
+	"mumble.social/mumble/internal/sync/identity/identitytest"
 	"mumble.social/mumble/internal/sync/repostate"
 	"mumble.social/mumble/internal/sync/reposync/ingest"
 	"mumble.social/mumble/internal/sync/reposync/verify"
@@ -63,6 +65,28 @@ func TestMigrationWithAStaleHost(t *testing.T) {
 			t.Errorf("%d commits of the former host were taken for forgeries", count)
 		}
 	})
+}
+
+// The engine is down during the move. Polling for the activation takes nine requests, in 23 s.
+func TestDeactivationAfterAnOldMoveIsBelievedWithoutPolling(t *testing.T) {
+	const pollCount = 9
+	var clockLead atomic.Int64
+	n, account := startWithAccount(t, withStandardHosts, withoutAudit, func(n *testNetwork) {
+		n.directory = identitytest.Start(t, func(config *daemon.Config) {
+			config.Now = func() time.Time { return time.Now().Add(time.Duration(clockLead.Load())) }
+		})
+	})
+	n.stop()
+	n.directory.Migrate(account.identity, n.hosts[1].url)
+	account.activate(n.hosts[1], account.clone())
+	account.setStatus(hostapi.StatusDeactivated)
+	clockLead.Store(int64(45 * time.Second))
+	n.directory.CreateAccount("later.test", n.hosts[0].url)
+	n.start()
+	n.waitForHead(account.DID, "the account is deactivated", func(head repostate.Head) bool { return head.Status == repostate.StatusDeactivated })
+	if count := readCounter(n.engine().env.Metrics.FetchedRepos.WithLabelValues(repostate.StepHead.String())); count >= pollCount {
+		t.Errorf("the engine has requested %d heads, expected fewer than %d", count, pollCount)
+	}
 }
 
 func TestKeyRotationDownloadsNothing(t *testing.T) {

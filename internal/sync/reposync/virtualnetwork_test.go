@@ -171,6 +171,8 @@ func (d *virtualDirectory) LastBarrierStart() time.Time { return time.Now().Add(
 
 func (d *virtualDirectory) ListMoves(ids.DID) []identity.Move { return nil }
 
+func (d *virtualDirectory) MeasureMoveAge(ids.DID) time.Duration { return 0 }
+
 func (d *virtualDirectory) MayLag() bool { return false }
 
 func (d *virtualDirectory) Seq() int64 {

@@ -21,6 +21,7 @@ type identitySource interface {
 	Lookup(did ids.DID) (identity.Identity, bool)
 	FormerKeys(did ids.DID) []signing.PublicKey
 	ListMoves(did ids.DID) []identity.Move
+	MeasureMoveAge(did ids.DID) time.Duration
 	ChangesSince(afterSeq int64, limit int) ([]identity.Identity, int64, error)
 	ListWebIdentities(after ids.DID, limit int) ([]identity.Identity, error)
 	StoreWebIdentity(resolved identity.Identity) error

@@ -36,6 +36,7 @@ const (
 
 // fetchHeads executes StepHead.
 func (r *repairRequest) fetchHeads(ctx context.Context) error {
+	startedAt := time.Now()
 	heads, err := r.readHeads(ctx)
 	if err != nil {
 		return err
@@ -75,6 +76,9 @@ func (r *repairRequest) fetchHeads(ctx context.Context) error {
 			answer.Commit = &results[i].Commit.SignedCommit
 		case heads[i].Status == hostapi.StatusNotFound:
 			answer.Status, answer.IsNotFound, answer.IsStandard = repostate.StatusDeleted, true, r.isStandard
+		}
+		if answer.Status == repostate.StatusDeactivated && job.token.Head.State == repostate.AwaitingHost {
+			answer.MoveAge = r.owner.env.Identities.MeasureMoveAge(job.entry.DID) - time.Since(startedAt)
 		}
 		job.reportsInactivity = answer.Status != repostate.StatusActive
 		stored := &job.token.Head
