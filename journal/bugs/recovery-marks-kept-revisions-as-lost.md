@@ -11,7 +11,11 @@ The test of the second case also showed that `account backup` then replaced the 
 Views then accept the revision, and drop the moves after that epoch. See [the rule](../decisions/what-a-resumed-recovery-trusts.md).
 
 **What remains.** A view that has already served the account after the earlier recovery keeps that range (`TestKnownIssueViewKeepsALossThatASecondRecoveryHasUndone`). Clearing it up to the kept revision was rejected by reading:
-the view stores the union of its ranges, so that could also clear an earlier loss, and meet a lost revision. An earlier release reads no revision from the longer entry, and so refuses more.
+the view stores the union of its ranges, so that could also clear an earlier loss, and meet a lost revision.
+A later attempt cleared it only if the mirror has a single move left, and then added the new host's report again. That passed the test, and was not kept: by reading, it still forgets a restore's loss
+that the view knows and the newer backup does not, as with a plain export, so a refusal would become a wrong answer. A fix needs the view to store the cause of each range, which changes its format.
+
+An earlier release reads no revision from the longer entry, and so refuses more.
 
 **Cost.** 85 more bytes in those operations.
 

@@ -32,11 +32,11 @@ func (s service) readPage(r *http.Request, snapshot pebble.Reader, repo *state.R
 		return nil, cursor, err
 	}
 	page = []blobReference{}
-	movedRow, err := s.Store.ReadRow(state.MovedArchiveKey)
+	mayLackObjects, err := s.mayLackObjects()
 	if err != nil {
 		return nil, cursor, err
 	}
-	checksArchive := !selectUploaded && (s.Store.Group.HasReplacedArchive() || movedRow != nil && s.getArchive() != nil)
+	checksArchive := !selectUploaded && mayLackObjects
 	var candidates []candidate
 	addMissing := func() error {
 		missing, err := s.selectMissing(r.Context(), candidates)

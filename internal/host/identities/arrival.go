@@ -334,6 +334,10 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		if err != nil {
 			return err
 		}
+		lostCount, err := blobs.CountLostBlobs(r.Context(), s.Backend, snapshot, repo)
+		if err != nil {
+			return err
+		}
 		lacksCommits, err := s.lacksCommits(repo, o)
 		if err != nil {
 			return err
@@ -349,7 +353,7 @@ func (s *Service) checkAccountStatus(w http.ResponseWriter, r *http.Request, acc
 		return xrpc.WriteJSON(w, map[string]any{
 			"activated": !repo.IsDeactivated(), "validDid": o.IsNamed, "repoCommit": repo.Commit, "repoRev": repo.Rev,
 			"repoBlocks": 1 + repo.NodeCount + repo.RecordCount, "indexedRecords": repo.RecordCount, "privateStateValues": 0,
-			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount,
+			"expectedBlobs": referencedCount, "importedBlobs": uploadedCount - lostCount,
 			"lacksCommits": lacksCommits, "migrationVersion": version.String(), "hasSignedMove": repo.HasSignedMove(),
 			"preferencesTime": preferencesTime,
 		})
