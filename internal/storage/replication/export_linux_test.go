@@ -1,6 +1,24 @@
 package replication
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
+
+// FlushAndTrimLog does at once what the maintenance does under a steady load.
+func (g *Group) FlushAndTrimLog(ctx context.Context) error {
+	return errors.Join(g.flushStore(ctx), g.trimFlushedLog())
+}
+
+// CheckIsAbsent returns nil once this member counts the one at url as unresponsive.
+func (g *Group) CheckIsAbsent(url string) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isResponsive(deriveMemberID(url)) {
+		return errors.New("the member is responsive")
+	}
+	return nil
+}
 
 // CheckRefusesEntries returns nil once this member has announced that its disk has no room for entries or a snapshot.
 func (g *Group) CheckRefusesEntries() error {

@@ -113,5 +113,8 @@ func (g *Group) measureLogCapacity() int64 {
 	if g.node.Disk == nil {
 		return unlimitedBytes
 	}
-	return max(g.log.Files.SizeBytes()-g.node.Disk.GetCacheShortfall(), 0)
+	// A nearly full disk has no room for a snapshot either, so a little is kept for a member that only restarts.
+	sizeBytes, floorBytes := g.log.Files.SizeBytes(), g.node.Disk.GetGrowthFloor()
+	restartBytes := min(floorBytes/8, sizeBytes+g.node.Disk.GetAvailableBytes()-floorBytes/2)
+	return max(sizeBytes-g.node.Disk.GetCacheShortfall(), restartBytes, 0)
 }
