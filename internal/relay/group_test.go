@@ -223,4 +223,16 @@ func TestCursorThatADeposedLeaderHasReusedIsOutdated(t *testing.T) {
 	if first := readMember(t, survivor, oldCursor, lastRev)[0]; first.Rev != lostRev {
 		t.Errorf("the first event after cursor=%d is %+v, expected rev=%s", oldCursor, first, lostRev)
 	}
+
+	mirror := startMirror(t, survivor.URL)
+	for cursor, expectedType := range map[int64]firehose.Type{lostSeq: firehose.TypeInfo, oldCursor: firehose.TypeCommit} {
+		var summaries []firehose.Summary
+		daemontest.WaitUntil(t, "the mirror has the last commit", func() (err error) {
+			summaries, err = tryReadUntil(t.Context(), mirror.URL, cursor, lastRev)
+			return err
+		})
+		if summaries[0].Type != expectedType {
+			t.Errorf("the mirror's first event after cursor=%d is %+v, expected type %v", cursor, summaries[0], expectedType)
+		}
+	}
 }

@@ -47,6 +47,7 @@ type Mirror struct {
 	lag    mirrorLag
 	// maxIssuedSeq is from the last handshake of fetchRelaySeq.
 	maxIssuedSeq atomic.Int64
+	reusedSeqs   atomic.Pointer[[]stream.SeqRange]
 }
 
 // OpenMirror opens the mirror's log and registers its endpoints.
@@ -64,7 +65,7 @@ func OpenMirror(node *daemon.Node, config MirrorConfig) (*Mirror, error) {
 	m.lag.registerMetric(node.Metrics)
 	members := []string{strings.Join(append(config.PeerURLs, config.RelayURL), ",")}
 	node.Router.AddResponseHeaders(func(header http.Header) { header[netclient.MembersHeader] = members })
-	streamConfig := stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, GetMaxIssuedSeq: m.maxIssuedSeq.Load, AnnouncesFrames: true, PrioritizesReplays: true}
+	streamConfig := stream.Config{Log: log, Ready: m.Ready, Barrier: m.waitForRelay, GetMaxIssuedSeq: m.maxIssuedSeq.Load, ListReusedSeqs: m.listReusedSeqs, AnnouncesFrames: true, PrioritizesReplays: true}
 	m.server = stream.NewServer(node, streamConfig)
 	node.Router.Query(stream.NSID, m.server.Serve)
 	identity.ForwardCopyRequests(node, config.RelayURL)
@@ -155,6 +156,7 @@ func (m *Mirror) adoptWindow(window *stream.Window) error {
 			return err
 		}
 	}
+	m.adoptReusedSeqs(window)
 	m.window.Store(window)
 	return nil
 }
@@ -204,5 +206,6 @@ func (m *Mirror) fetchRelaySeq(ctx context.Context, cursor *int64) (int64, error
 		return 0, xrpc.Unavailable("the relay did not report its position: %v", err)
 	}
 	m.maxIssuedSeq.Store(relayWindow.MaxIssuedSeq)
+	m.adoptReusedSeqs(relayWindow)
 	return relayWindow.LastSeq, nil
 }

@@ -89,7 +89,7 @@ func Open(node *daemon.Node, config Config) (_ *Relay, err error) {
 	}
 	r.stream = stream.NewServer(node, stream.Config{
 		Log: r.storage.log, Ready: r.checkStream, Barrier: r.group.ReadBarrier, ExtractFrame: replication.ExtractContent, AnnouncesFrames: true,
-		GetMaxIssuedSeq: func() int64 { return r.group.GetNextSeq() - 1 }, IsReusedSeq: r.storage.isReusedSeq, PrioritizesReplays: true,
+		GetMaxIssuedSeq: func() int64 { return r.group.GetNextSeq() - 1 }, ListReusedSeqs: r.storage.listReusedSeqs, PrioritizesReplays: true,
 	})
 	r.registerEndpoints()
 	return r, nil

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"encoding/json"
+
+	"mumble.social/mumble/internal/sync/stream"
 )
 
 // The member that outlives the disks of a majority can be a deposed leader. Raft then commits the end of its log, under
@@ -29,13 +31,24 @@ func (s *sink) markReusedSeqs() error {
 	return s.writeRow(reusedSeqsKey, encoded)
 }
 
-// isReusedSeq is also true if the store fails.
-func (s storage) isReusedSeq(seq int64) bool {
+func (s storage) listReusedSeqs() (reused []stream.SeqRange, err error) {
 	ranges, err := s.loadReusedSeqs()
 	for afterSeq, endSeq := range ranges {
-		if afterSeq < seq && seq < endSeq {
-			return true
-		}
+		reused = append(reused, stream.SeqRange{AfterSeq: afterSeq, LastSeq: endSeq - 1})
 	}
-	return err != nil
+	return reused, err
+}
+
+// adoptReusedSeqs takes the window of any handshake. A member that is behind can lack the ranges, so they are never cleared.
+func (m *Mirror) adoptReusedSeqs(window *stream.Window) {
+	if len(window.ReusedSeqs) > 0 {
+		m.reusedSeqs.Store(&window.ReusedSeqs)
+	}
+}
+
+func (m *Mirror) listReusedSeqs() ([]stream.SeqRange, error) {
+	if reused := m.reusedSeqs.Load(); reused != nil {
+		return *reused, nil
+	}
+	return nil, nil
 }

@@ -108,6 +108,18 @@ func (s *session) selectEvents(events []eventlog.Event) {
 	defer cache.unlock()
 	for _, event := range events {
 		s.selectEvent(cache, event, wallTime)
+		if !s.hasEndedReplay && event.Seq >= s.replayEndSeq {
+			s.endReplay(event)
+		}
+	}
+}
+
+// endReplay follows selectEvent for the last event of the backlog. A view's partition waits for that seq, which can be
+// in other slots. A subscriber with neither announcements nor a filter expects only standard frames.
+func (s *session) endReplay(last eventlog.Event) {
+	s.hasEndedReplay = true
+	if !s.slots.Contains(int(last.Tag)) && (s.isAnnouncing || s.filter != nil && s.filter.omittedSeq == 0) {
+		s.messages, s.unsentProgress = append(s.messages, message{frame: firehose.AppendProgress(nil, last.Seq)}), firehose.Summary{}
 	}
 }
 

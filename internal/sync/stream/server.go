@@ -51,8 +51,8 @@ type Config struct {
 	// GetMaxIssuedSeq returns the highest sequence number that a later copy of Log may have had.
 	// A cursor between the end of Log and it is outdated, not in the future.
 	GetMaxIssuedSeq func() int64
-	// IsReusedSeq reports whether the service may have published another event than that of Log under seq.
-	IsReusedSeq func(seq int64) bool
+	// ListReusedSeqs returns the numbers under which the service may have published other events than those of Log.
+	ListReusedSeqs func() ([]SeqRange, error)
 	// AnnouncesFrames lets subscribers ask for bulk and late commits separately. NewServer then routes MethodGetFrames.
 	AnnouncesFrames bool
 	// PrioritizesReplays runs replays as deliveries instead of background work. It is for a node that no writer waits for.
@@ -157,6 +157,13 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request) error {
 		if seq := s.config.GetMaxIssuedSeq(); seq > window.LastSeq {
 			window.MaxIssuedSeq = seq
 			w.Header().Set(maxIssuedHeader, strconv.FormatInt(seq, 10))
+		}
+	}
+	if s.config.ListReusedSeqs != nil {
+		if window.ReusedSeqs, err = s.config.ListReusedSeqs(); err != nil {
+			return err
+		} else if len(window.ReusedSeqs) > 0 {
+			w.Header().Set(reusedHeader, formatSeqRanges(window.ReusedSeqs))
 		}
 	}
 	conn, _, _, err := ws.HTTPUpgrader{Header: w.Header()}.Upgrade(r, w)

@@ -57,14 +57,16 @@ type session struct {
 	isCaughtUp  bool
 	// replayEndSeq is the end of the log when the subscription began.
 	replayEndSeq int64
-	turns        scheduler.Turns // It holds none during a write.
-	timer        *time.Timer
-	messages     []message          // Those of the batch in progress.
-	buffer       []byte             // It has at most unreservedBytes.
-	provisional  *provisionalReader // Nil unless acceptsProvisional.
-	commits      []ProvisionalCommit
-	unlogged     unloggedCommits // Only with acceptsEarlyCopies.
-	renumbered   []byte
+	// hasEndedReplay says that the subscriber's cursor has been taken to replayEndSeq.
+	hasEndedReplay bool
+	turns          scheduler.Turns // It holds none during a write.
+	timer          *time.Timer
+	messages       []message          // Those of the batch in progress.
+	buffer         []byte             // It has at most unreservedBytes.
+	provisional    *provisionalReader // Nil unless acceptsProvisional.
+	commits        []ProvisionalCommit
+	unlogged       unloggedCommits // Only with acceptsEarlyCopies.
+	renumbered     []byte
 	// unsentProgress is the cursor's last event if that was omitted as a provisional commit, and no message has had its seq.
 	unsentProgress      firehose.Summary
 	unsentProgressBytes int
@@ -118,14 +120,14 @@ func (s *session) sendEvents(ctx context.Context, window Window) (errorFrame []b
 	case afterSeq > trimmedSeq && afterSeq < lastSeq && s.isSkippedSeq(afterSeq):
 		notice = &firehose.Info{Name: "OutdatedCursor",
 			Message: fmt.Sprintf("no event has cursor=%d; it is from another service, or from events that were lost", afterSeq)}
-	case afterSeq > 0 && s.server.config.IsReusedSeq != nil && s.server.config.IsReusedSeq(afterSeq):
+	case window.isReusedSeq(afterSeq):
 		notice = &firehose.Info{Name: "OutdatedCursor", Message: fmt.Sprintf("cursor=%d may be from events that were lost", afterSeq)}
 	}
 	if !s.filter.waitForAccounts(ctx, lastSeq) {
 		return newErrorFrame("InvalidRequest", "the hashes that %s announces did not arrive within %s", accountCountParameter, accountsTimeout)
 	}
 	s.cursor = s.server.config.Log.NewCursor(max(afterSeq, trimmedSeq))
-	s.replayEndSeq, s.turns = lastSeq, s.server.node.Scheduler.NewTurns(s.client)
+	s.replayEndSeq, s.hasEndedReplay, s.turns = lastSeq, s.cursor.Seq() >= lastSeq, s.server.node.Scheduler.NewTurns(s.client)
 	if s.isCaughtUp = s.cursor.Seq() >= lastSeq; notice != nil {
 		s.messages = append(s.messages, message{frame: notice.Append(nil)})
 	}

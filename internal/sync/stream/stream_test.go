@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -168,6 +169,28 @@ func TestSlotFilter(t *testing.T) {
 	s := subscribe(t, stream.Request{URL: p.url, Cursor: new(int64), Slots: &ids.SlotRange{First: 10, Last: 12}})
 	s.expectRange(10, 12)
 	s.expectRange(ids.SlotCount+10, ids.SlotCount+12)
+}
+
+func TestBacklogThatEndsInOtherSlotsEndsWithProgress(t *testing.T) {
+	p := startPublisher(t, 0)
+	p.publish(t, 20, 20)
+	for _, request := range []stream.Request{{AcceptsAnnouncements: true}, {}} {
+		endSeq := p.LastSeq()
+		request.URL, request.Cursor, request.Slots = p.url, new(endSeq-10), &ids.SlotRange{First: int(endSeq + 1), Last: int(endSeq + 1)}
+		s := subscribe(t, request)
+		if request.AcceptsAnnouncements {
+			select {
+			case frame := <-s.frames:
+				if expected := firehose.AppendProgress(nil, endSeq); !bytes.Equal(frame, expected) {
+					t.Fatalf("received %q, expected %q", frame, expected)
+				}
+			case <-time.After(time.Minute):
+				t.Fatalf("no frame has seq=%d", endSeq)
+			}
+		}
+		p.publish(t, 1, 20)
+		s.expectRange(endSeq+1, endSeq+1)
+	}
 }
 
 // The stalled subscriber is far more behind than socket buffers and the log's tail hold.
