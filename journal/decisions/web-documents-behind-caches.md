@@ -15,7 +15,7 @@ A stored response of any status counts only if nothing else can be had.
 | Fails | Says that the cache has just asked the origin | The plain response |
 | 404 or 410 | 404 or 410 | Not found. A stored 404 counts once toward a deactivation, however often it is repeated. |
 | Another 4xx, or no document, and no query has ever succeeded in this process | Stored | The plain response |
-| Anything else, such as 5xx, 429 or a timeout | Stored | Unavailable |
+| Anything else, such as 5xx, 429 or a timeout | Stored | Unavailable, unless [an equivalent path](../bugs/failing-queries-make-web-account-unavailable.md) reaches the origin |
 
 ## Options
 

@@ -27,7 +27,10 @@ import (
 // no-cache in a request, but have the query in their key. So such a response counts only if the server refuses queries,
 // and then nothing else can be had. See journal/decisions/web-documents-behind-caches.md.
 
-const maxDocumentBytes = 64 << 10
+const (
+	maxDocumentBytes = 64 << 10
+	documentPath     = "/.well-known/did.json"
+)
 
 // webResponse is the outcome of one request for a did:web document.
 type webResponse struct {
@@ -56,7 +59,7 @@ func (r *Resolver) fetchWebDocument(ctx context.Context, did ids.DID) webRespons
 	if err != nil {
 		return webResponse{err: fmt.Errorf("%w: %w", ErrNotFound, err)}
 	}
-	documentURL := origin + "/.well-known/did.json"
+	documentURL := origin + documentPath
 	plain := r.requestWebDocument(ctx, did, documentURL)
 	hasCache, isMiss := inspectCacheHeaders(plain.header)
 	if !hasCache {
@@ -76,9 +79,32 @@ func (r *Resolver) fetchWebDocument(ctx context.Context, did ids.DID) webRespons
 		return bypass
 	case bypass.mayRefuseQuery() && !r.queryable.contains(did):
 		return plain
+	case bypass.statusCode != http.StatusTooManyRequests:
+		// A server that fails every query, as nginx does with status 444, looks like one that is down. A cache may
+		// normalize the path, so this response counts only if the cache says that it has just asked the origin.
+		encoded := r.requestWebDocument(ctx, did, origin+encodePathRandomly(documentPath))
+		if _, isMiss := inspectCacheHeaders(encoded.header); isMiss && encoded.err == nil {
+			return encoded
+		}
 	}
 	// The cause is not wrapped: a 404 that the plain URL contradicts must not count as a deactivation.
 	return webResponse{err: fmt.Errorf("the response of %s comes from a web cache, and the request that bypasses it failed: %s", documentURL, bypass.err.Error())}
+}
+
+// encodePathRandomly returns an equivalent of path (RFC 3986, section 2.3) in which the last letter, and each other one with
+// a probability of one half, is percent-encoded.
+func encodePathRandomly(path string) string {
+	choices := make([]byte, len(path))
+	rand.Read(choices)
+	var encoded strings.Builder
+	for index, character := range []byte(path) {
+		if character >= 'a' && character <= 'z' && (choices[index]&1 == 0 || index == len(path)-1) {
+			fmt.Fprintf(&encoded, "%%%02X", character)
+		} else {
+			encoded.WriteByte(character)
+		}
+	}
+	return encoded.String()
 }
 
 func (r *Resolver) requestWebDocument(ctx context.Context, did ids.DID, url string) (result webResponse) {

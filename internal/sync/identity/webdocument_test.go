@@ -126,6 +126,7 @@ func TestWebDocumentBypassesACacheThatIgnoresNoCache(t *testing.T) {
 type cachedWebServer struct {
 	did          ids.DID
 	plain, query atomic.Pointer[cannedResponse]
+	encoded      atomic.Pointer[cannedResponse] // For a percent-encoded form of the path. If nil, the cache normalizes paths.
 }
 
 type cannedResponse struct {
@@ -140,6 +141,8 @@ func startCachedWebServer(t *testing.T) *cachedWebServer {
 		response := web.plain.Load()
 		if r.URL.RawQuery != "" {
 			response = web.query.Load()
+		} else if encoded := web.encoded.Load(); encoded != nil && r.URL.Path == "/.well-known/did.json" && r.URL.RawPath != "" {
+			response = encoded
 		}
 		if response.statusCode == 0 {
 			panic(http.ErrAbortHandler)
@@ -222,5 +225,27 @@ func TestCachedAbsenceHasItsAge(t *testing.T) {
 	_, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), web.did)
 	if cached, ok := errors.AsType[*CachedAbsenceError](err); !ok || !errors.Is(err, ErrNotFound) || time.Since(cached.StoredAt) < time.Hour {
 		t.Errorf("error = %#v, expected a CachedAbsenceError that is an hour old", err)
+	}
+}
+
+func TestServerThatFailsEveryQueryIsAskedAtAnEquivalentPath(t *testing.T) {
+	const former, current = "https://former.test", "https://current.test"
+	hit, miss := cannedResponse{200, former, "X-Cache: HIT"}, cannedResponse{200, current, "X-Cache: MISS"}
+	web := startCachedWebServer(t)
+	web.plain.Store(&hit)
+	for _, test := range []struct {
+		queryStatusCode int
+		encoded         cannedResponse
+		expectedHost    string // "" for an error that is not ErrNotFound.
+	}{
+		{502, miss, current}, {0, miss, current},
+		{502, hit, ""}, {502, cannedResponse{200, former, ""}, ""}, {502, cannedResponse{404, "", "X-Cache: MISS"}, ""}, {429, miss, ""},
+	} {
+		web.query.Store(&cannedResponse{statusCode: test.queryStatusCode})
+		web.encoded.Store(&test.encoded)
+		resolved, err := NewResolver(netclient.NewUnguarded(), "").Resolve(t.Context(), web.did)
+		if resolved.Host != test.expectedHost || errors.Is(err, ErrNotFound) {
+			t.Errorf("%+v: host = %q, error = %v", test, resolved.Host, err)
+		}
 	}
 }
