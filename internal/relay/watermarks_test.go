@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mumble.social/mumble/internal/atproto/firehose"
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -18,6 +19,7 @@ import (
 	"mumble.social/mumble/internal/relay"
 	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/identity/identitytest"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func TestEmptyRelayPublishesACommitThatAnotherAccountHadOvertaken(t *testing.T) {
@@ -70,4 +72,27 @@ func TestEmptyRelayPublishesACommitThatAnotherAccountHadOvertaken(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestKnownIssueEmptyRelayOmitsACommitBelowItsHostsWatermark(t *testing.T) {
+	n, _ := startArchivedNetwork(t)
+	alice, bob := n.host.CreateAccount("alice"), n.host.CreateAccount("bob")
+	n.waitForHead(alice.DID, n.post(alice))
+	publishedRev := n.post(bob)
+	cursor := readLastSeq(t, n.relay, publishedRev)
+	daemontest.WaitUntil(t, "the watermark has reached the commit", func() error { return n.relay.Service.CheckWatermark(t.Context(), n.host.URL, publishedRev) })
+	var missedRev ids.TID
+	n.startRelayOnEmptyDisk(func() {
+		n.host.Config.Now = func() time.Time { return time.Now().Add(-time.Minute) }
+		n.host.Restart()
+		n.host.WaitUntilReady()
+		missedRev = n.post(alice)
+	})
+	n.waitForHead(alice.DID, missedRev)
+	n.waitForHead(bob.DID, publishedRev)
+	var violation error
+	if !slices.ContainsFunc(readMember(t, n.relay, cursor, n.post(bob)), func(summary firehose.Summary) bool { return summary.Rev == missedRev }) {
+		violation = fmt.Errorf("no event has rev=%s, which is below the watermark %s", missedRev, publishedRev)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -17,6 +17,6 @@ The audit's time alone is too late on a standard host, whose sweeps can be far a
 **Cost.** One more small object a second while the list changes, and a read of each listed head. An empty relay repeats about a second more of a busy host, or the time since
 the last audit if that host has rejections, or everything since the relay last had under 32,768 accounts with work. An earlier release ignores the list.
 
-**Limit.** The audit's time is compared with revisions. If a host's clock is behind, commits that a stream has lost within that difference can still count as published.
+**Limit.** See [hosts whose clocks are behind or step back](audit-covers-revisions-of-a-slow-clock.md).
 
 **Test.** `TestEmptyRelayPublishesACommitThatAnotherAccountHadOvertaken`.

@@ -66,7 +66,14 @@ func (e *Engine) findCoveredRev(h *peer.Host, reorderTime time.Duration) ids.TID
 	if comparedAt.IsZero() {
 		return 0
 	}
-	coveredRev := ids.NewTID(e.env.WallClock().Add(-time.Since(comparedAt)), 0)
+	// Revisions are from the host's clock, which is behind by at most the age of a commit at its arrival.
+	var clockLag time.Duration
+	for src := range e.peers.ListStreams(h) {
+		if position := src.Watermarks[h.ID]; position != nil {
+			clockLag = max(clockLag, position.Age)
+		}
+	}
+	coveredRev := ids.NewTID(e.env.WallClock().Add(-time.Since(comparedAt)-clockLag), 0)
 	for src := range e.peers.ListStreams(h) {
 		position := src.Watermarks[h.ID]
 		if position == nil || !syncutil.SelectLatest(src.RejectedAt, src.Health.EventsLostAt, src.Health.LiveStartAt).Before(comparedAt) {
