@@ -1,11 +1,14 @@
 package reposync
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
+	"mumble.social/mumble/internal/sync/hostpolicy"
 	"mumble.social/mumble/internal/sync/repostate"
+	"mumble.social/mumble/internal/testing/knownissue"
 )
 
 func withRelayExtensions(n *testNetwork) {
@@ -84,4 +87,53 @@ func TestSilentStandardRelayEndsItsReplay(t *testing.T) {
 	n.restartAtRecord(func() { n.publish(account.commit(newPost())) })
 	n.waitUntilConfirmed(account)
 	n.waitUntilSynchronized(account)
+}
+
+func TestKnownIssueStalledStandardRelayEndsItsReplay(t *testing.T) {
+	n, account := startWithAccount(t)
+	n.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account)
+	n.restartAtRecord(func() {
+		n.publish(account.commit(newPost()))
+		for _, relay := range n.relays {
+			relay.update(func() { relay.stalledCount = 1 << 30 })
+		}
+	})
+	n.waitUntil("the account is confirmed", func() error {
+		if n.isUnconfirmed(account) {
+			return errors.New("it is unconfirmed")
+		}
+		return nil
+	})
+	var violation error
+	if head, _ := n.sink.LoadHead(account.DID); head.Rev != account.Head.Commit.Rev {
+		violation = fmt.Errorf("the account is confirmed at rev=%s, although its relays have rev=%s", head.Rev, account.Head.Commit.Rev)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestBannedCommitFromARelayWithoutACursorPostponesNoConfirmation(t *testing.T) {
+	n := newNetwork(t, withRelayExtensions)
+	account, banned := n.createAccount(n.hosts[0]), n.createAccount(n.hosts[1])
+	late, added := n.relays[0], n.relays[1]
+	added.update(func() { added.isDown = true })
+	n.node.Start()
+	n.waitUntil("the first relay is subscribed", late.checkSubscribed)
+	late.publish(account.commit(newPost()))
+	n.waitUntilSynchronized(account, banned)
+	n.waitUntil("the engine is ready", n.engine().Ready)
+	n.restartAtRecord(func() {
+		late.update(func() { late.isDown = true })
+		added.update(func() { added.isDown = false })
+	})
+	if err := n.engine().ReplaceHostPolicy(t.Context(), banned.host.url, hostpolicy.Policy{Banned: true}); err != nil {
+		t.Fatal(err)
+	}
+	n.waitUntil("the added relay is subscribed", added.checkSubscribed)
+	for index := range 2 { // The first commit loads the head, so that the second is refused unread.
+		added.publish(banned.commit(newPost()))
+		n.waitForRejections(hostpolicy.RestrictionBanned, index+1)
+	}
+	late.update(func() { late.isDown = false })
+	n.waitUntilConfirmed(account)
 }

@@ -159,7 +159,8 @@ func (d *Backlog) dropFrame(pending *deferredQueue) {
 
 // discardFrame drops a frame that is no duplicate. Its relay has delivered it, so the commit's absence is no evidence against that.
 func (d *Backlog) discardFrame(pending *deferredQueue, now time.Time) {
-	pending.source.DiscardedAt, pending.source.ResumedSeq = now, nil // Its backlog is incomplete.
+	pending.source.DiscardedAt = now
+	pending.source.MarkBacklogIncomplete()
 	d.dropFrame(pending)
 }
 

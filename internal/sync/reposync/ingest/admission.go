@@ -144,7 +144,7 @@ func (g *Pipeline) refusesUnread(src *subscription, entry *repotable.Entry) bool
 	} else if !g.backlog.IsFull(src.Source, entry) {
 		return false
 	} else {
-		src.ResumedSeq = nil // Its backlog is incomplete.
+		src.MarkBacklogIncomplete()
 	}
 	src.DiscardedAt = time.Now()
 	g.peers.Reject(entry.DID, "", reason, "the commit was not read, and is fetched from the host once that is allowed")

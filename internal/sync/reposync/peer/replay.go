@@ -17,11 +17,17 @@ func (t *Table) HasReplayedRelays(now time.Time) bool {
 			isPending = true
 		case src.ResumedSeq != nil:
 			hasReplay, isPending = true, !t.hasReplayed(src, now) || isPending
-		case src.Health.EventsLostAt.IsZero() && !src.DiscardedAt.IsZero(): // This node has given up a part of its replay.
+		case src.hasDiscardedReplay && src.Health.EventsLostAt.IsZero():
 			isPending = true
 		}
 	}
 	return hasReplay && !isPending
+}
+
+// MarkBacklogIncomplete records that this node has given up a commit of the source that it has to apply.
+func (src *Source) MarkBacklogIncomplete() {
+	src.hasDiscardedReplay = src.hasDiscardedReplay || src.ResumedSeq != nil && !src.hasAppliedBacklog()
+	src.ResumedSeq = nil
 }
 
 // hasReplayed requires a ResumedSeq. A standard relay does not say where its log ends, so its replay ends with a

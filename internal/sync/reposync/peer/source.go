@@ -30,6 +30,7 @@ type Source struct {
 	// InitialEndSeq is the source's last event at the start, once that is known.
 	ResumedSeq, InitialEndSeq *int64
 	estimatedEndSeq           *int64 // Replaces InitialEndSeq for a standard relay.
+	hasDiscardedReplay        bool   // This node has given up an event before the replay had ended.
 
 	Health           Health
 	Load             readerLoad
