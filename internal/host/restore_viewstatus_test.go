@@ -2,12 +2,15 @@ package host_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
 	"mumble.social/mumble/internal/atproto/ids"
 	"mumble.social/mumble/internal/host/hosttest"
+	"mumble.social/mumble/internal/platform/daemon"
 	"mumble.social/mumble/internal/platform/daemon/daemontest"
+	"mumble.social/mumble/internal/view"
 )
 
 func (f *restoreFixture) waitForViewStatus(viewClient hostapi.Client, did ids.DID, expected string) {
@@ -22,10 +25,13 @@ func (f *restoreFixture) waitForViewStatus(viewClient hostapi.Client, did ids.DI
 }
 
 func TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive(t *testing.T) {
-	for _, hasLaterCommit := range []bool{true, false} {
-		t.Run(fmt.Sprintf("hasLaterCommit=%t", hasLaterCommit), func(t *testing.T) {
+	for _, test := range []struct{ hasLaterCommit, rebootsView bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			f := newRestoreFixture(t, 1)
-			viewClient := f.startView()
+			instance := daemontest.Start(f, "view", func(node *daemon.Node) (*view.View, error) {
+				return view.Open(node, view.Config{DirectoryURL: f.directory.URL, Relays: []string{f.relayInstance.URL}})
+			})
+			viewClient := hostapi.NewClient(&http.Client{}, instance.URL)
 			accounts := map[string]*hosttest.Account{
 				hostapi.StatusDeactivated: f.alice, hostapi.StatusTakendown: f.host.CreateAccount("takendown"), "": f.host.CreateAccount("active"),
 			}
@@ -37,7 +43,7 @@ func TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive(t *testing.
 				}
 			}
 			writeToAll()
-			if f.saveBackup(); hasLaterCommit {
+			if f.saveBackup(); test.hasLaterCommit {
 				writeToAll()
 			}
 			f.check(f.call(f.alice.Client, deactivateAccount, object{}))
@@ -48,7 +54,13 @@ func TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive(t *testing.
 			}
 			f.replaceDisksAtOnce()
 			f.check(f.relayInstance.Stop())
-			f.isRelayRemoved = true
+			if test.rebootsView {
+				f.check(instance.Stop())
+				instance.SimulateReboot()
+				instance.Start()
+				f.waitForViewStatus(viewClient, f.alice.DID, hostapi.StatusDesynchronized)
+			}
+			f.isRelayRemoved, f.viewURL = true, instance.URL
 			f.startRestored()
 			for status, account := range accounts {
 				if stored := f.host.Service.GetBackend().Store.GetRepo(account.DID); stored.Status() != status || stored.Rev < lastWrites[status].Commit.Rev {

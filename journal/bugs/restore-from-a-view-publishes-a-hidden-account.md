@@ -8,8 +8,8 @@ and so did the view. Before [the host could take such a commit](restore-skips-wh
 **Cause.** Only a relay's status was applied.
 
 **Fix.** The host applies the view's inactive status before it imports a later revision. At the stored revision, and for a deletion, it does so if its state can lack a status and no relay has read its stream that far.
-The view's own takedown of an active account does not count.
+The view's own takedown of an active account does not count. A view that has rebooted reports the status as `storedStatus`, beside `desynchronized`.
 
-**Cost.** If the view lags behind the backup, and no relay is current, a reactivated account is hidden again. A view that has rebooted reports a deactivated account as `desynchronized`, so that one is only fenced, and only if it has a later commit.
+**Cost.** If the view lags behind the backup, and no relay is current, a reactivated account is hidden again.
 
 **Test.** `TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive`.

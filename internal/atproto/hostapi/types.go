@@ -66,6 +66,8 @@ type SignedHead struct {
 	IsActiveOnHost bool `json:"activeOnHost,omitempty"`
 	// MayBeLost, which a view sends in getHeads for an account that it has not fetched, says that it lacks more than recent sign-ups.
 	MayBeLost bool `json:"mayBeLost,omitempty"`
+	// StoredStatus, which a view sends in getHeads with StatusDesynchronized, is an inactive status that awaits the host's confirmation.
+	StoredStatus string `json:"storedStatus,omitempty"`
 	// LastImport is sent by a host in getHeads.
 	LastImport Import `json:"lastImport,omitzero"`
 	// LostRevs, which a host or a view sends in getHeads, holds revisions that a restore or an earlier move has skipped.

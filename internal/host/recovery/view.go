@@ -51,6 +51,7 @@ func (c *comparison) readView(ctx context.Context, viewURL string) (lastError er
 			return err
 		}
 		for index, head := range heads {
+			head.Status = cmp.Or(head.StoredStatus, head.Status) // Only this host could confirm it.
 			lastError = cmp.Or(errors.Join(c.readViewRepo(ctx, view, accounts[index], head), c.readViewStatus(ctx, head)), lastError)
 		}
 	}

@@ -67,7 +67,9 @@ func (x *Indexer) loadExportedHead(reader writeback.Reader, unconfirmed repostat
 	case account.Status == hostapi.StatusTakendown:
 		head.Status, head.IsActiveOnHost = account.Status, account.IsActiveOnHost
 	case unconfirmed.Contains(did, repostate.NewHostID(account.Host), true) || account.Active && (account.Withheld || !account.Commit.Defined()):
-		head.Status = hostapi.StatusDesynchronized
+		if head.Status = hostapi.StatusDesynchronized; !account.Active && account.Status != head.Status {
+			head.StoredStatus = account.Status
+		}
 	case !account.Active:
 		head.Status = account.Status
 	default:
