@@ -114,6 +114,29 @@ func TestContinuedRecoveryDownloadsFromAViewThatHasTheInterimKey(t *testing.T) {
 	}
 }
 
+func TestContinuedRecoveryKeepsADeactivationThatARebootedViewCannotConfirm(t *testing.T) {
+	u := startMovingUser(t)
+	view := u.startView()
+	u.waitForView(view.URL, u.createPost("second"))
+	directory := u.takeBackup()
+	u.deactivate()
+	daemontest.WaitUntil(t, "the view has the deactivation", func() error {
+		heads, err := hostapi.NewClient(u.directory.HTTP, view.URL).GetHeads(t.Context(), []ids.DID{ids.DID(u.did)})
+		if err == nil && (heads[0].Status != hostapi.StatusDeactivated || heads[0].Rev == 0) {
+			err = fmt.Errorf("head = %+v", heads[0].Head)
+		}
+		return err
+	})
+	requireNoError(t, u.hosts[0].Stop())
+	requireNoError(t, view.Stop())
+	u.failRecoveryAtSignUp(directory)
+	view.SimulateReboot()
+	view.Start()
+	u.waitUntilWithheld(view.URL)
+	u.expect(0, "stays deactivated", "account", "migrate", "--to", u.hosts[1].URL, "--from-backup", directory, "--from-view", view.URL)
+	u.expectActive(1, false)
+}
+
 func TestContinuedRecoveryReadsANewlyNamedView(t *testing.T) {
 	for _, variant := range []string{"with the backup", "alone", "on another device"} {
 		t.Run(variant, func(t *testing.T) {

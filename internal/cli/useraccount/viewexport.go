@@ -83,7 +83,10 @@ func (m *Manager) downloadFromViews(
 		if headErr != nil || mayBeWithheld && heads[0].Status != hostapi.StatusDesynchronized {
 			return nil, errors.Join(err, headErr)
 		}
-		if mayBeWithheld && interimKey.Defined() {
+		if heads[0].StoredStatus != "" { // The view has rebooted, and no host can confirm that status any more.
+			heads[0].Status = heads[0].StoredStatus
+			err = fmt.Errorf("%w\nthe account's last status there is %q", err, heads[0].Status)
+		} else if mayBeWithheld && interimKey.Defined() {
 			// Only this status gets a token, since the export would hide a deactivation.
 			if view.XRPC.Token, headErr = signExportToken(did, interimKey); headErr != nil {
 				return nil, headErr
