@@ -276,3 +276,27 @@ func TestPageListsARecordOfTwoListsOnceAtAnyLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestTopicMatchesWordsWithPunctuationOrWithoutSpaces(t *testing.T) {
+	cases := []struct{ word, matching, other string }{
+		{"covid-19", "After COVID-19.", "covid-190 and xcovid-19"},
+		{"node.js", "(Node.js)", "node.json"},
+		{"c++", "abc++ or C++, then", "c and abc++"},
+		{"don't", "I don’t", "I dont"},
+		{"machine learning", "Machine\nlearning", "learning machine"},
+		{"猫", "黒猫が好き", "犬が好き"},
+		{"golang", "今日はGolangを", "golangci"},
+		{"🦋", "hello🦋", "hello"},
+	}
+	var specifications []string
+	for index, test := range cases {
+		specifications = append(specifications, fmt.Sprintf("topics:name=w%d:word=%s", index, test.word))
+	}
+	network, client := startView(t, nil, specifications...)
+	alice := network.CreateAccount("alice")
+	for index, test := range cases {
+		matching := alice.Create(bsky.PostCollection, object{"text": test.matching})
+		alice.Create(bsky.PostCollection, object{"text": test.other})
+		expectFeed(t, client, fmt.Sprint("w", index), matching)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"mumble.social/mumble/app"
 )
@@ -18,6 +19,9 @@ type topic struct{ tags, words, languages []string }
 // newTopics lists the posts on a configured topic, or those with the hashtag in the "tag" parameter.
 func newTopics(name string, options app.Options) (app.App, error) {
 	selected := topic{normalizeTerms(options["tag"]), normalizeTerms(options["word"]), normalizeTerms(options["lang"])}
+	for index, word := range selected.words {
+		selected.words[index] = normalizeText(word)
+	}
 	indexName := "posts:" + options.String()
 	feed := app.Feed{
 		Name:        name,
@@ -31,6 +35,9 @@ func newTopics(name string, options app.Options) (app.App, error) {
 		},
 	}
 	index := app.Index{Name: indexName, Version: 2, Collections: []string{postCollection}, Uncounted: true, Extract: selected.extract}
+	if len(selected.words) > 0 {
+		index.Version = 3 // Only the matching of words differs from version 2.
+	}
 	return app.App{Name: name, Indexes: []app.Index{index}, Feeds: []app.Feed{feed}}, nil
 }
 
@@ -64,7 +71,7 @@ func (t topic) extract(post app.Record, emit func(key, value string)) {
 		return
 	}
 	tags := slices.DeleteFunc(normalizeTerms(app.ListTags(post.Value)), func(tag string) bool { return tag == "" })
-	isMatch := containsAny(tags, t.tags) || len(t.words) > 0 && containsAny(normalizeTerms(splitWords(post.Value.Get("text").Text())), t.words)
+	isMatch := containsAny(tags, t.tags) || len(t.words) > 0 && containsAnyWord(post.Value.Get("text").Text(), t.words)
 	if len(t.tags)+len(t.words) == 0 {
 		isMatch = len(t.languages) > 0 || len(tags) > 0
 	}
@@ -80,10 +87,39 @@ func containsAny(terms, candidates []string) bool {
 	return slices.ContainsFunc(candidates, func(candidate string) bool { return slices.Contains(terms, candidate) })
 }
 
-func splitWords(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool {
-		return r != '#' && r != '_' && !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit)
-	})
+// normalizeText removes the differences of case, white space and the form of an apostrophe.
+func normalizeText(text string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.Join(strings.Fields(text), " ")), "’", "'")
+}
+
+func containsAnyWord(text string, words []string) bool {
+	text = normalizeText(text)
+	return slices.ContainsFunc(words, func(word string) bool { return containsWord(text, word) })
+}
+
+// containsWord reports whether text has word other than as a part of a longer one. "c" is a part of "c#".
+func containsWord(text, word string) bool {
+	first, firstSize := utf8.DecodeRuneInString(word)
+	last, _ := utf8.DecodeLastRuneInString(word)
+	for start := 0; word != ""; start += firstSize {
+		offset := strings.Index(text[start:], word)
+		if offset < 0 {
+			break
+		}
+		start += offset
+		before, _ := utf8.DecodeLastRuneInString(text[:start])
+		after, _ := utf8.DecodeRuneInString(text[start+len(word):])
+		if (!isWordRune(first) || !isWordRune(before)) && (!isWordRune(last) || !isWordRune(after) && after != '#') {
+			return true
+		}
+	}
+	return false
+}
+
+// isWordRune is false in the scripts that have no spaces between words, whose text matches by substring, as in a search.
+func isWordRune(r rune) bool {
+	return (r == '_' || unicode.In(r, unicode.Letter, unicode.Mark, unicode.Digit)) &&
+		!unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar)
 }
 
 // listLanguages returns each language tag of a post, and its primary subtag: "pt-br" and "pt".
