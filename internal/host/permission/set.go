@@ -39,8 +39,32 @@ func (s Set) Require(access Access) error {
 	if access.Resource == "" || slices.ContainsFunc(s, func(granted Permission) bool { return s.allows(granted, access) }) {
 		return nil
 	}
-	missing := Permission{Resource: access.Resource, Subjects: []string{access.Subject}, Qualifiers: strings.Fields(access.Qualifier)}
-	return xrpc.NewError(http.StatusForbidden, "ScopeMissingError", "the session lacks the scope %.500q", missing)
+	return xrpc.NewError(http.StatusForbidden, "ScopeMissingError", "the session lacks the scope %.500q", formatMissingScope(access))
+}
+
+// formatMissingScope returns the narrowest scope that allows access. No scope can name a DID without a service ID, or a
+// namespace of methods.
+func formatMissingScope(access Access) string {
+	subject, qualifier := access.Subject, access.Qualifier
+	if access.Resource == ResourceRPC {
+		if !isNSID(subject) {
+			subject = wildcard
+		}
+		if !isServiceReference(qualifier) {
+			qualifier = wildcard
+		}
+		if subject == wildcard && qualifier == wildcard {
+			if access.isChat() {
+				return "transition:generic transition:chat.bsky"
+			}
+			return "transition:generic"
+		}
+	}
+	return Permission{Resource: access.Resource, Subjects: []string{subject}, Qualifiers: strings.Fields(qualifier)}.String()
+}
+
+func (a Access) isChat() bool {
+	return a.Resource == ResourceRPC && strings.HasPrefix(strings.ToLower(a.Subject), "chat.bsky.")
 }
 
 func (s Set) allows(granted Permission, access Access) bool {
@@ -62,7 +86,7 @@ func (s Set) allows(granted Permission, access Access) bool {
 }
 
 func (s Set) allowsByTransition(name string, access Access) bool {
-	isChat := access.Resource == ResourceRPC && strings.HasPrefix(strings.ToLower(access.Subject), "chat.bsky.")
+	isChat := access.isChat()
 	switch name {
 	case "generic":
 		return access.Resource == ResourceRepo || access.Resource == ResourceBlob || access.Resource == ResourceRPC && !isChat
