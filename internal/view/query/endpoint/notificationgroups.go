@@ -75,35 +75,62 @@ func getGroupedNotifications(c *Call) error {
 }
 
 func (c *Call) appendGroupedNotifications(after viewstate.Position, limit int) error {
-	merger := c.startMerger(after)
+	start, merger := len(c.Body), c.startMerger(after)
 	state, err := c.openNotifications(merger)
 	if err != nil {
 		return err
 	}
 	var groups []notificationGroup
+	// relatedViews has one view of each post, so the page ends before a notification that needs another view of one.
+	isSeparated, listedCount, compatibleCount := make(map[string]bool), 0, limit
 	last := c.VisitItems(merger, limit, func(item *cache.Item) bool {
 		author, record := c.Reader.Source(item), c.Reader.Record(item.URI())
 		if isNotifying := c.isNotifying(item); !isNotifying || author == nil || record == nil {
 			return isNotifying
 		}
 		key, isListed := c.classifyNotification(item, author, record)
-		key.isRead = state.isRead(item)
-		if index := slices.IndexFunc(groups, func(group notificationGroup) bool { return group.groupKey == key }); isListed && index >= 0 {
+		if !isListed {
+			return false
+		}
+		if key.isRead = state.isRead(item); !c.addRelatedPosts(isSeparated, key) {
+			compatibleCount = min(compatibleCount, listedCount)
+		}
+		listedCount++
+		if index := slices.IndexFunc(groups, func(group notificationGroup) bool { return group.groupKey == key }); index >= 0 {
 			groups[index].actors = append(groups[index].actors, author)
-		} else if isListed {
+		} else {
 			groups = append(groups, notificationGroup{key, item, []*cache.Actor{author}})
 		}
-		return isListed
+		return true
 	})
+	if compatibleCount < limit && !c.Reader.HasMissed() {
+		c.Body = c.Body[:start]
+		return c.appendGroupedNotifications(after, compatibleCount)
+	}
 	c.Append(`"groups":[`)
 	for index := range groups {
 		c.appendGroup(&groups[index])
 	}
 	c.Append(`],"relatedViews":[`)
-	c.appendRelatedViews(groups)
+	c.appendRelatedViews(groups, isSeparated)
 	c.Append("]")
 	c.closeResponse(last)
 	return nil
+}
+
+// addRelatedPosts sets, for the URIs of the posts of key, whether a block separates that post from its reply. It returns false
+// if isSeparated had the opposite for one, which cannot happen in an empty map.
+func (c *Call) addRelatedPosts(isSeparated map[string]bool, key groupKey) (isCompatible bool) {
+	isCompatible = !isSeparated[key.post]
+	isSeparated[key.post] = false
+	if key.parent == "" {
+		return isCompatible
+	}
+	reply, parent := c.ResolveURI(key.post), c.ResolveURI(key.parent)
+	hasBlock := c.HideIfBlockedFrom(parent, &reply).State != parent.State
+	hadBlock, isPresent := isSeparated[key.parent]
+	isSeparated[key.parent] = hasBlock
+	return isCompatible && (!isPresent || hadBlock == hasBlock)
 }
 
 func (c *Call) appendGroup(group *notificationGroup) {
@@ -133,7 +160,7 @@ func (c *Call) appendGroup(group *notificationGroup) {
 	c.Append("}}")
 }
 
-func (c *Call) appendRelatedViews(groups []notificationGroup) {
+func (c *Call) appendRelatedViews(groups []notificationGroup, isSeparated map[string]bool) {
 	isAppended := map[string]bool{"": true}
 	for _, group := range groups {
 		for _, actor := range group.actors {
@@ -153,7 +180,11 @@ func (c *Call) appendRelatedViews(groups []notificationGroup) {
 				continue
 			}
 			isAppended[uri] = true
-			if post := c.HideIfRefused(c.ResolveURI(uri)); post.State != hydrate.PostUnavailable {
+			post := c.ResolveURI(uri)
+			if isSeparated[uri] {
+				post.State = hydrate.PostBlocked
+			}
+			if post = c.HideIfRefused(post); post.State != hydrate.PostUnavailable {
 				c.AppendSeparator()
 				c.AppendPostOrPlaceholder(&post)
 			}
