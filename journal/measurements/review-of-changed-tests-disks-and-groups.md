@@ -22,3 +22,5 @@ The new tests of these packages ran about ten times each at a load average of 80
 
 `TestErasureFreesADiskThatAnotherProcessHasFilled` timed out in 3 of 7 runs on tmpfs, and in none of 24 on ext4. `Disk.Fill` took space that a concurrent `Preallocate` had just been granted, so the simulated disk
 was overcommitted by up to 48 MiB. With a lock around both it passed 40 of 40 runs on tmpfs.
+
+`TestErasureOfFlushedValuesHasReservedRoom` failed in 5 of 91 runs beside other tests on two processors. That was [a bug of the reserve](../bugs/reserve-is-too-small-for-an-erasure.md), and the test now waits for a larger one.

@@ -271,7 +271,7 @@ func TestErasureOfFlushedValuesHasReservedRoom(t *testing.T) {
 		addData(t, cluster, newRandomCommand(fmt.Sprint("k", index), 1<<20))
 	}
 	daemontest.WaitUntil(t, "the reserve covers a compaction", func() error {
-		if disk.Fill(0); member.Node.Disk.MeasureAvailableBytes() < diskspace.ReserveBytes/2*3 {
+		if disk.Fill(0); member.Node.Disk.MeasureAvailableBytes() < diskspace.ReserveBytes+valueCount<<20 { // It may rewrite every value.
 			disk.Clear()
 			member.Node.Disk.MeasureAvailableBytes()
 			appendValue(t, member, "probe=x")

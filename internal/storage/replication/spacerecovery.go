@@ -103,7 +103,10 @@ func (g *Group) maintainReserve() {
 		g.signals.spaceRecovery.Notify()
 	} else if disk != nil {
 		metrics := g.db.Metrics()
-		disk.CoverFlush(max(int64(metrics.MemTable.Size), min(metrics.Total().TablesSize, erasureRoomBytes)))
+		// CoverFlush rounds down, because a flush may use half of the least reserve. A compaction may use none of it.
+		tableBytes := metrics.Total().TablesSize
+		tableBytes += min(tableBytes, diskspace.ReserveBytes/2)
+		disk.CoverFlush(max(int64(metrics.MemTable.Size), min(tableBytes, erasureRoomBytes)))
 	}
 }
 
