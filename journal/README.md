@@ -56,6 +56,7 @@ These entries explain most of today's design.
 - [Service tokens without a JWT library](decisions/service-tokens.md)
 - [The host's write path at ordinary load](decisions/host-write-path.md)
 - [The order of a sign-up's two writes](decisions/publishing-a-sign-up.md)
+- [What a client causes is budgeted, takes turns, and ends when it leaves](decisions/work-of-clients.md)
 - [What a commit costs a host](decisions/host-cost-per-commit.md)
 - [What a host adds to the tail of freshness](decisions/tail-of-host-writes.md)
 - [Which services the host keeps private state for](decisions/proxy-to-other-services.md)
@@ -69,6 +70,7 @@ These entries explain most of today's design.
 - [Activation while the previous host keeps signing](decisions/previous-host-keeps-signing.md)
 - [Migration as one state machine](decisions/migration-state-machine.md)
 - [The order of a migration](decisions/migration-order.md)
+- [What a resumed recovery trusts](decisions/what-a-resumed-recovery-trusts.md)
 - [When a host stops signing, and what it fetches before it starts](decisions/host-fencing-and-recovery.md)
 
 ### Directory and identities
@@ -85,10 +87,12 @@ These entries explain most of today's design.
 - [Taking the directory off the critical path](decisions/barrier-candidates.md)
 - [The identity barrier](decisions/identity-barrier.md)
 - [Two limits that stay](decisions/limits-that-stay-after-review.md)
+- [Which response counts as a did:web document](decisions/web-documents-behind-caches.md)
 
 ### Replication and storage
 
 - [A full disk](decisions/full-disks.md)
+- [A probe before each proxied request](decisions/probe-before-each-proxied-request.md)
 - [A rolling restart behind nginx](decisions/restart-behind-a-proxy.md)
 - [A second accepted secret, and a relay's bans of domains and rates](decisions/group-secret-rotation-and-relay-policies.md)
 - [An erasure that checks its result](decisions/erasure-that-checks-its-result.md)
@@ -103,6 +107,7 @@ These entries explain most of today's design.
 - [The event log's files](decisions/event-log-format.md)
 - [The replicated write path](decisions/replicated-write-path.md)
 - [Timeouts and pauses](decisions/timeouts-and-pauses.md)
+- [Writes that a deposed leader displaces](decisions/writes-that-a-deposed-leader-displaces.md)
 
 ### Restores and the archive
 
@@ -120,6 +125,7 @@ These entries explain most of today's design.
 - [The log archive](decisions/log-archive.md)
 - [The log carries its own times, and a restore reads what it gives up](decisions/restore-to-a-time.md)
 - [Transfers are timed by the bytes that they move](decisions/timing-of-transfers.md)
+- [Two waits of a host with asynchronous commits cannot end by themselves](decisions/waits-of-an-async-host.md)
 - [What a relay keeps outside its disk](decisions/relay-record.md)
 - [A copy of a host announces itself only from its public URL](decisions/a-copy-announces-only-from-its-public-url.md)
 - [The limits that were added after 2ed7ce04](decisions/limits-added-after-2ed7ce04.md)
@@ -180,6 +186,7 @@ These entries explain most of today's design.
 - [Fills keep their connection](decisions/fill-streams.md)
 - [Fills of many partitions](decisions/fills-of-many-partitions.md)
 - [HTTP and compression for reads](decisions/read-http-path.md) (**partly superseded** by [Compressing responses](decisions/response-compression.md))
+- [IDs of followed accounts have a budget](decisions/ids-of-followed-accounts.md)
 - [Indexes change online](decisions/online-indexes.md)
 - [Large changes to one repository](decisions/view-large-changes.md)
 - [Leaders spread over the machines](decisions/leaders-spread-over-machines.md)
@@ -221,6 +228,7 @@ These entries explain most of today's design.
 - [Admitting reads beside an indexer](decisions/reads-beside-an-indexer.md)
 - [A purge of single deletes in a view of one process](decisions/single-purge-in-a-view.md)
 - [What a delete costs a view](decisions/view-delete-cost.md)
+- [Whose takedowns an empty partition inherits](decisions/inheritance-of-policies.md)
 
 ### Streams of a view, and labels
 
@@ -233,6 +241,7 @@ These entries explain most of today's design.
 ### Web client and Go client
 
 - [No command destroys the last copy](decisions/no-command-destroys-the-last-copy.md)
+- [The browser: one way to restore a page](decisions/web-page-revalidation.md)
 - [The web client: no build step, and where credentials go](decisions/web-client.md)
 - [Verifying a post in the browser](decisions/web-provenance.md)
 
@@ -274,6 +283,7 @@ These entries explain most of today's design.
 - [What limits a view's ingestion](measurements/view-ingestion-limits.md)
 - [What makes the tail of freshness at peak](measurements/tail-of-freshness-at-peak.md)
 - [What the archive and the fixes beside it cost the main job](measurements/cost-of-the-archive-at-peak.md)
+- [What the fixes of full disks and clients' budgets cost at the peak](measurements/cost-of-the-budgets-and-disk-fixes.md)
 - [Where a read spends its time](measurements/where-a-read-spends-its-time.md)
 - [Where a small host spends a commit](measurements/where-a-host-spends-a-commit.md)
 - [Where the time goes in a purge](measurements/purge-at-full-size.md)
@@ -290,6 +300,7 @@ These entries explain most of today's design.
 ### Checks and reviews
 
 - [A review of changed tests](measurements/review-of-changed-tests.md)
+- [A review of the changed tests of clients' budgets, the web client and media](measurements/review-of-changed-tests-budgets-and-browser.md)
 - [A review of the changed tests of synchronization, relays and upgrades](measurements/review-of-changed-tests-sync.md)
 - [A review of the changed tests of views and streams](measurements/review-of-changed-tests-views.md)
 - [A review of the tests that changed with media and the fill queues](measurements/review-of-changed-tests-final.md)
@@ -302,6 +313,7 @@ These entries explain most of today's design.
 - [An independent check of procedures](measurements/independent-check-of-procedures.md)
 - [An independent check of restores, the audit, search and labels](measurements/independent-check-of-changes.md)
 - [An independent check of the release](measurements/independent-check-of-the-release.md)
+- [Changed tests of full disks, groups and the operator's tools](measurements/review-of-changed-tests-disks-and-groups.md)
 - [Changed tests of the testers' own fixes](measurements/review-of-changed-tests-fixes-of-testers.md)
 - [Checking restores, status changes, interrupted moves and subscriptions](measurements/checking-procedures.md)
 - [Comparing answers with the reference AppView and PDS](measurements/comparison-with-the-reference.md)
@@ -313,10 +325,13 @@ These entries explain most of today's design.
 - [Independent check of the promises](measurements/independent-check.md)
 - [Independent checks of recorded requests after the correctness fixes](measurements/independent-check-of-the-fixes.md)
 - [Regression tests for the faults of release bbd5010](measurements/regression-tests-of-procedures.md)
+- [Review of changed tests: a relay's lost disk, and a view's answers](measurements/review-of-changed-tests-relay-and-view-answers.md)
 - [Review of the changed tests of a view's reads](measurements/review-of-changed-tests-reads.md)
 - [Review of the changed tests of archived commits, starts and members](measurements/review-of-changed-tests-archived-commits.md)
 - [Review of the changed tests of media](measurements/review-of-changed-tests-media.md)
+- [Review of the changed tests of moves and restores](measurements/review-of-changed-tests-moves-and-restores.md)
 - [Review of the changed tests of moves, backups and the Go client](measurements/review-of-changed-tests-moves.md)
+- [Review of the changed tests of web identities, replays and ranked searches](measurements/review-of-changed-tests-web-identities-and-replays.md)
 - [Suspected bugs of hosts and replication](measurements/suspects-of-hosts.md)
 - [Suspected bugs of query nodes, clients and tools](measurements/suspects-of-queries-and-clients.md)
 - [Suspected bugs of relays and ingestion](measurements/suspects-of-ingestion.md)
@@ -333,7 +348,14 @@ These entries explain most of today's design.
 
 ### Hosts
 
+- [A moderator's email showed its HTML tags](bugs/moderators-email-shows-tags.md)
+- [A repeated upload counted its blob twice](bugs/repeated-upload-exceeds-the-quota.md)
+- [Bodies that had arrived counted against no budget](bugs/proxied-bodies-exhaust-host-memory.md)
 - [`doctor` and `status` passed a host whose archive had been emptied](bugs/doctor-passes-an-emptied-archive.md)
+- [Each download of a blob read all of its deleted records](bugs/deleted-records-slow-their-blob.md)
+- [Every takedown decoded all open reports](bugs/takedown-scans-all-reports.md)
+- [`mumble admin subscribers` showed the connections of one member](bugs/subscribers-of-one-member.md)
+- [Public routes did unbounded work without a turn](bugs/public-routes-without-turns.md)
 - [`QueryView` got 501 for an app's query](bugs/app-query-through-the-host.md)
 - [A backup overwrote the posts that its host had lost](bugs/backup-overwrites-lost-writes.md)
 - [A backup with an app password dropped the birth date](bugs/app-password-backup-drops-birth-date.md)
@@ -424,6 +446,8 @@ These entries explain most of today's design.
 - [Periodic stalls of a host's writes](bugs/write-stalls.md)
 - [Revoking a mistyped invite code reported success](bugs/revoking-unknown-invite-succeeds.md)
 - [Saving settings erased newer private state while an account was deactivated](bugs/preferences-erase-private-state.md)
+- [`ScopeMissingError` named a scope that cannot be granted](bugs/scope-error-names-invalid-scope.md)
+- [The audit log did not say which invite code was disabled](bugs/audit-log-names-no-invite.md)
 - [The audit log had a change of handle that had failed](bugs/audit-log-has-failed-handle-change.md)
 - [The audit log's text had the wrong last change](bugs/audit-log-misorders-changes.md)
 - [The fifth attempt of an overtaken request undid a later write](bugs/fifth-attempt-undoes-later-write.md)
@@ -433,6 +457,7 @@ These entries explain most of today's design.
 - [The lookup of a request ID ignored the last level's bloom filters](bugs/request-lookup-ignores-filters.md)
 - [The move of an inactive account made every notification unread](bugs/read-state-of-inactive-account.md)
 - [The printed reversal of a purge reinstated other accounts](bugs/reversal-names-another-purge.md)
+- [The redaction of invite codes read two rows for each letter](bugs/long-reports-stall-a-viewer.md)
 - [The revision of a deleted record counted as lost](bugs/deleted-record-counts-as-lost.md)
 - [Three kinds of 429 lacked `Retry-After`, and a generator's empty page lost its cursor](bugs/missing-retry-after.md)
 - [Deferred deletes were never answered beside busy connections](bugs/deferred-deletes-starve-beside-busy-connections.md)
@@ -446,14 +471,20 @@ These entries explain most of today's design.
 - [`--late-writes keep` overwrote an account that another device had moved](bugs/late-writes-after-another-devices-move.md)
 - [A backup from before an import restored an empty account](bugs/backup-before-an-import.md)
 - [A blob that the new host had taken down stopped every move](bugs/taken-down-blob-stops-a-move.md)
+- [A continued recovery could not download the later posts from a view](bugs/continued-recovery-cannot-download-from-a-view.md)
+- [A continued recovery ignored a view that it had never read](bugs/continued-recovery-ignores-a-named-view.md)
+- [A continued recovery made a deactivated account public if its view had rebooted](bugs/continued-recovery-ignores-an-unconfirmed-deactivation.md)
 - [A delayed import replaces an active repository at the reference PDS](bugs/delayed-import-at-a-standard-host.md)
 - [A delayed request of a migration undid a later one](bugs/delayed-migration-request.md)
 - [A fenced host acknowledged drafts, mutes, bookmarks and preferences](bugs/fenced-host-acknowledges-private-state.md)
 - [A fenced host acknowledged updateSeen](bugs/fenced-host-acknowledges-read-state.md)
 - [A former host reported changes of its old copy as the account's](bugs/former-host-reports-success.md)
+- [A host acknowledged writes with a key that a recovery had revoked](bugs/revoked-host-acknowledges-writes.md)
 - [A large audit log made a takeover permanent](bugs/large-audit-log-prevents-recovery.md)
 - [A move adopted or lost the late writes of a standard host](bugs/late-writes-of-a-standard-host.md)
 - [A move could not be completed after a sign-out](bugs/signed-out-move-cannot-resume.md)
+- [A move dropped an upload whose content had a record that was deleted later](bugs/move-drops-an-upload-that-precedes-a-deletion.md)
+- [A move dropped two kinds of acknowledged upload](bugs/move-drops-acknowledged-uploads.md)
 - [A move failed for preferences that the host had accepted](bugs/escaped-preferences-block-move.md)
 - [A move made a deactivated account public](bugs/move-publishes-deactivated-account.md)
 - [A move made every notification unread while the old host's view was down](bugs/move-without-a-view-loses-read-state.md)
@@ -465,6 +496,7 @@ These entries explain most of today's design.
 - [A new host signed below a revision that views had accepted](bugs/imported-revision-is-lowered.md)
 - [A preference outside `app.bsky` blocked a move to the reference PDS](bugs/foreign-preference-blocks-move.md)
 - [A recovery after a failure in the step `create` made a deactivated account public](bugs/recovery-forgets-a-deactivation.md)
+- [A recovery back to the revoked host reported success and did nothing](bugs/recovery-to-the-revoked-host-does-nothing.md)
 - [A recovery changed the directory before it found a damaged backup](bugs/recovery-verifies-too-little.md)
 - [A recovery changed the identity before the new host refused its handle](bugs/recovery-checks-handle-too-late.md)
 - [A recovery discarded the newer download of an interrupted move](bugs/recovery-discards-download.md)
@@ -472,6 +504,7 @@ These entries explain most of today's design.
 - [A recovery left a thief's key in control](bugs/recovery-leaves-thief-in-control.md)
 - [A recovery made a deactivated account public](bugs/backup-omits-a-deactivation.md)
 - [A recovery overwrote a newer copy on a former host](bugs/recovery-overwrites-newer-copy.md)
+- [A recovery published an account that one of its sources knew to be deactivated](bugs/recovery-takes-the-status-of-one-source.md)
 - [A recovery replaced the only copy of later preferences and drafts](bugs/recovery-overwrites-later-preferences.md)
 - [A recovery that completed a move undid a change of the handle](bugs/recovery-undoes-a-handle-change.md)
 - [A recovery that continued an unfinished move overwrote a newer copy](bugs/resumed-recovery-overwrites-a-newer-copy.md)
@@ -480,6 +513,7 @@ These entries explain most of today's design.
 - [A resumed move gave up the commits that a restore had lost](bugs/resumed-move-ignores-lost-commits.md)
 - [A resumed move left a deactivated account public](bugs/resumed-move-publishes-a-deactivated-account.md)
 - [A resumed move never imported again after the new host's restore](bugs/resumed-move-skips-lost-import.md)
+- [A resumed move or recovery kept conclusions that no longer held](bugs/resumed-move-keeps-outdated-conclusions.md)
 - [A resumed move overwrote an account that was already in use](bugs/resumed-move-overwrites-used-account.md)
 - [A resumed move to the reference PDS blamed another device](bugs/import-time-is-taken-for-a-revision.md)
 - [A resumed move undid a change of the handle](bugs/move-undoes-a-handle-change.md)
@@ -489,10 +523,14 @@ These entries explain most of today's design.
 - [A takedown at a standard host counted as a deactivation](bugs/takedown-is-backed-up-as-deactivation.md)
 - [A truncated blob stopped every migration, and a return ignored the handle](bugs/truncated-blob-stops-migration.md)
 - [A verified backup lacked a blob, or kept a damaged one](bugs/verified-backup-lacks-blobs.md)
+- [`account delete` did not name the hosts that keep a copy](bugs/delete-command-names-no-other-host.md)
 - [An abort confirmed the removal of a second rotation key without a message](bugs/abort-confirms-a-removed-rotation-key.md)
 - [An abort restored the rotation keys from before the move](bugs/abort-restores-former-rotation-keys.md)
 - [An account that was taken down could not move in the browser](bugs/taken-down-account-cannot-move-in-browser.md)
+- [An export forgot the revisions that the account had lost](bugs/export-forgets-lost-revisions.md)
 - [`migrate --abort` discarded a published move of the first release](bugs/abort-of-published-format-2-move.md)
+- [New views refuse the kept revisions of an earlier release's recovery to a standard host](bugs/earlier-recovery-to-a-standard-host-loses-every-revision.md)
+- [The activations of a did:web passed for losses](bugs/activations-of-a-web-account-pass-for-losses.md)
 - [The advised `--from-backup` lost the writes of a healthy old host](bugs/advised-backup-loses-writes.md)
 - [The advised deletion of a newer copy blocked the recovery](bugs/advised-deletion-blocks-a-recovery.md)
 - [The browser reported that a signed move of a taken-down account was canceled](bugs/taken-down-abort-leaves-fence.md)
@@ -506,14 +544,17 @@ These entries explain most of today's design.
 - [A move to a standard host forgot the revisions that a restore had lost](bugs/standard-host-forgets-lost-revisions.md)
 - [A move lost a blob that no record referred to yet](bugs/unreferenced-blob-is-not-moved.md)
 - [A view met a lost revision after a did:web had returned to a host that had not noticed its departure](bugs/web-account-returns-to-an-unaware-host.md)
+- [Views took the revisions that a recovery had kept for lost](bugs/recovery-marks-kept-revisions-as-lost.md)
 
 ### Directory and identities
 
 - [A 301 at the directory turned identity changes into false successes](bugs/redirect-discards-directory-operation.md)
+- [A cached 404 erased a live did:web](bugs/cached-404-erases-web-account.md)
 - [A cached `did:web` document fenced an account on its current host](bugs/cached-document-fences-account.md)
 - [A cached did:web document hid an account that had moved in](bugs/cached-web-document.md)
 - [A change of the rotation key nullified a concurrent change by the host](bugs/rotation-key-change-nullifies-host-operation.md)
 - [A deposed leader published an outdated operation](bugs/deposed-leader-publishes-operation.md)
+- [A did:web whose server fails every query was unavailable behind a cache](bugs/failing-queries-make-web-account-unavailable.md)
 - [A did:web without a document stayed visible](bugs/removed-web-document.md)
 - [A directory leader's clock closes every recovery window](bugs/directory-clock-ahead.md)
 - [A directory without its key starts a second log](bugs/directory-without-key-starts-second-log.md)
@@ -535,14 +576,24 @@ These entries explain most of today's design.
 - [A view that restarted during a directory outage refused every read](bugs/restart-without-directory.md)
 - [An account stayed fenced after its lost operation had returned to the directory](bugs/returned-operation-leaves-fence.md)
 - [An indexer with a new disk knew only the directory member that was down](bugs/empty-indexer-lacks-directory-members.md)
+- [An outage behind a cache returned a did:web to its former host](bugs/origin-outage-returns-web-account.md)
 - [Hanging handles failed the others of their batch](bugs/hanging-handles-fail-their-batch.md)
 - [One paused member stopped a directory's reads during an outage of the archive](bugs/paused-member-stops-a-directory-in-an-archive-outage.md)
 - [The export by time skips operations](bugs/export-by-time-skips-operations.md)
 - [Two tests failed on a starved processor](bugs/tests-on-a-starved-processor.md)
 - [Valid DID documents were misread](bugs/did-documents-are-misread.md)
+- [With a standard directory, a token of a new key gets 401](bugs/standard-directory-refuses-a-new-key.md)
 
 ### Replication and storage
 
+- [A failed write of a store ended the process without a message](bugs/storage-failure-without-message.md)
+- [A paused node hung its share of the requests behind the supplied proxy](bugs/paused-node-hangs-requests-behind-nginx.md)
+- [A restart on a full ext4 lost the reserve](bugs/restart-loses-the-disk-reserve.md)
+- [A restart on nearly full disks lost a member](bugs/restart-on-nearly-full-disks-loses-a-member.md)
+- [A view or relay that restarted on a full disk answered no read](bugs/restart-on-a-full-disk-serves-nothing.md)
+- [Concurrent deletions on a full disk ended a host](bugs/concurrent-deletions-exceed-the-disk.md)
+- [Deleting an account freed nothing on a full disk](bugs/deleted-account-frees-no-space.md)
+- [Deletions ended the followers of a host](bugs/deletions-fill-the-disks-of-followers.md)
 - [`Mumble-Members` was trusted too far](bugs/member-lists-trusted-too-far.md)
 - [A backup in a new group did not replace a group that still ran](bugs/backup-does-not-replace-running-group.md)
 - [A clean shutdown after a long idle time archived nothing](bugs/final-upload-after-retention.md)
@@ -571,21 +622,40 @@ These entries explain most of today's design.
 - [Containers deleted each other's witnesses](bugs/containers-share-a-witness-directory.md)
 - [Damage to the last commit is dropped silently](bugs/damaged-last-commit.md)
 - [Failover without a tail](bugs/failover-without-a-tail.md)
+- [No spare replaced a member whose disk was blocked](bugs/spare-ignores-blocked-disk.md)
 - [Nodes stayed with a stopped member behind a reverse proxy](bugs/failover-behind-a-proxy.md)
 - [One damaged event stops a member](bugs/damaged-event-stops-member.md)
 - [One foreign identity hid a replicated host while its first member was down](bugs/foreign-identity-blocks-member-discovery.md)
+- [One member's full disk stopped the writes of its group](bugs/one-full-disk-stops-a-group.md)
+- [Repairs, splits and snapshots wrote through the reserve](bugs/bulk-writers-ignore-a-full-disk.md)
 - [Requests to a member carried the public URL's Host header](bugs/host-header-of-member-requests.md)
+- [Sign-ups ended or blocked a relay or view with a full disk](bugs/directory-replica-spends-the-reserve.md)
 - [The erasure trims entries that the store lacks](bugs/erasure-trims-unflushed-entries.md)
 - [The first member of a grown group formed a second group on an empty disk](bugs/empty-founder-splits-grown-group.md)
 - [The mark of a clean shutdown proved an old copy current](bugs/shutdown-mark-outlives-restart.md)
+- [The Raft log for others and the media cache could fill a disk](bugs/caches-fill-the-disk.md)
+- [The reserve was too small for an erasure's compaction](bugs/reserve-is-too-small-for-an-erasure.md)
 - [The supplied proxy keeps a client on a paused host member](bugs/proxy-keeps-client-on-paused-member.md)
 - [Two healthy members elect no leader](bugs/vote-floor-deadlock.md)
 - [With a slow archive, a host applied every retry and acknowledged none](bugs/slow-store-applies-every-retry.md)
 
 ### Restores and the archive
 
+- [A full disk blocked a deletion with a local archive, and a shutdown during an erasure](bugs/full-disk-blocks-erasure-and-archive.md)
+- [A host on an earlier copy of its archive reported no missing blob](bugs/old-copy-of-archive-hides-missing-blobs.md)
+- [A host that had crashed did not notice an archive that was rolled back in place](bugs/old-copy-of-the-archive-after-a-crash.md)
+- [A rehearsal stopped a running host of 2ed7ce04](bugs/rehearsal-stops-host-of-last-release.md)
+- [A relay on the disk of an abandoned upgrade undid later changes of a ban](bugs/abandoned-upgrade-restores-a-lifted-ban.md)
+- [A restore during a rolling upgrade did not wait for a relay with an acknowledged commit](bugs/restore-during-upgrade-skips-relay.md)
+- [A restored host could not take a commit from a view that had rebooted](bugs/restore-lacks-commit-of-rebooted-view.md)
+- [A restored host could not take a commit from a view that hid the account](bugs/restore-skips-what-the-view-hides.md)
+- [A restored host made an account public that only its view knew to be hidden](bugs/restore-from-a-view-publishes-a-hidden-account.md)
+- [An `async` commit waited for two timeouts of the archive](bugs/async-commit-waits-twice-for-the-archive.md)
+- [`checkAccountStatus` counted the blobs of a lost archive as imported](bugs/account-status-counts-lost-blobs.md)
 - [`listMissingBlobs` was empty after a lost archive was replaced](bugs/blobs-of-a-lost-archive-are-not-listed.md)
+- [Members with separate archives formed a group that failed at its first failover](bugs/members-with-separate-archives.md)
 - [`mumble up` waited for the archive of a deleted network](bugs/new-network-waits-for-a-deleted-archive.md)
+- [One late member made a later restore wait for a dead relay](bugs/late-member-makes-a-restore-wait-for-every-relay.md)
 - [`restore --at` gave states that never existed](bugs/restore-to-a-time-gives-a-state-that-never-existed.md)
 - [A change of an identity was reported as not applied, and took effect](bugs/published-change-reported-as-not-applied.md)
 - [A delayed upload stopped a service on old disks](bugs/delayed-upload-stops-old-disks.md)
@@ -638,6 +708,7 @@ These entries explain most of today's design.
 - [Any client could make a host give up a relay's commit](bugs/claim-supersedes-a-relays-commit.md)
 - [During an outage of the archive, each retry of a refused commit published it again](bugs/commit-applied-during-an-archive-outage.md)
 - [FutureCursor lowered the seq that a relay had stored for a host](bugs/future-cursor-lowers-stored-seq.md)
+- [The archive's latency limited a view's repairs](bugs/slow-archive-slows-repairs.md)
 - [The backup of an empty node replaced a complete backup](bugs/backup-of-empty-node-replaces-backup.md)
 - [The final upload omitted the last commit](bugs/final-upload-omits-last-commit.md)
 - [The first commit after a restore declares the revisions that it skips](bugs/first-commit-after-a-restore.md)
@@ -653,6 +724,19 @@ These entries explain most of today's design.
 
 ### Relays and synchronization
 
+- [A banned host's commit kept a replay from confirming a view's disk](bugs/banned-commit-blocks-replay.md)
+- [A did:web without a document blocked a relay's replay of statuses](bugs/dead-web-account-blocks-status-replay.md)
+- [A healthy view fetched the commits of a busy did:web](bugs/late-web-commits-are-fetched.md)
+- [A mirror resumed a reused cursor without a notice](bugs/mirror-resumes-reused-cursor.md)
+- [A partition never reached the end of a relay's replay](bugs/partition-never-ends-its-replay.md)
+- [A relay forgot a held commit that a later one had replaced](bugs/replaced-held-commit-is-forgotten.md)
+- [A relay that had lost a deactivation published no reactivation](bugs/unarchived-deactivation-hides-a-reactivation.md)
+- [A relay's replay confirmed a recent copy of a view's disk too early](bugs/replay-confirms-unsettled-accounts.md)
+- [A stalled standard relay confirms a recent copy of a view's disk (open)](bugs/stalled-standard-relay-ends-its-replay.md)
+- [A throttled repair downloaded its whole backlog for every few commits](bugs/throttled-repairs-download-their-backlog-repeatedly.md)
+- [An empty relay never published a commit that another account had overtaken](bugs/empty-relay-omits-overtaken-commit.md)
+- [An empty relay omitted a commit of a host whose clock was behind](bugs/audit-covers-revisions-of-a-slow-clock.md)
+- [One host with endless pages stopped a relay's `listReposByCollection`](bugs/endless-pages-stop-a-collection-listing.md)
 - [`pendingGaps` stayed above zero after a host's upgrade](bugs/postponed-gap-is-not-retried.md)
 - [A backlog that expired by age was not spooled](bugs/retention-age-is-not-announced.md)
 - [A ban by name missed a host without TLS](bugs/ban-by-name-misses-host.md)
@@ -729,6 +813,8 @@ These entries explain most of today's design.
 - [One failing account blocked a view of selected collections](bugs/failing-probe-blocks-partial-view.md)
 - [One failing page of listRepos stopped the audit of a standard host](bugs/failing-page-stops-sweep.md)
 - [One large frame blocked a stream for good](bugs/oversized-frame-blocks-stream.md)
+- [Repairs published several times the rate of `throttle-host`, which nothing reported](bugs/repairs-exceed-a-hosts-rate.md)
+- [Replays of a stream competed with commits as equals](bugs/replays-bypass-the-scheduler.md)
 - [Slow hosts kept others from repairs and from the copy of their seals](bugs/slow-hosts-starve-others.md)
 - [The deletion of an inactive account was lost](bugs/deletion-of-inactive-account-is-lost.md)
 - [Three kinds of request used up a host's rate limit](bugs/requests-bypass-the-pacing-of-a-host.md)
@@ -744,14 +830,35 @@ These entries explain most of today's design.
 - [A purge stayed throttled in a view with idle processors](bugs/promoted-worker-keeps-a-stale-limit.md)
 - [A relay dropped the only copy of a commit when a host on an old disk answered first](bugs/relay-drops-a-held-commit-for-an-old-disk.md)
 - [A relay whose retention exceeded its disk stopped each second](bugs/relay-on-a-small-disk-stalls.md)
+- [Views and mirrors could not catch up with a saturated relay](bugs/replays-starve-on-a-saturated-relay.md)
 
 ### Views
 
 - [`#C++` also counted as `#c`](bugs/hashtag-matches-its-prefix.md)
+- [A chain of false roots lifted a threadgate outside threads](bugs/chain-of-false-roots.md)
+- [A detached quote hid the mention in the same post](bugs/detached-quote-drops-mention.md)
+- [A grouped notification showed a parent across a block](bugs/grouped-notification-shows-parent-across-block.md)
+- [A move retired its source for a partition that had been emptied](bugs/move-to-an-emptied-partition.md)
+- [A partitioned view ranked too few candidates](bugs/top-search-ranks-short-window.md)
+- [A query node kept every DID that a reader had ever followed](bugs/followed-dids-stay-in-memory.md)
+- [A rebuilt partition inherited the takedowns of another view](bugs/views-with-one-secret-share-takedowns.md)
+- [A split into partitions with other collections named no cause](bugs/split-with-other-collections.md)
+- [A takedown that was imported from another view could not be reversed](bugs/imported-takedown-outlasts-reinstatement.md)
+- [A topic's word with punctuation never matched](bugs/topic-word-never-matches.md)
+- [A view applied two PNG chunks that Chromium ignores](bugs/png-chunks-that-chromium-ignores.md)
+- [A view dropped `Mumble-Incomplete` after an import that had supplied nothing](bugs/import-without-accounts-drops-the-mark.md)
+- [A view on a recent copy of its disk showed an earlier revision](bugs/recent-copy-lacks-a-fetched-commit.md)
+- [An animated PNG was served as its fallback image](bugs/animated-png-shows-its-fallback.md)
+- [An import dropped `Mumble-Incomplete` if the named view supplied only some accounts](bugs/import-from-a-view-that-lacks-some-accounts.md)
+- [Each deep reply of a feed searched its whole thread](bugs/deep-replies-slow-feeds.md)
+- [ffmpeg outlived a killed view](bugs/ffmpeg-outlives-a-killed-view.md)
 - [`followersCount` included blocked followers while a list's owner was withheld](bugs/followers-count-with-a-withheld-list-owner.md)
 - [`getFollowers?sort=top` refused its own cursor](bugs/ranked-followers-refuse-their-cursor.md)
+- [Jobs that waited for ffmpeg kept evicted originals open](bugs/waiting-jobs-keep-evicted-originals.md)
 - [`Mumble-Incomplete` came as two header lines](bugs/incomplete-header-has-two-lines.md)
 - [`posts_and_author_threads` kept replies to a deleted root](bugs/own-threads-keep-replies-to-a-deleted-root.md)
+- [Requests without a body held every export slot of a view](bugs/stalled-requests-block-exports.md)
+- [The thumbnail of an HDR video had another contrast than in Chromium](bugs/hdr-thumbnail-has-another-contrast.md)
 - [`video.mp4` served files that were no MP4](bugs/original-video-is-not-validated.md)
 - [A backup from just before a split passed for current](bugs/backup-from-before-a-split.md)
 - [A busy timeline or a gated viral post was never served](bugs/late-items.md) (**superseded** by [A read keeps the snapshot at which it began](decisions/pinned-reads.md))
@@ -897,6 +1004,7 @@ These entries explain most of today's design.
 - [A ready view lacked labels of a default labeler](bugs/incomplete-labelers.md)
 - [A replay showed an account that its host no longer had](bugs/replay-shows-lost-account.md)
 - [A split or move renumbered Jetstream events](bugs/move-renumbers-jetstream.md)
+- [A subscriber's options delayed a view's reads](bugs/jetstream-options-bypass-the-scheduler.md)
 - [A view missed the labels of a restored labeler](bugs/restored-labeler-passes-the-cursor.md)
 - [An unsupported label made a key rotation repeat a labeler's stream](bugs/unsupported-label-rewinds-stream.md)
 - [Checks for takedowns made live streams fall behind](bugs/takedown-checks-delay-live-streams.md)
@@ -916,7 +1024,17 @@ These entries explain most of today's design.
 ### Web client and Go client
 
 - ["Stay on the current host" left the account fenced](bugs/web-abort-leaves-fence.md)
+- [A blocked account followed from a page that was older than the block](bugs/web-follow-after-a-block.md)
+- [A deletion after a move was reported wrongly on both hosts](bugs/web-deletion-after-a-move.md)
+- [A post during an outage of the view blamed the host, or reported nothing](bugs/web-post-during-a-view-outage.md)
+- [A reload lost the position, and Back showed old content](bugs/web-pages-lose-position-or-stay-old.md)
+- [A repeated move offered to create an unrelated account](bugs/web-repeated-move.md)
+- [A sign-up with an existing handle and its password signed in](bugs/web-sign-up-signs-in.md)
+- [A thread omitted a new deep reply, and a quote its inner post](bugs/web-thread-omits-reply-and-inner-quote.md)
 - [`account login` kept the revision of a lost write](bugs/login-keeps-a-lost-revision.md)
+- [An animation became a still image silently, and a text file became a video](bugs/web-attachments-are-not-checked.md)
+- [An edit and a maintenance page were reported as forgeries](bugs/web-edit-reported-as-forgery.md)
+- [An interrupted move had no explanation](bugs/web-move-interruptions.md)
 - [`follow --allow-stale` wrote nothing after an unfollow](bugs/follow-trusts-stale-view.md)
 - [`post` waited for a paused member, and `UploadBlob` failed at a stopped one](bugs/clients-do-not-fail-over.md)
 - [A browser repeated a move that had been completed and reversed](bugs/web-move-keeps-outdated-operation.md)
@@ -958,6 +1076,7 @@ These entries explain most of today's design.
 - [Notifications that were never shown became read](bugs/unshown-notifications-become-read.md)
 - [One of eight concurrent mutes in the browser got `InvalidSwap`](bugs/web-concurrent-mutes-fail.md)
 - [One tab's image appeared in another tab's draft](bugs/web-draft-takes-another-tabs-image.md)
+- [Refusals had no reason, or named the wrong service](bugs/web-refusals-without-a-reason.md)
 - [Signing out one device on the account page ended all of that app's](bugs/sign-out-ends-every-device.md)
 - [The browser moved an account from hosts that could not hand over every write](bugs/web-move-loses-writes-of-source.md)
 - [The browser sent preferences and mutes without a version](bugs/web-settings-without-a-version.md)
@@ -972,6 +1091,7 @@ These entries explain most of today's design.
 - [The Go client saved a write twice beyond 1,000 unconfirmed ones](bugs/client-drops-unconfirmed-keys.md)
 - [The Go client trusted a view that lagged or omitted data](bugs/client-trusts-an-incomplete-view.md)
 - [The Go client's undo succeeded without deleting](bugs/go-undo-keeps-record.md)
+- [The last step of a move showed another handle than it published](bugs/web-move-shows-earlier-handle.md)
 - [The web client's reactivation gave up lost commits without a warning](bugs/web-reactivation-gives-up-commits.md)
 - [Two pins at once lost one](bugs/web-preference-updates-overlap.md)
 
@@ -979,16 +1099,21 @@ These entries explain most of today's design.
 
 - [`mumble audit` accepted forged feed items, and omitted takedowns](bugs/audit-accepts-forged-items.md)
 - [`mumble audit` accused a view with a default labeler](bugs/audit-accuses-labeled-view.md)
+- [`mumble audit` held the whole feed, and the export twice](bugs/audit-holds-the-whole-feed.md)
 - [`mumble bench` reported a moved account's first post as never visible](bugs/bench-reads-with-the-token-of-a-former-key.md)
 - [`mumble check` accepted four kinds of wrong response](bugs/checker-accepts-wrong-responses.md)
 - [`mumble post help` posted nothing](bugs/post-named-help.md)
 - [`mumble status` called a view ready that was over 25 s behind](bugs/status-hides-a-stale-view.md)
 - [`mumble status` hid nodes that could not reach a healthy host](bugs/status-hides-unreachable-host.md)
+- [`mumble status` listed a proxy as a member, and printed its error page](bugs/status-behind-a-proxy.md)
 - [`mumble trace` called a lagging query node up to date](bugs/trace-reports-the-partitions-revision.md)
 - [`mumble trace` called a node up to date that refused the account](bugs/trace-misses-unconfirmed-account.md)
 - [`mumble trace` called a view up to date that hid the post](bugs/trace-calls-hidden-post-up-to-date.md)
+- [`mumble trace` reported a view of selected collections as behind](bugs/trace-of-a-partial-view.md)
 - [`mumble trace` said "up to date" while the host was unreachable](bugs/trace-without-host.md)
 - [`mumble up` moved nodes to machines without their data](bugs/up-moves-nodes-to-empty-machines.md)
+- [The dashboard lost the start of a crash loop, and blamed other nodes for a brief hang](bugs/dashboard-first-exit-and-brief-hang.md)
+- [The release had 345 broken links, and two steps of the manual failed](bugs/release-has-broken-links.md)
 - [`trace` and `audit` checked only the first node of each service](bugs/tools-check-only-the-first-node.md)
 - [`trace` took a takedown for a missing commit](bugs/trace-misreports-takedown.md)
 - [A restore of `https://localhost` lost its sign-ups](bugs/bare-hostname-selects-wrong-scheme.md)
