@@ -23,7 +23,7 @@ async function enterPassword(page, password) {
 test('signs up at an offered host, and reads its first post at once', async (t) => {
   const page = await openClient(t, { hostUrl: hostUrls[0], route: '#/sign-up' })
   await findButton(page, new URL(hostUrls[0]).host).click()
-  await page.getByLabel('Handle').fill(' @Newcomer ')
+  await page.getByLabel('Handle', { exact: true }).fill(' @Newcomer ')
   await page.getByLabel('Password').fill('newcomer-secret-password')
   assert.equal(await page.getByLabel('Invite code').count(), 0)
   await findButton(page, 'Create account and allow').click()
@@ -48,7 +48,7 @@ test('signs up at a typed host with an invite code', async (t) => {
   const page = await openClient(t, { hostUrl: hostUrls[1], route: '#/sign-up' })
   await page.getByLabel('Address of any host').fill(` ${new URL(hostUrls[1]).host}/ `)
   await findButton(page, 'Continue').click()
-  await page.getByLabel('Handle').fill('invited')
+  await page.getByLabel('Handle', { exact: true }).fill('invited')
   await page.getByLabel('Password').fill('invited-secret-password')
   await page.getByLabel('Invite code').fill('wrong-code')
   await findButton(page, 'Create account and allow').click()

@@ -54,8 +54,9 @@ export const findLink = (scope, name) => scope.getByRole('link', { name, exact: 
 
 export const waitForText = (scope, text) => scope.getByText(text).first().waitFor()
 
+// The label is exact, because the previous page stays until hashchange, and the search field's label contains "handle".
 export async function enterHandle(page, handle) {
-  await page.getByLabel('Handle').fill(handle)
+  await page.getByLabel('Handle', { exact: true }).fill(handle)
   await findButton(page, 'Continue').click()
   await findButton(page, 'Continue to the host').waitFor()
 }
