@@ -3,7 +3,7 @@ import { readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { createImageFile } from './chromium.js'
 import { approveAtHost, enterHandle, findButton, findLink, findPost, holdRequests, openClient, submitDraft, waitForText } from './client.js'
-import { callXrpc, createAccount, createPost, createRecords, hostUrls, listRecords, viewUrl } from './network.js'
+import { callXrpc, createAccount, createPost, createRecords, hostUrls, listRecords, viewUrl, waitUntil } from './network.js'
 
 const [PROFILE, POSTS] = ['app.bsky.actor.profile', 'app.bsky.feed.post']
 const headers = { 'Access-Control-Allow-Origin': '*' }
@@ -240,3 +240,41 @@ test('a page from before a block allows no follow, like or reply', async (t) => 
   assert.equal(await page.getByRole('alert').innerText(), 'This account has blocked you.')
   for (const collection of ['app.bsky.graph.follow', 'app.bsky.feed.like', POSTS]) assert.deepEqual(await listRecords(account, collection), [])
 })
+
+test('a like and its undo reach the host while the check for a block hangs', async (t) => {
+  const [account, author] = await Promise.all([createAccount('hastyliker'), createAccount('hastilyliked')])
+  await createPost(author, 'Liked at once')
+  const page = await openClient(t, { account, route: `#/profile/${author.did}` })
+  await findPost(page, 'Liked at once').waitFor()
+  await holdRequests(page, `${viewUrl}/xrpc/**`)
+  await page.clock.install()
+  await page.clock.pauseAt(Date.now() + 60_000) // The timeout of the check never passes.
+  for (const [buttonName, expectedCount] of [['Like', 1], ['Like (1)', 0]]) {
+    await findButton(page, buttonName).click()
+    await waitUntil(async () => assert.equal((await listRecords(account, 'app.bsky.feed.like')).length, expectedCount))
+  }
+})
+
+for (const [name, isPublished] of [['published', true], ['unsent', false]]) {
+  test(`a reply that is repeated after a block is refused only if it is not published: ${name}`, async (t) => {
+    const [account, blocker] = await Promise.all([createAccount(`${name}replier`), createAccount(`${name}blocker`)])
+    await createPost(blocker, 'Parent')
+    const page = await openClient(t, { account, route: `#/profile/${blocker.did}` })
+    await page.route(/repo\.createRecord/, async (route) => {
+      if (isPublished) await route.fetch()
+      await route.abort()
+    })
+    await page.route(/repo\.getRecord/, (route) => route.abort())
+    await findButton(page, 'Reply').click()
+    await page.getByLabel('Text', { exact: true }).fill('Unconfirmed')
+    await findButton(page, 'Post').click()
+    await waitForText(page, 'This may have been saved')
+    await page.unrouteAll({ behavior: 'wait' })
+    await createRecords(blocker, 'app.bsky.graph.block', [{ subject: account.did }])
+    await page.clock.install()
+    await page.clock.pauseAt(Date.now() + 60_000) // The timeout of the check must not pass on a slow machine.
+    await findButton(page, 'Post').click()
+    assert.match(await page.getByText(/^Posted\. |This account has blocked you/).innerText(), isPublished ? /^Posted/ : /blocked you/)
+    assert.equal((await listRecords(account, POSTS)).length, Number(isPublished))
+  })
+}

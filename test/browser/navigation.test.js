@@ -1,7 +1,7 @@
 // Back, a reload and a refresh, and what a thread shows.
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
-import { findButton, findLink, findPost, formatThreadRoute, holdRequests, openClient, submitDraft, waitForText } from './client.js'
+import { alterResponses, findButton, findLink, findPost, formatThreadRoute, holdRequests, openClient, submitDraft, waitForText } from './client.js'
 import { callXrpc, createAccount, createPost, createRecords, viewUrl, waitUntil, waitUntilIndexed } from './network.js'
 
 const POSTS = 'app.bsky.feed.post'
@@ -111,4 +111,48 @@ test('a quote shows the post that it quotes, or a link to it', async (t) => {
   await waitForText(page.locator('.anchor blockquote blockquote'), /^Inner$/)
   await page.getByText('Open the quoted post').click()
   await waitUntil(async () => assert.match(await page.locator('.anchor > .row-body > .text').innerText(), /^(Deep|Innermost)$/))
+})
+
+test('Back marks the notifications that it adds as read, and not those that it omits', async (t) => {
+  const [account, fan] = await Promise.all([createAccount('backnotified'), createAccount('backliker')])
+  const posts = await createRecords(account, POSTS, Array.from({ length: 22 }, (_, index) => ({ text: `Liked ${100 + index}` })))
+  const waitForUnreadCount = (count) => waitUntil(async () =>
+    assert.deepEqual(await callXrpc(account.hostUrl, 'app.bsky.notification.getUnreadCount', { token: account.accessJwt }), { count }))
+  const likePosts = async (subjects) => {
+    await createRecords(fan, 'app.bsky.feed.like', subjects.map((subject) => ({ subject })))
+    await waitForUnreadCount(subjects.length)
+  }
+  await likePosts(posts.slice(0, 20))
+  const page = await openClient(t, { account, route: '#/notifications' })
+  await waitForUnreadCount(0)
+  await leaveAndReturn(page, () => likePosts([posts[20]]))
+  await waitForText(page, 'Liked 120')
+  await waitForUnreadCount(0)
+
+  await page.evaluate(() => scrollTo(0, 500))
+  const firstRow = await page.locator('.list > .row').first().elementHandle()
+  await leaveAndReturn(page, () => likePosts([posts[21]]))
+  await page.waitForFunction((row) => !row.isConnected, firstRow) // The update has replaced the rows.
+  await assert.rejects(page.waitForRequest(/updateSeen/, { timeout: 500 }), /Timeout/)
+  assert.equal(await page.getByText('Liked 121').count(), 0)
+  await waitForUnreadCount(1)
+})
+
+test('Back keeps a provenance panel open, and verifies a changed post again', async (t) => {
+  const account = await createAccount('backverifier')
+  await createPost(account, 'Signed text')
+  const page = await openClient(t, { account })
+  const post = findPost(page, 'Signed text')
+  await findButton(post, 'Verify provenance').click()
+  await waitForText(post, 'Verified in your browser')
+  await leaveAndReturn(page, () => createPost(account, 'Newer'))
+  await findPost(page, 'Newer').waitFor()
+  assert.equal(await post.getByText('Verified in your browser').count(), 1)
+  assert.equal(await page.locator('.provenance').count(), 1)
+  assert.equal(await findButton(post, 'Verify provenance').getAttribute('aria-expanded'), 'true')
+
+  await leaveAndReturn(page, () => alterResponses(page, 'app.bsky.feed.getTimeline', ({ feed }) => (feed.at(-1).post.record.text += ', altered')))
+  await waitForText(findPost(page, 'Signed text, altered'), 'Verification failed')
+  await findButton(post, 'Verify provenance').click()
+  assert.equal(await page.locator('.provenance').count(), 0)
 })

@@ -77,6 +77,13 @@ export class StoredDraft {
     return !!this.fields.isFirstAttempt && Date.now() - Date.parse(this.fields.createdAt ?? '') < SUBMISSION_TIMEOUT_MS;
   }
 
+  /** Whether the host has the post of an unconfirmed attempt, so that publish() creates no other. */
+  async hasPublishedPost() {
+    const { rkey, createdAt, formerKeys = [] } = this.fields;
+    const sentKeys = rkey && createdAt ? [rkey, ...formerKeys] : formerKeys;
+    return (await Promise.all(sentKeys.map((sentKey) => findRecord({ collection: POST_COLLECTION, rkey: sentKey })))).some(Boolean);
+  }
+
   /** Whether another tab has stored a different text or media in place of this draft. */
   #isReplaced() {
     const storedText = localStorage.getItem(this.#storageKey);

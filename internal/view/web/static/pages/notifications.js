@@ -67,29 +67,39 @@ async function fetchStoredReadState() {
 
 /** @type {PageLoader} */
 export async function loadNotificationsPage() {
-  /** @type {ReadState} */
-  const readState = {};
-  /** @type {ReadState} The host's before this page has replaced it. Later pages are compared with that. */
+  /** @type {ReadState} The host's before this page has first replaced it. Later pages and updates are compared with that. */
   let previousReadState = {};
-  const markAsRead = async () => {
-    previousReadState = await fetchStoredReadState();
-    await callNotifications('updateSeen', { input: readState });
-  };
-  let onShow = () => {};
-  /** @type {Promise<void>} */
-  const shown = new Promise((resolve) => (onShow = resolve));
+  /** @type {WeakMap<Element, ReadState>} By the newest row of a response. An update omits that row for a reader who has scrolled. */
+  const pendingReadStates = new WeakMap();
+  /** @type {NotificationPage | undefined} The first page, until a page has a notification. */
+  let firstPage;
   const list = await loadList(async (cursor) => {
-    const { notifications, cursor: nextCursor, seenSet } = await fetchNotifications(cursor, previousReadState);
+    const page = await fetchNotifications(cursor, previousReadState);
+    const { notifications, cursor: nextCursor } = page;
     const uris = [...new Set(notifications.flatMap((notification) => getPostUri(notification) ?? []))];
     const { posts } = uris.length > 0 ? await queryView('app.bsky.feed.getPosts', { uris }) : { posts: [] };
-    readState.seenSet ??= seenSet;
-    if (!readState.seenAt && notifications.length > 0) {
-      // The newest time shown, not the clock, so that a later arrival stays unread. A failure leaves them all unread.
-      readState.seenAt = notifications[0].indexedAt;
+    const elements = renderItems(notifications, (notification) => renderNotification(notification, posts));
+    if (!cursor) firstPage = page;
+    if (firstPage && notifications.length > 0) {
+      // The newest time shown, not the clock, so that a later arrival stays unread.
+      const readState = { seenAt: notifications[0].indexedAt, seenSet: firstPage.seenSet };
       // A delayed notification can be unread on a later page.
-      if (nextCursor || notifications.some(({ isRead }) => !isRead)) shown.then(markAsRead).then(updateUnreadBadge, () => {});
+      if (nextCursor || notifications.some(({ isRead }) => !isRead)) pendingReadStates.set(elements[0], readState);
+      firstPage = undefined;
     }
-    return { elements: renderItems(notifications, (notification) => renderNotification(notification, posts)), cursor: nextCursor };
+    return { elements, cursor: nextCursor };
   }, 'No notifications yet.');
-  return { title: 'Notifications', content: [list], onShow };
+  const markAsRead = async (/** @type {ReadState} */ readState) => {
+    if (!previousReadState.seenAt) previousReadState = await fetchStoredReadState();
+    await callNotifications('updateSeen', { input: readState });
+  };
+  const markShownAsRead = () => {
+    const newestRow = list.children[0];
+    const readState = list.isConnected && pendingReadStates.get(newestRow);
+    if (!readState) return;
+    pendingReadStates.delete(newestRow);
+    markAsRead(readState).then(updateUnreadBadge, () => {}); // A failure leaves them all unread.
+  };
+  new MutationObserver(markShownAsRead).observe(list, { childList: true });
+  return { title: 'Notifications', content: [list], onShow: markShownAsRead };
 }

@@ -127,7 +127,10 @@ export function openComposer(references = {}, summary = { parentUri: references.
   /** @param {Draft} content */
   const preparePost = async (content) => {
     const subject = parent ?? quoted;
-    const [facets] = await explainDelay(Promise.all([detectFacets(content.text), subject && checkNotBlocked(subject)]), 'This view has not looked up the mentions yet, so the post has not been sent.');
+    const blockCheck = subject && checkNotBlocked(subject).catch(async (error) => {
+      if (!(await draft.hasPublishedPost())) throw error;
+    });
+    const [facets] = await explainDelay(Promise.all([detectFacets(content.text), blockCheck]), 'This view has not looked up the mentions yet, so the post has not been sent.');
     const postFields = await explainDelay(buildPostFields(content, facets), 'Your host has not received the files yet, so the post has not been sent.');
     await pendingDiscard; // Its question says that the draft has not been posted.
     return postFields;

@@ -2,8 +2,9 @@
 
 import { trackLoad } from '../api/unindexed.js';
 import { queryView } from '../api/view.js';
-import { createElement, setChildren } from './dom.js';
+import { createElement } from './dom.js';
 import { renderButton } from './feedback.js';
+import { setChildrenKeepingPanels } from './provenance.js';
 import { partUpdaters } from './router.js';
 
 export const PAGE_LENGTH = 25;
@@ -70,7 +71,7 @@ export async function loadList(loadPage, emptyText) {
       list.dataset.pageCount = String(count);
       const shownKeys = new Set([...list.children].map((child) => child.getAttribute('data-key')));
       if (keepsFirstItem) elements.splice(0, elements.findIndex(({ dataset }) => shownKeys.has(dataset.key ?? '')));
-      setChildren(list, ...elements, cursor ? moreButton : elements.length === 0 && renderPlaceholder(emptyText));
+      setChildrenKeepingPanels(list, ...elements, cursor ? moreButton : elements.length === 0 && renderPlaceholder(emptyText));
     };
   };
   (await fetchItems({}))();
@@ -92,7 +93,7 @@ export function renderUpdatablePart(value, fetchValue, render) {
     const current = await fetchValue();
     const [children, json] = [render(current), JSON.stringify(current, omitBoundFields)];
     return () => {
-      if (json !== shownJson) setChildren(container, ...children);
+      if (json !== shownJson) setChildrenKeepingPanels(container, ...children);
       shownJson = json;
     };
   });

@@ -14,7 +14,7 @@ import { createIcon } from './icons.js';
 import { renderPlaceholder } from './list.js';
 import { applyLabels, openReportDialog } from './moderation.js';
 import { renderPoll } from './poll.js';
-import { renderProvenance } from './provenance.js';
+import { ProvenanceRegion } from './provenance.js';
 import { renderRichText } from './rich-text.js';
 import { formatPostRoute, invalidatePages } from './router.js';
 import { renderToggle, runSignedIn } from './toggle.js';
@@ -55,17 +55,6 @@ function renderComposeAction(post, kind, label, references) {
   return post.bindElement(button, (value) => fillAction(button, kind, label, value[`${kind}Count`]));
 }
 
-/** @param {Post} post @param {Entity<Profile>} author @param {HTMLElement} region */
-function renderProvenanceAction(post, author, region) {
-  const action = renderAction('shield', 'Verify provenance', (button) => {
-    const isExpanded = !region.hasChildNodes();
-    button.ariaExpanded = String(isExpanded);
-    setChildren(region, isExpanded && renderProvenance({ ...post, author: author.value }));
-  });
-  action.ariaExpanded = 'false';
-  return action;
-}
-
 /** @param {Post} post @param {HTMLElement} article */
 async function deletePost(post, article) {
   if (!(await requestConfirmation('Delete this post?', 'It is removed from your repository, and then from every view.', 'Delete'))) return;
@@ -97,7 +86,9 @@ export function renderPost(post, { context, className = '', hasPoll } = {}) {
   const [entity, author] = [posts.mergeValue(post), mergeProfile(post.author)];
   const pollUri = post.record.pollUri ?? (hasPoll && findPollUri(post));
   const route = formatPostRoute(post.uri);
-  const provenanceRegion = createElement('div');
+  const provenanceButton = renderAction('shield', 'Verify provenance', () => provenanceRegion.togglePanel());
+  /** @type {ProvenanceRegion} */
+  const provenanceRegion = new ProvenanceRegion(provenanceButton, () => ({ ...post, author: author.value }));
   const article = createElement('article', {
     class: `row post ${className}`,
     'aria-label': `Post by ${getDisplayName(post.author)}`,
@@ -119,8 +110,8 @@ export function renderPost(post, { context, className = '', hasPoll } = {}) {
         post.author.did === getSession()?.did
           ? renderAction('trash', 'Delete post', () => deletePost(post, article))
           : renderAction('flag', 'Report post', () => runSignedIn(() => openReportDialog(post))),
-        renderProvenanceAction(post, author, provenanceRegion)),
-      provenanceRegion));
+        provenanceButton),
+      provenanceRegion.element));
   author.bindElement(article, ({ viewer }) => (article.hidden = !!viewer?.blocking));
   return entity.bindElement(article, ({ isDeleted }) => isDeleted && showAsDeleted(article));
 }

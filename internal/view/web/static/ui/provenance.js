@@ -92,11 +92,63 @@ async function checkProvenance(post) {
 }
 
 /** @param {Post} post */
-export function renderProvenance(post) {
+function renderProvenance(post) {
   const panel = createElement('section', { class: 'notice provenance', 'aria-label': 'Provenance', 'aria-live': 'polite' }, 'Fetching the proof…');
   checkProvenance(post).then(({ outcome, heading, details }) => {
     panel.className += ` ${outcome}`;
     setChildren(panel, createElement('h2', {}, createIcon('shield'), heading), ...details);
   });
   return panel;
+}
+
+/** @type {WeakMap<Element, ProvenanceRegion>} By its element. */
+const regions = new WeakMap();
+
+/** The part of a post that shows its provenance panel. */
+export class ProvenanceRegion {
+  element = createElement('div', { 'data-provenance': '' });
+  #button;
+  #getPost;
+  /** The JSON of the values that the open panel has checked. */
+  #checkedJson = '';
+
+  /** @param {HTMLElement} button @param {() => Post} getPost */
+  constructor(button, getPost) {
+    this.#button = button;
+    this.#getPost = getPost;
+    button.ariaExpanded = 'false';
+    regions.set(this.element, this);
+  }
+
+  get isOpen() {
+    return this.element.hasChildNodes();
+  }
+
+  /** Distinguishes a post from its repost in the same list. */
+  get key() {
+    return `${this.element.closest('[data-key]')?.getAttribute('data-key')} ${this.#getPost().uri}`;
+  }
+
+  /** Reuses the panel of previous only if it has checked the same values, because a view can alter a post in any response. @param {ProvenanceRegion} [previous] */
+  openPanel(previous) {
+    const post = this.#getPost();
+    this.#checkedJson = JSON.stringify([post.uri, post.cid, post.record, post.embed, post.author.did, post.author.handle]);
+    const isReusable = previous && previous.#checkedJson === this.#checkedJson;
+    setChildren(this.element, (isReusable && previous.element.querySelector('section')) || renderProvenance(post));
+    this.#button.ariaExpanded = 'true';
+  }
+
+  togglePanel() {
+    if (!this.isOpen) return this.openPanel();
+    setChildren(this.element);
+    this.#button.ariaExpanded = 'false';
+  }
+}
+
+/** Is setChildren, but the posts that stay keep their open panels. @param {HTMLElement} container @param {Child[]} children */
+export function setChildrenKeepingPanels(container, ...children) {
+  const listRegions = () => [...container.querySelectorAll('[data-provenance]')].flatMap((element) => regions.get(element) ?? []);
+  const openRegions = new Map(listRegions().filter(({ isOpen }) => isOpen).map((region) => [region.key, region]));
+  setChildren(container, ...children);
+  for (const region of listRegions()) if (openRegions.has(region.key)) region.openPanel(openRegions.get(region.key));
 }

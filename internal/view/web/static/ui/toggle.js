@@ -39,7 +39,6 @@ async function writeRelation({ entity, relation, subject }, isExpected, newRecor
   if (isExpected === !!currentUri) return;
   let uri;
   if (isExpected) {
-    if (relation !== 'blocking') await checkNotBlocked(subject);
     const newRecord = newRecords.get(relation) ?? new NewRecord(collection);
     newRecords.set(relation, newRecord);
     uri = await newRecord.save({ subject });
@@ -62,14 +61,15 @@ async function writeRelation({ entity, relation, subject }, isExpected, newRecor
  * @param {ToggleTarget & {renderState: (button: HTMLButtonElement, isActive: boolean) => void}} options
  */
 export function renderToggle({ renderState, ...target }) {
-  const { entity, relation } = target;
+  const { entity, relation, subject } = target;
   const isActive = () => !!applyExpectedRelations(entity.value).viewer?.[relation];
   const getExpected = () => entity.value.expectedRelations?.[relation];
   let clickCount = 0;
-  const toggleRecord = async () => {
+  /** @param {boolean} isRequested */
+  const queueWrite = async (isRequested) => {
     const queue = writeQueues.get(entity) ?? { lastWrite: Promise.resolve(), newRecords: new Map() };
     writeQueues.set(entity, queue);
-    setExpected(entity, relation, !isActive());
+    setExpected(entity, relation, isRequested);
     button.ariaBusy = 'true';
     clickCount++;
     await (queue.lastWrite = queue.lastWrite.then(async () => {
@@ -79,6 +79,15 @@ export function renderToggle({ renderState, ...target }) {
       if (getExpected() === isExpected) setExpected(entity, relation, undefined);
     }));
     if (--clickCount === 0) button.ariaBusy = null;
+  };
+  // The write does not wait for the check, because the user can leave while the view hangs. A block undoes it instead.
+  const toggleRecord = async () => {
+    const isRequested = !isActive();
+    const blockCheck = isRequested && relation !== 'blocking' && checkNotBlocked(subject).catch((error) => error);
+    const [, blockError] = await Promise.all([queueWrite(isRequested), blockCheck]);
+    if (!blockError) return;
+    await queueWrite(false);
+    if (!isActive()) showErrorToast(blockError); // Otherwise the toast says why the deletion has failed.
   };
   /** @type {HTMLButtonElement} */
   const button = createElement('button', { type: 'button', click: () => runSignedIn(toggleRecord) });
