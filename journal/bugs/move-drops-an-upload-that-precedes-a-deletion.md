@@ -9,6 +9,7 @@
 **Fix.** A repeated upload of a referenced blob adds a reference row with an empty path, which every release reads as a stale one. A blob with that row is listed as unreferenced while no record refers to it.
 
 **Cost.** If the second post is created and deleted too, within 6 hours of the upload, its image is moved. It stays private, and is collected as usual.
-The collection prunes the new row together with a run of 16 stale ones, after which the upload is not moved.
 
-**Test.** `TestUploadMovesIfTheRecordWithItsContentIsDeletedLater`.
+**A second cause,** found by reading that fix: the collection pruned the new row together with a run of 16 stale ones, and the upload was again not moved. `listPrunableKeys` now skips that row, so it stays until the blob is collected or uploaded without a record.
+
+**Tests.** `TestUploadMovesIfTheRecordWithItsContentIsDeletedLater`, `TestPruningKeepsTheRowOfARepeatedUpload`.

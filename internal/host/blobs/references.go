@@ -208,10 +208,13 @@ func (r references) readRecordCID(path string) (recordCID cid.CID, err error) {
 }
 
 // listPrunableKeys returns up to maxCount of the stale rows that precede the first current one of blob. It omits the last
-// row, by which listUnreferenced knows that the blob has had a record.
+// row, by which listUnreferenced knows that the blob has had a record, and the row of a repeated upload, which awaitsRecord needs.
 func (r references) listPrunableKeys(blob cid.CID, maxCount int) (keys [][]byte, err error) {
 	bounds := r.getBounds(blob)
 	err = store.Scan(r.reader, bounds, func(key, recordCID []byte) error {
+		if len(key) == len(bounds.LowerBound) {
+			return nil
+		}
 		keys = append(keys, bytes.Clone(key))
 		current, err := r.readRecordCID(string(key[len(bounds.LowerBound):]))
 		if err == nil && (len(keys) > maxCount || bytes.Equal(current.Bytes(), recordCID)) {

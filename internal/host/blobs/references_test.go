@@ -75,6 +75,23 @@ func TestDeletedRecordsOfABlobAreSearchedOnce(t *testing.T) {
 	}
 }
 
+func TestPruningKeepsTheRowOfARepeatedUpload(t *testing.T) {
+	database, blob := openDatabase(t), cid.SumRaw(nil)
+	for number := range 2 * minSkippedRowCount {
+		database.putReference(t, blob, number, false)
+	}
+	search := references{reader: database, storage: testStorage}
+	setErr := database.Set(testStorage.BlobReferenceKey(blob, ""), []byte{1}, pebble.NoSync) // As noteUpload does.
+	keys, err := search.listPrunableKeys(blob, maxPrunedRowsPerCommand)
+	for _, key := range keys {
+		err = errors.Join(err, database.Delete(key, pebble.NoSync))
+	}
+	isAwaiting, awaitErr := search.awaitsRecord(t.Context(), blob)
+	if err := errors.Join(setErr, err, awaitErr); err != nil || !isAwaiting || len(keys) != 2*minSkippedRowCount-1 {
+		t.Errorf("isAwaiting=%t after %d pruned rows, error = %v; expected true after %d", isAwaiting, len(keys), err, 2*minSkippedRowCount-1)
+	}
+}
+
 func TestHintsChangeNoResult(t *testing.T) {
 	const recordsPerBlob = 5 * minSkippedRowCount
 	for seed := range uint64(5) {
