@@ -363,3 +363,15 @@ func TestKnownIssueOtherDeviceCannotDownloadAfterARefusedRecovery(t *testing.T) 
 	device.expect(exitFailure, "has revision "+laterRev, "account", "migrate", "--to", u.hosts[1].URL, "--from-view", viewURL, "--from-backup", directory)
 	knownissue.ExpectFailure(t, fmt.Errorf("the view has rev=%s, which the command cannot download", laterRev))
 }
+
+func TestKnownIssueRecoveryCannotDownloadFromAViewAfterItsFinalOperation(t *testing.T) {
+	u := startMovingUser(t)
+	directory, viewURL := u.takeBackup(), u.startView().URL
+	laterRev := u.createPost("second")
+	u.waitForView(viewURL, laterRev)
+	requireNoError(t, u.hosts[0].Stop())
+	u.interruptMigration("Activating the account", "--to", u.hosts[1].URL, "--from-backup", directory)
+	u.waitUntilWithheld(viewURL)
+	u.expect(exitFailure, "has revision "+laterRev, "account", "migrate", "--to", u.hosts[1].URL, "--from-view", viewURL, "--from-backup", directory)
+	knownissue.ExpectFailure(t, fmt.Errorf("the view has rev=%s, which the command cannot download", laterRev))
+}

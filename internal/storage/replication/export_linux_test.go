@@ -10,6 +10,11 @@ func (g *Group) FlushAndTrimLog(ctx context.Context) error {
 	return errors.Join(g.flushStore(ctx), g.trimFlushedLog())
 }
 
+// SealAndTrimLog is FlushAndTrimLog, and includes the last file of the log, as runSpaceRecovery does after more writes.
+func (g *Group) SealAndTrimLog(ctx context.Context) error {
+	return errors.Join(g.sealAndFlushLog(ctx), g.FlushAndTrimLog(ctx))
+}
+
 // CheckIsAbsent returns nil once this member counts the one at url as unresponsive.
 func (g *Group) CheckIsAbsent(url string) error {
 	g.mutex.Lock()
