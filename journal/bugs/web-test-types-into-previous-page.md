@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** With every `hashchange` delayed by 300 ms through an init script, the test fails with the same error before the fix, and passes after it.
+
+**The same kind elsewhere.** The whole suite was run with that delay, and two older tests failed. "pages without repeats or gaps, and Back restores the list" paged the list that was about to be replaced, and now starts at its first route. "the draft of a reply is reopened, also once its parent is deleted" also found the text field of a closed dialog, which stays until its `close` event, and now looks only in the open one.

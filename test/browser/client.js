@@ -78,7 +78,7 @@ export async function signInAtHost(t, account, options) {
 }
 
 export async function submitDraft(page, text) {
-  await page.getByLabel('Text', { exact: true }).fill(text)
+  await page.locator('dialog[open]').getByLabel('Text', { exact: true }).fill(text)
   await findButton(page, 'Post').click()
   await page.getByRole('dialog').waitFor({ state: 'detached' })
 }

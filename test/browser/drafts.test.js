@@ -5,7 +5,8 @@ import { findButton, findPost, holdRequests, openClient, submitDraft, waitForTex
 import { callXrpc, createAccount, createPost, listRecords, viewUrl, waitUntil } from './network.js'
 
 const [POSTS, POLLS] = ['app.bsky.feed.post', 'social.mumble.poll.poll']
-const findText = (page) => page.getByLabel('Text', { exact: true })
+// A closed dialog stays in the document until its close event.
+const findText = (page) => page.locator('dialog[open]').getByLabel('Text', { exact: true })
 const listTexts = async (account) => (await listRecords(account, POSTS)).map(({ text }) => text).sort()
 
 async function openSecondTab(page) {

@@ -148,7 +148,7 @@ test('pages without repeats or gaps, and Back restores the list', async (t) => {
   const root = await createPost(account, 'Root')
   const texts = Array.from({ length: 30 }, (_, index) => `Item ${100 + index}`)
   await createRecords(account, POSTS, texts.map((text) => ({ text, reply: { root, parent: root } })))
-  const page = await openClient(t, { account })
+  const page = await openClient(t, { account, route: '#/' }) // With another hash, the first iteration could page the previous list.
   const items = page.locator('article .text', { hasText: 'Item' })
   for (const route of ['#/', formatThreadRoute(root)]) {
     await page.evaluate((hash) => (location.hash = hash), route)
