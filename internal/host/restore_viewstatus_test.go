@@ -3,6 +3,7 @@ package host_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"testing"
 
 	"mumble.social/mumble/internal/atproto/hostapi"
@@ -68,5 +69,29 @@ func TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive(t *testing.
 				}
 			}
 		})
+	}
+}
+
+func TestRestoreKeepsAnAccountHiddenWhoseStatusALaggingRelayLacks(t *testing.T) {
+	f := newRestoreFixture(t, 1)
+	viewClient, bob := f.startView(), f.host.CreateAccount("bob")
+	f.waitForView(viewClient, f.alice, f.post(f.alice))
+	f.saveBackup()
+	f.waitForView(viewClient, bob, f.post(bob)) // The relay's copy is later than the backup.
+	f.waitForRelayCursor()
+	relayCopyDir := t.TempDir()
+	f.check(f.relayInstance.Stop())
+	f.check(os.CopyFS(relayCopyDir, os.DirFS(f.relayInstance.Config.DataDir)))
+	f.relayInstance.Start()
+	f.check(f.call(f.alice.Client, deactivateAccount, object{}))
+	f.waitForViewStatus(viewClient, f.alice.DID, hostapi.StatusDeactivated)
+	f.replaceDisksAtOnce()
+	f.check(f.relayInstance.Stop())
+	f.relayInstance.Config.DataDir = relayCopyDir
+	f.relayInstance.Start()
+	f.startRestored()
+	f.expectStatus(f.alice.DID, hostapi.StatusDeactivated)
+	if status := f.host.Service.GetBackend().Store.GetRepo(bob.DID).Status(); status != "" {
+		t.Errorf("the other account has status %q, expected it to be active", status)
 	}
 }

@@ -7,9 +7,9 @@ and so did the view. Before [the host could take such a commit](restore-skips-wh
 
 **Cause.** Only a relay's status was applied.
 
-**Fix.** The host applies the view's inactive status before it imports a later revision. At the stored revision, and for a deletion, it does so if its state can lack a status and no relay has read its stream that far.
+**Fix.** The host applies the view's inactive status before it imports a later revision. At the stored revision, and for a deletion, it does so if its state can lack a status, [whatever its relays report](lagging-relay-overrides-a-views-inactive-status.md).
 The view's own takedown of an active account does not count. A view that has rebooted reports the status as `storedStatus`, beside `desynchronized`.
 
-**Cost.** If the view lags behind the backup, and no relay is current, a reactivated account is hidden again.
+**Cost.** If the view lags behind the backup, a reactivated account is hidden again.
 
 **Test.** `TestRestoreKeepsAnAccountHiddenThatOnlyTheViewReportsAsInactive`.

@@ -46,8 +46,6 @@ type comparison struct {
 	directoryKeys map[ids.DID][]signing.PublicKey
 	recoveredDIDs map[ids.DID]struct{}
 	commitCount   int
-	// hasCurrentRelay is set if a relay has read the host's stream at least as far as the state, and so knows later statuses.
-	hasCurrentRelay bool
 }
 
 // historyStart is the lowest revision that a repository can have received after a recovery.
@@ -101,7 +99,6 @@ func (c *comparison) readRelays(ctx context.Context, statuses []relays.Status) e
 	var reports []statusReport
 	for _, status := range statuses {
 		relay := hostapi.NewClient(c.Network.HTTP(), status.URL)
-		c.hasCurrentRelay = c.hasCurrentRelay || status.GetReceivedSeq() >= c.record.LastSeq
 		if err := c.readHeldCommits(ctx, relay); err != nil {
 			return fmt.Errorf("relay %s: %w", status.URL, err)
 		}

@@ -63,9 +63,10 @@ func isHiddenByHost(head hostapi.SignedHead, account *state.Repo) bool {
 	return isInactive(head.Head) && !head.IsActiveOnHost && hasOtherStatus(head.Head, account) && !account.IsDeleted()
 }
 
-// readViewStatus applies an inactive status that no import has dated. It counts only if the state can lack one, and no relay can tell.
+// readViewStatus applies an inactive status that no import has dated. It counts only if the state can lack one. A relay that
+// reports the account as active does not refute it, because that relay can be behind the view.
 func (c *comparison) readViewStatus(ctx context.Context, head hostapi.SignedHead) error {
-	if c.hasCurrentRelay || !c.record.acceptsStatus(0) {
+	if !c.record.acceptsStatus(0) {
 		return nil
 	}
 	account := c.Store.GetRepo(head.DID)
