@@ -159,11 +159,15 @@ func (r *deferredResponse) Write(data []byte) (int, error) {
 	return r.output.Write(data)
 }
 
-var copyBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+// copyBufferBytes is held by each download while its client does not read. It is the size of one encrypted chunk of an object:
+// every read of the archive allocates such a chunk, so a smaller buffer would multiply the garbage.
+const copyBufferBytes = 64 << 10
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
 // ReadFrom is what io.CopyN calls.
 func (r *deferredResponse) ReadFrom(content io.Reader) (count int64, err error) {
-	buffer := copyBuffers.Get().(*[chunkBytes]byte)
+	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
 	count, r.err = io.CopyBuffer(struct{ io.Writer }{r}, content, buffer[:])
 	return count, r.err

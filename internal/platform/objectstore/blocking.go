@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 )
 
 // runBlocking returns the result of call, or an error once ctx ends or call has blocked for silenceTimeout. A context
@@ -61,13 +62,18 @@ type timedFile struct {
 	directory    *Directory
 	file         *os.File
 	offset, size int64
-	buffer       []byte // Nil while a call has it.
 }
+
+// transferBuffers has buffers of any capacity. A file holds one only during a call, because a client can keep its download open
+// without reading.
+var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // transferBuffer reads or writes all of data through a copy, which an abandoned call keeps.
 func (f *timedFile) transferBuffer(data []byte, isWrite bool) (int, error) {
-	buffer, file, offset := slices.Grow(f.buffer[:0], len(data))[:len(data)], f.file, f.offset
-	if f.buffer = nil; isWrite {
+	pooled := transferBuffers.Get().(*[]byte)
+	*pooled = slices.Grow((*pooled)[:0], len(data))
+	buffer, file, offset := (*pooled)[:len(data)], f.file, f.offset
+	if isWrite {
 		copy(buffer, data)
 	}
 	err := f.directory.runAction(f.ctx, func(context.Context) (err error) {
@@ -79,11 +85,12 @@ func (f *timedFile) transferBuffer(data []byte, isWrite bool) (int, error) {
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return 0, err // The call may still use buffer, so it does not return to the pool.
 	}
-	if f.buffer, f.offset = buffer, offset+int64(len(data)); !isWrite {
+	if f.offset += int64(len(data)); !isWrite {
 		copy(data, buffer)
 	}
+	transferBuffers.Put(pooled)
 	return len(data), nil
 }
 
