@@ -10,9 +10,15 @@ func (g *Group) FlushAndTrimLog(ctx context.Context) error {
 	return errors.Join(g.flushStore(ctx), g.trimFlushedLog())
 }
 
-// SealAndTrimLog is FlushAndTrimLog, and includes the last file of the log, as runSpaceRecovery does after more writes.
-func (g *Group) SealAndTrimLog(ctx context.Context) error {
-	return errors.Join(g.sealAndFlushLog(ctx), g.FlushAndTrimLog(ctx))
+// CheckLogIsEmpty trims the log, and returns nil if that has left no entry for another member.
+func (g *Group) CheckLogIsEmpty(ctx context.Context) error {
+	err := errors.Join(g.sealAndFlushLog(ctx), g.FlushAndTrimLog(ctx))
+	firstIndex, firstErr := g.log.FirstIndex()
+	lastIndex, lastErr := g.log.LastIndex()
+	if firstIndex <= lastIndex {
+		err = errors.Join(err, errors.New("the log has entries"))
+	}
+	return errors.Join(err, firstErr, lastErr)
 }
 
 // CheckIsAbsent returns nil once this member counts the one at url as unresponsive.
