@@ -107,7 +107,7 @@ func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetU
 		return fmt.Errorf("indexer %s is not active: %s", sourceURL, h.source.NotReady)
 	}
 	for _, targetURL := range targetURLs {
-		target, err := h.Connect(targetURL).Describe(ctx)
+		target, err := waitForPhase(ctx, h.Connect(targetURL).Describe)
 		isSuccessor := slices.ContainsFunc(h.source.Successors, func(other repostore.Successor) bool { return other.ID == target.ID })
 		switch {
 		case err != nil:
@@ -124,6 +124,21 @@ func (h *handover) describeGroups(ctx context.Context, sourceURL string, targetU
 		h.successors = append(h.successors, repostore.Successor{Slots: target.Slots, ID: target.ID, Members: target.Members})
 	}
 	return CheckSuccessors(h.source.Slots, h.successors)
+}
+
+// waitForPhase returns the first description that has a phase, or the last one once ctx ends. A member answers before it has
+// opened its store, and a script starts the command right after the new partitions.
+func waitForPhase(ctx context.Context, describe func(context.Context) (Description, error)) (Description, error) {
+	description, err := describe(ctx)
+	for err == nil && description.Phase == "" {
+		select {
+		case <-ctx.Done():
+			return description, nil
+		case <-time.After(handoverPollInterval):
+			description, err = describe(ctx)
+		}
+	}
+	return description, err
 }
 
 // pollUntilDone repeats step until it is done, or until it has failed for maxHandoverSilence.
