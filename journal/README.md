@@ -331,6 +331,7 @@ These entries explain most of today's design.
 - [Review of the changed tests of media](measurements/review-of-changed-tests-media.md)
 - [Review of the changed tests of moves and restores](measurements/review-of-changed-tests-moves-and-restores.md)
 - [Review of the changed tests of moves, backups and the Go client](measurements/review-of-changed-tests-moves.md)
+- [Review of the changed tests of the last fixes](measurements/review-of-changed-tests-late-fixes.md)
 - [Review of the changed tests of web identities, replays and ranked searches](measurements/review-of-changed-tests-web-identities-and-replays.md)
 - [Suspected bugs of hosts and replication](measurements/suspects-of-hosts.md)
 - [Suspected bugs of query nodes, clients and tools](measurements/suspects-of-queries-and-clients.md)
@@ -348,6 +349,7 @@ These entries explain most of today's design.
 
 ### Hosts
 
+- [A blocked download held three buffers](bugs/blocked-downloads-hold-three-buffers.md)
 - [A moderator's email showed its HTML tags](bugs/moderators-email-shows-tags.md)
 - [A repeated upload counted its blob twice](bugs/repeated-upload-exceeds-the-quota.md)
 - [Bodies that had arrived counted against no budget](bugs/proxied-bodies-exhaust-host-memory.md)
@@ -727,6 +729,7 @@ These entries explain most of today's design.
 - [A banned host's commit kept a replay from confirming a view's disk](bugs/banned-commit-blocks-replay.md)
 - [A did:web without a document blocked a relay's replay of statuses](bugs/dead-web-account-blocks-status-replay.md)
 - [A healthy view fetched the commits of a busy did:web](bugs/late-web-commits-are-fetched.md)
+- [A lagging relay made a restored host ignore its view's inactive status](bugs/lagging-relay-overrides-a-views-inactive-status.md)
 - [A mirror resumed a reused cursor without a notice](bugs/mirror-resumes-reused-cursor.md)
 - [A partition never reached the end of a relay's replay](bugs/partition-never-ends-its-replay.md)
 - [A relay forgot a held commit that a later one had replaced](bugs/replaced-held-commit-is-forgotten.md)
@@ -734,6 +737,7 @@ These entries explain most of today's design.
 - [A relay's replay confirmed a recent copy of a view's disk too early](bugs/replay-confirms-unsettled-accounts.md)
 - [A stalled standard relay confirms a recent copy of a view's disk (open)](bugs/stalled-standard-relay-ends-its-replay.md)
 - [A throttled repair downloaded its whole backlog for every few commits](bugs/throttled-repairs-download-their-backlog-repeatedly.md)
+- [An account whose requests fail blocks a relay's replay of statuses](bugs/failing-account-blocks-status-replay.md)
 - [An empty relay never published a commit that another account had overtaken](bugs/empty-relay-omits-overtaken-commit.md)
 - [An empty relay omitted a commit of a host whose clock was behind](bugs/audit-covers-revisions-of-a-slow-clock.md)
 - [One host with endless pages stopped a relay's `listReposByCollection`](bugs/endless-pages-stop-a-collection-listing.md)
@@ -856,6 +860,7 @@ These entries explain most of today's design.
 - [`getFollowers?sort=top` refused its own cursor](bugs/ranked-followers-refuse-their-cursor.md)
 - [Jobs that waited for ffmpeg kept evicted originals open](bugs/waiting-jobs-keep-evicted-originals.md)
 - [`Mumble-Incomplete` came as two header lines](bugs/incomplete-header-has-two-lines.md)
+- [`partition move` refused a new partition that was still starting](bugs/partition-move-refuses-a-starting-successor.md)
 - [`posts_and_author_threads` kept replies to a deleted root](bugs/own-threads-keep-replies-to-a-deleted-root.md)
 - [Requests without a body held every export slot of a view](bugs/stalled-requests-block-exports.md)
 - [The thumbnail of an HDR video had another contrast than in Chromium](bugs/hdr-thumbnail-has-another-contrast.md)
@@ -1025,8 +1030,11 @@ These entries explain most of today's design.
 
 - ["Stay on the current host" left the account fenced](bugs/web-abort-leaves-fence.md)
 - [A blocked account followed from a page that was older than the block](bugs/web-follow-after-a-block.md)
+- [A browser test typed a handle into the search field](bugs/web-test-types-into-previous-page.md)
 - [A deletion after a move was reported wrongly on both hosts](bugs/web-deletion-after-a-move.md)
+- [A like was lost if the user left while the view hung](bugs/web-like-waits-for-block-check.md)
 - [A post during an outage of the view blamed the host, or reported nothing](bugs/web-post-during-a-view-outage.md)
+- [A published reply was reported as blocked](bugs/web-published-reply-reported-as-blocked.md)
 - [A reload lost the position, and Back showed old content](bugs/web-pages-lose-position-or-stay-old.md)
 - [A repeated move offered to create an unrelated account](bugs/web-repeated-move.md)
 - [A sign-up with an existing handle and its password signed in](bugs/web-sign-up-signs-in.md)
@@ -1035,6 +1043,8 @@ These entries explain most of today's design.
 - [An animation became a still image silently, and a text file became a video](bugs/web-attachments-are-not-checked.md)
 - [An edit and a maintenance page were reported as forgeries](bugs/web-edit-reported-as-forgery.md)
 - [An interrupted move had no explanation](bugs/web-move-interruptions.md)
+- [Back closed an open provenance panel](bugs/web-back-closes-provenance-panel.md)
+- [Back showed newer notifications without marking them as read](bugs/web-back-leaves-notifications-unread.md)
 - [`follow --allow-stale` wrote nothing after an unfollow](bugs/follow-trusts-stale-view.md)
 - [`post` waited for a paused member, and `UploadBlob` failed at a stopped one](bugs/clients-do-not-fail-over.md)
 - [A browser repeated a move that had been completed and reversed](bugs/web-move-keeps-outdated-operation.md)
