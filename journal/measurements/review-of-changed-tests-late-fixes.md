@@ -11,3 +11,5 @@ The commits d68491ea, da2bb20c, 29bdec5d, 0223cebc, faf1468a, e5737872 and 65acd
 | The overload simulation | It passes `BeginFetch` to the engine. | As strict. That is nil in every earlier test. |
 | `TestEachExpectedFailureIsAKnownIssue` | It no longer checks the scripts of `test/knownissues`. | As strict. That directory is gone, and the check of Go tests is unchanged. |
 | The simulation's `isHeldUntil` | A later revision excuses a relay only if the host signed one before it had time to fetch. | Stricter. The new condition implies the former, so more commits count as held, and each caller excuses less for those. `hasHadTimeToFetch` takes the host from the loss, which `isExposed` requires to be the commit's. |
+
+Another model reviewer, who had not written them, read the changes of existing browser tests in 10dbe76e and 7c73ad0b. They narrow locators and set one start route, and change no assertion or timeout.
