@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -169,11 +168,7 @@ func (s *session) checkHostUpdate(input *HostUpdate, hostURL string) error {
 	if _, isKnown := s.engine.GetSource(hostURL); isKnown {
 		return nil
 	}
-	var knownURLs []string
-	for _, source := range s.engine.ListSources() {
-		knownURLs = append(knownURLs, source.URL)
-	}
-	if err := hostpolicy.CheckTarget(input.Hostname, hostURL, slices.Values(knownURLs)); err != nil {
+	if err := s.engine.CheckPolicyTarget(input.Hostname, hostURL); err != nil {
 		return err
 	}
 	if input.AccountLimit == nil && input.HostQuota == nil && input.Banned != nil && !*input.Banned {

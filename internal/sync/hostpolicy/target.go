@@ -38,7 +38,9 @@ func CheckTarget(hostname, hostURL string, knownURLs iter.Seq[string]) error {
 		if knownURL == hostURL {
 			return nil
 		}
-		if strings.HasSuffix("."+getName(knownURL), "."+name) {
+		// Parsing allocates. Without escapes, the name in knownURL is a substring of it.
+		mayMatch := strings.Contains(knownURL, name) || strings.Contains(knownURL, "%")
+		if mayMatch && strings.HasSuffix("."+getName(knownURL), "."+name) {
 			similarURLs = append(similarURLs, knownURL)
 		}
 	}

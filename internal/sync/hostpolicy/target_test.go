@@ -1,6 +1,7 @@
 package hostpolicy
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -21,5 +22,21 @@ func TestCheckTarget(t *testing.T) {
 		if err := CheckTarget(hostname, hostURL, slices.Values(knownURLs)); (err == nil) != isAccepted {
 			t.Errorf("CheckTarget(%q) error = %v, expected acceptance: %t", hostname, err, isAccepted)
 		}
+	}
+}
+
+func TestCheckTargetAllocatesNothingForOtherDomains(t *testing.T) {
+	const hostCount, maxAllocationCount = 10_000, 100
+	var knownURLs []string
+	for index := range hostCount {
+		knownURLs = append(knownURLs, fmt.Sprintf("https://host%d.test", index))
+	}
+	allocationCount := testing.AllocsPerRun(10, func() {
+		if err := CheckTarget("new.test", "https://new.test", slices.Values(knownURLs)); err != nil {
+			t.Error(err)
+		}
+	})
+	if allocationCount > maxAllocationCount {
+		t.Errorf("allocations = %.0f for %d hosts, expected at most %d", allocationCount, hostCount, maxAllocationCount)
 	}
 }

@@ -61,6 +61,13 @@ func (e *Engine) UpdateHost(ctx context.Context, update hostpolicy.Update) (host
 	return policy, e.storeHostPolicy(ctx, hostURL, policy)
 }
 
+// CheckPolicyTarget is hostpolicy.CheckTarget for the URLs of all sources.
+func (e *Engine) CheckPolicyTarget(hostname, hostURL string) error {
+	e.env.Lock()
+	defer e.env.Unlock()
+	return hostpolicy.CheckTarget(hostname, hostURL, maps.Keys(e.peers.Sources))
+}
+
 // ReplaceHostPolicy sets a view's whole policy for the URL in its resume state key, and returns once the sink has stored it.
 func (e *Engine) ReplaceHostPolicy(ctx context.Context, hostURL string, policy hostpolicy.Policy) error {
 	e.env.Lock()
