@@ -458,6 +458,7 @@ These entries explain most of today's design.
 - [The host's proxy followed redirects](bugs/proxy-follows-redirects.md)
 - [The lookup of a request ID ignored the last level's bloom filters](bugs/request-lookup-ignores-filters.md)
 - [The move of an inactive account made every notification unread](bugs/read-state-of-inactive-account.md)
+- [The policy of a new host made a relay describe every host](bugs/new-policy-describes-every-host.md)
 - [The printed reversal of a purge reinstated other accounts](bugs/reversal-names-another-purge.md)
 - [The redaction of invite codes read two rows for each letter](bugs/long-reports-stall-a-viewer.md)
 - [The revision of a deleted record counted as lost](bugs/deleted-record-counts-as-lost.md)
